@@ -1,0 +1,1 @@
+//! Reference workload generator and load driver.

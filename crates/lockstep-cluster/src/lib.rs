@@ -1,0 +1,1 @@
+//! Raft adapter, index applier, read leases, retention, snapshot transfer and membership.

@@ -1,0 +1,1 @@
+//! Payload parsing, segments, batch application, merges and checkpoints.

@@ -1,0 +1,1 @@
+//! Replicated file service.

@@ -1,0 +1,1 @@
+//! Clock, network, disk and randomness interfaces, with their production implementations.

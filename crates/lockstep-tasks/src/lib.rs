@@ -1,0 +1,1 @@
+//! The task state machine: a pure function of the Raft log.

@@ -1,0 +1,151 @@
+//! The interface through which the cluster drives the index state.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchUid, Digest, IndexOperation, TaskOutcome, TaskUid, TimestampMicros};
+
+/// Immutable bytes: a memory map or a heap buffer.
+pub type SharedBytes = Arc<dyn AsRef<[u8]> + Send + Sync>;
+
+/// Payload content that was verified against `hash`.
+#[derive(Clone)]
+pub struct VerifiedPayload {
+    pub hash: Digest,
+    pub bytes: SharedBytes,
+}
+
+#[derive(Clone)]
+pub struct TaskInput {
+    pub uid: TaskUid,
+    /// The source of an index's `createdAt` and `updatedAt`.
+    pub enqueued_at: TimestampMicros,
+    /// `None` for a task that changes no index. Its outcome is `TaskOutcome::default()`.
+    pub operation: Option<IndexOperation>,
+    pub payload: Option<VerifiedPayload>,
+}
+
+#[derive(Clone)]
+pub struct BatchInput {
+    pub uid: BatchUid,
+    pub engine_version: u32,
+    /// At least one task, with consecutive uids.
+    pub tasks: Vec<TaskInput>,
+}
+
+/// Identifies the index state after one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppliedPosition {
+    pub batch_uid: BatchUid,
+    pub task_uid: TaskUid,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchResult {
+    pub position: AppliedPosition,
+    /// One outcome for each task of the batch, in order.
+    pub outcomes: Vec<TaskOutcome>,
+}
+
+/// An immutable index file, identified by the BLAKE3 hash of its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IndexFile {
+    pub hash: Digest,
+    pub size_bytes: u64,
+}
+
+/// The complete index state at a batch boundary, as a set of fsynced files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub position: AppliedPosition,
+    pub files: Vec<IndexFile>,
+    /// Engine-defined description of how `files` form indexes.
+    pub manifest: Vec<u8>,
+}
+
+/// A node-local failure. Never a task outcome: the replica retries or restores.
+#[derive(Debug, thiserror::Error)]
+pub enum EngineError {
+    #[error("index I/O failed: {0}")]
+    Io(#[from] io::Error),
+    #[error("index state is corrupt: {0}")]
+    Corrupt(String),
+    #[error("index engine panicked: {0}")]
+    Panicked(String),
+}
+
+/// The index state of one replica. Methods block and may be called from several threads, except
+/// that `apply_batch`, `install_checkpoint` and `withdraw_state` never overlap each other.
+///
+/// A file stays on disk while a published version, the committed checkpoint, the transfer target
+/// or a live `Arc<Checkpoint>` returned by this trait refers to it.
+pub trait IndexEngine: Send + Sync + 'static {
+    /// Verifies and publishes the committed checkpoint, or the empty state if none was committed.
+    /// Discards later batches. After `Corrupt` no version is published and the corrupt files are
+    /// deleted; intact files remain for a transfer to reuse.
+    fn load_committed_state(&self) -> Result<Option<AppliedPosition>, EngineError>;
+
+    /// Caches the expensive work of a task that is about to be registered. Changes no state.
+    fn prepare_task(
+        &self,
+        operation: &IndexOperation,
+        payload: &VerifiedPayload,
+    ) -> Result<(), EngineError>;
+
+    /// Releases the preparation of a payload that will not be applied.
+    fn discard_preparation(&self, payload_hash: Digest);
+
+    /// Applies the next batch and publishes its version, without fsync. An error changes nothing.
+    fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError>;
+
+    /// Writes and fsyncs the files of the published version without blocking `apply_batch`.
+    /// Returns `None` before the first batch. A restart ignores it until `commit_checkpoint`.
+    fn create_checkpoint(&self) -> Result<Option<Arc<Checkpoint>>, EngineError>;
+
+    /// Atomically and durably makes `checkpoint` the state that a restart loads. The caller first
+    /// compares its digest with the logged digest.
+    fn commit_checkpoint(&self, checkpoint: &Arc<Checkpoint>) -> Result<(), EngineError>;
+
+    fn get_committed_checkpoint(&self) -> Option<Arc<Checkpoint>>;
+
+    /// Reads part of a complete local file. Fails with `io::ErrorKind::NotFound` if it is absent.
+    fn read_file_range(
+        &self,
+        file: IndexFile,
+        offset: u64,
+        length: usize,
+    ) -> Result<Vec<u8>, EngineError>;
+
+    /// Makes `checkpoint` the transfer target and deletes downloads that it does not name. Returns
+    /// each file that is not yet complete, with the byte count stored so far, even before a crash.
+    fn set_transfer_target(
+        &self,
+        checkpoint: &Checkpoint,
+    ) -> Result<Vec<(IndexFile, u64)>, EngineError>;
+
+    /// Appends to a download; `offset` must equal its stored byte count. The last append verifies
+    /// and fsyncs the file. On a hash mismatch it deletes the download and returns `Corrupt`.
+    fn append_to_download(
+        &self,
+        file: IndexFile,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), EngineError>;
+
+    /// Commits and publishes a checkpoint whose files are all complete.
+    fn install_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), EngineError>;
+
+    /// Durably drops the committed checkpoint and unpublishes the current version. Deletes every
+    /// file that the transfer target does not name.
+    fn withdraw_state(&self) -> Result<(), EngineError>;
+
+    /// Recomputes file checksums and the state digest of the published version from disk. After
+    /// `Corrupt`, the corrupt files count as absent.
+    fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError>;
+
+    /// Postpones large merges, so that a transfer from this replica converges.
+    fn set_large_merges_deferred(&self, deferred: bool);
+}

@@ -1,0 +1,90 @@
+//! Errors that clients see, with their stable codes.
+
+use serde::{Deserialize, Serialize};
+
+/// An error response or the error of a failed task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+}
+
+/// Serialized by its snake_case name, so the order of variants is not part of any format.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::EnumString,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+#[serde(into = "&'static str", try_from = "String")]
+pub enum ErrorCode {
+    ApiKeyAlreadyExists,
+    ApiKeyNotFound,
+    BadRequest,
+    BatchNotFound,
+    DocumentFieldsLimitReached,
+    DocumentNotFound,
+    FacetSearchDisabled,
+    FeatureNotEnabled,
+    FeatureNotSupported,
+    IdempotencyKeyReused,
+    IndexAlreadyExists,
+    IndexNotFound,
+    IndexPrimaryKeyAlreadyExists,
+    IndexPrimaryKeyMultipleCandidatesFound,
+    IndexPrimaryKeyNoCandidateFound,
+    Internal,
+    InvalidApiKey,
+    InvalidContentType,
+    InvalidDocumentFilter,
+    InvalidDocumentId,
+    InvalidIndexUid,
+    InvalidSearchFacets,
+    InvalidSearchFilter,
+    InvalidSearchQ,
+    InvalidSearchSort,
+    InvalidSettingsRankingRules,
+    MalformedPayload,
+    MinTaskNotApplied,
+    MissingAuthorizationHeader,
+    MissingContentType,
+    MissingDocumentId,
+    MissingMasterKey,
+    MissingPayload,
+    NoQuorum,
+    NoSpaceLeftOnDevice,
+    PayloadTooLarge,
+    ReplicaUnavailable,
+    TaskFailedByOperator,
+    TaskNotFound,
+    TooManyRequests,
+    TooManySearchRequests,
+    WriteOutcomeUnknown,
+}
+
+impl TryFrom<String> for ErrorCode {
+    type Error = strum::ParseError;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        name.parse()
+    }
+}
+
+impl ErrorCode {
+    pub fn as_str(self) -> &'static str {
+        self.into()
+    }
+}

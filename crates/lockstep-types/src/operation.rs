@@ -1,0 +1,101 @@
+//! Index operations and their outcomes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ApiError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DocumentFormat {
+    Json,
+    Ndjson,
+    /// `delimiter` is `None` when the request has no `csvDelimiter` parameter.
+    Csv {
+        delimiter: Option<u8>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WriteMethod {
+    /// Replaces whole documents (`POST`).
+    Replace,
+    /// Merges top-level fields into stored documents (`PUT`).
+    Update,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IndexSwap {
+    pub indexes: (String, String),
+    pub rename: bool,
+}
+
+/// A change to the index state. Data of unbounded size is in the task's payload.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum IndexOperation {
+    CreateIndex {
+        index_uid: String,
+        primary_key: Option<String>,
+    },
+    UpdateIndex {
+        index_uid: String,
+        primary_key: Option<String>,
+        new_index_uid: Option<String>,
+    },
+    DeleteIndex {
+        index_uid: String,
+    },
+    SwapIndexes {
+        swaps: Vec<IndexSwap>,
+    },
+    /// Payload: the decompressed request body.
+    WriteDocuments {
+        index_uid: String,
+        method: WriteMethod,
+        format: DocumentFormat,
+        primary_key: Option<String>,
+        skip_creation: bool,
+        allow_index_creation: bool,
+    },
+    /// Payload: a JSON array of document ids.
+    DeleteDocumentsById {
+        index_uid: String,
+    },
+    /// Payload: the filter as a JSON string or array.
+    DeleteDocumentsByFilter {
+        index_uid: String,
+    },
+    DeleteAllDocuments {
+        index_uid: String,
+    },
+    /// Payload: a JSON settings patch, in which `null` resets a setting.
+    UpdateSettings {
+        index_uid: String,
+        allow_index_creation: bool,
+    },
+}
+
+impl IndexOperation {
+    /// The target index, or `None` for a swap.
+    pub fn index_uid(&self) -> Option<&str> {
+        match self {
+            Self::CreateIndex { index_uid, .. }
+            | Self::UpdateIndex { index_uid, .. }
+            | Self::DeleteIndex { index_uid }
+            | Self::WriteDocuments { index_uid, .. }
+            | Self::DeleteDocumentsById { index_uid }
+            | Self::DeleteDocumentsByFilter { index_uid }
+            | Self::DeleteAllDocuments { index_uid }
+            | Self::UpdateSettings { index_uid, .. } => Some(index_uid),
+            Self::SwapIndexes { .. } => None,
+        }
+    }
+}
+
+/// The result of one task. Identical on every replica and independent of batching.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskOutcome {
+    /// A JSON object whose fields are merged over the task's initial `details`, such as
+    /// `{"indexedDocuments":3}`.
+    pub details_json: Option<String>,
+    /// `None` when the task succeeded.
+    pub error: Option<ApiError>,
+}

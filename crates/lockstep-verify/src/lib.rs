@@ -1,0 +1,1 @@
+//! Fault harness and history checker.

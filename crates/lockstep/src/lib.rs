@@ -1,0 +1,1 @@
+//! A replicated search cluster that speaks the Meilisearch API.
