@@ -1,1 +1,90 @@
-//! Clock, network, disk and randomness interfaces, with their production implementations.
+//! The interfaces through which cluster code reaches the clock, the network, the disk and
+//! randomness, and their production implementations.
+//!
+//! Code that uses only a [`Runtime`], `tokio::spawn`, `tokio::time` and `tokio::sync` runs
+//! unchanged in the seeded simulator.
+
+mod disk;
+mod endpoint;
+mod network;
+pub mod system;
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use disk::{Disk, DiskFile, DiskSpace, OpenMode};
+pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
+use lockstep_types::TimestampMicros;
+pub use network::{Lane, MAX_MESSAGE_BYTES, Network, NetworkError, RequestHandler};
+
+/// The clocks of one node. Timeouts and periodic work use `tokio::time` instead.
+pub trait Clock: Send + Sync + 'static {
+    /// Wall time. It may jump in either direction and differ between nodes.
+    fn get_wall_time_micros(&self) -> TimestampMicros;
+
+    /// Monotonic time since an arbitrary origin. It advances while the process is paused or the
+    /// machine is suspended, so leases are measured on it.
+    fn get_boot_time(&self) -> Duration;
+}
+
+/// A source of uniformly distributed random numbers.
+pub trait Random: Send + Sync + 'static {
+    fn generate_u64(&self) -> u64;
+
+    fn generate_u128(&self) -> u128 {
+        u128::from(self.generate_u64()) << 64 | u128::from(self.generate_u64())
+    }
+}
+
+/// The CPU priority of blocking work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Work that a client waits for: Raft storage, small payloads, small batches.
+    Foreground,
+    /// Work that yields to searches: bulk indexing, checkpoints, transfers, the scrub.
+    Background,
+}
+
+/// Runs blocking jobs outside the async executor. A job never waits for another job to finish.
+pub trait BlockingExecutor: Send + Sync + 'static {
+    fn spawn_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>);
+}
+
+/// Everything nondeterministic that a node depends on.
+#[derive(Clone)]
+pub struct Runtime {
+    pub clock: Arc<dyn Clock>,
+    pub random: Arc<dyn Random>,
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    pub executor: Arc<dyn BlockingExecutor>,
+}
+
+impl Runtime {
+    /// Starts `job` at once and returns a future of its result. Dropping the future does not
+    /// cancel the job, and a panic in the job resumes in the caller.
+    ///
+    /// Jobs run in any order. The simulator runs each on the executor's thread, so a job must not
+    /// block on an async task or on another job.
+    pub fn run_blocking<T, F>(
+        &self,
+        priority: Priority,
+        job: F,
+    ) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let job = move || drop(sender.send(catch_unwind(AssertUnwindSafe(job))));
+        self.executor.spawn_job(priority, Box::new(job));
+        async move {
+            match receiver.await {
+                Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+                // An executor drops a job only during shutdown, which also drops the caller.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The file system interface and its durability contract.
+//!
+//! After a power loss, a file keeps the content that it had at its last [`DiskFile::sync_data`];
+//! each later write may be kept, lost or torn. A directory keeps the entries that it had at its
+//! last [`Disk::sync_directory`]; each later creation, link, rename or removal may be undone.
+//! After a mere process crash, unsynced state is still readable but remains unsynced.
+//!
+//! Every method blocks: call it inside [`Runtime::run_blocking`](crate::Runtime::run_blocking).
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use lockstep_types::SharedBytes;
+
+/// How [`Disk::open_file`] treats an existing or a missing file. No mode truncates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Read-only. Fails with `NotFound` if the file is missing.
+    Read,
+    /// Read and write. Creates the file if it is missing.
+    OpenOrCreate,
+    /// Read and write. Fails with `AlreadyExists` if the file exists.
+    CreateNew,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
+
+/// An open file. It stays usable after a rename or a removal.
+pub trait DiskFile: Send + Sync + 'static {
+    fn get_size(&self) -> io::Result<u64>;
+
+    /// Truncates the file or extends it with zeros.
+    fn set_size(&self, size_bytes: u64) -> io::Result<()>;
+
+    fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Fails with `StorageFull` on a full disk, possibly after a partial write.
+    fn write_all_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes the content and the size durable, but not the directory entry.
+    fn sync_data(&self) -> io::Result<()>;
+
+    /// Writes a range to the device and waits for it, so that dirty pages do not accumulate and
+    /// stall the fsyncs of other files. Guarantees no durability.
+    fn write_back_range(&self, offset: u64, length: u64) -> io::Result<()>;
+
+    /// Maps the whole file. The caller must not modify or truncate it while the map is alive.
+    fn map_bytes(&self) -> io::Result<SharedBytes>;
+}
+
+/// The file system of one node.
+pub trait Disk: Send + Sync + 'static {
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Durably creates a directory and its missing ancestors.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the sorted names of the files and subdirectories of `path`.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+
+    /// Makes the entries of the directory `path` durable.
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Atomically renames a file, replacing `destination` if it exists.
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+
+    /// Creates a hard link. Fails with `AlreadyExists` if `destination` exists.
+    fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the capacity of the file system that holds `path`.
+    fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
+
+    fn remove_file_if_present(&self, path: &Path) -> io::Result<()> {
+        match self.remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
+        let file = self.open_file(path, OpenMode::Read)?;
+        let mut content = vec![0; file.get_size()? as usize];
+        file.read_exact_at(0, &mut content)?;
+        Ok(content)
+    }
+
+    /// Durably replaces `path` through the temporary file `<path>.tmp`. A crash leaves either the
+    /// old content or the new content. Calls for one `path` must not overlap.
+    fn write_file_atomically(&self, path: &Path, content: &[u8]) -> io::Result<()> {
+        let temporary_path = path.with_added_extension("tmp");
+        self.remove_file_if_present(&temporary_path)?;
+        let file = self.open_file(&temporary_path, OpenMode::CreateNew)?;
+        file.write_all_at(0, content)?;
+        file.sync_data()?;
+        self.rename_file(&temporary_path, path)?;
+        self.sync_directory(get_parent_directory(path))
+    }
+}
+
+pub(crate) fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,55 @@
+//! The transport interface: requests and responses of opaque bytes.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// The largest request or response. Larger data is sent in chunks, ideally of about 1 MiB.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+/// A traffic class. Lanes share no connection and no queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Votes, heartbeats and log entries.
+    Raft,
+    /// Leases, reports, formation and status.
+    Control,
+    /// Small payloads.
+    Payload,
+    /// Chunks of large payloads and snapshots. Concurrent calls use several connections.
+    Bulk,
+    /// Client requests that one node forwards to another.
+    Forward,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetworkError {
+    /// The request did not reach the peer, and never will.
+    #[error("peer is unreachable: {0}")]
+    Unreachable(String),
+    /// The peer may have received the request, or may still receive it.
+    #[error("connection to the peer was lost: {0}")]
+    ConnectionLost(String),
+}
+
+/// The receiving side of a [`Network`].
+pub trait RequestHandler: Send + Sync + 'static {
+    /// The network runs the returned future in its own task, to completion even if the caller has
+    /// disconnected or timed out.
+    fn handle_request(&self, request: Bytes) -> BoxFuture<'static, Bytes>;
+
+    /// Releases the state that serves requests. Later requests are refused.
+    fn close(&self);
+}
+
+/// Requests may be lost, delayed, reordered and delivered more than once.
+#[async_trait]
+pub trait Network: Send + Sync + 'static {
+    /// Sends `request` to `address` (`host:port`). May never complete: the caller sets a timeout.
+    async fn call(&self, address: &str, lane: Lane, request: Bytes) -> Result<Bytes, NetworkError>;
+
+    /// Starts passing incoming requests to `handler`.
+    fn set_handler(&self, handler: Arc<dyn RequestHandler>);
+}
