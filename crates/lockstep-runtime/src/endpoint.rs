@@ -62,7 +62,11 @@ pub enum CallError {
 impl CallError {
     /// Whether the peer's handler may have run, or may still run.
     pub fn may_have_executed(&self) -> bool {
-        !matches!(self, Self::Network(NetworkError::Unreachable(_)) | Self::Refused(_))
+        !matches!(
+            self,
+            Self::Network(NetworkError::ConnectionRefused | NetworkError::Unreachable(_))
+                | Self::Refused(_)
+        )
     }
 }
 

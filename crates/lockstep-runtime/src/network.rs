@@ -26,6 +26,9 @@ pub enum Lane {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NetworkError {
+    /// The peer's host answered that no process listens. The request was not sent.
+    #[error("connection refused")]
+    ConnectionRefused,
     /// The request did not reach the peer, and never will.
     #[error("peer is unreachable: {0}")]
     Unreachable(String),
