@@ -1,0 +1,65 @@
+//! Tunables of the replica.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    /// Duration of a read lease. It must be equal on all members and longer than an election.
+    pub lease_duration: Duration,
+    pub lease_renewal_interval: Duration,
+    /// How long a replica may lack a batch that a majority has published and still renew.
+    pub max_lag_behind_majority: Duration,
+    /// How long a replica may lack a batch whose result is agreed and still renew.
+    pub max_lag_behind_agreement: Duration,
+    /// How long a forwarded read may take before the node answers from its own state.
+    pub forward_timeout: Duration,
+    /// Smallest document payload that replicas prepare before registration.
+    pub min_preparation_bytes: u64,
+    /// Longest delay of a registration by preparation. Zero disables preparation.
+    pub preparation_timeout: Duration,
+    /// Number of crashes or panics on one batch after which the applier stops.
+    pub max_batch_attempts: u32,
+    pub checkpoint_interval: Duration,
+    /// Period of the leader's retention decisions and of payload repair.
+    pub retention_interval: Duration,
+    /// A pin expires after this long without progress.
+    pub pin_timeout: Duration,
+    /// Limit of the payload bytes that pins retain. `None` derives it from the disk size.
+    pub retention_budget_bytes: Option<u64>,
+    /// Writes get 429 while more tasks than this are unfinished.
+    pub max_backlog_task_count: u64,
+    /// Writes get 429 while retained payloads exceed the retention budget by more than this.
+    pub max_backlog_bytes: u64,
+    /// Rate at which this node serves snapshot files, summed over all receivers.
+    pub transfer_bytes_per_second: u64,
+    /// A replica whose backlog does not shrink for this long copies a newer checkpoint.
+    pub replay_progress_timeout: Duration,
+    /// Longest period for which one lagging replica throttles bulk writes.
+    pub max_throttle_duration: Duration,
+    pub scrub_interval: Duration,
+}
+
+impl Default for ReplicaConfig {
+    fn default() -> Self {
+        Self {
+            lease_duration: Duration::from_secs(2),
+            lease_renewal_interval: Duration::from_millis(200),
+            max_lag_behind_majority: Duration::from_secs(2),
+            max_lag_behind_agreement: Duration::from_secs(30),
+            forward_timeout: Duration::from_millis(250),
+            min_preparation_bytes: 64 << 10,
+            preparation_timeout: Duration::from_secs(60),
+            max_batch_attempts: 3,
+            checkpoint_interval: Duration::from_secs(3),
+            retention_interval: Duration::from_secs(1),
+            pin_timeout: Duration::from_secs(2 * 3600),
+            retention_budget_bytes: None,
+            max_backlog_task_count: 100_000,
+            max_backlog_bytes: 2 << 30,
+            transfer_bytes_per_second: 256 << 20,
+            replay_progress_timeout: Duration::from_secs(20),
+            max_throttle_duration: Duration::from_secs(60),
+            scrub_interval: Duration::from_secs(6 * 3600),
+        }
+    }
+}
