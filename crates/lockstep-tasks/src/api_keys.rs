@@ -1,0 +1,98 @@
+//! Replicated API key permissions. Key values derive from the master key and are never stored.
+
+use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
+use serde::{Deserialize, Serialize};
+
+use crate::{Reply, TaskState};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApiKey {
+    pub uid: String,
+    pub name: Option<String>,
+    pub description: Option<String>,
+    pub actions: Vec<String>,
+    pub indexes: Vec<String>,
+    pub expires_at: Option<TimestampMicros>,
+    /// Set by the state machine, like `updated_at`.
+    pub created_at: TimestampMicros,
+    pub updated_at: TimestampMicros,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ApiKeyChange {
+    Create(Box<ApiKey>),
+    /// Takes effect once in a cluster's life, so deleted default keys do not return.
+    CreateDefaults(Vec<ApiKey>),
+    /// An outer `None` keeps the current value.
+    Update {
+        uid: String,
+        name: Option<Option<String>>,
+        description: Option<Option<String>>,
+    },
+    Delete {
+        uid: String,
+    },
+}
+
+impl TaskState {
+    /// All keys, ordered by uid.
+    pub fn api_keys(&self) -> impl Iterator<Item = &ApiKey> {
+        self.api_keys.values()
+    }
+
+    /// Increases with every key entry, for invalidating caches.
+    pub fn api_key_revision(&self) -> u64 {
+        self.header.api_key_revision
+    }
+
+    pub fn has_created_default_keys(&self) -> bool {
+        self.header.has_created_default_keys
+    }
+
+    pub(crate) fn update_api_key(
+        &mut self,
+        timestamp: TimestampMicros,
+        change: ApiKeyChange,
+    ) -> Result<Reply, ApiError> {
+        let now = self.advance_timestamp(timestamp);
+        let build_not_found = |uid: &str| {
+            ApiError::new(ErrorCode::ApiKeyNotFound, format!("API key `{uid}` not found."))
+        };
+        self.header.api_key_revision += 1;
+        match change {
+            ApiKeyChange::Create(mut key) => {
+                if self.api_keys.contains_key(&key.uid) {
+                    let message =
+                        format!("`uid` field value `{}` is already an existing API key.", key.uid);
+                    return Err(ApiError::new(ErrorCode::ApiKeyAlreadyExists, message));
+                }
+                (key.created_at, key.updated_at) = (now, now);
+                self.api_keys.insert(key.uid.clone(), (*key).clone());
+                Ok(Reply::ApiKey(key))
+            }
+            ApiKeyChange::CreateDefaults(keys) => {
+                if !std::mem::replace(&mut self.header.has_created_default_keys, true) {
+                    for key in keys {
+                        self.update_api_key(now, ApiKeyChange::Create(Box::new(key)))?;
+                    }
+                }
+                Ok(Reply::Applied)
+            }
+            ApiKeyChange::Update { uid, name, description } => {
+                let key = self.api_keys.get_mut(&uid).ok_or_else(|| build_not_found(&uid))?;
+                if let Some(name) = name {
+                    key.name = name;
+                }
+                if let Some(description) = description {
+                    key.description = description;
+                }
+                key.updated_at = now;
+                Ok(Reply::ApiKey(Box::new(key.clone())))
+            }
+            ApiKeyChange::Delete { uid } => {
+                self.api_keys.remove(&uid).ok_or_else(|| build_not_found(&uid))?;
+                Ok(Reply::Applied)
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Log entries and the replies that applying them produces.
+
+use std::collections::BTreeSet;
+
+use lockstep_types::{
+    ApiError, BatchResult, BatchUid, IndexOperation, NodeId, PayloadId, PayloadRef, TaskUid,
+    TimestampMicros,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::table::encode_value;
+use crate::{ApiKey, ApiKeyChange, IdempotencyKey, MemberRetention, TaskFilter, TaskSummary};
+
+/// Exclusive limit on the encoded size of a task record (I1).
+pub const MAX_TASK_RECORD_BYTES: usize = 2048;
+
+/// Default for [`FinishBatch::max_task_history`].
+pub const DEFAULT_MAX_TASK_HISTORY: u64 = 1_000_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+pub enum Command {
+    RegisterTask(Box<RegisterTask>),
+    /// Starts a batch of the oldest unbatched tasks. Has no effect when there are none, so the
+    /// leader can append it directly behind a `RegisterTask`.
+    StartBatch {
+        timestamp: TimestampMicros,
+        engine_version: u32,
+    },
+    FinishBatch(FinishBatch),
+    UpdateRetention(UpdateRetention),
+    /// Names the intended voters of a membership change (I9). `None` aborts the change.
+    PrepareMembership {
+        voters: Option<BTreeSet<NodeId>>,
+    },
+    /// Fails an unfinished task on every replica.
+    FailTask {
+        task_uid: TaskUid,
+    },
+    UpdateApiKey {
+        timestamp: TimestampMicros,
+        change: ApiKeyChange,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskOperation {
+    Index(IndexOperation),
+    CancelTasks(Box<TaskFilter>),
+    DeleteTasks(Box<TaskFilter>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegisterTask {
+    pub operation: TaskOperation,
+    /// The task's `details` JSON object before it has an outcome.
+    pub details_json: Option<String>,
+    pub custom_metadata: Option<String>,
+    pub payload: Option<PayloadRef>,
+    /// `TaskState::membership_epoch` when the payload's majority was counted (I6).
+    pub membership_epoch: u64,
+    pub idempotency_key: IdempotencyKey,
+    pub timestamp: TimestampMicros,
+}
+
+impl RegisterTask {
+    /// The proposer refuses a record of [`MAX_TASK_RECORD_BYTES`] or more.
+    pub fn compute_encoded_size(&self) -> usize {
+        encode_value(self).len()
+    }
+}
+
+/// Finishes consecutive batches, starting at the oldest unfinished one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishBatch {
+    /// Results of batches that are already finished are ignored.
+    pub results: Vec<BatchResult>,
+    /// `TaskState::replay_revision` for which the proposer checked `results`.
+    pub replay_revision: u64,
+    /// The oldest finished tasks are pruned while the history is longer than this.
+    pub max_task_history: u64,
+    pub timestamp: TimestampMicros,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdateRetention {
+    /// Replaces each member's record; `None` removes it.
+    pub members: Vec<(NodeId, Option<MemberRetention>)>,
+    /// The state machine advances the floor to this batch, or as far toward it as I8 allows.
+    pub floor: Option<BatchUid>,
+    /// Ids that can no longer be registered. Has no effect on a registered id.
+    pub closed_payloads: Vec<PayloadId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Applied,
+    /// The new task, or the original one when the idempotency key was already used.
+    Task(TaskSummary),
+    ApiKey(Box<ApiKey>),
+    /// The payload id or membership epoch is outdated (I6). This entry registered nothing; the
+    /// write can be retried with a new payload id.
+    PayloadFenced,
+    Rejected(ApiError),
+}

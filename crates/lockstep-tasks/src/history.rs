@@ -1,0 +1,165 @@
+//! Task and batch objects as clients see them (I5), and their deletion.
+
+use lockstep_types::{ApiError, BatchUid, IndexOperation, TaskUid, TimestampMicros};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::{TaskOperation, TaskState};
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::EnumString,
+    strum::IntoStaticStr,
+    strum::VariantNames,
+)]
+#[strum(serialize_all = "camelCase", ascii_case_insensitive)]
+pub enum TaskType {
+    DocumentAdditionOrUpdate,
+    DocumentDeletion,
+    SettingsUpdate,
+    IndexCreation,
+    IndexDeletion,
+    IndexUpdate,
+    IndexSwap,
+    TaskCancelation,
+    TaskDeletion,
+}
+
+impl TaskOperation {
+    pub fn task_type(&self) -> TaskType {
+        match self {
+            Self::CancelTasks(_) => TaskType::TaskCancelation,
+            Self::DeleteTasks(_) => TaskType::TaskDeletion,
+            Self::Index(operation) => match operation {
+                IndexOperation::CreateIndex { .. } => TaskType::IndexCreation,
+                IndexOperation::UpdateIndex { .. } => TaskType::IndexUpdate,
+                IndexOperation::DeleteIndex { .. } => TaskType::IndexDeletion,
+                IndexOperation::SwapIndexes { .. } => TaskType::IndexSwap,
+                IndexOperation::WriteDocuments { .. } => TaskType::DocumentAdditionOrUpdate,
+                IndexOperation::DeleteDocumentsById { .. }
+                | IndexOperation::DeleteDocumentsByFilter { .. }
+                | IndexOperation::DeleteAllDocuments { .. } => TaskType::DocumentDeletion,
+                IndexOperation::UpdateSettings { .. } => TaskType::SettingsUpdate,
+            },
+        }
+    }
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::EnumString,
+    strum::IntoStaticStr,
+    strum::VariantNames,
+)]
+#[strum(serialize_all = "camelCase", ascii_case_insensitive)]
+pub enum TaskStatus {
+    Enqueued,
+    Processing,
+    Succeeded,
+    Failed,
+    Canceled,
+}
+
+impl TaskStatus {
+    pub fn is_finished(self) -> bool {
+        !matches!(self, Self::Enqueued | Self::Processing)
+    }
+}
+
+/// The content of a 202 response.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskSummary {
+    pub uid: TaskUid,
+    pub index_uid: Option<String>,
+    pub task_type: TaskType,
+    pub enqueued_at: TimestampMicros,
+}
+
+/// Every task, a canceled one too, reaches its final status when its batch finishes, so that P5
+/// holds for every finished task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Task {
+    pub uid: TaskUid,
+    pub batch_uid: Option<BatchUid>,
+    pub index_uid: Option<Box<str>>,
+    pub task_type: TaskType,
+    pub status: TaskStatus,
+    pub canceled_by: Option<TaskUid>,
+    pub details_json: Option<Box<str>>,
+    pub error: Option<Box<ApiError>>,
+    pub custom_metadata: Option<Box<str>>,
+    pub enqueued_at: TimestampMicros,
+    pub started_at: Option<TimestampMicros>,
+    pub finished_at: Option<TimestampMicros>,
+}
+
+impl Task {
+    /// Overwrites fields of the details with those of the JSON object `patch_json`.
+    pub(crate) fn merge_details(&mut self, patch_json: &str) {
+        let parse_object =
+            |json: &str| serde_json::from_str::<Map<String, Value>>(json).unwrap_or_default();
+        let mut details = self.details_json.as_deref().map(parse_object).unwrap_or_default();
+        details.extend(parse_object(patch_json));
+        self.details_json = Some(Value::Object(details).to_string().as_str().into());
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub uid: BatchUid,
+    pub first_task_uid: TaskUid,
+    pub last_task_uid: TaskUid,
+    pub started_at: TimestampMicros,
+    pub finished_at: Option<TimestampMicros>,
+}
+
+impl TaskState {
+    pub fn get_task(&self, uid: TaskUid) -> Option<&Task> {
+        self.tasks.get(&uid)
+    }
+
+    pub fn get_batch(&self, uid: BatchUid) -> Option<&Batch> {
+        self.batches.get(&uid)
+    }
+
+    /// The tasks of `batch` that were neither deleted nor pruned.
+    pub fn get_batch_tasks(&self, batch: &Batch) -> impl Iterator<Item = &Task> {
+        self.tasks.range(batch.first_task_uid..=batch.last_task_uid).map(|(_, task)| task)
+    }
+
+    /// Removes a task from the history, and its batch with the last task. Replay records stay (I8).
+    pub(crate) fn delete_task(&mut self, uid: TaskUid) {
+        if let Some(batch_uid) = self.tasks.remove(&uid).and_then(|task| task.batch_uid)
+            && self
+                .get_batch(batch_uid)
+                .is_some_and(|batch| self.get_batch_tasks(batch).next().is_none())
+        {
+            self.batches.remove(&batch_uid);
+        }
+    }
+
+    pub(crate) fn prune_history(&mut self, max_task_count: u64) {
+        while self.tasks.len() as u64 > max_task_count
+            && let Some((&uid, task)) = self.tasks.first_key_value()
+            && task.status.is_finished()
+        {
+            self.delete_task(uid);
+        }
+    }
+}

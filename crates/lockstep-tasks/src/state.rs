@@ -1,0 +1,146 @@
+//! The state container: entry dispatch, and conversion to and from storage records.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_types::{
+    AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, TaskUid, TimestampMicros,
+};
+use rangemap::RangeInclusiveSet;
+use serde::{Deserialize, Serialize};
+
+use crate::idempotency::IdempotencyTable;
+use crate::table::{Table, encode_value};
+use crate::{
+    ApiKey, Batch, Command, DecodeError, LogPosition, RecordChange, ReplayBatch, ReplayTask, Reply,
+    Retention, Task,
+};
+
+// The first byte of a record key names its table.
+const HEADER_TAG: u8 = 0;
+const TASK_TAG: u8 = 1;
+const BATCH_TAG: u8 = 2;
+const REPLAY_TASK_TAG: u8 = 3;
+const REPLAY_BATCH_TAG: u8 = 4;
+const IDEMPOTENCY_TAG: u8 = 5;
+const API_KEY_TAG: u8 = 6;
+
+/// State whose size does not grow with the task count, stored as one record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// Term of the last applied entry.
+    pub term: u64,
+    pub last_timestamp: TimestampMicros,
+    pub next_task_uid: TaskUid,
+    pub next_unbatched_task_uid: TaskUid,
+    pub next_batch_uid: BatchUid,
+    pub last_finished_position: Option<AppliedPosition>,
+    pub operator_failed_task_uids: Vec<TaskUid>,
+    /// Payload sequences of `term` that were registered or closed.
+    pub closed_sequences: RangeInclusiveSet<u64>,
+    pub voter_sets: Vec<BTreeSet<NodeId>>,
+    pub intended_voters: Option<BTreeSet<NodeId>>,
+    pub membership_epoch: u64,
+    pub retention: Retention,
+    pub api_key_revision: u64,
+    pub has_created_default_keys: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct TaskState {
+    pub(crate) header: Header,
+    pub(crate) tasks: Table<TaskUid, Task>,
+    pub(crate) batches: Table<BatchUid, Batch>,
+    pub(crate) replay_tasks: Table<TaskUid, ReplayTask>,
+    pub(crate) replay_batches: Table<BatchUid, ReplayBatch>,
+    pub(crate) idempotency: IdempotencyTable,
+    pub(crate) api_keys: Table<String, ApiKey>,
+    /// Derived from `replay_tasks`, like `retained_payload_bytes`.
+    pub(crate) retained_payloads: BTreeMap<PayloadId, PayloadRef>,
+    pub(crate) retained_payload_bytes: u64,
+}
+
+impl TaskState {
+    pub fn apply(&mut self, position: LogPosition, command: Command) -> Reply {
+        self.apply_blank(position);
+        let result = match command {
+            Command::RegisterTask(record) => self.register_task(*record),
+            Command::StartBatch { timestamp, engine_version } => {
+                Ok(self.start_batch(position.index, timestamp, engine_version))
+            }
+            Command::FinishBatch(entry) => self.finish_batches(entry),
+            Command::UpdateRetention(update) => Ok(self.update_retention(update)),
+            Command::PrepareMembership { voters } => {
+                self.set_voters(self.header.voter_sets.clone(), voters);
+                Ok(Reply::Applied)
+            }
+            Command::FailTask { task_uid } => self.fail_task(task_uid),
+            Command::UpdateApiKey { timestamp, change } => self.update_api_key(timestamp, change),
+        };
+        result.unwrap_or_else(Reply::Rejected)
+    }
+
+    /// Applies an entry without a command. A new term closes every earlier term's payload ids (I7).
+    pub fn apply_blank(&mut self, position: LogPosition) {
+        if position.term > self.header.term {
+            self.header.term = position.term;
+            self.header.closed_sequences.clear();
+        }
+    }
+
+    /// The uid of the last registered task.
+    pub fn last_task_uid(&self) -> Option<TaskUid> {
+        self.header.next_task_uid.checked_sub(1)
+    }
+
+    /// The newest timestamp in any applied entry.
+    pub fn last_timestamp(&self) -> TimestampMicros {
+        self.header.last_timestamp
+    }
+
+    /// Clamps an entry's timestamp so that timestamps strictly increase (I2).
+    pub(crate) fn advance_timestamp(&mut self, timestamp: TimestampMicros) -> TimestampMicros {
+        self.header.last_timestamp = timestamp.max(self.header.last_timestamp + 1);
+        self.header.last_timestamp
+    }
+
+    /// Returns the records that changed since the last call. The caller stores them atomically
+    /// with the applied log position.
+    pub fn take_changes(&mut self) -> Vec<RecordChange> {
+        let mut changes =
+            vec![RecordChange { key: vec![HEADER_TAG], value: Some(encode_value(&self.header)) }];
+        self.tasks.drain_changes(TASK_TAG, &mut changes);
+        self.batches.drain_changes(BATCH_TAG, &mut changes);
+        self.replay_tasks.drain_changes(REPLAY_TASK_TAG, &mut changes);
+        self.replay_batches.drain_changes(REPLAY_BATCH_TAG, &mut changes);
+        self.idempotency.records.drain_changes(IDEMPOTENCY_TAG, &mut changes);
+        self.api_keys.drain_changes(API_KEY_TAG, &mut changes);
+        changes
+    }
+
+    /// Rebuilds the state from all stored `(key, value)` records, in any order.
+    pub fn from_records(
+        records: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
+    ) -> Result<Self, DecodeError> {
+        let mut state = Self::default();
+        for (key, value) in records {
+            let value = value.as_ref();
+            match key.as_ref() {
+                [HEADER_TAG] => state.header = postcard::from_bytes(value)?,
+                [TASK_TAG, key @ ..] => state.tasks.load_record(key, value)?,
+                [BATCH_TAG, key @ ..] => state.batches.load_record(key, value)?,
+                [REPLAY_TASK_TAG, key @ ..] => state.replay_tasks.load_record(key, value)?,
+                [REPLAY_BATCH_TAG, key @ ..] => state.replay_batches.load_record(key, value)?,
+                [IDEMPOTENCY_TAG, key @ ..] => state.idempotency.records.load_record(key, value)?,
+                [API_KEY_TAG, key @ ..] => state.api_keys.load_record(key, value)?,
+                key => return Err(DecodeError::Key(key.to_vec())),
+            }
+        }
+        state.idempotency.rebuild_expiry_queues();
+        let payloads: Vec<_> =
+            state.replay_tasks.values().filter_map(|task| task.payload).collect();
+        for payload in payloads {
+            state.retain_payload(payload);
+        }
+        Ok(state)
+    }
+}
