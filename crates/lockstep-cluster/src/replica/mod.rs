@@ -50,7 +50,11 @@ impl Replica {
     /// Waits until the published version includes `task_uid`. Fails with `min_task_not_applied`
     /// after `timeout`, or at once for a uid that disaster recovery skipped. The caller still
     /// compares the version that it loads afterward, because a restore can publish an older one.
-    pub async fn wait_for_task(&self, task_uid: TaskUid, timeout: Duration) -> Result<(), ApiError> {
+    pub async fn wait_for_task(
+        &self,
+        task_uid: TaskUid,
+        timeout: Duration,
+    ) -> Result<(), ApiError> {
         todo!()
     }
 

@@ -1,0 +1,102 @@
+//! The identity, the peers and the tunables of one node.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lockstep_payload::PayloadConfig;
+use lockstep_tasks::DEFAULT_MAX_TASK_HISTORY;
+
+use crate::replica::ReplicaConfig;
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub name: String,
+    /// Holds `raft/`, `tasks/` and `payloads/`. The caller locks it.
+    pub data_directory: PathBuf,
+    /// The peer address of each node by name (`--peers`). Always contains `name`, whose entry is
+    /// the address that other nodes dial.
+    pub peers: BTreeMap<String, String>,
+    /// Peer addresses of a running cluster (`--join`). A node that has any never founds a cluster.
+    pub join_addresses: Vec<String>,
+    /// `false` for a read replica (`--non-voting`).
+    pub is_voting: bool,
+    /// How long a write is retried after its upload, not counting preparation.
+    pub write_timeout: Duration,
+    /// How long a task read waits for the leader before it is answered as stale (I5).
+    pub read_barrier_timeout: Duration,
+    /// How long `cluster remove` and `cluster transfer-leader` wait for their effect.
+    pub membership_timeout: Duration,
+    /// Period of join requests, membership decisions and orphan deletion.
+    pub maintenance_interval: Duration,
+    /// Finished tasks beyond this count are pruned while this node leads.
+    pub max_task_history: u64,
+    pub raft: RaftConfig,
+    pub payload: PayloadConfig,
+    pub replica: ReplicaConfig,
+}
+
+impl ClusterConfig {
+    /// Returns a voter's configuration with default tunables.
+    pub fn new(name: String, data_directory: PathBuf, peers: BTreeMap<String, String>) -> Self {
+        Self {
+            name,
+            data_directory,
+            peers,
+            join_addresses: Vec::new(),
+            is_voting: true,
+            write_timeout: Duration::from_secs(4),
+            read_barrier_timeout: Duration::from_millis(1500),
+            membership_timeout: Duration::from_secs(30),
+            maintenance_interval: Duration::from_millis(200),
+            max_task_history: DEFAULT_MAX_TASK_HISTORY,
+            raft: RaftConfig::default(),
+            payload: PayloadConfig::default(),
+            replica: ReplicaConfig::default(),
+        }
+    }
+
+    /// Returns the address that other nodes dial.
+    pub fn get_own_address(&self) -> &str {
+        &self.peers[&self.name]
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct RaftConfig {
+    pub heartbeat_interval: Duration,
+    /// A follower refuses votes for this long after a heartbeat, and a leader refuses writes once
+    /// no majority has answered for this long. Must exceed the round trip between voters.
+    pub leader_lease: Duration,
+    /// Time without a heartbeat after which a follower campaigns. If the leader's host refuses
+    /// connections, the follower campaigns after `leader_lease` instead.
+    pub election_timeout: Duration,
+    /// Timeout of one Raft message.
+    pub call_timeout: Duration,
+    /// How long a starting node waits for its peers before it trusts its own disk (I12).
+    pub vote_floor_timeout: Duration,
+    /// Period at which the task state is synced. The log covers the entries in between.
+    pub state_sync_interval: Duration,
+    /// Size of one message of a Raft snapshot.
+    pub snapshot_chunk_bytes: usize,
+    /// Page cache size of each of the two redb files.
+    pub store_cache_bytes: usize,
+    /// Size of the file that is deleted when the disk is full, so that the log can still grow.
+    pub reserve_file_bytes: usize,
+}
+
+impl Default for RaftConfig {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(50),
+            leader_lease: Duration::from_millis(250),
+            election_timeout: Duration::from_millis(650),
+            call_timeout: Duration::from_secs(2),
+            vote_floor_timeout: Duration::from_secs(3),
+            state_sync_interval: Duration::from_secs(1),
+            snapshot_chunk_bytes: 1 << 20,
+            store_cache_bytes: 16 << 20,
+            reserve_file_bytes: 16 << 20,
+        }
+    }
+}

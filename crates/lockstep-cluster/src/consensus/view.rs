@@ -1,0 +1,73 @@
+//! A node's knowledge of leadership and membership, free of Raft library types.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// A member's record in the Raft membership.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub address: String,
+    /// Whether the member asks to vote. [`ClusterView::is_voter`] tells whether it does.
+    pub is_voting: bool,
+    /// The names that the member would found a cluster with if its disk were empty (I10). `None`
+    /// if it uses `--join`.
+    pub founding_peers: Option<BTreeSet<String>>,
+    /// The newest engine version that the member implements.
+    pub engine_version: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Role {
+    Leader,
+    Follower,
+    Candidate,
+    #[default]
+    Learner,
+}
+
+/// Leadership and membership as this node sees them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ClusterView {
+    /// This node's Raft id. It changes when the node rejoins after a rollback (I12).
+    pub node_id: NodeId,
+    pub role: Role,
+    pub term: u64,
+    /// The leader of `term`. `None` also when it has not been heard from for an election timeout,
+    /// or when this node leads and no majority has answered for that long.
+    pub leader_id: Option<NodeId>,
+    /// Voters and learners of the newest membership entry in the log. Two ids share a name while
+    /// one replaces the other (I11). Lacks `node_id` until this node has joined.
+    pub members: BTreeMap<NodeId, Member>,
+    /// One set, or two during a joint configuration.
+    pub voter_sets: Vec<BTreeSet<NodeId>>,
+}
+
+impl ClusterView {
+    /// Returns the term if this node is its leader.
+    pub fn get_leading_term(&self) -> Option<u64> {
+        (self.role == Role::Leader).then_some(self.term)
+    }
+
+    pub fn get_leader(&self) -> Option<&Member> {
+        self.members.get(&self.leader_id?)
+    }
+
+    pub fn is_voter(&self, node_id: NodeId) -> bool {
+        self.voter_sets.iter().any(|voters| voters.contains(&node_id))
+    }
+}
+
+/// Positions in this node's Raft log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct LogStatus {
+    pub last_index: Option<u64>,
+    pub applied_index: Option<u64>,
+    /// The last entry that the task state on disk includes.
+    pub synced_index: Option<u64>,
+    pub purged_index: Option<u64>,
+}
