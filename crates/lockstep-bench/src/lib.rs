@@ -1,1 +1,13 @@
-//! Reference workload generator and load driver.
+//! The reference workload, and an open-loop load driver that checks every answer against a model.
+
+pub mod audit;
+pub mod capacity;
+pub mod check;
+pub mod driver;
+pub mod load;
+pub mod local_cluster;
+pub mod model;
+pub mod opensearch;
+pub mod report;
+pub mod target;
+pub mod workload;

@@ -1,0 +1,64 @@
+//! The search for the highest rate at which the 99th percentile stays within its limit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use crate::driver::Driver;
+use crate::report::Report;
+
+pub const P99_LIMIT_MS: f64 = 20.0;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct CapacityOptions {
+    /// Searches per second per core in the first step. Later steps double or halve it, then bisect.
+    #[arg(long, default_value_t = 2000.0)]
+    pub initial_rate_per_core: f64,
+    #[arg(long, default_value_t = 6)]
+    pub steps: u32,
+    /// Length of each step. Every step contains one bulk task.
+    #[arg(long, default_value_t = 20)]
+    pub step_seconds: u64,
+    #[arg(long, default_value_t = 5)]
+    pub warmup_seconds: u64,
+}
+
+/// Prints each step, the report of the best step, and the headline figure last.
+pub async fn measure_capacity(
+    driver: &Arc<Driver>,
+    options: &CapacityOptions,
+    core_count: usize,
+) -> Result<()> {
+    let mut rate = options.initial_rate_per_core * core_count as f64;
+    let warmup = driver.run_warmup(rate, Duration::from_secs(options.warmup_seconds)).await?;
+    ensure!(warmup.wrong_answers.is_empty(), "{warmup}");
+    let mut best: Option<(f64, Report)> = None;
+    let mut failed_rate = None;
+    for _ in 0..options.steps {
+        let report = driver.run_workload(rate, Duration::from_secs(options.step_seconds)).await?;
+        ensure!(report.wrong_answers.is_empty(), "{report}");
+        let [p50, p99] = [0.5, 0.99].map(|quantile| report.get_search_quantile_ms(quantile));
+        println!(
+            "{rate:.0} searches/s offered: p50 {p50:.1} ms, p99 {p99:.1} ms, {} failed",
+            report.count_failed_searches()
+        );
+        if p99 <= P99_LIMIT_MS {
+            best = Some((rate, report));
+        } else {
+            failed_rate = Some(rate);
+        }
+        rate = match (&best, failed_rate) {
+            (Some((passed_rate, _)), Some(failed_rate)) => (passed_rate + failed_rate) / 2.0,
+            (Some(_), None) => rate * 2.0,
+            (None, _) => rate / 2.0,
+        };
+    }
+    let report = best.map(|(_, report)| report).unwrap_or_default();
+    let rate_per_core =
+        report.correct_count as f64 / options.step_seconds as f64 / core_count as f64;
+    println!(
+        "{report}\n{rate_per_core:.0} correct searches/s per core at p99 <= {P99_LIMIT_MS} ms"
+    );
+    Ok(())
+}

@@ -1,0 +1,261 @@
+//! The open-loop driver. Requests are sent on a Poisson schedule whether or not earlier ones have
+//! been answered, and latency runs from the scheduled time.
+
+mod searches;
+mod updates;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
+
+use crate::audit::audit_answer;
+use crate::model::Model;
+use crate::report::Report;
+use crate::target::{Engine, Target};
+use crate::workload::{Catalog, Random};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct DriverOptions {
+    #[arg(long, default_value_t = 400.0)]
+    pub tasks_per_minute: f64,
+    /// Size of each bulk task; 0 sends none. Documents and price lists alternate.
+    #[arg(long, default_value_t = 300)]
+    pub bulk_megabytes: u64,
+    /// Seconds between bulk tasks. The first starts a tenth into the interval or the run.
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u64).range(1..))]
+    pub bulk_interval: u64,
+    /// Answers per run that are also checked against a scan of the whole index.
+    #[arg(long, default_value_t = 24)]
+    pub audits: u64,
+    /// Threads that send and check searches [default: the available cores].
+    #[arg(long)]
+    pub threads: Option<std::num::NonZeroUsize>,
+    /// Number of cooperating drivers. Each takes a disjoint set of indexes, with its share of the rates.
+    #[arg(long, default_value_t = 1)]
+    pub driver_count: usize,
+    #[arg(long, default_value_t = 0)]
+    pub driver_index: usize,
+    /// Keeps the acknowledged updates, so that a later run can check the same cluster.
+    #[arg(long)]
+    pub model_file: Option<PathBuf>,
+}
+
+struct OwnedIndex {
+    index: u64,
+    size: u64,
+    cumulative_weight: f64,
+}
+
+pub struct Driver {
+    pub target: Target,
+    options: DriverOptions,
+    catalog: Catalog,
+    model: RwLock<Model>,
+    indexes: Vec<OwnedIndex>,
+    last_update_number: AtomicU64,
+    bulk_count: AtomicU64,
+    /// The newest acknowledged small task; 0 before the first.
+    recent_task_uid: AtomicU64,
+}
+
+/// One run's time span and shared results.
+struct Run {
+    driver: Arc<Driver>,
+    /// Distinguishes the searches and schedules of successive runs.
+    key: u64,
+    start: Instant,
+    duration: Duration,
+    report: Mutex<Report>,
+}
+
+impl Run {
+    /// Yields the send times of a Poisson process.
+    fn generate_schedule(
+        &self,
+        stream: u64,
+        rate_per_second: f64,
+    ) -> impl Iterator<Item = Instant> {
+        let mut random = Random::from_key(&[self.key, stream]);
+        let mut offset = 0.0;
+        std::iter::from_fn(move || {
+            offset -= (1.0 - random.sample_fraction()).ln() / rate_per_second;
+            (offset < self.duration.as_secs_f64())
+                .then(|| self.start + Duration::from_secs_f64(offset))
+        })
+    }
+
+    async fn monitor_nodes(self: Arc<Self>) {
+        let target = &self.driver.target;
+        if target.options.engine != Engine::Lockstep {
+            return;
+        }
+        loop {
+            let offset = self.start.elapsed().as_secs();
+            let checks = (0..target.options.urls.len()).map(|node| {
+                futures::future::join(
+                    target.check_health(node),
+                    target.fetch_applied_task_uid(node),
+                )
+            });
+            let nodes = futures::future::join_all(checks).await;
+            self.report.lock().seconds.entry(offset).or_default().nodes = nodes;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+}
+
+impl Driver {
+    pub fn new(target: Target, catalog: Catalog, options: DriverOptions) -> Result<Arc<Self>> {
+        let DriverOptions { driver_index, driver_count, .. } = options;
+        ensure!(
+            driver_index < driver_count && driver_count as u64 <= catalog.index_count,
+            "expected --driver-index {driver_index} < --driver-count {driver_count} <= --indexes {}",
+            catalog.index_count
+        );
+        let mut driver_weights = vec![0.0_f64; driver_count];
+        let mut indexes = Vec::new();
+        for index in 0..catalog.index_count {
+            let owner = (0..driver_count)
+                .min_by(|left, right| driver_weights[*left].total_cmp(&driver_weights[*right]))
+                .unwrap_or(0);
+            driver_weights[owner] += catalog.compute_index_weight(index);
+            if owner == driver_index {
+                indexes.push(OwnedIndex {
+                    index,
+                    size: catalog.compute_index_size(index),
+                    cumulative_weight: driver_weights[owner],
+                });
+            }
+        }
+        let model = match &options.model_file {
+            Some(path) => Model::load_file(catalog, path)?,
+            None => Model::new(catalog),
+        };
+        let last_update_number = model.get_last_update_number().into();
+        Ok(Arc::new(Self {
+            target,
+            options,
+            catalog,
+            model: model.into(),
+            indexes,
+            last_update_number,
+            bulk_count: 0.into(),
+            recent_task_uid: 0.into(),
+        }))
+    }
+
+    /// This driver's fraction of the total rates.
+    fn get_share(&self) -> f64 {
+        self.indexes.last().map_or(0.0, |index| index.cumulative_weight)
+    }
+
+    fn sample_index(&self, random: &mut Random) -> &OwnedIndex {
+        let weight = random.sample_fraction() * self.get_share();
+        &self.indexes[self.indexes.partition_point(|index| index.cumulative_weight < weight)]
+    }
+
+    fn allocate_update_number(&self) -> u64 {
+        self.last_update_number.fetch_add(1, Relaxed) + 1
+    }
+
+    /// Sends searches only, to fill caches and open connections.
+    pub async fn run_warmup(
+        self: &Arc<Self>,
+        searches_per_second: f64,
+        duration: Duration,
+    ) -> Result<Report> {
+        self.execute_run(searches_per_second, duration, true).await
+    }
+
+    pub async fn run_workload(
+        self: &Arc<Self>,
+        searches_per_second: f64,
+        duration: Duration,
+    ) -> Result<Report> {
+        self.execute_run(searches_per_second, duration, false).await
+    }
+
+    async fn execute_run(
+        self: &Arc<Self>,
+        searches_per_second: f64,
+        duration: Duration,
+        is_warmup: bool,
+    ) -> Result<Report> {
+        let report = Report {
+            start_unix_seconds: std::time::UNIX_EPOCH.elapsed()?.as_secs(),
+            ..Report::default()
+        };
+        let run = Arc::new(Run {
+            driver: self.clone(),
+            key: Random::from_key(&[
+                self.catalog.seed,
+                self.options.driver_index as u64,
+                self.allocate_update_number(),
+            ])
+            .next_u64(),
+            start: Instant::now() + Duration::from_millis(200),
+            duration,
+            report: report.into(),
+        });
+        let monitor = tokio::spawn(run.clone().monitor_nodes());
+        let thread_count =
+            self.options.threads.unwrap_or(std::thread::available_parallelism()?).get();
+        let rate = searches_per_second * self.get_share();
+        let audit_probability = if is_warmup || self.target.options.engine != Engine::Lockstep {
+            0.0
+        } else {
+            self.options.audits as f64 / (rate * duration.as_secs_f64())
+        };
+        let threads: Vec<_> = (0..thread_count as u64)
+            .map(|thread| {
+                let run = run.clone();
+                tokio::task::spawn_blocking(move || {
+                    searches::send_searches(
+                        run,
+                        thread,
+                        rate / thread_count as f64,
+                        audit_probability,
+                    )
+                })
+            })
+            .collect();
+        let update_result = if is_warmup { Ok(()) } else { updates::send_updates(&run).await };
+        let thread_results = futures::future::try_join_all(threads).await?;
+        monitor.abort();
+        let model = self.model.read();
+        if let Some(path) = &self.options.model_file {
+            model.save_file(path)?;
+        }
+        update_result?;
+
+        let mut report = std::mem::take(&mut *run.report.lock());
+        for results in thread_results {
+            let results = results?;
+            report.merge_searches(results.report);
+            for exchange in results.deferred {
+                let result = exchange.check(&self.target, &model).and_then(|answer| {
+                    if exchange.is_audited {
+                        audit_answer(&model, &exchange.search, &answer)
+                    } else {
+                        Ok(())
+                    }
+                });
+                report.audited_count += u64::from(exchange.is_audited);
+                match result {
+                    Ok(()) => report.correct_count += 1,
+                    Err(error) => report.wrong_answers.push(format!(
+                        "wrong answer to {} in index {}: {error:#}",
+                        exchange.search.to_request(),
+                        exchange.search.index
+                    )),
+                }
+            }
+        }
+        Ok(report)
+    }
+}

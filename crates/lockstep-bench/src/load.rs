@@ -1,0 +1,90 @@
+//! The initial load of the catalog, and timing of single bulk tasks on an idle system.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt};
+use reqwest::Method;
+
+use crate::opensearch;
+use crate::target::{Engine, Target, send_request};
+use crate::workload::{Catalog, Change, IdSet, Update, UpdateSize};
+
+/// About 300 MB of JSON.
+const DOCUMENTS_PER_TASK: u64 = 750_000;
+const CONCURRENT_TASK_COUNT: usize = 2;
+
+pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
+    let start_time = Instant::now();
+    let is_opensearch = target.options.engine == Engine::Opensearch;
+    let mut updates = Vec::new();
+    for index in 0..catalog.index_count {
+        let uid = Catalog::get_index_uid(index);
+        if is_opensearch {
+            send_request(
+                target
+                    .build_request(0, Method::PUT, &format!("/{uid}"))
+                    .body(opensearch::build_index_definition().to_string()),
+            )
+            .await?;
+        } else {
+            let settings = Catalog::build_settings().to_string().into();
+            let task_uid = target
+                .submit_task(0, Method::PATCH, &format!("/indexes/{uid}/settings"), &uid, settings)
+                .await?;
+            target.wait_for_success(task_uid).await?;
+        }
+        let size = catalog.compute_index_size(index);
+        updates.extend((0..size).step_by(DOCUMENTS_PER_TASK as usize).map(|start| {
+            let ids =
+                IdSet::Range { start, stride: 1, count: DOCUMENTS_PER_TASK.min(size - start) };
+            Update { number: 0, index, size: UpdateSize::Bulk, change: Change::Write, ids }
+        }));
+    }
+    let uploads = futures::stream::iter(updates).map(|update| async move {
+        let bodies = target.encode_update(catalog, &update).await?;
+        let size_bytes: usize = bodies.iter().map(|body| body.len()).sum();
+        let task_uid = target.send_update(&update, bodies).await?;
+        if !is_opensearch {
+            target.wait_for_success(task_uid).await?;
+        }
+        anyhow::Ok(size_bytes)
+    });
+    let sizes: Vec<_> = uploads.buffer_unordered(CONCURRENT_TASK_COUNT).try_collect().await?;
+    let megabytes = sizes.iter().sum::<usize>() / 1_000_000;
+    println!(
+        "loaded {} documents ({megabytes} MB) in {:.1} s",
+        catalog.document_count,
+        start_time.elapsed().as_secs_f64()
+    );
+    if is_opensearch {
+        send_request(target.build_request(
+            0,
+            Method::POST,
+            "/parts-*/_forcemerge?max_num_segments=1",
+        ))
+        .await?;
+    }
+    Ok(())
+}
+
+/// Times 200,000 price changes and 300 MB of documents in the largest index, three times each.
+pub async fn time_bulk_tasks(target: &Target, catalog: Catalog) -> Result<()> {
+    let first_number = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    for (number, (change, size_bytes)) in
+        (first_number..).zip([(Change::Price, 8_000_000), (Change::Write, 300_000_000)].repeat(3))
+    {
+        let update = catalog.generate_bulk_update(0, number, change, size_bytes);
+        let bodies = target.encode_update(catalog, &update).await?;
+        let start_time = Instant::now();
+        let task_uid = target.send_update(&update, bodies).await?;
+        target.wait_until_visible(0, task_uid).await?;
+        println!(
+            "{change:?} of {} documents: first byte to visible in {:.3} s",
+            update.ids.iter().count(),
+            start_time.elapsed().as_secs_f64()
+        );
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! The `lockstep-bench` command line.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use lockstep_bench::capacity::{CapacityOptions, measure_capacity};
+use lockstep_bench::driver::{Driver, DriverOptions};
+use lockstep_bench::load::{load_catalog, time_bulk_tasks};
+use lockstep_bench::local_cluster::{LocalCluster, LocalClusterOptions};
+use lockstep_bench::target::{Target, TargetOptions};
+use lockstep_bench::workload::{Catalog, Revision};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(clap::Args)]
+struct RemoteCatalog {
+    #[command(flatten)]
+    catalog: Catalog,
+    #[command(flatten)]
+    target: TargetOptions,
+}
+
+/// Generates the reference workload and drives it against Lockstep, Meilisearch or OpenSearch.
+#[derive(Parser)]
+enum Command {
+    /// Start a local cluster, load it, and find its searches/s per core at p99 <= 20 ms.
+    MainJob {
+        #[command(flatten)]
+        catalog: Catalog,
+        #[command(flatten)]
+        cluster: LocalClusterOptions,
+        #[command(flatten)]
+        driver: DriverOptions,
+        #[command(flatten)]
+        capacity: CapacityOptions,
+    },
+    /// Print the largest index's documents as NDJSON.
+    Generate {
+        #[command(flatten)]
+        catalog: Catalog,
+        /// Print this many search requests instead.
+        #[arg(long)]
+        searches: Option<u64>,
+        /// Print the index settings instead.
+        #[arg(long, conflicts_with = "searches")]
+        settings: bool,
+    },
+    /// Load the catalog into a running, empty system.
+    Load(RemoteCatalog),
+    /// Time bulk tasks on a loaded system. Its answers cannot be checked afterward.
+    Bulk(RemoteCatalog),
+    /// Run the workload at a fixed rate against a loaded system.
+    Run {
+        #[command(flatten)]
+        remote: RemoteCatalog,
+        #[command(flatten)]
+        driver: DriverOptions,
+        /// Searches per second, over all drivers.
+        #[arg(long, default_value_t = 12_000)]
+        rate: u32,
+        #[arg(long, default_value_t = 60)]
+        seconds: u64,
+        /// Write per-second latency and replica lag to this CSV file.
+        #[arg(long)]
+        timeline: Option<PathBuf>,
+    },
+    /// Find a loaded system's searches/s per core at p99 <= 20 ms.
+    Capacity {
+        #[command(flatten)]
+        remote: RemoteCatalog,
+        #[command(flatten)]
+        driver: DriverOptions,
+        #[command(flatten)]
+        capacity: CapacityOptions,
+        /// Core count of all nodes together.
+        #[arg(long)]
+        cores: usize,
+    },
+}
+
+fn print_workload(catalog: Catalog, search_count: Option<u64>) -> Result<()> {
+    let mut output = std::io::BufWriter::new(std::io::stdout().lock());
+    let size = catalog.compute_index_size(0);
+    let mut line = Vec::new();
+    for number in 0..search_count.unwrap_or(size) {
+        line.clear();
+        match search_count {
+            Some(_) => serde_json::to_writer(
+                &mut line,
+                &catalog.generate_search(0, size, number).to_request(),
+            )?,
+            None => catalog.generate_part(0, number, Revision::default()).write_json(&mut line),
+        }
+        line.push(b'\n');
+        output.write_all(&line)?;
+    }
+    Ok(output.flush()?)
+}
+
+fn block_on(future: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_all()
+        .build()?
+        .block_on(future)
+}
+
+fn main() -> Result<()> {
+    // SAFETY: no other thread exists yet. Capturing a backtrace for every refused search would
+    // make the driver the bottleneck under overload.
+    unsafe { std::env::set_var("RUST_LIB_BACKTRACE", "0") };
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    match Command::parse() {
+        Command::MainJob { catalog, cluster, driver, capacity } => {
+            let core_count = cluster.nodes * cluster.cores_per_node;
+            let cluster = LocalCluster::start(&cluster)?;
+            block_on(async {
+                let target = cluster.connect().await?;
+                load_catalog(&target, catalog).await?;
+                measure_capacity(&Driver::new(target, catalog, driver)?, &capacity, core_count)
+                    .await
+            })
+        }
+        Command::Generate { settings: true, .. } => {
+            Ok(writeln!(std::io::stdout(), "{}", Catalog::build_settings())?)
+        }
+        Command::Generate { catalog, searches, .. } => print_workload(catalog, searches),
+        Command::Load(remote) => {
+            block_on(load_catalog(&Target::new(remote.target), remote.catalog))
+        }
+        Command::Bulk(remote) => {
+            block_on(time_bulk_tasks(&Target::new(remote.target), remote.catalog))
+        }
+        Command::Run { remote, driver, rate, seconds, timeline } => block_on(async {
+            let node_count = remote.target.urls.len();
+            let driver = Driver::new(Target::new(remote.target), remote.catalog, driver)?;
+            let report = driver.run_workload(rate.into(), Duration::from_secs(seconds)).await?;
+            if let Some(path) = timeline {
+                std::fs::write(path, report.format_timeline(node_count)?)?;
+            }
+            let correct_rate = report.correct_count as f64 / seconds as f64;
+            println!(
+                "{report}\n{correct_rate:.0} correct searches/s at p99 {:.1} ms",
+                report.get_search_quantile_ms(0.99)
+            );
+            ensure!(
+                report.wrong_answers.is_empty(),
+                "{} answers were wrong",
+                report.wrong_answers.len()
+            );
+            Ok(())
+        }),
+        Command::Capacity { remote, driver, capacity, cores } => {
+            let driver = Driver::new(Target::new(remote.target), remote.catalog, driver)?;
+            block_on(measure_capacity(&driver, &capacity, cores))
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! The HTTP client of the system under test, with health checks and failover.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use reqwest::{Method, RequestBuilder, StatusCode};
+use serde_json::Value;
+
+use crate::check::Answer;
+use crate::opensearch;
+use crate::workload::{Catalog, Change, Search, Update};
+
+const SEARCH_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
+const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(900);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Engine {
+    Lockstep,
+    Meilisearch,
+    Opensearch,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct TargetOptions {
+    /// Base URLs of the nodes, separated by commas.
+    #[arg(long, value_delimiter = ',', default_value = "http://127.0.0.1:7700")]
+    pub urls: Vec<String>,
+    #[arg(long, env = "LOCKSTEP_MASTER_KEY", hide_env_values = true)]
+    pub master_key: Option<String>,
+    #[arg(long, value_enum, default_value = "lockstep")]
+    pub engine: Engine,
+}
+
+#[derive(Clone)]
+pub struct Target {
+    pub options: Arc<TargetOptions>,
+    is_healthy: Arc<[AtomicBool]>,
+    client: reqwest::Client,
+}
+
+#[derive(Debug)]
+struct StatusError(StatusCode, Bytes);
+
+impl std::fmt::Display for StatusError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}: {}", self.0, String::from_utf8_lossy(&self.1))
+    }
+}
+
+/// Returns the body of a successful response.
+pub async fn send_request(request: RequestBuilder) -> Result<Bytes> {
+    let response = request.send().await?;
+    let status = response.status();
+    let body = response.bytes().await?;
+    ensure!(status.is_success(), StatusError(status, body));
+    Ok(body)
+}
+
+pub async fn fetch_json(request: RequestBuilder) -> Result<Value> {
+    Ok(serde_json::from_slice(&send_request(request).await?)?)
+}
+
+fn build_client() -> reqwest::Client {
+    reqwest::Client::builder()
+        .no_proxy()
+        .connect_timeout(Duration::from_secs(1))
+        .build()
+        .expect("the client options are valid")
+}
+
+impl Target {
+    pub fn new(options: TargetOptions) -> Self {
+        let is_healthy = options.urls.iter().map(|_| AtomicBool::new(true)).collect();
+        Self { options: Arc::new(options), is_healthy, client: build_client() }
+    }
+
+    /// Shares the health state but not the connections, for use on another thread.
+    pub fn with_new_connections(&self) -> Self {
+        Self { client: build_client(), ..self.clone() }
+    }
+
+    pub fn build_request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
+        let request = self
+            .client
+            .request(method, format!("{}{path}", self.options.urls[node]))
+            .header("content-type", "application/json");
+        match &self.options.master_key {
+            Some(key) => request.bearer_auth(key),
+            None => request,
+        }
+    }
+
+    /// Distributes consecutive numbers over the healthy nodes, or over all when none is healthy.
+    fn select_node(&self, number: u64) -> usize {
+        let node_count = self.is_healthy.len();
+        let mut healthy_nodes = (0..node_count).filter(|node| self.is_healthy[*node].load(Relaxed));
+        let healthy_count = healthy_nodes.clone().count().max(1);
+        healthy_nodes.nth(number as usize % healthy_count).unwrap_or(number as usize % node_count)
+    }
+
+    /// Checks a Lockstep node as a load balancer does, and returns whether it is fresh.
+    pub async fn check_health(&self, node: usize) -> bool {
+        let is_fresh = send_request(
+            self.build_request(node, Method::GET, "/health/fresh").timeout(HEALTH_TIMEOUT),
+        )
+        .await
+        .is_ok();
+        self.is_healthy[node].store(is_fresh, Relaxed);
+        is_fresh
+    }
+
+    pub async fn fetch_applied_task_uid(&self, node: usize) -> Option<u64> {
+        let request =
+            self.build_request(node, Method::GET, "/cluster/digest").timeout(HEALTH_TIMEOUT);
+        fetch_json(request).await.ok()?["lastAppliedTaskUid"].as_u64()
+    }
+
+    /// Sends a search, and once more to another node if the first attempt fails.
+    pub async fn send_search(
+        &self,
+        number: u64,
+        search: &Search,
+        min_task_uid: Option<u64>,
+    ) -> Result<Bytes> {
+        let index_uid = Catalog::get_index_uid(search.index);
+        let (path, mut body) = match self.options.engine {
+            Engine::Opensearch => {
+                (format!("/{index_uid}/_search"), opensearch::build_search_request(search))
+            }
+            _ => (format!("/indexes/{index_uid}/search"), search.to_request()),
+        };
+        if let Some(uid) = min_task_uid {
+            body["minTaskUid"] = uid.into();
+        }
+        let body = Bytes::from(serde_json::to_vec(&body)?);
+        let send_to = |node| {
+            send_request(
+                self.build_request(node, Method::POST, &path)
+                    .body(body.clone())
+                    .timeout(SEARCH_ATTEMPT_TIMEOUT),
+            )
+        };
+        let node = self.select_node(number);
+        let result = send_to(node).await;
+        if result.is_err()
+            && let Some(other) =
+                (1..3).map(|step| self.select_node(number + step)).find(|other| *other != node)
+        {
+            return send_to(other).await;
+        }
+        result
+    }
+
+    pub fn parse_answer<'a>(&self, body: &'a [u8]) -> Result<Answer<'a>> {
+        if self.options.engine == Engine::Opensearch {
+            return opensearch::parse_answer(body);
+        }
+        let answer: Answer = serde_json::from_str(std::str::from_utf8(body)?)?;
+        ensure!(
+            self.options.engine != Engine::Lockstep || answer.last_applied_task_uid.is_some(),
+            "the answer has no lastAppliedTaskUid"
+        );
+        Ok(answer)
+    }
+
+    /// Generates the request bodies of `update` on a blocking thread.
+    pub async fn encode_update(&self, catalog: Catalog, update: &Update) -> Result<Vec<Bytes>> {
+        let (engine, update) = (self.options.engine, update.clone());
+        let bodies = tokio::task::spawn_blocking(move || match engine {
+            Engine::Opensearch => opensearch::encode_update(&catalog, &update),
+            _ => vec![catalog.encode_update(&update)],
+        });
+        Ok(bodies.await?.into_iter().map(Bytes::from).collect())
+    }
+
+    /// Sends an update until it is acknowledged, and returns its task uid. OpenSearch has no tasks:
+    /// the call returns the update's number once the update is visible.
+    pub async fn send_update(&self, update: &Update, bodies: Vec<Bytes>) -> Result<u64> {
+        let index_uid = Catalog::get_index_uid(update.index);
+        if self.options.engine == Engine::Opensearch {
+            let path = format!("/{index_uid}/_bulk?refresh=wait_for&filter_path=errors");
+            let requests: Vec<_> = bodies
+                .into_iter()
+                .map(|body| send_request(self.build_request(0, Method::POST, &path).body(body)))
+                .collect();
+            futures::stream::iter(requests).buffer_unordered(8).try_collect::<Vec<_>>().await?;
+            return Ok(update.number);
+        }
+        let (method, suffix) = match update.change {
+            Change::Write => (Method::POST, "?primaryKey=id"),
+            Change::Price => (Method::PUT, "?skipCreation=true"),
+            Change::Delete => (Method::POST, "/delete-batch"),
+        };
+        let path = format!("/indexes/{index_uid}/documents{suffix}");
+        let key =
+            format!("{index_uid}-{}-{}", update.number, update.ids.iter().next().unwrap_or(0));
+        self.submit_task(update.number, method, &path, &key, bodies[0].clone()).await
+    }
+
+    /// Retries on successive nodes with one idempotency key, and returns the task uid.
+    pub async fn submit_task(
+        &self,
+        mut number: u64,
+        method: Method,
+        path: &str,
+        key: &str,
+        body: Bytes,
+    ) -> Result<u64> {
+        let deadline = Instant::now() + WRITE_TIMEOUT;
+        let attempt_timeout = Duration::from_secs(10 + body.len() as u64 / 1_000_000);
+        loop {
+            let request = self.build_request(self.select_node(number), method.clone(), path);
+            match fetch_json(
+                request.header("idempotency-key", key).timeout(attempt_timeout).body(body.clone()),
+            )
+            .await
+            {
+                Ok(summary) => {
+                    return summary["taskUid"].as_u64().context("the response has no taskUid");
+                }
+                Err(error) => {
+                    let is_permanent =
+                        error.downcast_ref().is_some_and(|StatusError(status, _)| {
+                            status.is_client_error() && *status != StatusCode::TOO_MANY_REQUESTS
+                        });
+                    if is_permanent || Instant::now() > deadline {
+                        return Err(error.context(format!("{method} {path} failed")));
+                    }
+                }
+            }
+            number += 1;
+            tokio::time::sleep(attempt_timeout / 200).await;
+        }
+    }
+
+    /// Waits until searches on every healthy node reflect the task.
+    pub async fn wait_until_visible(&self, index: u64, task_uid: u64) -> Result<()> {
+        match self.options.engine {
+            Engine::Opensearch => Ok(()),
+            Engine::Meilisearch => self.wait_for_success(task_uid).await,
+            Engine::Lockstep => {
+                let path = &format!(
+                    "/indexes/{}/search?limit=0&minTaskUid={task_uid}",
+                    Catalog::get_index_uid(index)
+                );
+                let waits = (0..self.is_healthy.len()).map(|node| async move {
+                    let build_probe = || {
+                        self.build_request(node, Method::GET, path)
+                            .header("lockstep-read", "local")
+                            .timeout(SEARCH_ATTEMPT_TIMEOUT)
+                    };
+                    while self.is_healthy[node].load(Relaxed)
+                        && send_request(build_probe()).await.is_err()
+                    {
+                        tokio::time::sleep(Duration::from_millis(10)).await;
+                    }
+                });
+                tokio::time::timeout(WRITE_TIMEOUT, futures::future::join_all(waits))
+                    .await
+                    .with_context(|| format!("task {task_uid} did not become visible"))?;
+                Ok(())
+            }
+        }
+    }
+
+    pub async fn wait_for_success(&self, task_uid: u64) -> Result<()> {
+        let start = Instant::now();
+        while start.elapsed() < WRITE_TIMEOUT {
+            let task = fetch_json(self.build_request(
+                self.select_node(task_uid),
+                Method::GET,
+                &format!("/tasks/{task_uid}"),
+            ))
+            .await?;
+            match task["status"].as_str() {
+                Some("succeeded") => return Ok(()),
+                Some("enqueued" | "processing") => {
+                    tokio::time::sleep(Duration::from_millis(10) + start.elapsed() / 50).await
+                }
+                _ => bail!("task {task_uid} did not succeed: {task}"),
+            }
+        }
+        bail!("task {task_uid} did not finish within {WRITE_TIMEOUT:?}")
+    }
+}
