@@ -1,8 +1,23 @@
 //! The production implementations of the runtime interfaces.
 
-use std::io;
+mod client;
+mod connection;
+mod disk;
+mod server;
+mod tls;
 
-use crate::Runtime;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+pub use disk::SystemDisk;
+use lockstep_types::TimestampMicros;
+use rustix::time::ClockId;
+
+use crate::{BlockingExecutor, Clock, Priority, Random, Runtime};
+
+/// Far above the number of jobs that a node runs at once, so that no job waits for a thread.
+const MAX_BLOCKING_THREADS: usize = 2048;
 
 /// Creates the runtime of a real node, inside the tokio runtime that will drive its sockets.
 ///
@@ -12,6 +27,89 @@ pub fn create_runtime(
     listener: std::net::TcpListener,
     cluster_secret: Option<&str>,
 ) -> io::Result<Runtime> {
-    let _ = (listener, cluster_secret);
-    todo!()
+    let tls = cluster_secret.map(tls::PeerTls::derive).transpose().map_err(io::Error::other)?;
+    let server = server::Server::start(listener, tls.clone())?;
+    Ok(Runtime {
+        clock: Arc::new(SystemClock),
+        random: Arc::new(SystemRandom),
+        disk: Arc::new(SystemDisk),
+        network: Arc::new(client::TcpNetwork::new(server, tls)),
+        executor: Arc::new(SystemExecutor {
+            foreground: ThreadPool::new("foreground", || {})?,
+            background: ThreadPool::new("background", lower_thread_priority)?,
+        }),
+    })
+}
+
+struct SystemClock;
+
+impl Clock for SystemClock {
+    fn get_wall_time_micros(&self) -> TimestampMicros {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+    }
+
+    fn get_boot_time(&self) -> Duration {
+        #[cfg(target_os = "linux")]
+        let time = rustix::time::clock_gettime(ClockId::Boottime);
+        #[cfg(not(target_os = "linux"))]
+        let time = rustix::time::clock_gettime(ClockId::Monotonic);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+}
+
+struct SystemRandom;
+
+impl Random for SystemRandom {
+    fn generate_u64(&self) -> u64 {
+        rand::random()
+    }
+}
+
+struct SystemExecutor {
+    foreground: ThreadPool,
+    background: ThreadPool,
+}
+
+impl BlockingExecutor for SystemExecutor {
+    fn spawn_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>) {
+        let pool = match priority {
+            Priority::Foreground => &self.foreground,
+            Priority::Background => &self.background,
+        };
+        if let Some(runtime) = &pool.0 {
+            runtime.spawn_blocking(job);
+        }
+    }
+}
+
+/// A tokio runtime of which only the blocking pool is used. Each priority has its own, because an
+/// unprivileged thread cannot raise its priority again.
+struct ThreadPool(Option<tokio::runtime::Runtime>);
+
+impl ThreadPool {
+    fn new(thread_name: &str, on_thread_start: fn()) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .thread_name(thread_name)
+            .on_thread_start(on_thread_start)
+            .max_blocking_threads(MAX_BLOCKING_THREADS)
+            .build()?;
+        Ok(Self(Some(runtime)))
+    }
+}
+
+impl Drop for ThreadPool {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Niceness 10 leaves a thread a tenth of a contended core: it yields to searches and still makes
+/// progress. Only Linux has a niceness for each thread.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(10) {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
 }

@@ -1,0 +1,116 @@
+//! The operating system's file system.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use lockstep_types::SharedBytes;
+
+use crate::disk::get_parent_directory;
+use crate::{Disk, DiskFile, DiskSpace, OpenMode};
+
+pub struct SystemDisk;
+
+impl Disk for SystemDisk {
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>> {
+        let file = File::options()
+            .read(true)
+            .write(mode != OpenMode::Read)
+            .create(mode == OpenMode::OpenOrCreate)
+            .create_new(mode == OpenMode::CreateNew)
+            .open(path)?;
+        Ok(Arc::new(SystemFile(file)))
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let parent = get_parent_directory(path);
+        if !parent.try_exists()? {
+            self.create_directory(parent)?;
+        }
+        fs::create_dir_all(path)?;
+        self.sync_directory(parent)
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_all()
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::rename(source, destination)
+    }
+
+    fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::hard_link(source, destination)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let statistics = rustix::fs::statvfs(path)?;
+        Ok(DiskSpace {
+            total_bytes: statistics.f_blocks * statistics.f_frsize,
+            available_bytes: statistics.f_bavail * statistics.f_frsize,
+        })
+    }
+}
+
+struct SystemFile(File);
+
+impl DiskFile for SystemFile {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_size(&self, size_bytes: u64) -> io::Result<()> {
+        self.0.set_len(size_bytes)
+    }
+
+    fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_back_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no pointer, and `self.0` keeps the descriptor open.
+        let status =
+            unsafe { libc::sync_file_range(self.0.as_raw_fd(), offset as _, length as _, flags) };
+        match (status != 0).then(io::Error::last_os_error) {
+            Some(error) if error.kind() != io::ErrorKind::Unsupported => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn write_back_range(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn map_bytes(&self) -> io::Result<SharedBytes> {
+        // SAFETY: the trait forbids callers to modify a mapped file, and the lock on the data
+        // directory excludes other nodes.
+        Ok(Arc::new(unsafe { memmap2::Mmap::map(&self.0)? }))
+    }
+}

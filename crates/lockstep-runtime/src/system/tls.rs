@@ -1,0 +1,74 @@
+//! Mutual TLS between nodes that share a cluster secret.
+//!
+//! Every node derives the same Ed25519 key from the secret, and uses one self-signed certificate
+//! of that key as its identity and as its only trust anchor. TLS 1.3 adds forward secrecy. Anyone
+//! who connects sees the public key and can test guesses offline, so the secret must be random.
+
+use std::error::Error;
+use std::io;
+use std::sync::Arc;
+
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::version::TLS13;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::connection::BoxStream;
+
+const CERTIFICATE_NAME: &str = "peer.lockstep.invalid";
+const KEY_DERIVATION_CONTEXT: &str = "lockstep 2027-01 peer TLS Ed25519 key";
+
+/// The PKCS #8 encoding of an Ed25519 private key, up to its 32-byte seed (RFC 8410).
+const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+#[derive(Clone)]
+pub(super) struct PeerTls {
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+impl PeerTls {
+    pub fn derive(cluster_secret: &str) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        let seed = blake3::derive_key(KEY_DERIVATION_CONTEXT, cluster_secret.as_bytes());
+        let key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &seed].concat());
+        let key_pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
+        // The default validity spans the years 1975 to 4096, so clock skew cannot refuse a peer.
+        let parameters = rcgen::CertificateParams::new([CERTIFICATE_NAME.to_owned()])?;
+        let certificate = parameters.self_signed(&key_pair)?.der().clone();
+
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.clone())?;
+        let roots = Arc::new(roots);
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let provider = Arc::new(crypto::ring::default_provider());
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate.clone()], key.clone_key().into())?;
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate], key.into())?;
+        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+    }
+
+    pub async fn accept_stream(&self, stream: TcpStream) -> io::Result<BoxStream> {
+        Ok(Box::new(self.acceptor.accept(stream).await.map_err(explain_handshake_error)?))
+    }
+
+    pub async fn connect_stream(&self, stream: TcpStream) -> io::Result<BoxStream> {
+        let name = ServerName::try_from(CERTIFICATE_NAME).map_err(io::Error::other)?;
+        Ok(Box::new(self.connector.connect(name, stream).await.map_err(explain_handshake_error)?))
+    }
+}
+
+fn explain_handshake_error(error: io::Error) -> io::Error {
+    if error.kind() != io::ErrorKind::InvalidData {
+        return error;
+    }
+    io::Error::new(error.kind(), format!("the peer has a different cluster secret (TLS: {error})"))
+}

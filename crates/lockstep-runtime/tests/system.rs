@@ -1,0 +1,164 @@
+//! The production runtime, on loopback sockets and temporary directories.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lockstep_runtime::system::{SystemDisk, create_runtime};
+use lockstep_runtime::{
+    CallError, Disk, Endpoint, Lane, NetworkError, OpenMode, Priority, Refusal, Request, Runtime,
+};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::watch;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+struct Echo<const IS_BULK: bool>(Bytes);
+
+impl<const IS_BULK: bool> Request for Echo<IS_BULK> {
+    type Response = Bytes;
+    const SERVICE: &'static str = if IS_BULK { "echo.bulk" } else { "echo" };
+    const LANE: Lane = if IS_BULK { Lane::Bulk } else { Lane::Control };
+}
+
+struct TestNode {
+    runtime: Runtime,
+    endpoint: Endpoint,
+    address: String,
+    request_count: Arc<AtomicU64>,
+}
+
+impl TestNode {
+    fn start(secret: Option<&str>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("localhost:{}", listener.local_addr().unwrap().port());
+        let runtime = create_runtime(listener, secret).unwrap();
+        let endpoint = Endpoint::new(&runtime);
+        endpoint.set_cluster_id(7);
+        let request_count = Arc::new(AtomicU64::new(0));
+        let counter = request_count.clone();
+        endpoint.register_service(move |request: Echo<false>| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            async { request.0 }
+        });
+        endpoint.register_service(|request: Echo<true>| async { request.0 });
+        Self { runtime, endpoint, address, request_count }
+    }
+
+    async fn call_echo(&self, address: &str) -> Result<Bytes, CallError> {
+        self.endpoint.call(address, &Echo::<false>("hello".into()), TIMEOUT).await
+    }
+}
+
+#[tokio::test]
+async fn concurrent_calls_receive_their_own_responses() {
+    for secret in [None, Some("secret")] {
+        let (client, server) = (&TestNode::start(secret), &TestNode::start(secret));
+        let calls = (0..100u8).map(|index| async move {
+            let request = Echo::<true>(vec![index; usize::from(index) * 10_000].into());
+            let response = client.endpoint.call(&server.address, &request, TIMEOUT).await;
+            assert!(response.unwrap() == request.0);
+        });
+        futures::future::join_all(calls).await;
+    }
+}
+
+#[tokio::test]
+async fn wrong_or_missing_secret_is_refused() {
+    for (client_secret, server_secret) in
+        [(Some("one"), Some("two")), (None, Some("two")), (Some("one"), None)]
+    {
+        let (client, server) = (TestNode::start(client_secret), TestNode::start(server_secret));
+        let error = client.call_echo(&server.address).await.unwrap_err();
+        assert!(error.to_string().contains("cluster secret"), "{error}");
+        assert!(!error.may_have_executed());
+        assert_eq!(server.request_count.load(Ordering::Relaxed), 0);
+    }
+}
+
+#[tokio::test]
+async fn wrong_cluster_id_is_refused() {
+    let (client, server) = (TestNode::start(None), TestNode::start(None));
+    client.endpoint.set_cluster_id(8);
+    let expected = Refusal::WrongCluster { expected: 7, received: 8 };
+    assert_eq!(client.call_echo(&server.address).await, Err(expected.into()));
+    assert_eq!(server.request_count.load(Ordering::Relaxed), 0);
+}
+
+#[tokio::test]
+async fn unknown_format_version_is_refused_by_name() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        stream.write_all(b"LOCKSTEP\x63\0\0\0\0\x02").await.unwrap();
+        stream.read_to_end(&mut Vec::new()).await
+    });
+    let error = TestNode::start(None).call_echo(&address).await.unwrap_err();
+    assert!(error.to_string().contains("format version 99"), "{error}");
+}
+
+#[tokio::test]
+async fn closed_port_reports_a_refused_connection() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let result = TestNode::start(None).call_echo(&socket.local_addr().unwrap().to_string()).await;
+    assert_eq!(result, Err(NetworkError::ConnectionRefused.into()));
+}
+
+#[tokio::test]
+async fn silent_connection_is_replaced() {
+    let (client, server) = (TestNode::start(Some("secret")), TestNode::start(Some("secret")));
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    let partition = watch::Sender::new(());
+    let (partitions, server_address) = (partition.clone(), server.address.clone());
+    tokio::spawn(async move {
+        while let Ok((mut incoming, _)) = proxy.accept().await {
+            let mut outgoing = TcpStream::connect(&server_address).await.unwrap();
+            let mut partition = partitions.subscribe();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = partition.changed() => std::future::pending().await,
+                    _ = tokio::io::copy_bidirectional(&mut incoming, &mut outgoing) => {}
+                }
+            });
+        }
+    });
+    client.call_echo(&proxy_address).await.unwrap();
+    partition.send_replace(());
+    let error = client.call_echo(&proxy_address).await.unwrap_err();
+    assert!(matches!(error, CallError::Network(NetworkError::ConnectionLost(_))), "{error}");
+    assert_eq!(client.call_echo(&proxy_address).await.unwrap(), "hello");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn only_background_jobs_have_a_lower_priority() {
+    let runtime = TestNode::start(None).runtime;
+    let get_niceness = || rustix::process::getpriority_process(None).unwrap();
+    let expected = (get_niceness() + 10).min(19);
+    assert_eq!(runtime.run_blocking(Priority::Background, get_niceness).await, expected);
+    assert_eq!(runtime.run_blocking(Priority::Foreground, get_niceness).await, get_niceness());
+}
+
+#[test]
+fn disk_replaces_and_links_files() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("a/b");
+    let (first, second) = (directory.join("first"), directory.join("second"));
+    SystemDisk.create_directory(&directory).unwrap();
+    SystemDisk.write_file_atomically(&first, b"old").unwrap();
+    SystemDisk.link_file(&first, &second).unwrap();
+    SystemDisk.write_file_atomically(&first, b"new").unwrap();
+    assert_eq!(SystemDisk.read_file(&first).unwrap(), b"new");
+    assert_eq!(SystemDisk.read_file(&second).unwrap(), b"old");
+    assert_eq!(SystemDisk.list_directory(&directory).unwrap(), ["first", "second"]);
+    assert!(SystemDisk.open_file(&first, OpenMode::CreateNew).is_err());
+}
