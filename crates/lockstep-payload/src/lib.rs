@@ -1,21 +1,35 @@
 //! The replicated file service.
 //!
-//! A write takes two steps. The node that receives the body calls [`PayloadStore::stage_upload`],
-//! which needs no leader and no id: a small body stays in memory, and a large one streams to the
-//! staging directory of every member while it arrives. That node sends the [`UploadDescriptor`] to
-//! the leader, which picks an id and calls [`PayloadStore::store_on_majority`]. After a leader
-//! change the same descriptor is stored under a new id, without another transfer.
-#![allow(unused_variables)]
+//! A write takes two steps. The node that receives the body, its *origin*, calls
+//! [`PayloadStore::stage_upload`], which needs no leader and no id: a small body stays in memory,
+//! and a large one streams to the staging directory of every member while it arrives. The origin
+//! sends the [`UploadDescriptor`] to the leader, which picks an id and calls
+//! [`PayloadStore::store_on_majority`]. After a leader change the same descriptor is stored under
+//! a new id, without another transfer.
+//!
+//! The log never refers to a staged file, so those are deleted with their upload, after a timeout
+//! and on restart. A payload is deleted only by [`PayloadStore::delete_payloads`], or when it fails
+//! verification.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod fetch;
+mod local;
+mod messages;
+mod quorum;
+mod relay;
+mod staging;
+mod upload;
+
+use std::collections::BTreeMap;
+use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::Stream;
 use lockstep_runtime::{Endpoint, Runtime};
-use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef, VerifiedPayload};
+use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId};
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+pub use upload::{Upload, UploadDescriptor};
 
 #[derive(Clone, Debug)]
 pub struct PayloadConfig {
@@ -23,9 +37,10 @@ pub struct PayloadConfig {
     pub max_inline_bytes: usize,
     /// The size of one message of a bulk transfer.
     pub chunk_bytes: usize,
-    /// Free space that new payloads leave for the log and for checkpoints.
+    /// Free space that new payloads leave for the log and for checkpoints. Repairs may use half of
+    /// it, because applying their tasks is what lets the retention floor advance.
     pub disk_reserve_bytes: u64,
-    /// The timeout of one call to a peer.
+    /// The timeout of one call to a peer. The store's other timeouts are multiples of it.
     pub call_timeout: Duration,
 }
 
@@ -33,10 +48,22 @@ impl Default for PayloadConfig {
     fn default() -> Self {
         Self {
             max_inline_bytes: 128 << 10,
-            chunk_bytes: 512 << 10,
+            chunk_bytes: 256 << 10,
             disk_reserve_bytes: 256 << 20,
-            call_timeout: Duration::from_secs(5),
+            call_timeout: Duration::from_secs(3),
         }
+    }
+}
+
+impl PayloadConfig {
+    /// How long a handler waits before it answers that the caller should ask again.
+    fn get_poll_interval(&self) -> Duration {
+        self.call_timeout / 3
+    }
+
+    /// The timeout of reading one chunk, which may share a slow link with a snapshot transfer.
+    fn get_chunk_timeout(&self) -> Duration {
+        self.call_timeout * 10
     }
 }
 
@@ -52,6 +79,19 @@ pub enum PayloadError {
     Unavailable,
     #[error("payload I/O failed: {0}")]
     Io(String),
+    #[error("payload {0} already exists with other content")]
+    Conflict(PayloadId),
+    #[error("payload transfer failed: {0}")]
+    Transfer(String),
+}
+
+impl From<io::Error> for PayloadError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::NoSpace,
+            _ => Self::Io(error.to_string()),
+        }
+    }
 }
 
 impl From<PayloadError> for ApiError {
@@ -64,18 +104,6 @@ impl From<PayloadError> for ApiError {
     }
 }
 
-/// Names a staged body to any node. Holds the bytes of a small body; cheap to clone.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UploadDescriptor {
-    pub size_bytes: u64,
-    pub hash: Digest,
-}
-
-/// A staged body. Dropping it deletes the staged copies, but no payload stored from them.
-pub struct Upload {
-    pub descriptor: UploadDescriptor,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PayloadUsage {
     pub payload_count: u64,
@@ -85,7 +113,26 @@ pub struct PayloadUsage {
 
 /// One node's part of the file service.
 #[derive(Clone)]
-pub struct PayloadStore {}
+pub struct PayloadStore {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    runtime: Runtime,
+    endpoint: Endpoint,
+    config: PayloadConfig,
+    files: Arc<local::PayloadFiles>,
+    uploads: Mutex<BTreeMap<messages::UploadId, Arc<relay::StagedUpload>>>,
+    members: RwLock<Arc<Members>>,
+    is_obsolete: RwLock<Arc<dyn Fn(PayloadId) -> bool + Send + Sync>>,
+}
+
+#[derive(Default)]
+struct Members {
+    local_id: Option<NodeId>,
+    local_address: Option<String>,
+    peer_addresses: BTreeMap<NodeId, String>,
+}
 
 impl PayloadStore {
     /// Opens or creates `directory` and registers the peer services on `endpoint`.
@@ -95,12 +142,27 @@ impl PayloadStore {
         directory: PathBuf,
         config: PayloadConfig,
     ) -> Result<Self, PayloadError> {
-        todo!()
+        let files = local::PayloadFiles::open(runtime.clone(), directory).await?;
+        let shared = Shared {
+            runtime,
+            endpoint,
+            config,
+            files,
+            uploads: Mutex::default(),
+            members: RwLock::default(),
+            is_obsolete: RwLock::new(Arc::new(|_| false)),
+        };
+        let store = Self { shared: Arc::new(shared) };
+        store.register_services();
+        Ok(store)
     }
 
     /// Sets this node's id and the peer address of every member: voters, learners and this node.
-    pub fn set_members(&self, local_id: NodeId, addresses: BTreeMap<NodeId, String>) {
-        todo!()
+    pub fn set_members(&self, local_id: NodeId, mut addresses: BTreeMap<NodeId, String>) {
+        let local_address = addresses.remove(&local_id);
+        let members =
+            Members { local_id: Some(local_id), local_address, peer_addresses: addresses };
+        *self.shared.members.write() = Arc::new(members);
     }
 
     /// Sets the rule that tells whether an id is obsolete: an orphan (I7), or released by the
@@ -109,68 +171,50 @@ impl PayloadStore {
         &self,
         is_obsolete: impl Fn(PayloadId) -> bool + Send + Sync + 'static,
     ) {
-        todo!()
+        *self.shared.is_obsolete.write() = Arc::new(is_obsolete);
     }
 
-    /// Consumes `body` in bounded memory. An error of the stream is returned unchanged.
-    pub async fn stage_upload(
-        &self,
-        body: impl Stream<Item = Result<Bytes, ApiError>> + Send,
-    ) -> Result<Upload, ApiError> {
-        todo!()
-    }
-
-    /// Stores `upload` as `id` on every member, and returns once a majority of each of
-    /// `voter_sets` has fsynced it (I6). After an error the caller closes `id`.
-    pub async fn store_on_majority(
-        &self,
-        id: PayloadId,
-        upload: &UploadDescriptor,
-        voter_sets: &[BTreeSet<NodeId>],
-    ) -> Result<PayloadRef, PayloadError> {
-        todo!()
-    }
-
-    /// Returns verified content. A missing or corrupt copy is first fetched, trying each peer once.
-    pub async fn read_payload(&self, payload: PayloadRef) -> Result<VerifiedPayload, PayloadError> {
-        todo!()
-    }
-
-    /// Fetches `payload` unless this node holds it durably. Does no I/O if it does.
-    pub async fn repair_payload(&self, payload: PayloadRef) -> Result<(), PayloadError> {
-        todo!()
-    }
-
-    /// Verifies the copy on disk, and fetches the payload if that is missing or corrupt.
-    pub async fn scrub_payload(&self, payload: PayloadRef) -> Result<(), PayloadError> {
-        todo!()
-    }
-
-    /// Durably stores `content` as `id` on this node only, to restore a backup.
-    pub async fn import_payload(
-        &self,
-        id: PayloadId,
-        content: VerifiedPayload,
-    ) -> Result<(), PayloadError> {
-        todo!()
-    }
-
-    /// Whether this node holds `id` durably.
+    /// Whether this node holds `id` durably. A file from before a restart counts only once
+    /// [`Self::repair_payload`] has checked it, because a crash may have interrupted its write.
     pub fn contains_payload(&self, id: PayloadId) -> bool {
-        todo!()
+        self.shared.files.get_durable_hash(id).is_some()
     }
 
-    /// Returns the id and the size in bytes of each local payload, in id order.
+    /// Returns the id and the size in bytes of each local payload file, in id order.
     pub fn list_payloads(&self) -> Vec<(PayloadId, u64)> {
-        todo!()
+        self.shared.files.list_files()
     }
 
     /// Deletes local payloads. Absent ids are skipped. A power loss may undo a deletion.
     pub async fn delete_payloads(&self, ids: Vec<PayloadId>) -> Result<(), PayloadError> {
-        todo!()
+        for id in ids {
+            if self.shared.files.contains_file(id) {
+                self.shared.files.lock_file(id).await.delete_file().await?;
+            }
+        }
+        Ok(())
     }
 
     pub fn get_usage(&self) -> PayloadUsage {
-        todo!()
+        let files = self.list_payloads();
+        let uploads = self.shared.uploads.lock();
+        PayloadUsage {
+            payload_count: files.len() as u64,
+            payload_bytes: files.iter().map(|(_, size_bytes)| size_bytes).sum(),
+            staged_bytes: uploads.values().map(|upload| upload.file.get_written_bytes()).sum(),
+        }
     }
+
+    fn get_members(&self) -> Arc<Members> {
+        self.shared.members.read().clone()
+    }
+
+    fn check_not_obsolete(&self, id: PayloadId) -> Result<(), PayloadError> {
+        let is_obsolete = self.shared.is_obsolete.read().clone();
+        if is_obsolete(id) { Err(PayloadError::Obsolete(id)) } else { Ok(()) }
+    }
+}
+
+fn compute_hash(content: &[u8]) -> Digest {
+    Digest(blake3::hash(content).into())
 }

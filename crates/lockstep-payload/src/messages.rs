@@ -1,0 +1,135 @@
+//! The peer messages of the file service. Every request is idempotent.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lockstep_runtime::{Lane, Request};
+use lockstep_types::{NodeId, PayloadId, PayloadRef};
+use serde::{Deserialize, Serialize};
+
+use crate::{PayloadError, PayloadStore};
+
+const MAX_CALL_ATTEMPTS: u32 = 3;
+
+/// The random identity of a staged upload.
+pub(crate) type UploadId = u128;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum UploadContent {
+    Inline(Bytes),
+    Staged(AnnounceUpload),
+}
+
+/// Tells a member to start copying an upload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AnnounceUpload {
+    pub upload_id: UploadId,
+    pub origin_address: String,
+    pub chunk_bytes: u32,
+}
+
+/// Asks the origin which node to read a chunk from. The response is `None` if the client has not
+/// sent that chunk yet.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LocateChunk {
+    pub upload_id: UploadId,
+    pub offset: u64,
+    /// The address at which the caller will serve the chunk to the next member.
+    pub relay_address: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChunkLocation {
+    /// 0 past the end of the upload.
+    pub length: u32,
+    /// `None` for the origin.
+    pub relay_address: Option<String>,
+}
+
+/// Tells the origin that a member has the whole upload. Fails once the origin has released it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportUpload {
+    pub upload_id: UploadId,
+    pub member_id: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum ChunkSource {
+    Upload(UploadId),
+    Payload(PayloadId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadChunk {
+    pub source: ChunkSource,
+    pub offset: u64,
+    pub length: u32,
+}
+
+/// A short read that does not queue behind bulk transfers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProbePayload(pub ReadChunk);
+
+/// Asks the member `member_id` to store an upload durably under a payload id.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StorePayload {
+    pub member_id: NodeId,
+    pub payload: PayloadRef,
+    pub content: UploadContent,
+}
+
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum StoreStatus {
+    Durable,
+    /// The member is still copying or syncing a staged upload.
+    InProgress,
+}
+
+macro_rules! define_services {
+    ($($request:ty => $response:ty, $service:literal, $lane:ident, $handler:ident;)*) => {
+        $(impl Request for $request {
+            type Response = Result<$response, PayloadError>;
+            const SERVICE: &'static str = $service;
+            const LANE: Lane = Lane::$lane;
+        })*
+
+        impl PayloadStore {
+            pub(crate) fn register_services(&self) {
+                $(let store = self.clone();
+                self.shared.endpoint.register_service(move |request: $request| {
+                    let store = store.clone();
+                    async move { store.$handler(request).await }
+                });)*
+            }
+        }
+    };
+}
+
+define_services! {
+    AnnounceUpload => (), "payload.announce", Payload, handle_announce;
+    LocateChunk => Option<ChunkLocation>, "payload.locate", Payload, handle_locate;
+    ReportUpload => (), "payload.report", Payload, handle_report;
+    ReadChunk => Bytes, "payload.read", Bulk, handle_read;
+    ProbePayload => Bytes, "payload.probe", Payload, handle_probe;
+    StorePayload => StoreStatus, "payload.store", Payload, handle_store;
+}
+
+impl PayloadStore {
+    /// Repeats a call whose request or response was lost. An unreachable peer fails it at once.
+    pub(crate) async fn call_peer<T, R: Request<Response = Result<T, PayloadError>>>(
+        &self,
+        address: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<T, PayloadError> {
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            match self.shared.endpoint.call(address, request, timeout).await {
+                Ok(response) => return response,
+                Err(error) if error.may_have_executed() && attempt_count < MAX_CALL_ATTEMPTS => {}
+                Err(error) => return Err(PayloadError::Transfer(format!("{address}: {error}"))),
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Storing an upload under a payload id on a majority (I6).
+//!
+//! The leader is one member among the others: its own disk is never waited for by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use lockstep_types::{NodeId, PayloadId, PayloadRef, VerifiedPayload};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::messages::{StorePayload, StoreStatus, UploadContent};
+use crate::{PayloadError, PayloadStore, UploadDescriptor, compute_hash};
+
+impl PayloadStore {
+    /// Stores `upload` as `id` on every member, and returns once a majority of each of
+    /// `voter_sets` has fsynced it (I6). After an error the caller closes `id`.
+    pub async fn store_on_majority(
+        &self,
+        id: PayloadId,
+        upload: &UploadDescriptor,
+        voter_sets: &[BTreeSet<NodeId>],
+    ) -> Result<PayloadRef, PayloadError> {
+        let payload = PayloadRef { id, size_bytes: upload.size_bytes, hash: upload.hash };
+        let members = self.get_members();
+        let peers = members.peer_addresses.iter().map(|(id, address)| (*id, Some(address.clone())));
+        let (sender, mut results) = mpsc::unbounded_channel();
+        let mut candidates = BTreeSet::new();
+        for (member_id, address) in peers.chain(members.local_id.map(|id| (id, None))) {
+            candidates.insert(member_id);
+            let request = StorePayload { member_id, payload, content: upload.content.clone() };
+            let (store, sender) = (self.clone(), sender.clone());
+            // The task outlives this call, so that the minority receives the payload too.
+            tokio::spawn(async move {
+                let _ = sender.send((member_id, store.store_on_member(address, request).await));
+            });
+        }
+        drop(sender);
+
+        let mut holders = BTreeSet::new();
+        let mut errors = BTreeMap::new();
+        while is_quorum(voter_sets, &candidates)
+            && let Some((member_id, result)) = results.recv().await
+        {
+            if let Err(error) = result {
+                candidates.remove(&member_id);
+                errors.insert(member_id, error);
+            } else if holders.insert(member_id) && is_quorum(voter_sets, &holders) {
+                return Ok(payload);
+            }
+        }
+        Err(summarize_errors(&errors))
+    }
+
+    /// `address` is `None` for this node.
+    async fn store_on_member(
+        &self,
+        address: Option<String>,
+        request: StorePayload,
+    ) -> Result<(), PayloadError> {
+        let call_timeout = self.shared.config.call_timeout;
+        let Some(address) = address else { return self.store_locally(request).await };
+        while self.call_peer(&address, &request, call_timeout).await? == StoreStatus::InProgress {
+            self.check_not_obsolete(request.payload.id)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn handle_store(
+        &self,
+        request: StorePayload,
+    ) -> Result<StoreStatus, PayloadError> {
+        // A wiped node keeps its address. It must not be counted as the voter that it replaces.
+        if self.get_members().local_id != Some(request.member_id) {
+            let message = format!("the node at this address is not member {}", request.member_id);
+            return Err(PayloadError::Transfer(message));
+        }
+        if let UploadContent::Inline(_) = request.content {
+            return self.store_locally(request).await.map(|()| StoreStatus::Durable);
+        }
+        let store = self.clone();
+        let task = tokio::spawn(async move { store.store_locally(request).await });
+        match timeout(self.shared.config.get_poll_interval(), task).await {
+            Ok(Ok(result)) => result.map(|()| StoreStatus::Durable),
+            Ok(Err(error)) => Err(PayloadError::Io(error.to_string())),
+            Err(_) => Ok(StoreStatus::InProgress),
+        }
+    }
+
+    async fn store_locally(&self, request: StorePayload) -> Result<(), PayloadError> {
+        let StorePayload { payload, content, .. } = request;
+        let (files, config) = (&self.shared.files, &self.shared.config);
+        let lock = files.lock_file(payload.id).await;
+        self.check_not_obsolete(payload.id)?;
+        if files.contains_file(payload.id) {
+            let is_duplicate = files.get_durable_hash(payload.id) == Some(payload.hash)
+                || lock.confirm_file(payload).await?;
+            return if is_duplicate { Ok(()) } else { Err(PayloadError::Conflict(payload.id)) };
+        }
+        match content {
+            UploadContent::Inline(bytes) => {
+                if compute_hash(&bytes) != payload.hash {
+                    return Err(PayloadError::Transfer("the content has another hash".into()));
+                }
+                let content = VerifiedPayload { hash: payload.hash, bytes: Arc::new(bytes) };
+                lock.publish_pending_write(content.clone());
+                let _permit = timeout(config.call_timeout, files.write_permits.acquire())
+                    .await
+                    .map_err(|_| PayloadError::Io("the disk's write queue is full".into()))?;
+                lock.write_file(content, config.disk_reserve_bytes).await
+            }
+            UploadContent::Staged(announcement) => {
+                let file = self.join_upload(announcement);
+                file.wait_until_durable(payload).await?;
+                self.check_not_obsolete(payload.id)?;
+                lock.link_file(file, payload).await
+            }
+        }
+    }
+}
+
+fn is_quorum(voter_sets: &[BTreeSet<NodeId>], members: &BTreeSet<NodeId>) -> bool {
+    !voter_sets.is_empty()
+        && voter_sets.iter().all(|voters| voters.intersection(members).count() > voters.len() / 2)
+}
+
+fn summarize_errors(errors: &BTreeMap<NodeId, PayloadError>) -> PayloadError {
+    if !errors.is_empty() && errors.values().all(|error| *error == PayloadError::NoSpace) {
+        return PayloadError::NoSpace;
+    }
+    let causes: Vec<_> = errors.values().map(PayloadError::to_string).collect();
+    PayloadError::NoMajority(if causes.is_empty() {
+        "too few voters have a known address".into()
+    } else {
+        causes.join("; ")
+    })
+}

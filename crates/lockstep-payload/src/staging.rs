@@ -1,0 +1,177 @@
+//! Temporary files that can be read while they are written.
+//!
+//! The writer only fills the page cache, so a slow local disk delays neither the client nor the
+//! peers that read the file. A second task follows it and writes one small range at a time to the
+//! device. An fsync of the Raft log then queues behind at most one range, instead of behind the
+//! whole payload.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use lockstep_runtime::{DiskFile, OpenMode, Priority, Runtime};
+use lockstep_types::{Digest, PayloadRef};
+use tokio::sync::watch;
+
+use crate::PayloadError;
+use crate::local::{check_space, read_file_range};
+
+const WRITEBACK_RANGE_BYTES: u64 = 1 << 20;
+
+/// The file is deleted when the last reference is dropped.
+pub(crate) struct StagedFile {
+    pub path: PathBuf,
+    runtime: Runtime,
+    /// Set by the first append.
+    file: OnceLock<Arc<dyn DiskFile>>,
+    progress: watch::Sender<Progress>,
+}
+
+#[derive(Clone, Default)]
+struct Progress {
+    written_bytes: u64,
+    /// Set when the last byte has been written.
+    hash: Option<Digest>,
+    is_durable: bool,
+    error: Option<PayloadError>,
+}
+
+/// Dropping the writer before [`Self::finish_file`] fails every reader of the file.
+pub(crate) struct StagedWriter {
+    pub file: Arc<StagedFile>,
+    hasher: Box<blake3::Hasher>,
+    reserve_bytes: u64,
+}
+
+impl StagedWriter {
+    pub fn new(runtime: Runtime, path: PathBuf, reserve_bytes: u64) -> Self {
+        let progress = watch::Sender::default();
+        let file = Arc::new(StagedFile { path, runtime, file: OnceLock::new(), progress });
+        let flushed_file = file.clone();
+        tokio::spawn(async move {
+            match flushed_file.write_back_file().await {
+                Ok(()) => flushed_file.progress.send_modify(|progress| progress.is_durable = true),
+                Err(error) => flushed_file.set_error(error),
+            }
+        });
+        Self { file, hasher: Box::default(), reserve_bytes }
+    }
+
+    pub async fn append_chunk(&mut self, chunk: Bytes) -> Result<(), PayloadError> {
+        let (staged, reserve_bytes) = (self.file.clone(), self.reserve_bytes);
+        let mut hasher = std::mem::take(&mut self.hasher);
+        let append = move || {
+            let disk = &*staged.runtime.disk;
+            if staged.file.get().is_none() {
+                let _ = staged.file.set(disk.open_file(&staged.path, OpenMode::CreateNew)?);
+            }
+            check_space(disk, &staged.path, chunk.len() as u64, reserve_bytes)?;
+            staged.get_file()?.write_all_at(hasher.count(), &chunk)?;
+            hasher.update(&chunk);
+            Ok(hasher)
+        };
+        let result = self.file.runtime.run_blocking(Priority::Foreground, append).await;
+        self.hasher =
+            result.inspect_err(|error: &PayloadError| self.file.set_error(error.clone()))?;
+        self.file.progress.send_modify(|progress| progress.written_bytes = self.hasher.count());
+        Ok(())
+    }
+
+    /// Returns the hash of the content. The file becomes durable later.
+    pub fn finish_file(self) -> Digest {
+        let hash = Digest(self.hasher.finalize().into());
+        self.file.progress.send_modify(|progress| progress.hash = Some(hash));
+        hash
+    }
+}
+
+impl Drop for StagedWriter {
+    fn drop(&mut self) {
+        if self.file.progress.borrow().hash.is_none() {
+            self.file.set_error(PayloadError::Transfer("the upload was interrupted".into()));
+        }
+    }
+}
+
+impl StagedFile {
+    pub fn get_written_bytes(&self) -> u64 {
+        self.progress.borrow().written_bytes
+    }
+
+    /// Waits until a range is written, and returns its length. That is less than `length` only at
+    /// the end of the complete file.
+    pub async fn wait_for_range(&self, offset: u64, length: u32) -> Result<u32, PayloadError> {
+        let end = offset.saturating_add(length.into());
+        let progress = self
+            .wait_until(|progress| progress.written_bytes >= end || progress.hash.is_some())
+            .await?;
+        Ok(progress.written_bytes.min(end).saturating_sub(offset) as u32)
+    }
+
+    pub async fn read_range(&self, offset: u64, length: u32) -> Result<Bytes, PayloadError> {
+        self.wait_for_range(offset, length).await?;
+        let file = self.get_file()?;
+        let read = move || read_file_range(&*file, offset, length);
+        Ok(self.runtime.run_blocking(Priority::Foreground, read).await?)
+    }
+
+    /// Waits until the file is fsynced, and checks that it has the content of `payload`.
+    pub async fn wait_until_durable(&self, payload: PayloadRef) -> Result<(), PayloadError> {
+        let progress = self.wait_until(|progress| progress.is_durable).await?;
+        if progress.hash != Some(payload.hash) || progress.written_bytes != payload.size_bytes {
+            let message = format!("the received copy of payload {} has another hash", payload.id);
+            return Err(PayloadError::Transfer(message));
+        }
+        Ok(())
+    }
+
+    async fn write_back_file(&self) -> Result<(), PayloadError> {
+        let mut offset = 0;
+        let length = WRITEBACK_RANGE_BYTES as u32;
+        while self.wait_for_range(offset, length).await? == length {
+            let file = self.get_file()?;
+            let write_back = move || file.write_back_range(offset, WRITEBACK_RANGE_BYTES);
+            self.runtime.run_blocking(Priority::Background, write_back).await?;
+            offset += WRITEBACK_RANGE_BYTES;
+        }
+        let file = self.get_file()?;
+        Ok(self.runtime.run_blocking(Priority::Foreground, move || file.sync_data()).await?)
+    }
+
+    async fn wait_until(
+        &self,
+        condition: impl Fn(&Progress) -> bool,
+    ) -> Result<Progress, PayloadError> {
+        let mut receiver = self.progress.subscribe();
+        let progress = receiver
+            .wait_for(|progress| progress.error.is_some() || condition(progress))
+            .await
+            .expect("`self` owns the sender");
+        progress.error.clone().map_or_else(|| Ok(progress.clone()), Err)
+    }
+
+    fn set_error(&self, error: PayloadError) {
+        self.progress.send_modify(|progress| {
+            progress.error.get_or_insert(error);
+        });
+    }
+
+    fn get_file(&self) -> Result<Arc<dyn DiskFile>, PayloadError> {
+        self.file.get().cloned().ok_or(PayloadError::Unavailable)
+    }
+}
+
+impl Drop for StagedFile {
+    fn drop(&mut self) {
+        let Some(file) = self.file.take() else { return };
+        let (disk, path) = (self.runtime.disk.clone(), std::mem::take(&mut self.path));
+        let remove = move || {
+            if let Err(error) = disk.remove_file_if_present(&path) {
+                tracing::warn!(path = %path.display(), %error, "cannot delete a staged file");
+            }
+            // Closing the last descriptor frees the blocks, which blocks the thread.
+            drop(file);
+        };
+        self.runtime.executor.spawn_job(Priority::Background, Box::new(remove));
+    }
+}

@@ -1,0 +1,161 @@
+//! The origin's side of an upload: it receives the body and tells members where each chunk is.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use futures::{Stream, StreamExt, TryStreamExt};
+use lockstep_types::{ApiError, Digest};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::messages::{AnnounceUpload, ChunkLocation, LocateChunk, ReportUpload, UploadContent};
+use crate::relay::{StagedUpload, WINDOW_CHUNK_COUNT};
+use crate::{PayloadError, PayloadStore, compute_hash};
+
+/// Names a staged body to any node. Holds the bytes of a small body; cheap to clone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadDescriptor {
+    pub size_bytes: u64,
+    pub hash: Digest,
+    pub(crate) content: UploadContent,
+}
+
+/// A staged body. Dropping it deletes the staged copies, but no payload stored from them.
+pub struct Upload {
+    pub descriptor: UploadDescriptor,
+    _release: Option<oneshot::Sender<()>>,
+}
+
+impl PayloadStore {
+    /// Consumes `body` in bounded memory. An error of the stream is returned unchanged.
+    pub async fn stage_upload(
+        &self,
+        body: impl Stream<Item = Result<Bytes, ApiError>> + Send,
+    ) -> Result<Upload, ApiError> {
+        let config = &self.shared.config;
+        let mut body = pin!(body.fuse());
+        let mut chunk = read_at_least(&mut body, config.max_inline_bytes + 1).await?;
+        if chunk.len() <= config.max_inline_bytes {
+            let (size_bytes, hash) = (chunk.len() as u64, compute_hash(&chunk));
+            let content = UploadContent::Inline(chunk);
+            return Ok(Upload {
+                descriptor: UploadDescriptor { size_bytes, hash, content },
+                _release: None,
+            });
+        }
+
+        let origin_address = self.get_members().local_address.clone().ok_or_else(|| {
+            PayloadError::NoMajority("this node is not a member of the cluster".into())
+        })?;
+        let announcement = AnnounceUpload {
+            upload_id: self.shared.runtime.random.generate_u128(),
+            origin_address,
+            chunk_bytes: config.chunk_bytes as u32,
+        };
+        let mut writer = self.create_staged_writer(config.disk_reserve_bytes);
+        let upload = StagedUpload::new(&writer);
+        let release = self.publish_upload(&announcement, upload.clone());
+        while !chunk.is_empty() {
+            let append = async { Ok(writer.append_chunk(chunk).await?) };
+            ((), chunk) = futures::try_join!(append, read_at_least(&mut body, config.chunk_bytes))?;
+        }
+        let hash = writer.finish_file();
+        let size_bytes = upload.file.get_written_bytes();
+        if size_bytes > self.get_window_bytes() {
+            self.wait_for_copies(&upload).await;
+        }
+        let content = UploadContent::Staged(announcement);
+        Ok(Upload {
+            descriptor: UploadDescriptor { size_bytes, hash, content },
+            _release: Some(release),
+        })
+    }
+
+    /// Announces `upload` and serves it until the returned sender is dropped and no member is
+    /// still copying it.
+    fn publish_upload(
+        &self,
+        announcement: &AnnounceUpload,
+        upload: Arc<StagedUpload>,
+    ) -> oneshot::Sender<()> {
+        let (upload_id, call_timeout) = (announcement.upload_id, self.shared.config.call_timeout);
+        let mut activity = upload.tracker.subscribe();
+        self.shared.uploads.lock().insert(upload_id, upload);
+        for address in self.get_members().peer_addresses.values() {
+            let (store, address, request) = (self.clone(), address.clone(), announcement.clone());
+            // A member that misses this message starts copying when it is asked to store.
+            tokio::spawn(async move { store.call_peer(&address, &request, call_timeout).await });
+        }
+        let (release, released) = oneshot::channel();
+        let store = self.clone();
+        tokio::spawn(async move {
+            let _ = released.await;
+            while let Ok(Ok(())) = timeout(call_timeout, activity.changed()).await {}
+            store.shared.uploads.lock().remove(&upload_id);
+        });
+        release
+    }
+
+    /// Waits until most members have the upload or none makes progress, so that the deadline of
+    /// the registration need not cover the transfer.
+    async fn wait_for_copies(&self, upload: &StagedUpload) {
+        let required_count = self.get_members().peer_addresses.len().div_ceil(2);
+        let mut tracker = upload.tracker.subscribe();
+        while tracker.borrow_and_update().complete_members.len() < required_count {
+            if timeout(self.shared.config.get_poll_interval(), tracker.changed()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    pub(crate) async fn handle_locate(
+        &self,
+        request: LocateChunk,
+    ) -> Result<Option<ChunkLocation>, PayloadError> {
+        let config = &self.shared.config;
+        let upload = self.get_upload(request.upload_id)?;
+        let range = upload.file.wait_for_range(request.offset, config.chunk_bytes as u32);
+        let Ok(length) = timeout(config.get_poll_interval(), range).await else { return Ok(None) };
+        let mut location = ChunkLocation { length: length?, relay_address: None };
+        upload.tracker.send_modify(|tracker| {
+            // Every member reads the first window from the origin, which orders them by speed.
+            if let Some(caller) = request.relay_address
+                && request.offset >= self.get_window_bytes()
+            {
+                let previous = tracker.last_readers.insert(request.offset, caller.clone());
+                location.relay_address = previous.filter(|previous| *previous != caller);
+            }
+        });
+        Ok(Some(location))
+    }
+
+    pub(crate) async fn handle_report(&self, request: ReportUpload) -> Result<(), PayloadError> {
+        self.get_upload(request.upload_id)?.tracker.send_if_modified(|tracker| {
+            request.member_id.is_some_and(|member_id| tracker.complete_members.insert(member_id))
+        });
+        Ok(())
+    }
+
+    fn get_window_bytes(&self) -> u64 {
+        (self.shared.config.chunk_bytes * WINDOW_CHUNK_COUNT) as u64
+    }
+}
+
+/// Returns fewer than `min_bytes` only at the end of `body`.
+async fn read_at_least(
+    body: &mut (impl Stream<Item = Result<Bytes, ApiError>> + Unpin),
+    min_bytes: usize,
+) -> Result<Bytes, ApiError> {
+    let mut buffer = BytesMut::new();
+    while buffer.len() < min_bytes
+        && let Some(bytes) = body.try_next().await?
+    {
+        if buffer.is_empty() && bytes.len() >= min_bytes {
+            return Ok(bytes);
+        }
+        buffer.extend_from_slice(&bytes);
+    }
+    Ok(buffer.freeze())
+}

@@ -1,0 +1,238 @@
+//! The file service on loopback sockets and temporary directories.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use lockstep_payload::{PayloadConfig, PayloadError, PayloadStore, Upload};
+use lockstep_runtime::system::create_runtime;
+use lockstep_runtime::{Endpoint, Runtime};
+use lockstep_types::{ApiError, ErrorCode, NodeId, PayloadId, PayloadRef};
+
+const INLINE_BYTES: usize = 1000;
+const CHUNK_BYTES: usize = 4096;
+const SIZES: [usize; 7] =
+    [0, 100, INLINE_BYTES, INLINE_BYTES + 1, CHUNK_BYTES, 20 * CHUNK_BYTES, 2_500_001];
+
+struct Member {
+    runtime: Runtime,
+    endpoint: Endpoint,
+    store: PayloadStore,
+    directory: PathBuf,
+}
+
+struct Cluster {
+    members: Vec<Member>,
+    addresses: BTreeMap<NodeId, String>,
+    _root: tempfile::TempDir,
+}
+
+async fn open_member(runtime: Runtime, directory: PathBuf) -> Member {
+    let endpoint = Endpoint::new(&runtime);
+    endpoint.set_cluster_id(1);
+    let config = PayloadConfig {
+        max_inline_bytes: INLINE_BYTES,
+        chunk_bytes: CHUNK_BYTES,
+        disk_reserve_bytes: 0,
+        ..PayloadConfig::default()
+    };
+    let store = PayloadStore::open(runtime.clone(), endpoint.clone(), directory.clone(), config);
+    Member { store: store.await.unwrap(), runtime, endpoint, directory }
+}
+
+impl Cluster {
+    async fn start(member_count: u64) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let (mut members, mut addresses) = (Vec::new(), BTreeMap::new());
+        for id in 0..member_count {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            addresses.insert(id, listener.local_addr().unwrap().to_string());
+            let runtime = create_runtime(listener, None).unwrap();
+            members.push(open_member(runtime, root.path().join(id.to_string())).await);
+        }
+        for (id, member) in (0..).zip(&members) {
+            member.store.set_members(id, addresses.clone());
+        }
+        Self { members, addresses, _root: root }
+    }
+
+    /// Stages `content` on member 1.
+    async fn stage_content(&self, content: &[u8]) -> Upload {
+        let chunks: Vec<_> = content.chunks(777).map(Bytes::copy_from_slice).map(Ok).collect();
+        self.members[1].store.stage_upload(futures::stream::iter(chunks)).await.unwrap()
+    }
+
+    /// Stores `upload` with member 0 as the leader and every member as a voter.
+    async fn store_upload(
+        &self,
+        id: PayloadId,
+        upload: &Upload,
+    ) -> Result<PayloadRef, PayloadError> {
+        let voters = [self.addresses.keys().copied().collect()];
+        self.members[0].store.store_on_majority(id, &upload.descriptor, &voters).await
+    }
+
+    async fn store_everywhere(&self, content: &[u8]) -> PayloadRef {
+        let id = create_id(content.len());
+        let payload = self.store_upload(id, &self.stage_content(content).await).await.unwrap();
+        wait_until(|| self.members.iter().all(|member| member.store.contains_payload(id))).await;
+        payload
+    }
+
+    async fn wait_for_empty_staging(&self) {
+        let is_empty =
+            |member: &Member| fs::read_dir(member.directory.join("staging")).unwrap().count() == 0;
+        wait_until(|| self.members.iter().all(is_empty)).await;
+    }
+}
+
+impl Member {
+    fn get_path(&self, payload: PayloadRef) -> PathBuf {
+        self.directory.join(format!("{}.v1", payload.id))
+    }
+
+    fn flip_bit(&self, payload: PayloadRef) {
+        let mut content = fs::read(self.get_path(payload)).unwrap();
+        *content.last_mut().unwrap() ^= 1;
+        fs::write(self.get_path(payload), content).unwrap();
+    }
+
+    async fn assert_content(&self, payload: PayloadRef, expected: &[u8]) {
+        let content = self.store.read_payload(payload).await.unwrap();
+        assert!((*content.bytes).as_ref() == expected, "payload {} differs", payload.id);
+    }
+}
+
+fn create_id(sequence: usize) -> PayloadId {
+    PayloadId { term: 1, sequence: sequence as u64 }
+}
+
+fn generate_content(size_bytes: usize) -> Vec<u8> {
+    let mut content = vec![0; size_bytes];
+    blake3::Hasher::new().update(&size_bytes.to_le_bytes()).finalize_xof().fill(&mut content);
+    content
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll).await.expect("condition timed out");
+}
+
+#[tokio::test]
+async fn every_size_reaches_every_member() {
+    let cluster = Cluster::start(5).await;
+    for content in SIZES.map(generate_content) {
+        let payload = cluster.store_everywhere(&content).await;
+        for member in &cluster.members {
+            assert!(fs::read(member.get_path(payload)).unwrap() == content);
+        }
+    }
+    cluster.wait_for_empty_staging().await;
+    let store = &cluster.members[2].store;
+    assert_eq!(store.get_usage().payload_bytes, SIZES.iter().sum::<usize>() as u64);
+    store.delete_payloads(SIZES.map(create_id).to_vec()).await.unwrap();
+    assert_eq!(store.get_usage(), Default::default());
+    assert_eq!(fs::read_dir(&cluster.members[2].directory).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn each_voter_set_needs_a_majority() {
+    let cluster = Cluster::start(5).await;
+    cluster.members[3].endpoint.close();
+    // A wiped node answers at the old address under a new id.
+    cluster.members[4].store.set_members(9, cluster.addresses.clone());
+    for size_bytes in [100, 100_000] {
+        let upload = cluster.stage_content(&generate_content(size_bytes)).await;
+        cluster.store_upload(create_id(size_bytes), &upload).await.unwrap();
+        let voter_sets = [BTreeSet::from([0, 1, 2]), BTreeSet::from([2, 3, 4])];
+        let store = &cluster.members[0].store;
+        let id = create_id(size_bytes + 1);
+        let result = store.store_on_majority(id, &upload.descriptor, &voter_sets).await;
+        assert!(matches!(result, Err(PayloadError::NoMajority(_))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn upload_is_stored_again_after_its_first_id_is_deleted() {
+    let cluster = Cluster::start(3).await;
+    let content = generate_content(100_000);
+    let upload = cluster.stage_content(&content).await;
+    let orphan = cluster.store_upload(create_id(1), &upload).await.unwrap();
+    for member in &cluster.members {
+        member.store.set_obsolete_predicate(|id| id.term == 1);
+        member.store.delete_payloads(vec![orphan.id]).await.unwrap();
+    }
+    assert!(cluster.store_upload(create_id(2), &upload).await.is_err());
+    let payload = cluster.store_upload(PayloadId { term: 2, sequence: 1 }, &upload).await.unwrap();
+    drop(upload);
+    cluster.wait_for_empty_staging().await;
+    for member in &cluster.members {
+        member.assert_content(payload, &content).await;
+        assert!(!member.store.contains_payload(create_id(2)));
+    }
+}
+
+#[tokio::test]
+async fn id_is_never_overwritten() {
+    let cluster = Cluster::start(3).await;
+    let payload = cluster.store_everywhere(b"first").await;
+    let error = cluster.store_upload(payload.id, &cluster.stage_content(b"other").await).await;
+    assert!(error.unwrap_err().to_string().contains("already exists"));
+    cluster.members[0].assert_content(payload, b"first").await;
+}
+
+#[tokio::test]
+async fn corrupt_and_missing_copies_are_fetched_from_an_intact_peer() {
+    let cluster = Cluster::start(4).await;
+    for content in SIZES[1..].iter().copied().map(generate_content) {
+        let payload = cluster.store_everywhere(&content).await;
+        cluster.members[0].flip_bit(payload);
+        cluster.members[1].flip_bit(payload);
+        fs::remove_file(cluster.members[2].get_path(payload)).unwrap();
+        cluster.members[0].assert_content(payload, &content).await;
+        cluster.members[2].assert_content(payload, &content).await;
+        cluster.members[1].store.scrub_payload(payload).await.unwrap();
+        assert!(fs::read(cluster.members[1].get_path(payload)).unwrap() == content);
+
+        cluster.members.iter().for_each(|member| member.flip_bit(payload));
+        let result = cluster.members[0].store.read_payload(payload).await;
+        assert_eq!(result.err(), Some(PayloadError::Unavailable));
+    }
+}
+
+#[tokio::test]
+async fn truncated_file_does_not_count_after_a_restart() {
+    let cluster = Cluster::start(3).await;
+    let payload = cluster.store_everywhere(b"content").await;
+    let stopped = &cluster.members[2];
+    fs::write(stopped.get_path(payload), b"con").unwrap();
+    let restarted = open_member(stopped.runtime.clone(), stopped.directory.clone()).await;
+    restarted.store.set_members(2, cluster.addresses.clone());
+    assert!(!restarted.store.contains_payload(payload.id));
+    restarted.store.repair_payload(payload).await.unwrap();
+    assert!(restarted.store.contains_payload(payload.id));
+    assert_eq!(fs::read(restarted.get_path(payload)).unwrap(), b"content");
+}
+
+#[tokio::test]
+async fn failed_body_leaves_no_file() {
+    let cluster = Cluster::start(3).await;
+    let expected = ApiError::new(ErrorCode::MalformedPayload, "invalid JSON");
+    let failure = async {
+        let has_copy = |member: &Member| member.store.get_usage().staged_bytes > 0;
+        wait_until(|| cluster.members.iter().all(has_copy)).await;
+        Err(expected.clone())
+    };
+    let body = futures::stream::iter([Ok(generate_content(100_000).into())])
+        .chain(futures::stream::once(failure));
+    assert_eq!(cluster.members[1].store.stage_upload(body).await.err(), Some(expected.clone()));
+    cluster.wait_for_empty_staging().await;
+}
