@@ -1,0 +1,202 @@
+//! The flattened form of a document, which the text and column builders consume.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use super::{find_string_end, unescape_string};
+
+/// A scalar or an empty container.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlatValue<'a> {
+    Null,
+    Bool(bool),
+    /// The digits as written in the document.
+    Number(&'a str),
+    /// Unescaped.
+    String(&'a str),
+    EmptyArray,
+    EmptyObject,
+}
+
+/// One value of a document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlatField<'a> {
+    /// Object keys joined by dots. Arrays add nothing to the path.
+    pub path: &'a str,
+    /// Dense identifier of `path` within one `Flattener`, for caching decisions per field.
+    pub path_id: u32,
+    /// Whether an array encloses the value, at any depth.
+    pub in_array: bool,
+    pub value: FlatValue<'a>,
+}
+
+/// The values of one document.
+#[derive(Clone, Copy)]
+pub struct FlatDocument<'a> {
+    json: &'a str,
+    flattener: &'a Flattener,
+}
+
+impl<'a> FlatDocument<'a> {
+    /// Iterates in document order, with one item for each array element.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = FlatField<'a>> + Clone + use<'a> {
+        let Self { json, flattener } = *self;
+        flattener.entries.iter().map(move |entry| FlatField {
+            path: &flattener.paths[entry.path_id as usize],
+            path_id: entry.path_id,
+            in_array: entry.in_array,
+            value: match &entry.value {
+                EntryValue::Constant(value) => *value,
+                EntryValue::Number(range) => FlatValue::Number(&json[range.clone()]),
+                EntryValue::String(range) => FlatValue::String(&json[range.clone()]),
+                EntryValue::Unescaped(range) => {
+                    FlatValue::String(&flattener.unescaped[range.clone()])
+                }
+            },
+        })
+    }
+}
+
+enum EntryValue {
+    Constant(FlatValue<'static>),
+    Number(Range<usize>),
+    String(Range<usize>),
+    Unescaped(Range<usize>),
+}
+
+struct Entry {
+    path_id: u32,
+    in_array: bool,
+    value: EntryValue,
+}
+
+/// The key that the previous document had at the same position.
+struct CachedKey {
+    parent_id: Option<u32>,
+    key: String,
+    path_id: u32,
+}
+
+/// Flattens documents one at a time, reusing its buffers and path identifiers.
+#[derive(Default)]
+pub struct Flattener {
+    paths: Vec<String>,
+    path_ids: HashMap<String, u32>,
+    cached_keys: Vec<CachedKey>,
+    key_count: usize,
+    path_buffer: String,
+    entries: Vec<Entry>,
+    unescaped: String,
+}
+
+impl Flattener {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Flattens a canonical document, such as the output of `serde_json::to_string`.
+    pub fn flatten<'a>(&'a mut self, json: &'a str) -> FlatDocument<'a> {
+        self.entries.clear();
+        self.unescaped.clear();
+        self.key_count = 0;
+        if json.len() > 2 {
+            self.visit_object(json, 0, None, false);
+        }
+        FlatDocument { json, flattener: self }
+    }
+
+    fn resolve_path(&mut self, parent_id: Option<u32>, key: &str) -> u32 {
+        let position = self.key_count;
+        self.key_count += 1;
+        if let Some(cached) = self.cached_keys.get(position)
+            && cached.parent_id == parent_id
+            && cached.key == key
+        {
+            return cached.path_id;
+        }
+        self.path_buffer.clear();
+        if let Some(parent_id) = parent_id {
+            self.path_buffer.push_str(&self.paths[parent_id as usize]);
+            self.path_buffer.push('.');
+        }
+        self.path_buffer.push_str(&unescape_string(key));
+        let path_id = self.path_ids.get(&self.path_buffer).copied().unwrap_or_else(|| {
+            let path_id = self.paths.len() as u32;
+            self.paths.push(self.path_buffer.clone());
+            self.path_ids.insert(self.path_buffer.clone(), path_id);
+            path_id
+        });
+        match self.cached_keys.get_mut(position) {
+            Some(cached) => {
+                (cached.parent_id, cached.path_id) = (parent_id, path_id);
+                key.clone_into(&mut cached.key);
+            }
+            None => self.cached_keys.push(CachedKey { parent_id, key: key.to_owned(), path_id }),
+        }
+        path_id
+    }
+
+    /// Visits the non-empty object at `offset` and returns the offset after it.
+    fn visit_object(
+        &mut self,
+        json: &str,
+        mut offset: usize,
+        parent_id: Option<u32>,
+        in_array: bool,
+    ) -> usize {
+        while json.as_bytes()[offset] != b'}' {
+            let (key, _) = get_string_range(json, offset + 1);
+            let value_offset = key.end + 2;
+            let path_id = self.resolve_path(parent_id, &json[key]);
+            offset = self.visit_value(json, value_offset, path_id, in_array);
+        }
+        offset + 1
+    }
+
+    /// Visits the value at `offset` and returns the offset after it.
+    fn visit_value(&mut self, json: &str, mut offset: usize, path_id: u32, in_array: bool) -> usize {
+        let bytes = json.as_bytes();
+        let (value, end) = match bytes[offset..] {
+            [b'"', ..] => {
+                let (range, has_escapes) = get_string_range(json, offset);
+                let end = range.end + 1;
+                if has_escapes {
+                    let start = self.unescaped.len();
+                    self.unescaped.push_str(&unescape_string(&json[range]));
+                    (EntryValue::Unescaped(start..self.unescaped.len()), end)
+                } else {
+                    (EntryValue::String(range), end)
+                }
+            }
+            [b'{', b'}', ..] => (EntryValue::Constant(FlatValue::EmptyObject), offset + 2),
+            [b'[', b']', ..] => (EntryValue::Constant(FlatValue::EmptyArray), offset + 2),
+            [b'{', ..] => return self.visit_object(json, offset, Some(path_id), in_array),
+            [b'[', ..] => {
+                while bytes[offset] != b']' {
+                    offset = self.visit_value(json, offset + 1, path_id, true);
+                }
+                return offset + 1;
+            }
+            [b'n', ..] => (EntryValue::Constant(FlatValue::Null), offset + 4),
+            [b't', ..] => (EntryValue::Constant(FlatValue::Bool(true)), offset + 4),
+            [b'f', ..] => (EntryValue::Constant(FlatValue::Bool(false)), offset + 5),
+            _ => {
+                let mut end = offset;
+                while !matches!(bytes[end], b',' | b'}' | b']') {
+                    end += 1;
+                }
+                (EntryValue::Number(offset..end), end)
+            }
+        };
+        self.entries.push(Entry { path_id, in_array, value });
+        end
+    }
+}
+
+/// Returns the content range of the string that opens at `offset`, and whether it has escapes.
+#[inline]
+fn get_string_range(json: &str, offset: usize) -> (Range<usize>, bool) {
+    let (end, has_escapes) =
+        find_string_end(json.as_bytes(), offset + 1).expect("canonical strings are terminated");
+    (offset + 1..end, has_escapes)
+}

@@ -1,0 +1,17 @@
+//! Documents as canonical JSON text.
+//!
+//! A canonical document is a JSON object without whitespace or duplicate keys, whose strings are
+//! escaped as `serde_json` escapes them. Field order and the digits of numbers are those of the
+//! input. `normalize` produces this form, and every other function here requires it.
+
+mod fields;
+mod flatten;
+mod normalize;
+mod primary_key;
+
+pub(crate) use fields::merge_documents;
+pub use fields::{RawField, iterate_elements, iterate_fields, unescape_string};
+pub use flatten::{FlatDocument, FlatField, FlatValue, Flattener};
+pub(crate) use normalize::{Normalizer, SyntaxError, find_string_end, is_json_number};
+pub use primary_key::is_valid_document_id;
+pub(crate) use primary_key::{extract_document_id, infer_primary_key, parse_document_id};

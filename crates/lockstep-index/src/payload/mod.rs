@@ -1,0 +1,248 @@
+//! Document payloads in JSON, NDJSON and CSV.
+//!
+//! A payload is first split into records, which is sequential and cheap. Each record then converts
+//! to a canonical document independently. Upload validation and indexing share both steps, so the
+//! engine accepts exactly the payloads that the validator accepts.
+
+mod csv;
+mod json;
+mod validator;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use lockstep_types::{ApiError, DocumentFormat, ErrorCode, SharedBytes};
+pub use validator::PayloadValidator;
+
+use self::csv::{CsvConverter, CsvHeader, CsvSplitter};
+use self::json::JsonSplitter;
+use crate::document::{Normalizer, SyntaxError};
+use crate::limits::{MAX_DOCUMENT_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_DOCUMENT_COUNT};
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// Parses a JSON payload that holds no documents: settings, ids or a filter.
+pub(crate) fn parse_json_payload<'a, T: serde::Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<T, ApiError> {
+    serde_json::from_slice(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes))
+        .map_err(|error| create_malformed_error(DocumentFormat::Json, &error.to_string()))
+}
+
+fn create_malformed_error(format: DocumentFormat, cause: &str) -> ApiError {
+    let format_name = match format {
+        DocumentFormat::Json => "json",
+        DocumentFormat::Ndjson => "ndjson",
+        DocumentFormat::Csv { .. } => "csv",
+    };
+    let message = format!("The `{format_name}` payload provided is malformed: {cause}.");
+    ApiError::new(ErrorCode::MalformedPayload, message)
+}
+
+fn check_payload_limits(size_bytes: u64, document_count: u64) -> Result<(), ApiError> {
+    if size_bytes <= MAX_PAYLOAD_BYTES && document_count <= MAX_PAYLOAD_DOCUMENT_COUNT {
+        return Ok(());
+    }
+    let message = format!(
+        "A payload is limited to {MAX_PAYLOAD_DOCUMENT_COUNT} documents and {MAX_PAYLOAD_BYTES} \
+         bytes of JSON. Split it into several requests."
+    );
+    Err(ApiError::new(ErrorCode::PayloadTooLarge, message))
+}
+
+fn check_document_size(size_bytes: usize) -> Result<(), SyntaxError> {
+    if size_bytes <= MAX_DOCUMENT_BYTES {
+        return Ok(());
+    }
+    Err(SyntaxError::new(0, format!("a document exceeds the limit of {MAX_DOCUMENT_BYTES} bytes")))
+}
+
+fn decode_utf8(bytes: &[u8]) -> Result<&str, SyntaxError> {
+    std::str::from_utf8(bytes).map_err(|error| {
+        SyntaxError::new(error.valid_up_to(), "invalid UTF-8 (save the file as UTF-8)")
+    })
+}
+
+/// A zero-based position in the payload. Columns count bytes.
+#[derive(Clone, Copy, Default)]
+struct TextPosition {
+    line: usize,
+    column: usize,
+}
+
+impl TextPosition {
+    fn advance_over(self, bytes: &[u8]) -> Self {
+        match memchr::memrchr(b'\n', bytes) {
+            Some(offset) => Self {
+                line: self.line + memchr::memchr_iter(b'\n', bytes).count(),
+                column: bytes.len() - offset - 1,
+            },
+            None => Self { line: self.line, column: self.column + bytes.len() },
+        }
+    }
+
+    /// Describes an error within `bytes`, which begin at this position.
+    fn describe_error(self, format: DocumentFormat, bytes: &[u8], error: SyntaxError) -> ApiError {
+        let Self { line, column } = self.advance_over(&bytes[..error.offset.min(bytes.len())]);
+        let cause = format!("{} at line {} column {}", error.message, line + 1, column + 1);
+        create_malformed_error(format, &cause)
+    }
+}
+
+/// What a splitter found at the start of non-empty input.
+enum Token {
+    /// A document of this many bytes.
+    Record(usize),
+    /// This many bytes that hold no document.
+    Separator(usize),
+    /// The token continues past the end of the input.
+    Incomplete,
+}
+
+enum FormatSplitter {
+    Json(JsonSplitter),
+    Csv(CsvSplitter),
+}
+
+/// Finds record boundaries. Its state changes only at complete tokens, so it can resume.
+struct Splitter {
+    inner: FormatSplitter,
+    is_at_start: bool,
+}
+
+impl Splitter {
+    fn new(format: DocumentFormat) -> Self {
+        let inner = match format {
+            DocumentFormat::Json => FormatSplitter::Json(JsonSplitter::Start),
+            DocumentFormat::Ndjson => FormatSplitter::Json(JsonSplitter::Stream),
+            DocumentFormat::Csv { delimiter } => FormatSplitter::Csv(CsvSplitter::new(delimiter)),
+        };
+        Self { inner, is_at_start: true }
+    }
+
+    fn get_csv_header(&self) -> Option<&Arc<CsvHeader>> {
+        match &self.inner {
+            FormatSplitter::Json(_) => None,
+            FormatSplitter::Csv(splitter) => splitter.header.as_ref(),
+        }
+    }
+
+    /// Returns the next record in `bytes` and advances `offset` past everything consumed.
+    /// `is_last` means that the payload ends with `bytes`.
+    fn find_record(
+        &mut self,
+        bytes: &[u8],
+        offset: &mut usize,
+        is_last: bool,
+    ) -> Result<Option<Range<usize>>, SyntaxError> {
+        if self.is_at_start {
+            if bytes.len() < BYTE_ORDER_MARK.len() && !is_last {
+                return Ok(None);
+            }
+            if matches!(bytes, [0xff, 0xfe, ..] | [0xfe, 0xff, ..] | [0, ..] | [_, 0, ..]) {
+                return Err(SyntaxError::new(0, "UTF-16 or binary data (save the file as UTF-8)"));
+            }
+            self.is_at_start = false;
+            if bytes.starts_with(BYTE_ORDER_MARK) {
+                *offset = BYTE_ORDER_MARK.len();
+            }
+        }
+        while *offset < bytes.len() {
+            let start = *offset;
+            match self.read_token(&bytes[start..], is_last).map_err(|error| error.add_offset(start))? {
+                Token::Record(length) => {
+                    *offset += length;
+                    return Ok(Some(start..*offset));
+                }
+                Token::Separator(length) => *offset += length,
+                Token::Incomplete => return Ok(None),
+            }
+        }
+        match &self.inner {
+            FormatSplitter::Json(splitter) if is_last && !splitter.is_complete() => {
+                Err(SyntaxError::new(bytes.len(), "unexpected end of input"))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn read_token(&mut self, input: &[u8], is_last: bool) -> Result<Token, SyntaxError> {
+        let token = match &mut self.inner {
+            FormatSplitter::Json(splitter) => splitter.read_token(input, is_last)?,
+            FormatSplitter::Csv(splitter) => splitter.read_token(input, is_last)?,
+        };
+        match token {
+            Token::Record(length) => check_document_size(length)?,
+            Token::Incomplete => check_document_size(input.len())?,
+            Token::Separator(_) => {}
+        }
+        Ok(token)
+    }
+}
+
+/// Buffers for converting records to canonical documents.
+#[derive(Default)]
+pub(crate) struct RecordConverter {
+    normalizer: Normalizer,
+    csv: CsvConverter,
+}
+
+impl RecordConverter {
+    fn convert_record<'a>(
+        &'a mut self,
+        bytes: &'a [u8],
+        record: Range<usize>,
+        csv_header: Option<&Arc<CsvHeader>>,
+    ) -> Result<&'a str, SyntaxError> {
+        let start = record.start;
+        decode_utf8(&bytes[record])
+            .and_then(|text| match csv_header {
+                Some(header) => self.csv.convert_row(header, text),
+                None => self.normalizer.normalize(text),
+            })
+            .map_err(|error| error.add_offset(start))
+    }
+}
+
+/// A complete payload with random access to its documents.
+pub(crate) struct DocumentPayload {
+    format: DocumentFormat,
+    bytes: SharedBytes,
+    records: Vec<Range<u32>>,
+    csv_header: Option<Arc<CsvHeader>>,
+}
+
+impl DocumentPayload {
+    pub fn split(format: DocumentFormat, shared_bytes: SharedBytes) -> Result<Self, ApiError> {
+        let bytes = (*shared_bytes).as_ref();
+        let mut splitter = Splitter::new(format);
+        let mut records = Vec::new();
+        let mut offset = 0;
+        while let Some(record) = splitter
+            .find_record(bytes, &mut offset, true)
+            .map_err(|error| TextPosition::default().describe_error(format, bytes, error))?
+        {
+            check_payload_limits(bytes.len() as u64, records.len() as u64 + 1)?;
+            records.push(record.start as u32..record.end as u32);
+        }
+        let csv_header = splitter.get_csv_header().cloned();
+        Ok(Self { format, bytes: shared_bytes, records, csv_header })
+    }
+
+    pub fn document_count(&self) -> u32 {
+        self.records.len() as u32
+    }
+
+    /// Returns the document at `position` in canonical form.
+    pub fn read_document<'a>(
+        &'a self,
+        position: u32,
+        converter: &'a mut RecordConverter,
+    ) -> Result<&'a str, ApiError> {
+        let bytes = (*self.bytes).as_ref();
+        let Range { start, end } = self.records[position as usize];
+        converter
+            .convert_record(bytes, start as usize..end as usize, self.csv_header.as_ref())
+            .map_err(|error| TextPosition::default().describe_error(self.format, bytes, error))
+    }
+}

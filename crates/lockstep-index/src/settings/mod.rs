@@ -1,0 +1,214 @@
+//! Index settings. The serde representation is the JSON of the settings routes.
+
+mod attributes;
+mod patch;
+mod ranking_rule;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub use attributes::*;
+pub use patch::{SETTING_NAMES, SettingsPatch};
+pub use ranking_rule::RankingRule;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase")]
+pub struct Settings {
+    /// `["*"]` displays every attribute.
+    pub displayed_attributes: Vec<String>,
+    /// In descending order of weight. `["*"]` searches every attribute with equal weight.
+    pub searchable_attributes: Vec<String>,
+    pub filterable_attributes: Vec<FilterableRule>,
+    pub sortable_attributes: BTreeSet<String>,
+    pub ranking_rules: Vec<RankingRule>,
+    pub stop_words: BTreeSet<String>,
+    pub non_separator_tokens: BTreeSet<String>,
+    pub separator_tokens: BTreeSet<String>,
+    pub dictionary: BTreeSet<String>,
+    pub synonyms: BTreeMap<String, Vec<String>>,
+    pub distinct_attribute: Option<String>,
+    pub proximity_precision: ProximityPrecision,
+    pub typo_tolerance: TypoTolerance,
+    pub word_position: WordPosition,
+    pub faceting: Faceting,
+    pub pagination: Pagination,
+    pub search_cutoff_ms: Option<u64>,
+    pub facet_search: bool,
+    pub prefix_search: PrefixSearch,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub part_number_attributes: Vec<String>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            displayed_attributes: vec!["*".to_owned()],
+            searchable_attributes: vec!["*".to_owned()],
+            filterable_attributes: Vec::new(),
+            sortable_attributes: BTreeSet::new(),
+            ranking_rules: RankingRule::DEFAULTS.to_vec(),
+            stop_words: BTreeSet::new(),
+            non_separator_tokens: BTreeSet::new(),
+            separator_tokens: BTreeSet::new(),
+            dictionary: BTreeSet::new(),
+            synonyms: BTreeMap::new(),
+            distinct_attribute: None,
+            proximity_precision: ProximityPrecision::ByWord,
+            typo_tolerance: TypoTolerance::default(),
+            word_position: WordPosition::default(),
+            faceting: Faceting::default(),
+            pagination: Pagination::default(),
+            search_cutoff_ms: None,
+            facet_search: true,
+            prefix_search: PrefixSearch::IndexingTime,
+            part_number_attributes: Vec::new(),
+        }
+    }
+}
+
+impl Settings {
+    /// The body of `GET /indexes/{uid}/settings`, with the empty defaults of unsupported settings.
+    pub fn to_json(&self) -> Value {
+        let mut json = serde_json::json!(self);
+        json["foreignKeys"] = serde_json::json!([]);
+        json["embedders"] = serde_json::json!({});
+        json["localizedAttributes"] = Value::Null;
+        json
+    }
+
+    /// The value of one of `SETTING_NAMES`.
+    pub fn get_setting(&self, name: &str) -> Value {
+        match name {
+            "partNumberAttributes" => serde_json::json!(self.part_number_attributes),
+            "chat" => serde_json::json!({}),
+            _ => self.to_json()[name].take(),
+        }
+    }
+
+    /// The position of the searchable attribute that covers the dotted `path`: 0 is the heaviest.
+    pub fn get_searchable_rank(&self, path: &str) -> Option<usize> {
+        self.searchable_attributes
+            .iter()
+            .position(|attribute| attribute == "*" || is_path_within(path, attribute))
+    }
+
+    pub fn is_searchable(&self, path: &str) -> bool {
+        self.get_searchable_rank(path).is_some()
+    }
+
+    pub fn is_part_number(&self, path: &str) -> bool {
+        self.part_number_attributes.iter().any(|attribute| is_path_within(path, attribute))
+    }
+
+    pub fn is_sortable(&self, path: &str) -> bool {
+        self.sortable_attributes.iter().any(|attribute| is_path_within(path, attribute))
+    }
+
+    /// The features of the first filterable rule that matches the dotted `path`.
+    pub fn get_filterable_features(&self, path: &str) -> Option<FilterableFeatures> {
+        let rule = self.filterable_attributes.iter().find(|rule| rule.matches_path(path))?;
+        Some(rule.features())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum ProximityPrecision {
+    ByWord,
+    ByAttribute,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum PrefixSearch {
+    IndexingTime,
+    Disabled,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
+pub struct TypoTolerance {
+    pub enabled: bool,
+    pub min_word_size_for_typos: MinWordSizeForTypos,
+    pub disable_on_words: BTreeSet<String>,
+    pub disable_on_attributes: BTreeSet<String>,
+    pub disable_on_numbers: bool,
+}
+
+impl Default for TypoTolerance {
+    fn default() -> Self {
+        Self {
+            enabled: true,
+            min_word_size_for_typos: MinWordSizeForTypos::default(),
+            disable_on_words: BTreeSet::new(),
+            disable_on_attributes: BTreeSet::new(),
+            disable_on_numbers: false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
+pub struct MinWordSizeForTypos {
+    pub one_typo: u8,
+    pub two_typos: u8,
+}
+
+impl Default for MinWordSizeForTypos {
+    fn default() -> Self {
+        Self { one_typo: 5, two_typos: 9 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields, expecting = "an object")]
+pub struct WordPosition {
+    pub enabled: bool,
+}
+
+impl Default for WordPosition {
+    fn default() -> Self {
+        Self { enabled: true }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum FacetOrder {
+    Alpha,
+    Count,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
+pub struct Faceting {
+    pub max_values_per_facet: usize,
+    pub sort_facet_values_by: BTreeMap<String, FacetOrder>,
+}
+
+impl Default for Faceting {
+    fn default() -> Self {
+        let sort_facet_values_by = BTreeMap::from([("*".to_owned(), FacetOrder::Alpha)]);
+        Self { max_values_per_facet: 100, sort_facet_values_by }
+    }
+}
+
+impl Faceting {
+    pub fn get_order(&self, facet_name: &str) -> FacetOrder {
+        let orders = &self.sort_facet_values_by;
+        orders.get(facet_name).or_else(|| orders.get("*")).copied().unwrap_or(FacetOrder::Alpha)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
+pub struct Pagination {
+    pub max_total_hits: usize,
+}
+
+impl Default for Pagination {
+    fn default() -> Self {
+        Self { max_total_hits: 1000 }
+    }
+}

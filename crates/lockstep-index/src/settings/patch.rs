@@ -1,0 +1,199 @@
+//! Validation and application of partial settings updates.
+
+use std::collections::HashSet;
+
+use lockstep_types::{ApiError, ErrorCode};
+use serde_json::{Map, Value, json};
+
+use super::{FacetOrder, MinWordSizeForTypos, RankingRule, Settings};
+use crate::limits::MAX_SETTINGS_BYTES;
+use crate::payload::parse_json_payload;
+
+macro_rules! define_settings {
+    ($($name:literal => $code:ident,)*) => {
+        /// The camelCase name of every setting, unsupported ones included.
+        pub const SETTING_NAMES: &[&str] = &[$($name),*];
+
+        fn get_error_code(name: &str) -> Option<ErrorCode> {
+            match name {
+                $($name => Some(ErrorCode::$code),)*
+                _ => None,
+            }
+        }
+    };
+}
+
+define_settings! {
+    "displayedAttributes" => InvalidSettingsDisplayedAttributes,
+    "searchableAttributes" => InvalidSettingsSearchableAttributes,
+    "filterableAttributes" => InvalidSettingsFilterableAttributes,
+    "sortableAttributes" => InvalidSettingsSortableAttributes,
+    "foreignKeys" => FeatureNotSupported,
+    "rankingRules" => InvalidSettingsRankingRules,
+    "stopWords" => InvalidSettingsStopWords,
+    "nonSeparatorTokens" => InvalidSettingsNonSeparatorTokens,
+    "separatorTokens" => InvalidSettingsSeparatorTokens,
+    "dictionary" => InvalidSettingsDictionary,
+    "synonyms" => InvalidSettingsSynonyms,
+    "distinctAttribute" => InvalidSettingsDistinctAttribute,
+    "proximityPrecision" => InvalidSettingsProximityPrecision,
+    "typoTolerance" => InvalidSettingsTypoTolerance,
+    "wordPosition" => InvalidSettingsWordPosition,
+    "faceting" => InvalidSettingsFaceting,
+    "pagination" => InvalidSettingsPagination,
+    "embedders" => FeatureNotSupported,
+    "searchCutoffMs" => InvalidSettingsSearchCutoffMs,
+    "localizedAttributes" => FeatureNotSupported,
+    "facetSearch" => InvalidSettingsFacetSearch,
+    "prefixSearch" => InvalidSettingsPrefixSearch,
+    "chat" => FeatureNotSupported,
+    "partNumberAttributes" => InvalidSettingsPartNumberAttributes,
+}
+
+/// Objects whose fields are patched one by one. Every other value is replaced as a whole.
+const MERGED_OBJECT_NAMES: [&str; 5] =
+    ["typoTolerance", "minWordSizeForTypos", "wordPosition", "faceting", "pagination"];
+
+/// A validated partial update of `Settings`, in which `null` resets a value to its default.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SettingsPatch(Map<String, Value>);
+
+impl SettingsPatch {
+    /// Parses a request body or a task payload.
+    pub fn parse(bytes: &[u8]) -> Result<Self, ApiError> {
+        if bytes.len() > MAX_SETTINGS_BYTES {
+            let message = format!("The settings exceed the limit of {MAX_SETTINGS_BYTES} bytes.");
+            return Err(ApiError::new(ErrorCode::PayloadTooLarge, message));
+        }
+        Self::from_json(parse_json_payload(bytes)?)
+    }
+
+    pub fn from_json(json: Value) -> Result<Self, ApiError> {
+        let Value::Object(fields) = json else {
+            let message = "Invalid value type: expected an object of settings";
+            return Err(ApiError::new(ErrorCode::BadRequest, message));
+        };
+        fields.iter().try_for_each(|(name, value)| validate_setting(name, value))?;
+        Ok(Self(fields))
+    }
+
+    /// The patch of a route for one setting, given by its camelCase name.
+    pub fn from_setting(name: &str, value: Value) -> Result<Self, ApiError> {
+        Self::from_json(json!({ name: value }))
+    }
+
+    /// The patch that resets every setting.
+    pub fn reset_all() -> Self {
+        Self(SETTING_NAMES.iter().map(|name| (name.to_string(), Value::Null)).collect())
+    }
+
+    /// The task's payload and its `details`.
+    pub fn to_json(&self) -> Value {
+        Value::Object(self.0.clone())
+    }
+
+    /// Returns `settings` with this patch applied. Fails if the combination is invalid.
+    pub fn apply_to(&self, settings: &Settings) -> Result<Settings, ApiError> {
+        let mut json = json!(settings);
+        for (name, value) in &self.0 {
+            if get_error_code(name) != Some(ErrorCode::FeatureNotSupported) {
+                merge_value(&mut json, name, value);
+            }
+        }
+        let mut settings = deserialize_settings(json, ErrorCode::BadRequest)?;
+        validate_word_sizes(settings.typo_tolerance.min_word_size_for_typos)?;
+        normalize_attributes(&mut settings.displayed_attributes);
+        normalize_attributes(&mut settings.searchable_attributes);
+        settings.faceting.sort_facet_values_by.entry("*".to_owned()).or_insert(FacetOrder::Alpha);
+        Ok(settings)
+    }
+}
+
+/// Merges `patch` into `target[name]`. A removed field is deserialized as its default.
+fn merge_value(target: &mut Value, name: &str, patch: &Value) {
+    let Value::Object(fields) = target else { return };
+    match patch {
+        Value::Null => drop(fields.remove(name)),
+        Value::Object(patch_fields) if MERGED_OBJECT_NAMES.contains(&name) => {
+            let child = fields.entry(name).or_insert_with(|| json!({}));
+            patch_fields.iter().for_each(|(name, value)| merge_value(child, name, value));
+        }
+        _ => drop(fields.insert(name.to_owned(), patch.clone())),
+    }
+}
+
+fn deserialize_settings(json: Value, code: ErrorCode) -> Result<Settings, ApiError> {
+    serde_path_to_error::deserialize(json).map_err(|error| {
+        ApiError::new(code, format!("Invalid value at `.{}`: {}", error.path(), error.inner()))
+    })
+}
+
+fn normalize_attributes(attributes: &mut Vec<String>) {
+    let has_wildcard = attributes.iter().any(|attribute| attribute == "*");
+    let mut seen = HashSet::new();
+    attributes.retain(|name| (!has_wildcard || name == "*") && seen.insert(name.clone()));
+}
+
+fn validate_word_sizes(sizes: MinWordSizeForTypos) -> Result<(), ApiError> {
+    let MinWordSizeForTypos { one_typo, two_typos } = sizes;
+    if one_typo <= two_typos {
+        return Ok(());
+    }
+    let message = format!(
+        "`minWordSizeForTypos` setting is invalid. `oneTypo` and `twoTypos` fields should be \
+         between `0` and `255`, and `twoTypos` should be greater or equals to `oneTypo` but found \
+         `oneTypo: {one_typo}` and twoTypos: {two_typos}`."
+    );
+    Err(ApiError::new(ErrorCode::InvalidSettingsTypoTolerance, message))
+}
+
+fn validate_setting(name: &str, value: &Value) -> Result<(), ApiError> {
+    let code = get_error_code(name).ok_or_else(|| {
+        let names = SETTING_NAMES.join("`, `");
+        let message = format!("Unknown field `{name}`: expected one of `{names}`");
+        ApiError::new(ErrorCode::BadRequest, message)
+    })?;
+    if code == ErrorCode::FeatureNotSupported {
+        if [json!(null), json!([]), json!({})].contains(value) {
+            return Ok(());
+        }
+        return Err(ApiError::new(code, format!("The `{name}` setting is not supported.")));
+    }
+    let reject =
+        |cause: &str| Err(ApiError::new(code, format!("Invalid value at `.{name}`: {cause}")));
+    let word_sizes = &value["minWordSizeForTypos"];
+    // serde would read an array as the fields of a struct, in order.
+    if MERGED_OBJECT_NAMES.contains(&name) && (value.is_array() || word_sizes.is_array()) {
+        return reject("expected an object, but found an array");
+    }
+
+    let mut json = json!({});
+    merge_value(&mut json, name, value);
+    let settings = deserialize_settings(json, code)?;
+    if word_sizes["oneTypo"].is_u64() && word_sizes["twoTypos"].is_u64() {
+        validate_word_sizes(settings.typo_tolerance.min_word_size_for_typos)?;
+    }
+    if settings.pagination.max_total_hits == 0 {
+        return reject("`maxTotalHits` must be greater than 0");
+    }
+    if settings.part_number_attributes.iter().any(|attribute| attribute == "*") {
+        return reject("expected attribute names, but found the wildcard `*`");
+    }
+    let has_rule = |rule| settings.ranking_rules.contains(&rule);
+    if has_rule(RankingRule::Attribute)
+        && (has_rule(RankingRule::AttributeRank) || has_rule(RankingRule::WordPosition))
+    {
+        return reject("`attribute` cannot be combined with `attributeRank` or `wordPosition`");
+    }
+    let filterable_patterns = settings.filterable_attributes.iter().flat_map(|rule| rule.patterns());
+    match filterable_patterns
+        .chain(&settings.sortable_attributes)
+        .find(|attribute| matches!(attribute.as_str(), "_geo" | "_geojson"))
+    {
+        Some(attribute) => Err(ApiError::new(
+            ErrorCode::FeatureNotSupported,
+            format!("Geo search is not supported: remove `{attribute}` from `{name}`."),
+        )),
+        None => Ok(()),
+    }
+}
