@@ -154,7 +154,13 @@ impl Flattener {
     }
 
     /// Visits the value at `offset` and returns the offset after it.
-    fn visit_value(&mut self, json: &str, mut offset: usize, path_id: u32, in_array: bool) -> usize {
+    fn visit_value(
+        &mut self,
+        json: &str,
+        mut offset: usize,
+        path_id: u32,
+        in_array: bool,
+    ) -> usize {
         let bytes = json.as_bytes();
         let (value, end) = match bytes[offset..] {
             [b'"', ..] => {

@@ -144,7 +144,9 @@ impl Parser<'_> {
     /// Returns the bytes of a token by its output positions. No flush splits a token.
     fn get_token(&self, range: &Range<usize>) -> &[u8] {
         match range.start.checked_sub(self.output.len()) {
-            Some(distance) => &self.input.as_bytes()[self.copied_offset + distance..][..range.len()],
+            Some(distance) => {
+                &self.input.as_bytes()[self.copied_offset + distance..][..range.len()]
+            }
             None => &self.output.as_bytes()[range.clone()],
         }
     }
@@ -177,8 +179,9 @@ impl Parser<'_> {
 
     #[inline]
     fn parse_string(&mut self) -> Result<(), SyntaxError> {
-        let (quote_offset, has_escapes) = find_string_end(self.input.as_bytes(), self.offset + 1)
-            .ok_or_else(|| self.create_error("unterminated string"))?;
+        let (quote_offset, has_escapes) =
+            find_string_end(self.input.as_bytes(), self.offset + 1)
+                .ok_or_else(|| self.create_error("unterminated string"))?;
         if has_escapes {
             self.rewrite_string(quote_offset + 1)?;
         }
@@ -230,7 +233,11 @@ impl Parser<'_> {
         while self.consume_token(b',') {
             self.parse_value(depth, path_bytes)?;
         }
-        if self.consume_token(b']') { Ok(()) } else { Err(self.create_error("expected `,` or `]`")) }
+        if self.consume_token(b']') {
+            Ok(())
+        } else {
+            Err(self.create_error("expected `,` or `]`"))
+        }
     }
 
     /// `prefix_bytes` is the length of the object's path with its trailing dot.
@@ -259,7 +266,11 @@ impl Parser<'_> {
             self.remove_duplicate_keys(first_member);
         }
         self.members.truncate(first_member);
-        if self.consume_token(b'}') { Ok(()) } else { Err(self.create_error("expected `,` or `}`")) }
+        if self.consume_token(b'}') {
+            Ok(())
+        } else {
+            Err(self.create_error("expected `,` or `}`"))
+        }
     }
 
     #[inline]
@@ -285,7 +296,12 @@ impl Parser<'_> {
     /// Returns `false` only if `key` is new in its object. `key_filter` is a one-word Bloom filter
     /// that skips most comparisons.
     #[inline]
-    fn may_repeat_key(&self, key: &Range<usize>, first_member: usize, key_filter: &mut u64) -> bool {
+    fn may_repeat_key(
+        &self,
+        key: &Range<usize>,
+        first_member: usize,
+        key_filter: &mut u64,
+    ) -> bool {
         let token = self.get_token(key);
         let bit = 1 << ((token.len() * 11 + usize::from(token[1])) % 64);
         let is_filter_hit = *key_filter & bit != 0;

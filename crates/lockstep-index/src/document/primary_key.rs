@@ -60,7 +60,8 @@ pub(crate) fn extract_document_id<'a>(
     } else {
         iterate_fields(document).find(|field| field.name() == primary_key).map(|field| field.value)
     };
-    let value = value.ok_or_else(|| create_error(ErrorCode::MissingDocumentId, "doesn't have a"))?;
+    let value =
+        value.ok_or_else(|| create_error(ErrorCode::MissingDocumentId, "doesn't have a"))?;
     parse_document_id(value).ok_or_else(|| {
         let message = format!(
             "Document identifier `{}` is invalid. A document identifier can be of type integer or \

@@ -57,7 +57,9 @@ impl RowParser {
                     cell_start = offset;
                     self.cell_ends.push(content_length);
                     if self.cell_ends.len() > MAX_FIELD_COUNT {
-                        return reject(format!("a row exceeds the limit of {MAX_FIELD_COUNT} fields"));
+                        return reject(format!(
+                            "a row exceeds the limit of {MAX_FIELD_COUNT} fields"
+                        ));
                     }
                     if record_end {
                         return Ok(Some(offset));
@@ -150,7 +152,9 @@ impl CsvHeader {
             let quoted_key = serde_json::Value::from(name).to_string();
             let key = quoted_key[1..quoted_key.len() - 1].to_owned();
             if key.len() > MAX_FIELD_PATH_BYTES {
-                return reject(format!("a column name exceeds the limit of {MAX_FIELD_PATH_BYTES} bytes"));
+                return reject(format!(
+                    "a column name exceeds the limit of {MAX_FIELD_PATH_BYTES} bytes"
+                ));
             }
             if column_type != ColumnType::Unnamed && !names.insert(name) {
                 return reject(format!("the header names the column `{name}` twice"));
@@ -211,7 +215,11 @@ impl CsvSplitter {
     }
 
     /// Configures the parser for the header row, or returns a token if `input` begins with none.
-    fn select_delimiter(&mut self, input: &[u8], is_last: bool) -> Result<Option<Token>, SyntaxError> {
+    fn select_delimiter(
+        &mut self,
+        input: &[u8],
+        is_last: bool,
+    ) -> Result<Option<Token>, SyntaxError> {
         let (counts, row_length) = count_delimiters(input);
         let Some(row_length) = row_length.or(is_last.then_some(input.len())) else {
             return Ok(Some(Token::Incomplete));
@@ -228,7 +236,10 @@ impl CsvSplitter {
             (Some(delimiter), _) | (None, &[(_, delimiter)]) => delimiter,
             (None, []) => b',',
             (None, [(comma_count, b','), others @ ..])
-                if others.iter().all(|(count, _)| count < comma_count) => b',',
+                if others.iter().all(|(count, _)| count < comma_count) =>
+            {
+                b','
+            }
             _ => return reject("the header has several possible delimiters (set `csvDelimiter`)"),
         };
         if !delimiter.is_ascii() || b"\"\r\n".contains(&delimiter) {

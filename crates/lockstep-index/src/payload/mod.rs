@@ -149,7 +149,10 @@ impl Splitter {
         }
         while *offset < bytes.len() {
             let start = *offset;
-            match self.read_token(&bytes[start..], is_last).map_err(|error| error.add_offset(start))? {
+            match self
+                .read_token(&bytes[start..], is_last)
+                .map_err(|error| error.add_offset(start))?
+            {
                 Token::Record(length) => {
                     *offset += length;
                     return Ok(Some(start..*offset));

@@ -55,7 +55,8 @@ impl PayloadValidator {
 
     fn validate_pending(&mut self, is_last: bool) -> Result<(), ApiError> {
         let bytes = &self.pending;
-        let describe_error = |error| self.pending_position.describe_error(self.format, bytes, error);
+        let describe_error =
+            |error| self.pending_position.describe_error(self.format, bytes, error);
         let mut offset = 0;
         while let Some(record) =
             self.splitter.find_record(bytes, &mut offset, is_last).map_err(describe_error)?

@@ -185,7 +185,8 @@ fn validate_setting(name: &str, value: &Value) -> Result<(), ApiError> {
     {
         return reject("`attribute` cannot be combined with `attributeRank` or `wordPosition`");
     }
-    let filterable_patterns = settings.filterable_attributes.iter().flat_map(|rule| rule.patterns());
+    let filterable_patterns =
+        settings.filterable_attributes.iter().flat_map(|rule| rule.patterns());
     match filterable_patterns
         .chain(&settings.sortable_attributes)
         .find(|attribute| matches!(attribute.as_str(), "_geo" | "_geojson"))

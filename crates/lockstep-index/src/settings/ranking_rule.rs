@@ -85,7 +85,8 @@ impl TryFrom<String> for RankingRule {
         })?;
         match rule.attribute().and_then(|attribute| attribute.split('(').next()) {
             Some(
-                keyword @ ("_geo" | "_geoPoint" | "_geoRadius" | "_geoBoundingBox" | "_geoDistance"),
+                keyword
+                @ ("_geo" | "_geoPoint" | "_geoRadius" | "_geoBoundingBox" | "_geoDistance"),
             ) => Err(format!(
                 "`{keyword}` is a reserved keyword and thus can't be used as a ranking rule"
             )),

@@ -1,0 +1,6 @@
+//! The columns of a segment.
+
+pub struct Columns;
+
+#[derive(Clone, Default)]
+pub struct ColumnOverlay;

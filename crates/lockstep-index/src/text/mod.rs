@@ -1,0 +1,3 @@
+//! The text index of a segment.
+
+pub struct TextIndex;
