@@ -1,0 +1,126 @@
+//! Starting, stopping and pausing nodes, and skewing their clocks.
+
+use std::fs::File;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::preload::Field;
+use super::process::Process;
+use super::{Cluster, RunningNode};
+use crate::background::wait_until;
+
+impl Cluster {
+    /// Starts a stopped node with its original command line. Does not wait for it.
+    pub fn start_node(&mut self, node: usize) -> Result<()> {
+        self.recorder.record_fault(format!("start n{node}"));
+        let state = &self.nodes[node];
+        ensure!(state.running.is_none(), "node {node} is already running");
+        let log = File::options().create(true).append(true).open(self.get_log_path(node))?;
+        let mut command = Command::new(&self.options.binary);
+        command
+            .args(["serve", "--name", &state.client.name, "--data-dir"])
+            .arg(&state.data_directory)
+            .args(["--http-addr", &state.http_address.to_string()])
+            .args(["--peer-addr", &state.peer_address.to_string()])
+            .args(&state.arguments)
+            .args(&self.options.arguments)
+            .envs(self.list_environment())
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        state.preload.configure_command(&mut command);
+        let _proxy = self.network.start_proxy(node, state.proxy_address, state.peer_address);
+        let process = Process::spawn(command)?;
+        self.nodes[node].running = Some(RunningNode { process, is_paused: false, _proxy });
+        Ok(())
+    }
+
+    /// Sends SIGKILL and waits for the process to exit.
+    pub fn kill_node(&mut self, node: usize) {
+        self.kill_nodes(&[node]);
+    }
+
+    /// Sends SIGKILL to all of `nodes` at once.
+    pub fn kill_nodes(&mut self, nodes: &[usize]) {
+        self.record_exits();
+        for &node in nodes {
+            self.send_signal(node, libc::SIGKILL, "kill");
+        }
+        for &node in nodes {
+            self.nodes[node].running = None;
+        }
+    }
+
+    /// Sends SIGTERM and waits for a successful exit.
+    pub async fn terminate_node(&mut self, node: usize) -> Result<()> {
+        self.send_signal(node, libc::SIGTERM, "terminate");
+        let mut running = self.nodes[node].running.take().context("the node is not running")?;
+        let probe = async || running.process.get_exit_status().context("it is still running");
+        let status = wait_until(&format!("node {node} exits after SIGTERM"), probe).await?;
+        ensure!(status.success(), "node {node} ended with {status} after SIGTERM");
+        Ok(())
+    }
+
+    /// Kills `node` and starts it again.
+    pub fn restart_node(&mut self, node: usize) -> Result<()> {
+        self.kill_node(node);
+        self.start_node(node)
+    }
+
+    pub fn pause_node(&mut self, node: usize) {
+        self.send_signal(node, libc::SIGSTOP, "pause");
+    }
+
+    pub fn resume_node(&mut self, node: usize) {
+        self.send_signal(node, libc::SIGCONT, "resume");
+    }
+
+    fn send_signal(&mut self, node: usize, signal: libc::c_int, action: &str) {
+        if let Some(running) = &mut self.nodes[node].running {
+            self.recorder.record_fault(format!("{action} n{node}"));
+            running.process.send_signal(signal);
+            running.is_paused = signal == libc::SIGSTOP;
+        }
+    }
+
+    /// Whether `node` was started and is not paused.
+    pub fn is_running(&self, node: usize) -> bool {
+        self.nodes[node].running.as_ref().is_some_and(|running| !running.is_paused)
+    }
+
+    pub fn get_process_id(&self, node: usize) -> Option<u32> {
+        self.nodes[node].running.as_ref().map(|running| running.process.get_id())
+    }
+
+    /// Steps the wall clock of `node` to the real time plus `offset_seconds`.
+    pub fn skew_clock(&self, node: usize, offset_seconds: i64) -> Result<()> {
+        self.recorder.record_fault(format!("offset the clock of n{node} by {offset_seconds} s"));
+        self.recorder.record_clock_offset(offset_seconds);
+        self.nodes[node].preload.set_field(Field::ClockOffsetSeconds, offset_seconds)
+    }
+
+    fn record_exits(&mut self) {
+        for node in &mut self.nodes {
+            let status = node.running.as_mut().and_then(|state| state.process.get_exit_status());
+            node.unexpected_exit = node.unexpected_exit.or(status);
+        }
+    }
+
+    /// Fails if any node has ever logged a panic or exited without a signal from the harness.
+    pub fn check_processes(&mut self) -> Result<()> {
+        self.record_exits();
+        for (node, state) in self.nodes.iter().enumerate() {
+            let log = self.read_log(node).unwrap_or_default();
+            if let Some(offset) = log.find("panicked at") {
+                let lines: Vec<_> = log[offset..].lines().take(2).collect();
+                bail!("node {node} {}", lines.join(" "));
+            }
+            if let Some(status) = state.unexpected_exit {
+                let last_line = log.lines().last().unwrap_or_default();
+                bail!("node {node} ended unexpectedly with {status}; last log line: {last_line}");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,265 @@
+//! Seeded random fault schedules for a local cluster.
+//!
+//! A schedule is a sequence of rounds. Each round injects faults within the fault model, requires
+//! the promised availability while they last, ends them, and waits for full redundancy. The seed
+//! fixes the choices, but not the timing of real processes.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
+use strum::VariantArray;
+
+use crate::checker::Report;
+use crate::history::Availability;
+use crate::{Cluster, DiskImage, Workload, WorkloadOptions};
+
+const DATA_SUBDIRECTORIES: [&str; 4] = ["raft", "tasks", "payloads", "indexes"];
+/// Two nodes differ by less than the 24 hours for which idempotency keys are retained.
+const CLOCK_OFFSETS_SECONDS: [i64; 7] = [-36_000, -600, -3, 0, 3, 600, 36_000];
+
+#[derive(Clone, Copy, Debug, PartialEq, VariantArray, clap::ValueEnum)]
+pub enum NodeFault {
+    Kill,
+    Terminate,
+    Pause,
+    Isolate,
+    BlockOutbound,
+    BlockInbound,
+    RejectOutbound,
+    RejectInbound,
+    Delay,
+    Throttle,
+    SkewClock,
+    SlowDisk,
+    FillDisk,
+    WipeDisk,
+    RollBackDisk,
+    FlipBits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, VariantArray, clap::ValueEnum)]
+pub enum Round {
+    /// An independent node fault on each node of a minority.
+    NodeFaults,
+    /// A minority is partitioned from the majority.
+    Partition,
+    /// Two sides can reach only one common node.
+    Bridge,
+    /// A majority is killed or paused, and then a survivor restarts.
+    MajorityLoss,
+    KillAll,
+    /// Short overlapping crashes, pauses and link failures on any number of nodes.
+    RapidFaults,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ScheduleOptions {
+    /// No round starts after this much time.
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// The kinds of round to select from [default: all]
+    #[arg(long, value_delimiter = ',')]
+    pub rounds: Vec<Round>,
+    /// The faults that a node-faults round selects from [default: all]
+    #[arg(long, value_delimiter = ',')]
+    pub node_faults: Vec<NodeFault>,
+}
+
+/// Runs a workload and a fault schedule on `cluster`, and checks the history.
+pub async fn run_schedule(
+    cluster: &mut Cluster,
+    workload_options: WorkloadOptions,
+    options: &ScheduleOptions,
+) -> Result<Report> {
+    ensure!(cluster.list_nodes().len() >= 3, "a fault schedule needs at least 3 nodes");
+    let random = StdRng::seed_from_u64(workload_options.seed);
+    let workload = cluster.start_workload(workload_options).await?;
+    let mut schedule = Schedule { cluster, workload, options, random, images: HashMap::new() };
+    let result = schedule.run_rounds().await;
+    schedule.cluster.check_processes()?;
+    schedule.cluster.attach_status(result).await?;
+    schedule.cluster.verify_workload(schedule.workload).await
+}
+
+struct Schedule<'a> {
+    cluster: &'a mut Cluster,
+    workload: Workload,
+    options: &'a ScheduleOptions,
+    random: StdRng,
+    images: HashMap<usize, DiskImage>,
+}
+
+impl Schedule<'_> {
+    async fn run_rounds(&mut self) -> Result<()> {
+        let start = Instant::now();
+        let rounds = match self.options.rounds.as_slice() {
+            [] => &[Round::VARIANTS, &[Round::NodeFaults; 7]].concat(),
+            rounds => rounds,
+        };
+        while start.elapsed() < self.options.duration {
+            self.sleep_up_to(1000).await;
+            let round = self.choose_item(rounds);
+            self.run_round(round).await.with_context(|| format!("during round {round:?}"))?;
+            self.cluster.recover_all()?;
+            self.wait_for_redundancy().await.with_context(|| format!("after round {round:?}"))?;
+        }
+        Ok(())
+    }
+
+    fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
+        items[self.random.random_range(0..items.len())]
+    }
+
+    fn choose_duration(&mut self, max_ms: u64) -> Duration {
+        Duration::from_millis(self.random.random_range(0..=max_ms))
+    }
+
+    async fn sleep_up_to(&mut self, max_ms: u64) {
+        tokio::time::sleep(self.choose_duration(max_ms)).await;
+    }
+
+    /// Returns all nodes in random order. The leader is first at least half of the time.
+    async fn shuffle_nodes(&mut self) -> Result<Vec<usize>> {
+        let mut nodes = self.cluster.list_nodes();
+        nodes.shuffle(&mut self.random);
+        if self.random.random() {
+            let leader = self.cluster.wait_for_leader().await?;
+            nodes.sort_by_key(|&node| node != leader);
+        }
+        Ok(nodes)
+    }
+
+    async fn expect_availability(&self, availability: Availability, nodes: &[usize]) -> Result<()> {
+        let clients: Vec<_> = nodes.iter().map(|&node| self.cluster.get_client(node)).collect();
+        self.workload.expect_availability(availability, &clients).await
+    }
+
+    /// A node that lost its disk counts as failed until it is a voter again.
+    async fn wait_for_redundancy(&self) -> Result<()> {
+        self.expect_availability(Availability::Majority, &self.cluster.list_nodes()).await?;
+        self.cluster.wait_until_all_vote().await
+    }
+
+    async fn run_round(&mut self, round: Round) -> Result<()> {
+        let nodes = self.shuffle_nodes().await?;
+        let max_minority_size = (nodes.len() - 1) / 2;
+        let (minority, majority) = nodes.split_at(self.random.random_range(1..=max_minority_size));
+        match round {
+            Round::NodeFaults => {
+                for &node in minority {
+                    let fault = match self.options.node_faults.as_slice() {
+                        [] => self.choose_item(NodeFault::VARIANTS),
+                        faults => self.choose_item(faults),
+                    };
+                    self.inject_fault(node, fault).await?;
+                    self.sleep_up_to(500).await;
+                }
+                self.sleep_up_to(3000).await;
+                self.expect_availability(Availability::Majority, majority).await?;
+            }
+            Round::Partition => {
+                self.cluster.isolate_nodes(minority);
+                tokio::try_join!(
+                    self.expect_availability(Availability::Majority, majority),
+                    self.expect_availability(Availability::Minority, minority),
+                )?;
+            }
+            Round::Bridge => {
+                let (bridge, other_side) = majority.split_at(1);
+                self.cluster.partition_nodes(minority, other_side);
+                self.sleep_up_to(4000).await;
+                self.expect_availability(Availability::Majority, bridge).await?;
+            }
+            Round::MajorityLoss => {
+                for &node in majority {
+                    let fault = self.choose_item(&[NodeFault::Kill, NodeFault::Pause]);
+                    self.inject_fault(node, fault).await?;
+                }
+                self.expect_availability(Availability::Minority, minority).await?;
+                self.cluster.restart_node(minority[0])?;
+                self.expect_availability(Availability::Minority, minority).await?;
+            }
+            Round::KillAll => {
+                self.cluster.kill_nodes(&nodes);
+                for &node in majority {
+                    self.cluster.start_node(node)?;
+                }
+                self.expect_availability(Availability::Majority, majority).await?;
+            }
+            Round::RapidFaults => self.inject_rapid_faults(&nodes).await?,
+        }
+        Ok(())
+    }
+
+    async fn inject_rapid_faults(&mut self, nodes: &[usize]) -> Result<()> {
+        for _ in 0..20 {
+            let (node, other) = (self.choose_item(nodes), self.choose_item(nodes));
+            match self.random.random_range(0..6) {
+                0 => self.cluster.kill_node(node),
+                1 => self.cluster.pause_node(node),
+                2 => self.cluster.isolate_nodes(&[node]),
+                3 => self.cluster.partition_one_way(&[node], &[other]),
+                _ => self.cluster.recover_all()?,
+            }
+            self.sleep_up_to(700).await;
+        }
+        Ok(())
+    }
+
+    async fn inject_fault(&mut self, node: usize, fault: NodeFault) -> Result<()> {
+        let others = self.cluster.list_other_nodes(&[node]);
+        let delay = self.choose_duration(400);
+        match fault {
+            NodeFault::Kill => self.kill_and_create_image(node)?,
+            NodeFault::Terminate => self.cluster.terminate_node(node).await?,
+            NodeFault::Pause => self.cluster.pause_node(node),
+            NodeFault::Isolate => self.cluster.isolate_nodes(&[node]),
+            NodeFault::BlockOutbound => self.cluster.partition_one_way(&[node], &others),
+            NodeFault::BlockInbound => self.cluster.partition_one_way(&others, &[node]),
+            NodeFault::RejectOutbound => {
+                self.cluster.update_links(&[node], &others, |link| link.is_rejecting = true);
+            }
+            NodeFault::RejectInbound => {
+                self.cluster.update_links(&others, &[node], |link| link.is_rejecting = true);
+            }
+            NodeFault::Delay => self.cluster.delay_node(node, delay),
+            NodeFault::Throttle => {
+                self.cluster.throttle_node(node, self.random.random_range(20_000..500_000));
+            }
+            NodeFault::SkewClock => {
+                let offset_seconds = self.choose_item(&CLOCK_OFFSETS_SECONDS);
+                self.cluster.skew_clock(node, offset_seconds)?;
+            }
+            NodeFault::SlowDisk => self.cluster.slow_disk(node, delay)?,
+            NodeFault::FillDisk => self.cluster.fill_disk(node)?,
+            NodeFault::WipeDisk => {
+                self.cluster.wipe_disk(node)?;
+                self.cluster.start_node(node)?;
+            }
+            NodeFault::RollBackDisk => {
+                if !self.images.contains_key(&node) {
+                    self.kill_and_create_image(node)?;
+                    self.cluster.start_node(node)?;
+                    self.sleep_up_to(6000).await;
+                }
+                self.cluster.roll_back_disk(node, &self.images[&node])?;
+                self.cluster.start_node(node)?;
+            }
+            NodeFault::FlipBits => {
+                self.cluster.kill_node(node);
+                let subdirectory = self.choose_item(&DATA_SUBDIRECTORIES);
+                self.cluster.flip_bits(node, subdirectory, self.random.random());
+                self.cluster.start_node(node)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn kill_and_create_image(&mut self, node: usize) -> Result<()> {
+        self.cluster.kill_node(node);
+        self.images.insert(node, self.cluster.create_image(node)?);
+        Ok(())
+    }
+}

@@ -1,0 +1,217 @@
+//! An open-loop load of recorded searches and updates.
+//!
+//! The workload owns the indexes whose uid starts with `verify-`. A test may write to other
+//! indexes at the same time, but must not cancel or delete tasks.
+
+mod generator;
+mod protocol;
+mod session;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rand::prelude::*;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
+
+use self::session::Sessions;
+use crate::background::{DEFAULT_TIMEOUT, RUNTIME, wait_until};
+use crate::checker::find_missing_progress;
+use crate::client::{Client, wait_for_convergence};
+use crate::history::{Availability, Expectation, FinalState, ReadRequest, Recorder};
+use crate::model::{HOT_DOCUMENT_COUNT, INDEX_COUNT, Operation, Query};
+
+/// Limit on concurrent read sessions, and on concurrent write sessions.
+const MAX_SESSION_COUNT: usize = 1024;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkloadOptions {
+    /// Seed of the requests and of the fault schedule.
+    #[arg(long, default_value_t = Self::default().seed)]
+    pub seed: u64,
+    #[arg(long, default_value_t = Self::default().writes_per_second)]
+    pub writes_per_second: u32,
+    #[arg(long, default_value_t = Self::default().reads_per_second)]
+    pub reads_per_second: u32,
+    /// Fraction of writes that are bulk uploads.
+    #[arg(long, default_value_t = Self::default().bulk_probability)]
+    pub bulk_probability: f64,
+    /// Documents in a bulk upload, at about 330 bytes each.
+    #[arg(long, default_value_t = Self::default().bulk_document_count)]
+    pub bulk_document_count: u32,
+    /// Fraction of writes that swap, clear, delete or configure an index.
+    #[arg(long, default_value_t = Self::default().index_operation_probability)]
+    pub index_operation_probability: f64,
+}
+
+impl Default for WorkloadOptions {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            writes_per_second: 20,
+            reads_per_second: 100,
+            bulk_probability: 0.01,
+            bulk_document_count: 4000,
+            index_operation_probability: 0.05,
+        }
+    }
+}
+
+/// A running workload. Dropping it aborts all requests.
+pub struct Workload {
+    sessions: Arc<Sessions>,
+    is_stopping: watch::Sender<bool>,
+    generators: JoinSet<()>,
+}
+
+impl Workload {
+    /// Creates the workload's indexes, which must not exist, and starts sending requests to the
+    /// current value of `clients`.
+    pub async fn start(
+        clients: watch::Receiver<Vec<Client>>,
+        recorder: Arc<Recorder>,
+        options: WorkloadOptions,
+    ) -> Result<Self> {
+        for probability in [options.bulk_probability, options.index_operation_probability] {
+            ensure!(
+                (0.0..=1.0).contains(&probability),
+                "probability {probability} is not in 0..=1"
+            );
+        }
+        let sessions = Arc::new(Sessions::new(clients, recorder));
+        let mut random = StdRng::seed_from_u64(options.seed);
+        for index in 0..INDEX_COUNT {
+            let ids = (0..HOT_DOCUMENT_COUNT).collect();
+            for operation in [Operation::Configure, Operation::Replace { ids }] {
+                wait_until("an initial write is acknowledged", async || {
+                    let task_uid = sessions.send_write(&mut random, index, operation.clone()).await;
+                    task_uid.context("the write failed")
+                })
+                .await?;
+            }
+        }
+        let mut workload =
+            Self { sessions, is_stopping: watch::Sender::new(false), generators: JoinSet::new() };
+        workload.spawn_generator(
+            options.reads_per_second,
+            StdRng::from_rng(&mut random),
+            |sessions, mut random| async move { sessions.send_random_read(&mut random).await },
+        );
+        workload.spawn_generator(options.writes_per_second, random, move |sessions, mut random| {
+            let (index, operation) = generator::generate_write(&mut random, &options);
+            async move {
+                let task_uid = sessions.send_write(&mut random, index, operation).await;
+                match (task_uid, random.random_range(0..20)) {
+                    (Some(task_uid), 0..5) => sessions.follow_task(&mut random, task_uid).await,
+                    (_, 5) => sessions.repeat_write(&mut random).await,
+                    _ => {}
+                }
+            }
+        });
+        Ok(workload)
+    }
+
+    /// Starts `run_session` `rate` times a second until the workload stops.
+    fn spawn_generator<F: Future<Output = ()> + Send + 'static>(
+        &mut self,
+        rate: u32,
+        mut random: StdRng,
+        run_session: impl Fn(Arc<Sessions>, StdRng) -> F + Send + 'static,
+    ) {
+        let Some(period) = Duration::from_secs(1).checked_div(rate) else { return };
+        let (sessions, is_stopping) = (self.sessions.clone(), self.is_stopping.subscribe());
+        let generate_sessions = async move {
+            let mut interval = tokio::time::interval(period);
+            interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+            let mut running = JoinSet::new();
+            while !*is_stopping.borrow() {
+                interval.tick().await;
+                while let Some(result) = running.try_join_next() {
+                    result.expect("a session panicked");
+                }
+                if running.len() < MAX_SESSION_COUNT {
+                    running.spawn(run_session(sessions.clone(), StdRng::from_rng(&mut random)));
+                }
+            }
+            running.join_all().await;
+        };
+        self.generators.spawn_on(generate_sessions, RUNTIME.handle());
+    }
+
+    /// Returns the recorder, for assertions on the history so far.
+    pub fn get_recorder(&self) -> Arc<Recorder> {
+        self.sessions.recorder.clone()
+    }
+
+    /// Waits until `write_count` more writes have been acknowledged.
+    pub async fn wait_for_writes(&self, write_count: usize) -> Result<()> {
+        let count_writes = || {
+            let history = self.sessions.recorder.lock_history();
+            history.writes.iter().filter_map(|write| write.get_acknowledgement()).count()
+        };
+        let initial_count = count_writes();
+        wait_until(&format!("{write_count} writes are acknowledged"), async || {
+            let count = count_writes() - initial_count;
+            ensure!(count >= write_count, "only {count} are");
+            Ok(())
+        })
+        .await
+    }
+
+    /// Waits until requests sent from now on show `availability` on each of `clients`, and records
+    /// that expectation for the checker.
+    pub async fn expect_availability(
+        &self,
+        availability: Availability,
+        clients: &[Client],
+    ) -> Result<()> {
+        let recorder = &self.sessions.recorder;
+        let nodes = clients.iter().map(|client| client.name.clone()).collect();
+        let start = recorder.get_time();
+        let mut expectation = Expectation { availability, nodes, start, end: start };
+        let description = format!("{:?} behave as a {availability:?}", expectation.nodes);
+        let result = wait_until(&description, async || {
+            expectation.end = recorder.get_time();
+            let missing = find_missing_progress(&recorder.lock_history(), &expectation);
+            missing.map_or(Ok(()), |description| Err(anyhow!(description)))
+        })
+        .await;
+        recorder.lock_history().expectations.push(expectation);
+        result
+    }
+
+    /// Stops the load, waits for convergence and records the final state of every node. All
+    /// faults must have ended.
+    pub async fn finish(self) -> Result<()> {
+        self.is_stopping.send_replace(true);
+        let completion = tokio::time::timeout(DEFAULT_TIMEOUT, self.generators.join_all());
+        completion.await.context("retried writes were not acknowledged after all faults ended")?;
+        let clients = self.sessions.clients.borrow().clone();
+        wait_for_convergence(&clients).await?;
+        for client in &clients {
+            let description = format!("{} reports its final state", client.name);
+            let probe = async || read_final_state(&self.sessions, client).await;
+            let state = wait_until(&description, probe).await?;
+            self.sessions.recorder.lock_history().final_states.push(state);
+        }
+        Ok(())
+    }
+}
+
+async fn read_final_state(sessions: &Sessions, client: &Client) -> Result<FinalState> {
+    let digest = client.get_json("/cluster/digest").await?;
+    let min_task_uid = digest["lastAppliedTaskUid"].as_u64();
+    for index in 0..INDEX_COUNT {
+        let query = Query::AllDocuments { index };
+        let request = ReadRequest { query, min_task_uid, is_local: true };
+        ensure!(sessions.send_read(client, request).await, "cannot read index {index}");
+    }
+    Ok(FinalState {
+        node: client.name.clone(),
+        digest: digest["digest"].clone(),
+        tasks: client.list_all("/tasks").await?,
+        batches: client.list_all("/batches").await?,
+    })
+}

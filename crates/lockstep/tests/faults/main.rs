@@ -1,0 +1,15 @@
+//! Fault tests on real `lockstep serve` processes. Each runs under a recorded load of searches
+//! and updates, whose history and final digests `lockstep_verify` checks.
+
+#![cfg(target_os = "linux")]
+
+mod deleted_parts;
+mod operator_reports;
+mod random_schedule;
+
+use lockstep_verify::ClusterOptions;
+
+/// Five nodes of the binary under test, with default settings.
+fn create_options() -> ClusterOptions {
+    ClusterOptions::new(env!("CARGO_BIN_EXE_lockstep"))
+}

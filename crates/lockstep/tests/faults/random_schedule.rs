@@ -1,0 +1,26 @@
+//! Short runs of the random fault schedule. `lockstep-verify run` does long ones.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use lockstep_verify::schedule::{Round, ScheduleOptions, run_schedule};
+use lockstep_verify::{Cluster, WorkloadOptions};
+
+use crate::create_options;
+
+async fn run_rounds(rounds: &[Round], duration: Duration) -> Result<()> {
+    let mut cluster = Cluster::start(create_options()).await?;
+    let options = ScheduleOptions { duration, rounds: rounds.to_vec(), node_faults: Vec::new() };
+    println!("{}", run_schedule(&mut cluster, WorkloadOptions::default(), &options).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn random_faults_break_no_promise() -> Result<()> {
+    run_rounds(&[], Duration::from_secs(30)).await
+}
+
+#[tokio::test]
+async fn minority_refuses_writes_and_serves_stale_reads() -> Result<()> {
+    run_rounds(&[Round::MajorityLoss], Duration::from_secs(1)).await
+}
