@@ -1,114 +1,218 @@
-//! The index replica of one node.
+//! The index replica of one node: everything between the task state machine and the index engine.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `progress` | The replica's position, its sessions, and its comparison with the log (I15) |
+//! | `applier`, `attempts`, `preparation` | Applying batches in order, and work done in advance |
+//! | `lease`, `freshness`, `reads` | Read leases, staleness and forwarding (P3-P5) |
+//! | `leader`, `ledger` | Granting leases and finishing batches (I13) |
+//! | `checkpoint`, `retention`, `retention_policy`, `payloads` | Bounded disks (I7, I8, F1) |
+//! | `transfer`, `transfer_source`, `catch_up` | Index snapshots (F2) |
+//! | `scrub`, `inspection`, `status` | Verification and status for operators |
+//!
+//! A *batch count* is the number of batches in a state, and so the uid of the next batch. The
+//! *floor* is the first retained batch. Locks are taken in this order: the leader state, the task
+//! state, the progress.
 
+mod applier;
+mod attempts;
+mod catch_up;
+mod checkpoint;
 mod config;
+mod freshness;
+mod inspection;
+mod leader;
+mod lease;
+mod ledger;
+mod payloads;
+mod preparation;
+mod progress;
+mod reads;
+mod retention;
+mod retention_policy;
+mod scrub;
 mod status;
+mod transfer;
+mod transfer_source;
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
-use lockstep_types::{ApiError, AppliedPosition, IndexOperation, NodeId, PayloadRef, TaskUid};
+use arc_swap::ArcSwap;
+use futures::future::join_all;
+use lockstep_payload::PayloadStore;
+use lockstep_runtime::{CallError, Endpoint, Priority, Request, Runtime};
+use lockstep_types::{EngineError, IndexEngine, NodeId, PayloadId, VerifiedPayload};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
 
 pub use config::ReplicaConfig;
+pub use freshness::Freshness;
+pub use reads::ReadHandler;
+pub use scrub::ScrubResult;
 pub use status::*;
 
-/// The `stale` and `stalenessMs` fields of a read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Freshness {
-    pub stale: bool,
-    pub staleness_ms: u64,
+use crate::ClusterConfig;
+use crate::consensus::Consensus;
+
+/// Drives one [`IndexEngine`] from the log, and tells readers how fresh it is.
+pub struct Replica {
+    config: ReplicaConfig,
+    name: String,
+    data_directory: PathBuf,
+    max_task_history: u64,
+    runtime: Runtime,
+    endpoint: Endpoint,
+    consensus: Consensus,
+    payloads: PayloadStore,
+    engine: Arc<dyn IndexEngine>,
+    started_at: Duration,
+
+    progress: watch::Sender<progress::Progress>,
+    read_state: ArcSwap<freshness::ReadState>,
+    activity: Mutex<progress::Activity>,
+    /// Held while the engine's committed checkpoint is loaded, replaced or withdrawn.
+    checkpoint_lock: tokio::sync::Mutex<()>,
+    scrub_lock: tokio::sync::Mutex<()>,
+    /// Kept until they are applied, because hashing 300 MB again would delay later tasks.
+    prepared_payloads: Mutex<Vec<(PayloadId, VerifiedPayload)>>,
+    forwarding: reads::Forwarding,
+    transfer_source: Mutex<transfer_source::TransferSource>,
+    leader: Mutex<Option<leader::LeaderState>>,
+    report_arrived: Notify,
+    background_tasks: Mutex<JoinSet<()>>,
 }
 
-/// Answers a forwarded read from local state, without forwarding it again.
-pub type ReadHandler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
-
-/// The recomputed position of one replica (`None` before the first batch), or what went wrong.
-pub type ScrubResult = Result<Option<AppliedPosition>, String>;
-
-pub struct Replica {}
-
-#[allow(unused_variables)]
 impl Replica {
-    /// Returns the freshness of the index version at `position`, or `None` if the node must not
-    /// answer from local state. Load the version first, then call this. Lock-free.
-    pub fn get_freshness(&self, position: Option<&AppliedPosition>) -> Option<Freshness> {
-        todo!()
-    }
+    /// Registers the peer services and starts the background tasks.
+    pub fn start(
+        config: &ClusterConfig,
+        runtime: Runtime,
+        endpoint: Endpoint,
+        consensus: Consensus,
+        payloads: PayloadStore,
+        engine: Arc<dyn IndexEngine>,
+    ) -> Arc<Self> {
+        let started_at = runtime.clock.get_boot_time();
+        let replica = Arc::new(Self {
+            config: config.replica.clone(),
+            name: config.name.clone(),
+            data_directory: config.data_directory.clone(),
+            max_task_history: config.max_task_history,
+            progress: watch::Sender::new(progress::Progress::new(runtime.random.generate_u64())),
+            runtime,
+            endpoint,
+            consensus,
+            payloads,
+            engine,
+            started_at,
+            read_state: ArcSwap::default(),
+            activity: Mutex::new(progress::Activity {
+                last_progress_at: started_at,
+                ..Default::default()
+            }),
+            checkpoint_lock: Default::default(),
+            scrub_lock: Default::default(),
+            prepared_payloads: Default::default(),
+            forwarding: Default::default(),
+            transfer_source: Default::default(),
+            leader: Default::default(),
+            report_arrived: Notify::new(),
+            background_tasks: Default::default(),
+        });
 
-    /// Whether the node holds a usable read lease (`/health/fresh`).
-    pub fn is_fresh(&self) -> bool {
-        todo!()
-    }
+        replica.register_service(Self::handle_lease_request);
+        replica.register_service(Self::handle_report);
+        replica.register_service(Self::handle_release);
+        replica.register_service(Self::handle_forwarded_read);
+        replica.register_service(Self::handle_log_wait);
+        replica.register_service(Self::handle_preparation);
+        replica.register_service(Self::handle_open_snapshot);
+        replica.register_service(Self::handle_read_chunk);
+        replica.register_service(Self::handle_close_snapshot);
+        replica.register_service(Self::handle_retained_state_check);
+        replica.register_service(Self::handle_scrub);
+        replica.register_service(Self::handle_status_request);
 
-    /// Whether the node can answer reads, even stale or forwarded ones (`/health`).
-    pub fn is_available(&self) -> bool {
-        todo!()
-    }
-
-    /// Waits until the published version includes `task_uid`. Fails with `min_task_not_applied`
-    /// after `timeout`, or at once for a uid that disaster recovery skipped. The caller still
-    /// compares the version that it loads afterward, because a restore can publish an older one.
-    pub async fn wait_for_task(
-        &self,
-        task_uid: TaskUid,
-        timeout: Duration,
-    ) -> Result<(), ApiError> {
-        todo!()
-    }
-
-    /// Registers the handler of reads that other nodes forward to this one.
-    pub fn set_read_handler(&self, handler: ReadHandler) {
-        todo!()
-    }
-
-    /// Sends `request` to the read handler of a lease holder. `min_task_timeout` extends the
-    /// forwarding timeout. Returns `None` if no holder is known or none answers in time.
-    pub async fn forward_read(&self, request: Bytes, min_task_timeout: Duration) -> Option<Bytes> {
-        todo!()
-    }
-
-    /// Returns once every node with a usable lease has applied the committed log entry at
-    /// `log_index`, such as a key revocation. Takes at most one lease period. Works on any node.
-    pub async fn wait_for_lease_holders(&self, log_index: u64) {
-        todo!()
-    }
-
-    /// Has all replicas prepare a stored payload, and waits for them until a deadline. The leader
-    /// calls this before it proposes `RegisterTask`. Returns at once for small tasks.
-    pub async fn prepare_on_all_replicas(&self, operation: &IndexOperation, payload: PayloadRef) {
-        todo!()
-    }
-
-    /// Applies backpressure (`too_many_requests`) to a write of `payload_bytes` (0 if unknown).
-    pub fn admit_write(&self, payload_bytes: u64) -> Result<(), ApiError> {
-        todo!()
-    }
-
-    /// Describes this replica without network access.
-    pub fn get_status(&self) -> ReplicaStatus {
-        todo!()
-    }
-
-    /// Asks every member for its status, with a short timeout.
-    pub async fn get_replication_status(&self) -> ReplicationStatus {
-        todo!()
-    }
-
-    /// Has every member recompute its checksums and digest from disk and compare the digest with
-    /// the log (`cluster verify`). A member that fails restores itself.
-    pub async fn scrub_all_replicas(&self) -> BTreeMap<NodeId, ScrubResult> {
-        todo!()
-    }
-
-    /// Releases the read lease for good, so that a shutdown delays no batch. Reads are forwarded.
-    pub async fn release_lease(&self) {
-        todo!()
+        let mut tasks = JoinSet::new();
+        tasks.spawn(replica.clone().run_applier());
+        tasks.spawn(replica.clone().run_verifier());
+        tasks.spawn(replica.clone().run_reporter());
+        tasks.spawn(replica.clone().run_lease_renewal());
+        tasks.spawn(replica.clone().run_finisher());
+        tasks.spawn(replica.clone().run_checkpoints());
+        tasks.spawn(replica.clone().run_retention());
+        tasks.spawn(replica.clone().run_payload_repair());
+        tasks.spawn(replica.clone().run_cleanup());
+        tasks.spawn(replica.clone().run_scrub());
+        *replica.background_tasks.lock() = tasks;
+        replica
     }
 
     /// Commits a last checkpoint and stops the background tasks. Call it before Raft stops.
     pub async fn shut_down(&self) {
-        todo!()
+        let timeout = self.config.checkpoint_interval.max(self.config.lease_duration);
+        if !matches!(tokio::time::timeout(timeout, self.take_checkpoint()).await, Ok(Ok(()))) {
+            tracing::info!(
+                "no final checkpoint was committed; the next start replays from the log"
+            );
+        }
+        let mut tasks = std::mem::take(&mut *self.background_tasks.lock());
+        tasks.shutdown().await;
+        self.forwarding.handler.lock().take();
+        self.clear_attempts().await;
+    }
+
+    fn get_time(&self) -> Duration {
+        self.runtime.clock.get_boot_time()
+    }
+
+    fn register_service<R, F>(self: &Arc<Self>, handler: fn(Arc<Self>, R) -> F)
+    where
+        R: Request,
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let replica = self.clone();
+        self.endpoint.register_service(move |request| handler(replica.clone(), request));
+    }
+
+    /// Runs an engine call outside the async executor, and turns a panic into an error.
+    async fn call_engine<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        call: impl FnOnce(&dyn IndexEngine) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<T, EngineError> {
+        let engine = self.engine.clone();
+        let job = move || {
+            catch_unwind(AssertUnwindSafe(|| call(&*engine))).unwrap_or_else(|_| {
+                Err(EngineError::Panicked("the log has the panic message".into()))
+            })
+        };
+        self.runtime.run_blocking(priority, job).await
+    }
+
+    /// Returns `None` if no leader is known or the call fails.
+    async fn call_leader<R: Request>(&self, request: &R, timeout: Duration) -> Option<R::Response> {
+        let view = self.consensus.get_view();
+        self.endpoint.call(&view.get_leader()?.address, request, timeout).await.ok()
+    }
+
+    /// Calls every member concurrently, this node included.
+    async fn call_members<R: Request>(
+        &self,
+        request: &R,
+        timeout: Duration,
+    ) -> BTreeMap<NodeId, Result<R::Response, CallError>> {
+        let view = self.consensus.get_view();
+        let calls = view
+            .members
+            .values()
+            .map(|member| self.endpoint.call(&member.address, request, timeout));
+        let responses = join_all(calls).await;
+        view.members.keys().copied().zip(responses).collect()
     }
 }

@@ -1,0 +1,267 @@
+//! Applies batches to the index engine in log order (I3). After a local error it retries or
+//! restores, and never skips (I4). No other task changes the published version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lockstep_payload::PayloadError;
+use lockstep_runtime::Priority;
+use lockstep_tasks::{ReplayTask, TaskState};
+use lockstep_types::{BatchInput, BatchUid, EngineError, TaskInput, TaskUid};
+
+use super::attempts::AttemptCounter;
+use super::catch_up::{Backlog, CatchUpTracker};
+use super::ledger::{BatchReport, PendingBatch};
+use super::progress::{Restore, count_batches, count_tasks, get_floor, get_revision};
+use super::{ApplierPhase, Replica};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const CONCURRENT_PAYLOAD_READS: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ApplierError {
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    #[error("cannot read the payload of task {0}: {1}")]
+    Payload(TaskUid, PayloadError),
+    #[error("no member offers an index snapshot with at least {0} batches")]
+    NoSnapshotSource(u64),
+    #[error("the snapshot transfer lost its source: {0}")]
+    TransferInterrupted(String),
+    #[error(
+        "batch {batch_uid} (tasks {first_task_uid} to {last_task_uid}) crashed {attempt_count} \
+         times; run `lockstep cluster fail-task`, or restart the node gracefully to retry"
+    )]
+    AttemptsExhausted {
+        batch_uid: BatchUid,
+        first_task_uid: TaskUid,
+        last_task_uid: TaskUid,
+        attempt_count: u32,
+    },
+}
+
+struct PlannedBatch {
+    session_nonce: u64,
+    batch: PendingBatch,
+    engine_version: u32,
+    is_finished: bool,
+    tasks: Vec<ReplayTask>,
+}
+
+enum Step {
+    Restore(Restore),
+    /// The next batch is below the retention floor.
+    Transfer,
+    Apply(PlannedBatch),
+}
+
+impl Replica {
+    pub(super) async fn run_applier(self: Arc<Self>) {
+        let attempts = self.open_attempt_counter().await;
+        let mut applied = self.consensus.watch_applied();
+        let mut progress = self.progress.subscribe();
+        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut next_backlog_check_at = Duration::ZERO;
+        loop {
+            let Some(step) = self.consensus.read_state(|state| self.plan_step(state)) else {
+                self.activity.lock().catch_up = CatchUpTracker::default();
+                tokio::select! {
+                    biased;
+                    Ok(()) = applied.changed() => {}
+                    _ = progress.changed() => {}
+                }
+                continue;
+            };
+            let result = match step {
+                Step::Restore(Restore::FromLocalCheckpoint) => self.load_local_checkpoint().await,
+                Step::Restore(Restore::FromSnapshot) => self.replace_state().await,
+                Step::Transfer => self.transfer_snapshot().await,
+                Step::Apply(plan) => self.apply_within_attempt_limit(plan, &attempts).await,
+            };
+            if let Err(error) = &result {
+                self.record_applier_error(error);
+                tokio::time::sleep(retry_delay).await;
+                retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+            } else {
+                let mut activity = self.activity.lock();
+                (activity.phase, activity.applier_error) = (ApplierPhase::Applying, None);
+                retry_delay = MIN_RETRY_DELAY;
+            }
+            if self.get_time() >= next_backlog_check_at {
+                self.transfer_if_replay_is_too_slow().await;
+                next_backlog_check_at = self.get_time() + self.config.replay_progress_timeout / 16;
+            }
+        }
+    }
+
+    /// Returns `None` when there is nothing to do.
+    fn plan_step(&self, state: &TaskState) -> Option<Step> {
+        let progress = self.progress.borrow();
+        if let Some(restore) = progress.pending_restore {
+            return Some(Step::Restore(restore));
+        }
+        let uid = count_batches(progress.position);
+        if uid < get_floor(state) {
+            return Some(Step::Transfer);
+        }
+        let batch = state.get_replay_batch(uid)?;
+        Some(Step::Apply(PlannedBatch {
+            session_nonce: progress.session_nonce,
+            batch: PendingBatch { uid, revision: get_revision(state, batch.last_task_uid) },
+            engine_version: batch.engine_version,
+            is_finished: batch.digest.is_some(),
+            tasks: state.get_replay_tasks(batch).cloned().collect(),
+        }))
+    }
+
+    fn record_applier_error(&self, error: &ApplierError) {
+        let mut activity = self.activity.lock();
+        activity.phase = match error {
+            ApplierError::AttemptsExhausted { .. } => ApplierPhase::Stopped,
+            _ => ApplierPhase::Retrying,
+        };
+        if activity.applier_error.replace(error.to_string()) != activity.applier_error {
+            tracing::warn!(%error, "the index applier cannot proceed");
+        }
+    }
+
+    async fn load_local_checkpoint(&self) -> Result<(), ApplierError> {
+        self.activity.lock().phase = ApplierPhase::Loading;
+        let _guard = self.checkpoint_lock.lock().await;
+        match self.call_engine(Priority::Foreground, |engine| engine.load_committed_state()).await {
+            Ok(position) => self.begin_session(position),
+            Err(error @ EngineError::Io(_)) => return Err(error.into()),
+            Err(error) => {
+                self.record_corruption(&error);
+                self.end_session(Restore::FromSnapshot);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn record_corruption(&self, error: &EngineError) {
+        tracing::error!(%error, "the index state is unusable; restoring");
+        self.activity.lock().counters.corruption_count += 1;
+    }
+
+    /// Replaces an unusable state with a snapshot, or with a replay if the whole log is retained.
+    async fn replace_state(&self) -> Result<(), ApplierError> {
+        match self.transfer_snapshot().await {
+            Err(ApplierError::NoSnapshotSource(_))
+                if self.consensus.read_state(|state| state.get_replay_batch(0).is_some()) =>
+            {
+                self.withdraw_state().await?;
+                self.load_local_checkpoint().await
+            }
+            result => result,
+        }
+    }
+
+    pub(super) async fn withdraw_state(&self) -> Result<(), EngineError> {
+        self.end_session(Restore::FromSnapshot);
+        let _guard = self.checkpoint_lock.lock().await;
+        self.call_engine(Priority::Foreground, |engine| engine.withdraw_state()).await
+    }
+
+    async fn apply_within_attempt_limit(
+        &self,
+        plan: PlannedBatch,
+        attempts: &Arc<AttemptCounter>,
+    ) -> Result<(), ApplierError> {
+        let attempt_count = attempts.get_failure_count(plan.batch);
+        if attempt_count < self.config.max_batch_attempts {
+            return self.apply_batch(plan, attempts.clone()).await;
+        }
+        if !plan.is_finished {
+            return Err(ApplierError::AttemptsExhausted {
+                batch_uid: plan.batch.uid,
+                first_task_uid: plan.tasks[0].uid,
+                last_task_uid: plan.tasks[plan.tasks.len() - 1].uid,
+                attempt_count,
+            });
+        }
+        // A finished batch is known to be applicable, and `FailTask` can no longer remove it.
+        match self.transfer_snapshot().await {
+            Err(ApplierError::NoSnapshotSource(_)) => {
+                self.apply_batch(plan, attempts.clone()).await
+            }
+            result => result,
+        }
+    }
+
+    async fn apply_batch(
+        &self,
+        plan: PlannedBatch,
+        attempts: Arc<AttemptCounter>,
+    ) -> Result<(), ApplierError> {
+        let PlannedBatch { session_nonce, batch, engine_version, tasks, .. } = plan;
+        let inputs = stream::iter(tasks).map(|task| self.read_task_input(task));
+        let tasks = inputs.buffered(CONCURRENT_PAYLOAD_READS).try_collect().await?;
+        let input = BatchInput { uid: batch.uid, engine_version, tasks };
+        let result = self
+            .call_engine(Priority::Foreground, move |engine| {
+                attempts.run_attempt(batch, || engine.apply_batch(&input))
+            })
+            .await;
+        if let Err(error @ EngineError::Corrupt(_)) = &result {
+            self.record_corruption(error);
+            self.restore_after_fault(batch.uid);
+        }
+        let report = BatchReport { revision: batch.revision, result: result? };
+        self.progress.send_if_modified(|progress| {
+            let is_same_session = progress.session_nonce == session_nonce;
+            if is_same_session {
+                if progress.position.replace(report.result.position).is_none() {
+                    self.update_read_state(|state| state.can_serve = true);
+                }
+                progress.unverified_reports.push_back(report);
+            }
+            is_same_session
+        });
+        Ok(())
+    }
+
+    async fn read_task_input(&self, task: ReplayTask) -> Result<TaskInput, ApplierError> {
+        let ReplayTask { uid, enqueued_at, operation, payload, .. } = task;
+        let payload = match payload.filter(|_| operation.is_some()) {
+            Some(payload) => Some(
+                self.read_payload(payload)
+                    .await
+                    .map_err(|error| ApplierError::Payload(uid, error))?,
+            ),
+            None => None,
+        };
+        Ok(TaskInput { uid, enqueued_at, operation, payload })
+    }
+
+    /// Measures the backlog of finished batches, since only those can be in a peer's checkpoint.
+    async fn transfer_if_replay_is_too_slow(&self) {
+        let position = self.get_position();
+        let backlog = self.consensus.read_state(|state| {
+            let finished_task_count = count_tasks(state.last_finished_position());
+            let tasks = state.get_replay_tasks_from(count_tasks(position));
+            let payloads = tasks
+                .take_while(|task| task.uid < finished_task_count)
+                .filter_map(|task| task.payload);
+            Backlog {
+                batch_count: state
+                    .next_unfinished_batch_uid()
+                    .saturating_sub(count_batches(position)),
+                payload_bytes: payloads.map(|payload| payload.size_bytes).sum(),
+            }
+        });
+        if backlog.batch_count > 0 {
+            if self.activity.lock().catch_up.observe_backlog(backlog, &self.config, self.get_time())
+            {
+                return;
+            }
+            tracing::warn!(?backlog, "the backlog is not shrinking; copying a newer checkpoint");
+            if let Err(error) = self.transfer_snapshot().await {
+                self.record_applier_error(&error);
+            }
+        }
+        self.activity.lock().catch_up.restart_replay();
+    }
+}

@@ -1,0 +1,110 @@
+//! Decides when a lagging replica stops replaying and copies a newer checkpoint, and how much
+//! assistance it requests (F2). Times are boot-clock readings.
+//!
+//! Replay continues only while the backlog reaches a new minimum in every period of
+//! `replay_progress_timeout`, so it ends. Each transfer round either halves the download or
+//! advances the [`CatchUpStage`], so a replica converges or reports that it cannot keep up.
+
+use std::time::Duration;
+
+use super::{CatchUpStage, ReplicaConfig};
+
+/// The work between the published version and the end of the log.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Backlog {
+    pub batch_count: u64,
+    pub payload_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct CatchUpTracker {
+    /// The smallest backlog of this round, and when it was reached.
+    minimum: Option<(Backlog, Duration)>,
+    previous_download_bytes: Option<u64>,
+    stage: CatchUpStage,
+    throttle_ends_at: Duration,
+}
+
+impl CatchUpTracker {
+    pub fn get_stage(&self, now: Duration) -> CatchUpStage {
+        match self.stage {
+            CatchUpStage::BulkWritesThrottled if now >= self.throttle_ends_at => {
+                CatchUpStage::CannotKeepUp
+            }
+            stage => stage,
+        }
+    }
+
+    /// Records the backlog, and returns whether replay is still shrinking it.
+    pub fn observe_backlog(
+        &mut self,
+        backlog: Backlog,
+        config: &ReplicaConfig,
+        now: Duration,
+    ) -> bool {
+        let (minimum, reached_at) = self.minimum.get_or_insert((backlog, now));
+        // Either measure counts: a bulk task is one batch, and small tasks have few bytes.
+        for (current, lowest) in [
+            (backlog.batch_count, &mut minimum.batch_count),
+            (backlog.payload_bytes, &mut minimum.payload_bytes),
+        ] {
+            if current < *lowest - *lowest / 32 {
+                *lowest = current;
+                *reached_at = now;
+            }
+        }
+        now < *reached_at + config.replay_progress_timeout
+    }
+
+    /// Starts a new period of replay, after an attempt to transfer.
+    pub fn restart_replay(&mut self) {
+        self.minimum = None;
+    }
+
+    /// Records a completed transfer round that lacked `download_bytes`.
+    pub fn complete_round(&mut self, download_bytes: u64, config: &ReplicaConfig, now: Duration) {
+        let previous_bytes = self.previous_download_bytes.replace(download_bytes);
+        if previous_bytes.is_none_or(|bytes| download_bytes < bytes.div_ceil(2)) {
+            return;
+        }
+        match self.stage {
+            CatchUpStage::Unassisted => self.stage = CatchUpStage::MergesDeferred,
+            CatchUpStage::MergesDeferred => {
+                self.stage = CatchUpStage::BulkWritesThrottled;
+                self.throttle_ends_at = now + config.max_throttle_duration;
+            }
+            CatchUpStage::BulkWritesThrottled | CatchUpStage::CannotKeepUp => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oscillating_backlog_is_not_progress() {
+        let config = ReplicaConfig::default();
+        let mut tracker = CatchUpTracker::default();
+        let results = [(0, 100), (15, 50), (25, 80), (30, 60), (36, 50)].map(|(seconds, count)| {
+            let backlog = Backlog { batch_count: count, payload_bytes: 1000 };
+            tracker.observe_backlog(backlog, &config, Duration::from_secs(seconds))
+        });
+        assert_eq!(results, [true, true, true, true, false]);
+    }
+
+    #[test]
+    fn rounds_that_do_not_halve_escalate_for_a_bounded_time() {
+        use CatchUpStage::*;
+        let config = ReplicaConfig::default();
+        let mut tracker = CatchUpTracker::default();
+        let stages = [1000, 400, 300, 100, 90].map(|download_bytes| {
+            tracker.complete_round(download_bytes, &config, Duration::ZERO);
+            tracker.get_stage(Duration::ZERO)
+        });
+        let expected =
+            [Unassisted, Unassisted, MergesDeferred, MergesDeferred, BulkWritesThrottled];
+        assert_eq!(stages, expected);
+        assert_eq!(tracker.get_stage(config.max_throttle_duration), CannotKeepUp);
+    }
+}

@@ -1,0 +1,135 @@
+//! Has replicas index a large payload before its task is registered, so that applying it does not
+//! hold up the tasks behind it. Preparation is only a cache: any part of it may fail or be skipped.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lockstep_payload::PayloadError;
+use lockstep_runtime::{Lane, Priority, Request};
+use lockstep_tasks::PayloadStatus;
+use lockstep_types::{IndexOperation, NodeId, PayloadRef, TaskUid, VerifiedPayload};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::Replica;
+
+/// How often the wait is reconsidered, since a dead replica's lease expires without an event. It
+/// is also the least time that a minority gets after the majority is done.
+const HOLDER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Preparation {
+    operation: IndexOperation,
+    payload: PayloadRef,
+    /// The last registered task, which may change the settings that the preparation depends on.
+    preceding_task_uid: Option<TaskUid>,
+}
+
+impl Request for Preparation {
+    /// Whether the replica prepared the task.
+    type Response = bool;
+    const SERVICE: &'static str = "replica.prepare";
+    const LANE: Lane = Lane::Control;
+}
+
+impl Replica {
+    /// Has all replicas prepare a stored payload before its `RegisterTask` is proposed. Returns at
+    /// once for a small task. Otherwise waits for every lease holder, but at most twice as long as
+    /// a majority took, and at most `preparation_timeout`.
+    pub async fn prepare_on_all_replicas(&self, operation: &IndexOperation, payload: PayloadRef) {
+        let timeout = self.config.preparation_timeout;
+        let is_expensive = payload.size_bytes >= self.config.min_preparation_bytes
+            || matches!(operation, IndexOperation::UpdateSettings { .. });
+        if !is_expensive || timeout.is_zero() {
+            return;
+        }
+        let preceding_task_uid = self.consensus.read_state(|state| state.last_task_uid());
+        let request = &Preparation { operation: operation.clone(), payload, preceding_task_uid };
+        let view = self.consensus.get_view();
+        let mut pending: BTreeSet<NodeId> = view.members.keys().copied().collect();
+        let mut calls = FuturesUnordered::new();
+        for (id, member) in &view.members {
+            calls.push(
+                async move { (id, self.endpoint.call(&member.address, request, timeout).await) },
+            );
+        }
+        let started_at = Instant::now();
+        let mut deadline = started_at + timeout;
+        let mut prepared_count = 0;
+        while Instant::now() < deadline
+            && (pending.contains(&view.node_id)
+                || self.forwarding.targets.lock().iter().any(|id| pending.contains(id)))
+        {
+            let next_reply = tokio::time::timeout(HOLDER_CHECK_INTERVAL, calls.next()).await;
+            if let Ok(Some((id, reply))) = next_reply {
+                pending.remove(id);
+                prepared_count += usize::from(reply == Ok(true));
+                if prepared_count > view.members.len() / 2 {
+                    deadline = deadline.min(Instant::now() + started_at.elapsed());
+                }
+            }
+        }
+    }
+
+    pub(super) async fn handle_preparation(self: Arc<Self>, request: Preparation) -> bool {
+        let Preparation { operation, payload, preceding_task_uid } = request;
+        let is_current = match preceding_task_uid {
+            Some(uid) => self.wait_for_task(uid, self.config.lease_duration).await.is_ok(),
+            None => true,
+        };
+        // A replica that is catching up would hold the preparation for its whole backlog.
+        if !is_current && !self.is_fresh() {
+            return false;
+        }
+        let Ok(content) = self.read_payload(payload).await else { return false };
+        let entry = (payload.id, content.clone());
+        let result = self
+            .call_engine(Priority::Background, move |engine| {
+                engine.prepare_task(&operation, &content)
+            })
+            .await;
+        self.prepared_payloads.lock().push(entry);
+        result
+            .inspect_err(|error| tracing::warn!(%error, %payload.id, "preparation failed"))
+            .is_ok()
+    }
+
+    pub(super) async fn read_payload(
+        &self,
+        payload: PayloadRef,
+    ) -> Result<VerifiedPayload, PayloadError> {
+        let prepared = self
+            .prepared_payloads
+            .lock()
+            .iter()
+            .find(|entry| entry.1.hash == payload.hash)
+            .cloned();
+        match prepared {
+            Some((_, content)) => Ok(content),
+            None => self.payloads.read_payload(payload).await,
+        }
+    }
+
+    /// Releases the preparations of payloads that will never be applied.
+    pub(super) async fn discard_obsolete_preparations(&self) {
+        let mut hashes = Vec::new();
+        self.consensus.read_state(|state| {
+            let mut prepared = self.prepared_payloads.lock();
+            let obsolete = prepared.extract_if(.., |(id, _)| {
+                state.get_payload_status(*id) == PayloadStatus::Unreferenced
+            });
+            hashes.extend(obsolete.map(|(_, content)| content.hash));
+            // A retry stores the same bytes under a new id.
+            hashes.retain(|hash| prepared.iter().all(|(_, content)| content.hash != *hash));
+        });
+        for hash in hashes {
+            let engine = self.engine.clone();
+            self.runtime
+                .run_blocking(Priority::Background, move || engine.discard_preparation(hash))
+                .await;
+        }
+    }
+}

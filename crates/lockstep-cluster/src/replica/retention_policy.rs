@@ -1,0 +1,153 @@
+//! The leader's choice of pins and of the retention floor (I8, F1), as a pure function.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lockstep_tasks::MemberRetention;
+use lockstep_types::{BatchUid, NodeId, TimestampMicros};
+use serde::{Deserialize, Serialize};
+
+/// What one member tells the leader about its needs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct RetentionReport {
+    /// The number of batches in the member's durable, digest-verified checkpoint.
+    pub checkpoint_batch_count: u64,
+    /// How long the member has had work to do without making durable progress.
+    pub stall_duration: Duration,
+    pub budget_bytes: u64,
+}
+
+pub(super) struct RetentionInput {
+    /// The first retained batch.
+    pub floor: BatchUid,
+    pub records: BTreeMap<NodeId, MemberRetention>,
+    pub members: BTreeSet<NodeId>,
+    /// The floor needs a majority of each set (I9).
+    pub voter_sets: BTreeSet<BTreeSet<NodeId>>,
+    /// Recent reports only: a silent member may have lost its checkpoint.
+    pub reports: BTreeMap<NodeId, RetentionReport>,
+    /// The lowest floor at which the retained bytes fit in the budget.
+    pub budget_floor: BatchUid,
+    pub pin_timeout: Duration,
+    pub now: TimestampMicros,
+}
+
+#[derive(Debug)]
+pub(super) struct RetentionPlan {
+    pub floor: BatchUid,
+    pub records: BTreeMap<NodeId, MemberRetention>,
+    /// The number of batches that a majority of each voter set has checkpointed.
+    pub majority_batch_count: u64,
+}
+
+/// Returns the highest value that a majority of `voters` reaches. An unknown value counts as 0.
+pub(super) fn get_majority_value(
+    voters: &BTreeSet<NodeId>,
+    get_value: impl Fn(&NodeId) -> Option<u64>,
+) -> u64 {
+    let mut values: Vec<u64> = voters.iter().filter_map(get_value).collect();
+    values.sort_unstable_by(|left, right| right.cmp(left));
+    values.get(voters.len() / 2).copied().unwrap_or(0)
+}
+
+pub(super) fn plan_retention(input: &RetentionInput) -> RetentionPlan {
+    let get_checkpoint = |id: &NodeId| Some(input.reports.get(id)?.checkpoint_batch_count);
+    let majority_counts =
+        input.voter_sets.iter().map(|set| get_majority_value(set, get_checkpoint));
+    let majority_batch_count = majority_counts.min().unwrap_or(0);
+    let mut records: BTreeMap<NodeId, MemberRetention> =
+        input.members.iter().map(|id| (*id, update_record(input, *id))).collect();
+    let lowest_pin = records.values().filter_map(|record| record.pin).min().unwrap_or(u64::MAX);
+    let floor = lowest_pin.max(input.budget_floor).min(majority_batch_count).max(input.floor);
+    for record in records.values_mut() {
+        record.pin.take_if(|pin| *pin < floor);
+    }
+    RetentionPlan { floor, records, majority_batch_count }
+}
+
+/// A member whose checkpoint is below the floor pins the floor. Every snapshot that it can be
+/// offered is at or above that, so it can replay from whichever it installs (F2).
+fn update_record(input: &RetentionInput, id: NodeId) -> MemberRetention {
+    let timeout_micros = input.pin_timeout.as_micros() as u64;
+    let initial_record =
+        MemberRetention { checkpoint: None, pin: Some(input.floor), last_progress_at: input.now };
+    let mut record = input.records.get(&id).copied().unwrap_or(initial_record);
+    if let Some(report) = input.reports.get(&id) {
+        record.checkpoint = report.checkpoint_batch_count.checked_sub(1);
+        record.pin = Some(report.checkpoint_batch_count.max(input.floor));
+        let progress_at = input.now.saturating_sub(report.stall_duration.as_micros() as u64);
+        // The timestamp is coarse, so that an idle cluster writes almost nothing.
+        if record.last_progress_at.abs_diff(progress_at) > timeout_micros / 128 {
+            record.last_progress_at = progress_at;
+        }
+    }
+    if input.now.saturating_sub(record.last_progress_at) >= timeout_micros {
+        record.pin = None;
+    }
+    record
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PIN_TIMEOUT: Duration = Duration::from_secs(100);
+
+    /// Plans for members 1 to 3 with floor 5. Member 3 is silent and has a pin at batch 7.
+    fn plan_with(checkpoints: [u64; 2], modify: impl FnOnce(&mut RetentionInput)) -> RetentionPlan {
+        let create_report =
+            |count| RetentionReport { checkpoint_batch_count: count, ..RetentionReport::default() };
+        let mut input = RetentionInput {
+            floor: 5,
+            records: [(
+                3,
+                MemberRetention { checkpoint: Some(6), pin: Some(7), last_progress_at: 0 },
+            )]
+            .into(),
+            members: [1, 2, 3].into(),
+            voter_sets: [[1, 2, 3].into()].into(),
+            reports: (1..).zip(checkpoints.map(create_report)).collect(),
+            budget_floor: 0,
+            pin_timeout: PIN_TIMEOUT,
+            now: 1,
+        };
+        modify(&mut input);
+        plan_retention(&input)
+    }
+
+    #[test]
+    fn pin_of_a_stopped_member_holds_the_floor() {
+        let plan = plan_with([30, 20], |_| ());
+        assert_eq!((plan.floor, plan.majority_batch_count, plan.records[&3].pin), (7, 20, Some(7)));
+    }
+
+    #[test]
+    fn pin_ends_with_its_timeout_or_its_member() {
+        let expired = plan_with([30, 20], |input| input.now = PIN_TIMEOUT.as_micros() as u64);
+        let removed = plan_with([30, 20], |input| input.members = [1, 2].into());
+        for plan in [expired, removed] {
+            assert_eq!(
+                (plan.floor, plan.records.get(&3).and_then(|record| record.pin)),
+                (20, None)
+            );
+        }
+    }
+
+    #[test]
+    fn budget_overrides_pins_but_not_the_majority() {
+        let plan = plan_with([30, 20], |input| input.budget_floor = 25);
+        assert_eq!((plan.floor, plan.records.get(&3).and_then(|record| record.pin)), (20, None));
+    }
+
+    #[test]
+    fn floor_never_decreases_and_a_rejoining_member_pins_it() {
+        let plan = plan_with([30, 0], |_| ());
+        assert_eq!((plan.floor, plan.records[&2].pin), (5, Some(5)));
+    }
+
+    #[test]
+    fn floor_needs_a_majority_of_the_prepared_voters() {
+        let voter_sets = [[1, 2, 3].into(), [1, 3, 4].into()].into();
+        assert_eq!(plan_with([30, 20], |input| input.voter_sets = voter_sets).floor, 5);
+    }
+}

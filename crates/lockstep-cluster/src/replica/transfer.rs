@@ -1,0 +1,337 @@
+//! Downloads and installs an index snapshot (F2).
+//!
+//! Every member holds its checkpoint open for the receiver. One of these is the target, and each
+//! file comes from any member whose checkpoint names it. Files are identified by content and
+//! partial downloads persist, so a new target, a lost source or a restart repeats no bytes that
+//! the new target shares with the old one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use lockstep_runtime::{Endpoint, Priority};
+use lockstep_types::{Checkpoint, EngineError, IndexFile};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::applier::ApplierError;
+use super::progress::{count_batches, get_floor};
+use super::scrub::Scrub;
+use super::transfer_source::{
+    CloseSnapshot, HOLD_TIMEOUT, MAX_CHUNK_BYTES, OpenSnapshot, ReadChunk, SnapshotOffer,
+};
+use super::{ApplierPhase, Replica, TransferProgress};
+use crate::consensus::Member;
+
+const CONCURRENT_FILES: usize = 8;
+/// Limits the requests in flight for the whole transfer, and the chunks buffered for one file.
+const CONCURRENT_CHUNKS: usize = 12;
+const MIN_CHUNK_BYTES: u64 = 16 << 10;
+/// Chunk sizes adapt toward this duration, so that `CALL_TIMEOUT` suits any link speed and other
+/// traffic on a slow link queues for a bounded time.
+const TARGET_CHUNK_DURATION: Duration = Duration::from_millis(200);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+struct Source {
+    member: Member,
+    is_leader: bool,
+    offer: SnapshotOffer,
+    files: BTreeSet<IndexFile>,
+    has_failed: AtomicBool,
+}
+
+/// State that the chunk requests of one round share.
+struct ChunkReader {
+    endpoint: Endpoint,
+    permits: Semaphore,
+    chunk_bytes: AtomicU64,
+}
+
+impl ChunkReader {
+    async fn read_chunk(
+        self: Arc<Self>,
+        address: String,
+        request: ReadChunk,
+    ) -> Result<Bytes, String> {
+        let _permit = self.permits.acquire().await;
+        let started_at = Instant::now();
+        let response = self.endpoint.call(&address, &request, CALL_TIMEOUT).await;
+        let bytes = response.map_err(|error| error.to_string())??;
+        if bytes.len() as u64 != request.length {
+            return Err(format!("received {} bytes, expected {}", bytes.len(), request.length));
+        }
+        if started_at.elapsed() < TARGET_CHUNK_DURATION {
+            self.chunk_bytes.fetch_max(MAX_CHUNK_BYTES.min(request.length * 2), Relaxed);
+        } else if started_at.elapsed() > TARGET_CHUNK_DURATION * 3 {
+            self.chunk_bytes.fetch_min(MIN_CHUNK_BYTES.max(request.length / 2), Relaxed);
+        }
+        Ok(bytes)
+    }
+}
+
+struct Round<'a> {
+    sources: &'a [Source],
+    reader: Arc<ChunkReader>,
+    started_at: Instant,
+    downloaded_bytes: AtomicU64,
+}
+
+fn sum_file_bytes<'a>(files: impl IntoIterator<Item = &'a IndexFile>) -> u64 {
+    files.into_iter().map(|file| file.size_bytes).sum()
+}
+
+impl Replica {
+    /// Runs one round: installs a checkpoint that is at or above the floor and newer than the
+    /// published version. After an error, the next call resumes.
+    pub(super) async fn transfer_snapshot(&self) -> Result<(), ApplierError> {
+        let floor = self.consensus.read_state(get_floor);
+        let min_batch_count = floor.max(count_batches(self.get_position()) + 1);
+        let open_request = OpenSnapshot { receiver_name: self.name.clone(), min_batch_count };
+        let sources = self.open_sources(&open_request).await;
+        let target =
+            self.select_target(&sources).ok_or(ApplierError::NoSnapshotSource(min_batch_count))?;
+
+        let renew_holds = async {
+            loop {
+                tokio::time::sleep(HOLD_TIMEOUT / 4).await;
+                self.call_members(&open_request, CALL_TIMEOUT).await;
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = self.download_and_install(&target, &sources) => result,
+            result = renew_holds => result,
+        };
+        self.activity.lock().transfer = None;
+        if result.is_ok() {
+            let request = CloseSnapshot { receiver_name: self.name.clone() };
+            self.call_members(&request, self.config.lease_renewal_interval).await;
+        }
+        result
+    }
+
+    /// Once one member has made an offer, the others get one more lease renewal interval.
+    async fn open_sources(&self, request: &OpenSnapshot) -> Vec<Source> {
+        let view = self.consensus.get_view();
+        let mut calls = stream::FuturesUnordered::new();
+        for (id, member) in &view.members {
+            let is_leader = view.leader_id == Some(*id);
+            calls.push(async move {
+                let offer =
+                    self.endpoint.call(&member.address, request, CALL_TIMEOUT).await.ok()??;
+                let files = offer.checkpoint.files.iter().copied().collect();
+                Some(Source {
+                    member: member.clone(),
+                    is_leader,
+                    offer,
+                    files,
+                    has_failed: false.into(),
+                })
+            });
+        }
+        let started_at = Instant::now();
+        let mut deadline = started_at + CALL_TIMEOUT;
+        let mut sources = Vec::new();
+        while let Ok(Some(source)) = tokio::time::timeout_at(deadline, calls.next()).await {
+            if source.is_some() {
+                deadline =
+                    Instant::now() + started_at.elapsed() + self.config.lease_renewal_interval;
+            }
+            sources.extend(source);
+        }
+        sources
+    }
+
+    /// Prefers the offer that shares the most with the interrupted round, then the newest.
+    fn select_target(&self, sources: &[Source]) -> Option<Arc<Checkpoint>> {
+        let mut activity = self.activity.lock();
+        let source = sources.iter().max_by_key(|source| {
+            let shared_bytes = sum_file_bytes(source.files.intersection(&activity.transfer_files));
+            let SnapshotOffer { is_resumed, checkpoint } = &source.offer;
+            (
+                shared_bytes,
+                is_resumed,
+                !source.is_leader,
+                checkpoint.position.batch_uid,
+                &source.member.name,
+            )
+        })?;
+        activity.transfer_files = source.files.clone();
+        Some(source.offer.checkpoint.clone())
+    }
+
+    async fn download_and_install(
+        &self,
+        target: &Arc<Checkpoint>,
+        sources: &[Source],
+    ) -> Result<(), ApplierError> {
+        let checkpoint = target.clone();
+        let mut missing_files = self
+            .call_engine(Priority::Foreground, move |engine| {
+                engine.set_transfer_target(&checkpoint)
+            })
+            .await?;
+        // Large files change least often, so they are the most useful if the round is interrupted.
+        missing_files.sort_by_key(|(file, _)| std::cmp::Reverse((file.size_bytes, file.hash)));
+        let missing_bytes: u64 =
+            missing_files.iter().map(|(file, stored)| file.size_bytes - stored).sum();
+        let total_bytes = sum_file_bytes(&target.files);
+        tracing::info!(
+            batch_uid = target.position.batch_uid,
+            total_bytes,
+            missing_bytes,
+            "copying an index snapshot"
+        );
+        {
+            let mut activity = self.activity.lock();
+            (activity.phase, activity.applier_error) = (ApplierPhase::Transferring, None);
+            let completed_bytes = total_bytes - missing_bytes;
+            activity.transfer =
+                Some(TransferProgress { total_bytes, completed_bytes, ..Default::default() });
+        }
+        self.free_space_for_download(target, missing_bytes).await?;
+
+        let round = &Round {
+            sources,
+            reader: Arc::new(ChunkReader {
+                endpoint: self.endpoint.clone(),
+                permits: Semaphore::new(CONCURRENT_CHUNKS),
+                chunk_bytes: MIN_CHUNK_BYTES.into(),
+            }),
+            started_at: Instant::now(),
+            downloaded_bytes: 0.into(),
+        };
+        stream::iter(missing_files.into_iter().enumerate())
+            .map(|(index, (file, stored_bytes))| {
+                self.download_file(round, index, file, stored_bytes)
+            })
+            .buffer_unordered(CONCURRENT_FILES)
+            .try_collect::<()>()
+            .await?;
+
+        let _guard = self.checkpoint_lock.lock().await;
+        let checkpoint = target.clone();
+        self.call_engine(Priority::Foreground, move |engine| {
+            engine.install_checkpoint(&checkpoint)
+        })
+        .await?;
+        self.begin_session(Some(target.position));
+        tracing::info!(elapsed = ?round.started_at.elapsed(), "installed the index snapshot");
+        let mut activity = self.activity.lock();
+        activity.phase = ApplierPhase::Applying;
+        activity.transfer_files.clear();
+        activity.counters.installed_snapshot_count += 1;
+        activity.catch_up.complete_round(missing_bytes, &self.config, self.get_time());
+        Ok(())
+    }
+
+    /// Withdraws the local state if the download fits only without it.
+    async fn free_space_for_download(
+        &self,
+        target: &Checkpoint,
+        missing_bytes: u64,
+    ) -> Result<(), EngineError> {
+        let Some(free_bytes) = self.measure_free_bytes().await else { return Ok(()) };
+        let target_files: BTreeSet<_> = target.files.iter().collect();
+        let obsolete_bytes = self.engine.get_committed_checkpoint().map(|checkpoint| {
+            sum_file_bytes(checkpoint.files.iter().filter(|file| !target_files.contains(file)))
+        });
+        // Payloads keep arriving during the download.
+        let is_short = free_bytes < missing_bytes + missing_bytes / 4;
+        if is_short && obsolete_bytes.is_none_or(|bytes| free_bytes + bytes >= missing_bytes) {
+            tracing::warn!(free_bytes, missing_bytes, "deleting the old index files to make room");
+            self.withdraw_state().await?;
+        }
+        Ok(())
+    }
+
+    /// Spreads files over the followers by `file_index`, and uses the leader last.
+    async fn download_file(
+        &self,
+        round: &Round<'_>,
+        file_index: usize,
+        file: IndexFile,
+        mut offset: u64,
+    ) -> Result<(), ApplierError> {
+        let mut cause = format!("no remaining source has the file {}", file.hash);
+        loop {
+            let mut candidates: Vec<&Source> = (round.sources.iter())
+                .filter(|source| source.files.contains(&file) && !source.has_failed.load(Relaxed))
+                .collect();
+            if candidates.len() > 1 {
+                candidates.retain(|source| !source.is_leader);
+            }
+            let Some(index) = file_index.checked_rem(candidates.len()) else {
+                return Err(ApplierError::TransferInterrupted(cause));
+            };
+            let Source { member, has_failed, .. } = candidates[index];
+            match self.download_from_member(round, member, file, &mut offset).await {
+                Err(ApplierError::TransferInterrupted(error)) => cause = error,
+                Err(ApplierError::Engine(EngineError::Corrupt(error))) => {
+                    // The source's copy may be corrupt. Its scrub continues after this timeout.
+                    self.endpoint
+                        .call(&member.address, &Scrub, self.config.lease_renewal_interval)
+                        .await
+                        .ok();
+                    (offset, cause) = (0, error);
+                }
+                result => return result,
+            }
+            if !has_failed.swap(true, Relaxed) {
+                tracing::warn!(source = member.name, cause, "a snapshot source failed");
+            }
+        }
+    }
+
+    /// Requests run as tasks, so that they proceed while an earlier chunk is written.
+    async fn download_from_member(
+        &self,
+        round: &Round<'_>,
+        member: &Member,
+        file: IndexFile,
+        stored_bytes: &mut u64,
+    ) -> Result<(), ApplierError> {
+        let mut next_offset = Some(*stored_bytes);
+        let requests = std::iter::from_fn(|| {
+            let offset = next_offset?;
+            let length = round.reader.chunk_bytes.load(Relaxed).min(file.size_bytes - offset);
+            next_offset = Some(offset + length).filter(|end| *end < file.size_bytes);
+            let request = ReadChunk { file, offset, length };
+            let read = round.reader.clone().read_chunk(member.address.clone(), request);
+            Some(AbortOnDropHandle::new(tokio::spawn(read)))
+        });
+        let mut chunks = stream::iter(requests).buffered(CONCURRENT_CHUNKS);
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|error| error.to_string()).flatten();
+            let bytes = chunk.map_err(ApplierError::TransferInterrupted)?;
+            let (offset, length) = (*stored_bytes, bytes.len() as u64);
+            self.call_engine(Priority::Foreground, move |engine| {
+                engine.append_to_download(file, offset, &bytes)
+            })
+            .await?;
+            *stored_bytes += length;
+            self.record_chunk(round, member, length);
+        }
+        Ok(())
+    }
+
+    fn record_chunk(&self, round: &Round, member: &Member, length: u64) {
+        let downloaded_bytes = round.downloaded_bytes.fetch_add(length, Relaxed) + length;
+        let mut activity = self.activity.lock();
+        activity.last_progress_at = self.get_time();
+        activity.counters.downloaded_snapshot_bytes += length;
+        let Some(transfer) = &mut activity.transfer else { return };
+        if let Err(index) = transfer.sources.binary_search(&member.name) {
+            transfer.sources.insert(index, member.name.clone());
+        }
+        transfer.completed_bytes += length;
+        let elapsed_ms = round.started_at.elapsed().as_millis().max(1) as u64;
+        transfer.bytes_per_second = downloaded_bytes * 1000 / elapsed_ms;
+        let remaining_bytes = transfer.total_bytes.saturating_sub(transfer.completed_bytes);
+        transfer.remaining_seconds = remaining_bytes.checked_div(transfer.bytes_per_second);
+    }
+}
