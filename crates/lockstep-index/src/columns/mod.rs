@@ -1,6 +1,33 @@
-//! The columns of a segment.
+//! Columns: the per-field structures behind filters, facets, sorting and distinct.
+//!
+//! A column gives each distinct value of one field a *code* in sort order, and maps documents to
+//! codes (the forward array) and codes to documents (the postings). Every operation chooses the
+//! cheaper direction. A [`ColumnOverlay`] holds partial updates as small columns of the same
+//! format, and a [`FieldView`] reads a field through it.
+//!
+//! Codes are local to one column. Whatever leaves a segment is expressed in [`ColumnValue`]s, so
+//! answers do not depend on the segment layout (I14).
 
-pub struct Columns;
+mod builder;
+mod code_set;
+mod column;
+mod count;
+mod encode;
+mod field;
+mod overlay;
+mod packed;
+mod select;
+mod sort;
+mod value;
 
-#[derive(Clone, Default)]
-pub struct ColumnOverlay;
+pub use builder::ColumnsBuilder;
+pub(crate) use code_set::CodeSet;
+pub use column::Columns;
+pub(crate) use column::{Column, EMPTY_CODE, NULL_CODE, OTHER_CODE};
+pub use count::{ColumnCounts, CountAnchor, ValueCount};
+pub use field::{FieldView, list_column_paths};
+pub use overlay::{ColumnOverlay, OverlayPatch};
+pub(crate) use select::{BATCH_SIZE, compact_ordinals};
+pub use sort::{SortDirection, SortKey, TopRequest};
+pub(crate) use value::is_quantity;
+pub use value::{ColumnValue, Number, ValueKey, normalize_facet_text};

@@ -25,7 +25,7 @@ pub struct FlatField<'a> {
     pub path: &'a str,
     /// Dense identifier of `path` within one `Flattener`, for caching decisions per field.
     pub path_id: u32,
-    /// Whether an array encloses the value, at any depth.
+    /// Whether the value is an array element, as opposed to the value of an object key.
     pub in_array: bool,
     pub value: FlatValue<'a>,
 }
@@ -100,7 +100,7 @@ impl Flattener {
         self.unescaped.clear();
         self.key_count = 0;
         if json.len() > 2 {
-            self.visit_object(json, 0, None, false);
+            self.visit_object(json, 0, None);
         }
         FlatDocument { json, flattener: self }
     }
@@ -137,18 +137,12 @@ impl Flattener {
     }
 
     /// Visits the non-empty object at `offset` and returns the offset after it.
-    fn visit_object(
-        &mut self,
-        json: &str,
-        mut offset: usize,
-        parent_id: Option<u32>,
-        in_array: bool,
-    ) -> usize {
+    fn visit_object(&mut self, json: &str, mut offset: usize, parent_id: Option<u32>) -> usize {
         while json.as_bytes()[offset] != b'}' {
             let (key, _) = get_string_range(json, offset + 1);
             let value_offset = key.end + 2;
             let path_id = self.resolve_path(parent_id, &json[key]);
-            offset = self.visit_value(json, value_offset, path_id, in_array);
+            offset = self.visit_value(json, value_offset, path_id, false);
         }
         offset + 1
     }
@@ -176,7 +170,7 @@ impl Flattener {
             }
             [b'{', b'}', ..] => (EntryValue::Constant(FlatValue::EmptyObject), offset + 2),
             [b'[', b']', ..] => (EntryValue::Constant(FlatValue::EmptyArray), offset + 2),
-            [b'{', ..] => return self.visit_object(json, offset, Some(path_id), in_array),
+            [b'{', ..] => return self.visit_object(json, offset, Some(path_id)),
             [b'[', ..] => {
                 while bytes[offset] != b']' {
                     offset = self.visit_value(json, offset + 1, path_id, true);

@@ -1,1 +1,195 @@
-//! Filter expressions.
+//! Filter expressions: parsing, validation against the settings, and evaluation over columns.
+//!
+//! `docs/filters.md` defines the grammar and the comparison rules.
+
+mod condition;
+mod evaluate;
+mod lexer;
+mod parser;
+
+use croaring::Bitmap;
+use lockstep_types::{ApiError, ErrorCode};
+use serde_json::Value;
+
+use self::condition::Condition;
+pub use self::evaluate::SegmentFilter;
+use crate::{FilterableFeatures, IndexView, SegmentView, Settings};
+
+/// Deepest nesting of parentheses and `NOT`.
+pub const MAX_FILTER_DEPTH: usize = 150;
+
+/// Most conditions in one filter. An `IN` list counts as one, and so do equalities on one attribute
+/// that `OR` joins.
+pub const MAX_CONDITION_COUNT: usize = 10_000;
+
+/// A parsed filter, independent of any index.
+#[derive(Clone, Debug)]
+pub struct Filter(Expression);
+
+#[derive(Clone, Debug)]
+enum Expression {
+    Condition { path: String, condition: Condition },
+    Not(Box<Expression>),
+    And(Vec<Expression>),
+    Or(Vec<Expression>),
+}
+
+impl Filter {
+    /// Parses an expression. Returns `None` if it is blank. Syntax errors have `error_code`.
+    pub fn parse(text: &str, error_code: ErrorCode) -> Result<Option<Self>, ApiError> {
+        Self::check_size(parser::parse_expression(text, error_code)?, error_code)
+    }
+
+    /// Parses `null`, an expression, or an array (AND) of expressions and arrays (OR) of
+    /// expressions. Returns `None` if there is no condition.
+    pub fn from_json(json: &Value, error_code: ErrorCode) -> Result<Option<Self>, ApiError> {
+        Self::check_size(parse_json(json, 0, error_code)?, error_code)
+    }
+
+    fn check_size(
+        expression: Option<Expression>,
+        error_code: ErrorCode,
+    ) -> Result<Option<Self>, ApiError> {
+        let Some(expression) = expression else { return Ok(None) };
+        let mut condition_count = 0;
+        expression.visit_conditions(&mut |_, _| {
+            condition_count += 1;
+            if condition_count > MAX_CONDITION_COUNT {
+                let message = format!("The filter has more than {MAX_CONDITION_COUNT} conditions.");
+                return Err(ApiError::new(error_code, message));
+            }
+            Ok(())
+        })?;
+        Ok(Some(Self(expression)))
+    }
+
+    /// Returns the filter that matches what both `self` and `other` match.
+    pub fn intersect_with(self, other: Self) -> Self {
+        Self(Expression::And(vec![self.0, other.0]))
+    }
+
+    /// Checks that `settings` allow every attribute and operator.
+    pub fn validate(&self, settings: &Settings, error_code: ErrorCode) -> Result<(), ApiError> {
+        self.0.visit_conditions(&mut |path, condition| {
+            let features = settings.get_filterable_features(path);
+            let message = match features.filter(FilterableFeatures::is_filterable) {
+                None => format!(
+                    "Attribute `{path}` is not filterable. {}",
+                    describe_filterable_attributes(settings)
+                ),
+                Some(features) => match condition.find_missing_feature(features.filter) {
+                    None => return Ok(()),
+                    Some((feature, operators)) => format!(
+                        "Filter operators {operators} are not allowed for the attribute `{path}`. \
+                         Enable `features.filter.{feature}` in the first rule of \
+                         `filterableAttributes` that matches it."
+                    ),
+                },
+            };
+            Err(ApiError::new(error_code, message))
+        })
+    }
+
+    /// Resolves the filter against the dictionaries of `segment`. Call [`Self::validate`] first: an
+    /// attribute without a column has no values.
+    pub fn bind_segment<'a>(&'a self, segment: &'a SegmentView) -> SegmentFilter<'a> {
+        SegmentFilter::new(&self.0, segment)
+    }
+
+    /// Returns the live matching documents of each segment of `index`.
+    pub fn evaluate(&self, index: &IndexView) -> Vec<Bitmap> {
+        index.segments().iter().map(|segment| self.bind_segment(segment).evaluate()).collect()
+    }
+}
+
+/// Returns the documents of each segment that a deletion by `filter` removes.
+pub fn evaluate_deletion_filter(
+    index: &IndexView,
+    filter: &Value,
+) -> Result<Vec<Bitmap>, ApiError> {
+    let filter = parse_deletion_filter(filter)?;
+    filter.validate(index.settings(), ErrorCode::InvalidDocumentFilter)?;
+    Ok(filter.evaluate(index))
+}
+
+/// Parses the filter of a deletion, which must not be empty.
+pub fn parse_deletion_filter(filter: &Value) -> Result<Filter, ApiError> {
+    let error_code = ErrorCode::InvalidDocumentFilter;
+    Filter::from_json(filter, error_code)?
+        .ok_or_else(|| ApiError::new(error_code, "Sending an empty filter is forbidden."))
+}
+
+/// Returns a sentence that lists the filterable attributes, for error messages.
+pub fn describe_filterable_attributes(settings: &Settings) -> String {
+    let rules =
+        settings.filterable_attributes.iter().filter(|rule| rule.features().is_filterable());
+    let mut patterns: Vec<&str> =
+        rules.flat_map(|rule| rule.patterns()).map(String::as_str).collect();
+    if patterns.is_empty() {
+        return "This index does not have configured filterable attributes.".to_owned();
+    }
+    patterns.sort_unstable();
+    format!("Available filterable attribute patterns are: `{}`.", patterns.join("`, `"))
+}
+
+fn parse_json(
+    json: &Value,
+    depth: usize,
+    error_code: ErrorCode,
+) -> Result<Option<Expression>, ApiError> {
+    match json {
+        Value::Null if depth == 0 => Ok(None),
+        Value::String(text) => parser::parse_expression(text, error_code),
+        Value::Array(elements) if depth < 2 => {
+            let operands = elements
+                .iter()
+                .filter_map(|element| parse_json(element, depth + 1, error_code).transpose());
+            let operands = operands.collect::<Result<Vec<_>, _>>()?;
+            let join =
+                if depth == 0 { Expression::join_with_and } else { Expression::join_with_or };
+            Ok((!operands.is_empty()).then(|| join(operands)))
+        }
+        _ => {
+            let expected = if depth < 2 { "String, Array" } else { "String" };
+            let message = format!(
+                "Invalid syntax for the filter parameter: `expected {expected}, found: {:.200}`.",
+                json.to_string()
+            );
+            Err(ApiError::new(error_code, message))
+        }
+    }
+}
+
+impl Expression {
+    fn join_with_and(mut operands: Vec<Self>) -> Self {
+        if operands.len() == 1 { operands.remove(0) } else { Self::And(operands) }
+    }
+
+    /// Also merges adjacent equalities on one attribute into one `IN` list.
+    fn join_with_or(mut operands: Vec<Self>) -> Self {
+        operands.dedup_by(|next, previous| match (previous, next) {
+            (
+                Self::Condition { path, condition: Condition::In(literals) },
+                Self::Condition { path: next_path, condition: Condition::In(next_literals) },
+            ) if path == next_path => {
+                literals.append(next_literals);
+                true
+            }
+            _ => false,
+        });
+        if operands.len() == 1 { operands.remove(0) } else { Self::Or(operands) }
+    }
+
+    fn visit_conditions(
+        &self,
+        visit: &mut impl FnMut(&str, &Condition) -> Result<(), ApiError>,
+    ) -> Result<(), ApiError> {
+        match self {
+            Self::Condition { path, condition } => visit(path, condition),
+            Self::Not(operand) => operand.visit_conditions(visit),
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().try_for_each(|operand| operand.visit_conditions(visit))
+            }
+        }
+    }
+}

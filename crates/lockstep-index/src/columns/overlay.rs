@@ -1,0 +1,132 @@
+//! The copy-on-write overlay of partial updates over a segment's columns.
+//!
+//! Each top-level field has a stack of immutable layers of geometrically decreasing size. A layer
+//! is a small [`Columns`] section over the segment's ordinals, so it has the same sorted postings
+//! as the segment. A document's values are those of the newest layer that contains it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use croaring::Bitmap;
+
+use super::column::{FIRST_VALUE_CODE, MISSING_CODE, append_directory};
+use super::encode::{Entry, encode_column};
+use super::{Columns, ColumnsBuilder};
+use crate::{FlatDocument, Settings};
+
+/// A layer is merged into the previous one unless that one is this many times larger. A higher
+/// ratio means fewer layers to read and more merge work per update.
+const LAYER_SIZE_RATIO: u64 = 8;
+
+/// Updated column values of one segment. A clone shares all column data.
+#[derive(Clone, Default)]
+pub struct ColumnOverlay {
+    /// Layers by top-level field name, oldest first.
+    pub(super) layers: BTreeMap<String, Vec<Arc<Layer>>>,
+}
+
+pub(super) struct Layer {
+    /// The documents whose top-level field this layer replaces.
+    pub documents: Bitmap,
+    pub columns: Columns,
+}
+
+/// A batch of partial updates to one segment.
+pub struct OverlayPatch<'a> {
+    builder: ColumnsBuilder<'a>,
+    /// The updated ordinals by top-level field name.
+    ordinals: BTreeMap<String, Vec<u32>>,
+}
+
+impl<'a> OverlayPatch<'a> {
+    pub fn new(settings: &'a Settings) -> Self {
+        Self { builder: ColumnsBuilder::new(settings), ordinals: BTreeMap::new() }
+    }
+
+    /// Replaces every value under the top-level fields of `fields`. Ordinals must ascend.
+    pub fn add_document(&mut self, ordinal: u32, fields: &FlatDocument) {
+        self.builder.add_document_at(ordinal, fields);
+        for field in fields.iter() {
+            let name = get_top_level_name(field.path);
+            match self.ordinals.get_mut(name) {
+                Some(ordinals) if ordinals.last() == Some(&ordinal) => {}
+                Some(ordinals) => ordinals.push(ordinal),
+                None => drop(self.ordinals.insert(name.to_owned(), vec![ordinal])),
+            }
+        }
+    }
+}
+
+impl ColumnOverlay {
+    pub fn apply(&mut self, patch: OverlayPatch<'_>) {
+        let mut patch_columns = open_section(patch.builder.finish()).columns;
+        for (name, ordinals) in patch.ordinals {
+            let columns = patch_columns.extract_if(.., |path, _| get_top_level_name(path) == name);
+            let columns = Columns { columns: columns.collect() };
+            let layers = self.layers.entry(name).or_default();
+
+            let mut first_merged = layers.len();
+            let mut merged_size = ordinals.len() as u64;
+            for size in layers.iter().rev().map(|layer| layer.documents.cardinality()) {
+                if size >= merged_size * LAYER_SIZE_RATIO {
+                    break;
+                }
+                merged_size += size;
+                first_merged -= 1;
+            }
+            layers.push(Arc::new(Layer { documents: Bitmap::of(&ordinals), columns }));
+            if first_merged + 1 < layers.len() {
+                let merged = merge_layers(&layers.split_off(first_merged));
+                layers.push(Arc::new(merged));
+            }
+        }
+    }
+}
+
+pub(super) fn get_top_level_name(path: &str) -> &str {
+    path.split_once('.').map_or(path, |(name, _)| name)
+}
+
+fn open_section(section: Vec<u8>) -> Columns {
+    Columns::open(section.into()).expect("the encoder wrote a valid directory")
+}
+
+fn merge_layers(layers: &[Arc<Layer>]) -> Layer {
+    let mut documents = Bitmap::new();
+    let mut inputs = Vec::with_capacity(layers.len());
+    for layer in layers.iter().rev() {
+        inputs.push((&layer.columns.columns, layer.documents.and(&documents).to_vec()));
+        documents.or_inplace(&layer.documents);
+    }
+    let document_count = documents.maximum().map_or(0, |ordinal| ordinal + 1);
+
+    let paths: BTreeSet<_> = inputs.iter().flat_map(|(columns, _)| columns.keys()).collect();
+    let mut section = Vec::new();
+    let mut layouts = Vec::with_capacity(paths.len());
+    for path in paths {
+        let (mut values, mut entries) = (Vec::new(), Vec::new());
+        for (columns, superseded) in &inputs {
+            let Some(column) = columns.get(path) else { continue };
+            let code_offset = values.len() as u32;
+            values.extend(
+                (FIRST_VALUE_CODE..column.get_code_count()).map(|code| column.get_value(code)),
+            );
+            let mut superseded = superseded.iter().copied().peekable();
+            for (ordinal, codes) in column.open_forward().iterate_rows(column.layout.document_count)
+            {
+                while superseded.next_if(|&other| other < ordinal).is_some() {}
+                if superseded.peek() != Some(&ordinal) {
+                    entries.extend(codes.filter(|&code| code != MISSING_CODE).map(|code| {
+                        let code = if code < FIRST_VALUE_CODE { code } else { code + code_offset };
+                        Entry { ordinal, code }
+                    }));
+                }
+            }
+        }
+        // The stable sort merges the ascending runs in linear time.
+        entries.sort_by_key(|entry| entry.ordinal);
+        layouts
+            .push((path.as_str(), encode_column(&mut section, &values, entries, document_count)));
+    }
+    Layer { documents, columns: open_section(append_directory(section, &layouts)) }
+}

@@ -1,0 +1,198 @@
+//! Finds the documents of one column that have a code in a set.
+
+use std::ops::Range;
+
+use croaring::{Bitmap, Portable};
+
+use super::column::{OTHER_CODE, QuantileLayout};
+use super::{CodeSet, Column};
+
+/// Ordinals are decoded from bitmaps in batches of this size.
+pub(crate) const BATCH_SIZE: usize = 512;
+/// The number of `u64` words that one roaring container spans.
+const CONTAINER_WORDS: usize = 1024;
+/// The largest cardinality of an array container in the portable format.
+const MAX_ARRAY_CARDINALITY: u32 = 4096;
+/// Starts a portable bitmap that has no run containers.
+const PORTABLE_COOKIE: u32 = 12346;
+/// Building a bitmap through a bitset costs about one document probe per this many ordinals.
+const BITSET_ORDINALS_PER_PROBE: usize = 128;
+
+/// Calls `visit` with ascending batches of the ordinals of `bitmap`.
+#[inline]
+pub(super) fn visit_batches(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
+    let mut cursor = bitmap.cursor();
+    let mut batch = [0; BATCH_SIZE];
+    while let length @ 1.. = cursor.read_many(&mut batch) {
+        visit(&mut batch[..length]);
+    }
+}
+
+/// Moves the ordinals that satisfy `predicate` to the front and returns their count.
+#[inline]
+pub(crate) fn compact_ordinals(
+    ordinals: &mut [u32],
+    mut predicate: impl FnMut(u32) -> bool,
+) -> usize {
+    let mut length = 0;
+    for index in 0..ordinals.len() {
+        let ordinal = ordinals[index];
+        ordinals[length] = ordinal;
+        length += usize::from(predicate(ordinal));
+    }
+    length
+}
+
+impl Column {
+    /// An upper bound on the number of documents that have one of `codes`.
+    pub fn estimate_matches(&self, codes: &CodeSet) -> usize {
+        codes.ranges().iter().map(|range| self.count_postings(range.clone())).sum()
+    }
+
+    /// Moves the ordinals that have one of `codes` to the front and returns their count.
+    pub(super) fn retain_matches(&self, codes: &CodeSet, ordinals: &mut [u32]) -> usize {
+        let forward = self.open_forward();
+        match forward.as_scalar() {
+            Some(array) => compact_ordinals(ordinals, |ordinal| {
+                codes.contains(array.get(ordinal as usize) as u32)
+            }),
+            None => compact_ordinals(ordinals, |ordinal| {
+                forward.iterate_codes(ordinal).any(|code| codes.contains(code))
+            }),
+        }
+    }
+
+    /// Returns the documents of `universe` that have one of `codes`.
+    pub(super) fn select_documents(&self, codes: &CodeSet, universe: &Bitmap) -> Bitmap {
+        let posting_count = self.estimate_matches(codes);
+        if posting_count == 0 {
+            return Bitmap::new();
+        }
+        let ranges = codes.ranges();
+        if let [range] = ranges
+            && range.len() == 1
+            && let Some(bitmap) = self.iterate_bitmaps(range.clone()).next()
+        {
+            return bitmap.and(universe);
+        }
+
+        // Costs are in probes of the forward array. Setting a bit costs half a probe.
+        let bitset_cost = self.layout.document_count as usize / BITSET_ORDINALS_PER_PROBE;
+        let sort_cost = posting_count * 4;
+        let union_cost = posting_count / 2 + bitset_cost;
+        let bounds = ranges.iter().flat_map(|range| [range.start, range.end]);
+        let quantile_cost = if self.layout.quantiles.is_empty() {
+            usize::MAX
+        } else {
+            let get_cost =
+                |bound| self.count_postings(self.find_quantile(bound).1) / 2 + bitset_cost;
+            bounds.clone().map(get_cost).sum()
+        };
+
+        let mut documents = Bitmap::new();
+        if universe.cardinality() as usize <= sort_cost.min(union_cost).min(quantile_cost) {
+            visit_batches(universe, |batch| {
+                let length = self.retain_matches(codes, batch);
+                documents.add_many(&batch[..length]);
+            });
+            return documents;
+        }
+        if sort_cost <= union_cost {
+            let mut ordinals = Vec::with_capacity(posting_count);
+            for range in ranges {
+                self.visit_postings(range.clone(), |ordinal| ordinals.push(ordinal));
+            }
+            ordinals.sort_unstable();
+            documents.add_many(&ordinals);
+        } else {
+            let mut words = vec![0u64; (self.layout.document_count as usize).div_ceil(64)];
+            if union_cost <= quantile_cost {
+                for range in ranges {
+                    self.visit_postings(range.clone(), |ordinal| {
+                        words[ordinal as usize / 64] |= 1 << (ordinal % 64);
+                    });
+                }
+            } else {
+                bounds.for_each(|bound| self.toggle_codes_below(bound, &mut words));
+            }
+            documents = convert_bitset(&words);
+        }
+        documents.and_inplace(universe);
+        documents
+    }
+
+    /// Calls `visit` with every entry of the postings of `codes`, in no particular order.
+    #[inline]
+    pub(super) fn visit_postings(&self, codes: Range<u32>, mut visit: impl FnMut(u32)) {
+        self.iterate_lists(codes.clone()).for_each(&mut visit);
+        for bitmap in self.iterate_bitmaps(codes) {
+            visit_batches(&bitmap, |batch| batch.iter().copied().for_each(&mut visit));
+        }
+    }
+
+    /// Returns the quantile nearest to `end_code`, or `None` for the empty set, and the codes by
+    /// which it differs from `OTHER_CODE..end_code`.
+    fn find_quantile(&self, end_code: u32) -> (Option<&QuantileLayout>, Range<u32>) {
+        let candidates = self.layout.quantiles.iter().map(|quantile| {
+            (Some(quantile), quantile.end_code.min(end_code)..quantile.end_code.max(end_code))
+        });
+        candidates.fold((None, OTHER_CODE..end_code), |nearest, candidate| {
+            std::cmp::min_by_key(nearest, candidate, |(_, codes)| {
+                self.count_postings(codes.clone())
+            })
+        })
+    }
+
+    /// Inverts the bit of each document whose code is in `OTHER_CODE..end_code`.
+    fn toggle_codes_below(&self, end_code: u32, words: &mut [u64]) {
+        let (quantile, difference) = self.find_quantile(end_code);
+        if let Some(quantile) = quantile {
+            let (stored_words, _) = self.section[quantile.offset..].as_chunks();
+            for (word, stored) in words.iter_mut().zip(stored_words) {
+                *word ^= u64::from_le_bytes(*stored);
+            }
+        }
+        self.visit_postings(difference, |ordinal| {
+            words[ordinal as usize / 64] ^= 1 << (ordinal % 64)
+        });
+    }
+}
+
+/// Converts an uncompressed bitset through the portable serialization format, which is the only
+/// way to give croaring a whole container at once.
+fn convert_bitset(words: &[u64]) -> Bitmap {
+    let containers: Vec<(u16, u32, &[u64])> = (words.chunks(CONTAINER_WORDS).zip(0..))
+        .map(|(words, key)| (key, words.iter().map(|word| word.count_ones()).sum(), words))
+        .filter(|&(_, cardinality, _)| cardinality > 0)
+        .collect();
+    let get_size = |cardinality: u32| cardinality.min(MAX_ARRAY_CARDINALITY) as usize * 2;
+
+    let mut bytes = Vec::new();
+    bytes.extend(PORTABLE_COOKIE.to_le_bytes());
+    bytes.extend((containers.len() as u32).to_le_bytes());
+    for &(key, cardinality, _) in &containers {
+        bytes.extend(key.to_le_bytes());
+        bytes.extend(((cardinality - 1) as u16).to_le_bytes());
+    }
+    let mut end = bytes.len() + containers.len() * 4;
+    for &(_, cardinality, _) in &containers {
+        bytes.extend((end as u32).to_le_bytes());
+        end += get_size(cardinality);
+    }
+    bytes.reserve_exact(end - bytes.len());
+    for &(_, cardinality, words) in &containers {
+        let end = bytes.len() + get_size(cardinality);
+        if cardinality > MAX_ARRAY_CARDINALITY {
+            bytes.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+            bytes.resize(end, 0);
+            continue;
+        }
+        for (index, mut word) in words.iter().copied().enumerate() {
+            while word != 0 {
+                bytes.extend((index as u16 * 64 + word.trailing_zeros() as u16).to_le_bytes());
+                word &= word - 1;
+            }
+        }
+    }
+    Bitmap::try_deserialize::<Portable>(&bytes).expect("the bytes follow the portable format")
+}

@@ -1,0 +1,276 @@
+//! Sort keys, and selection of the first documents in the order of a field.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use croaring::Bitmap;
+
+use super::column::FIRST_VALUE_CODE;
+use super::packed::find_partition_point;
+use super::select::visit_batches;
+use super::{Column, FieldView, Number, ValueKey, compact_ordinals};
+
+/// The number of postings that the first step of a traversal visits. Each step doubles it.
+const FIRST_STEP_SIZE: usize = 64;
+const MAX_STEP_SIZE: usize = 1024;
+/// Testing a posting against a bitmap costs as much as ranking this many candidates.
+const MEMBERSHIP_COST: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SortDirection {
+    Ascending,
+    Descending,
+}
+
+/// A document's position in the order of a field, comparable across segments. Smaller is earlier.
+///
+/// In both directions, numbers precede strings and documents without a value come last. A document
+/// with several values takes the earliest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SortKey<'a> {
+    AscendingNumber(Number),
+    DescendingNumber(Reverse<Number>),
+    AscendingString(&'a str),
+    DescendingString(Reverse<&'a str>),
+    Missing,
+}
+
+impl<'a> SortKey<'a> {
+    #[inline]
+    fn new(key: ValueKey<'a>, direction: SortDirection) -> Self {
+        match (key, direction) {
+            (ValueKey::Number(number), SortDirection::Ascending) => Self::AscendingNumber(number),
+            (ValueKey::Number(number), SortDirection::Descending) => {
+                Self::DescendingNumber(Reverse(number))
+            }
+            (ValueKey::String(text), SortDirection::Ascending) => Self::AscendingString(text),
+            (ValueKey::String(text), SortDirection::Descending) => {
+                Self::DescendingString(Reverse(text))
+            }
+        }
+    }
+
+    pub fn to_json(self) -> serde_json::Value {
+        match self {
+            Self::AscendingNumber(number) | Self::DescendingNumber(Reverse(number)) => {
+                number.to_f64().into()
+            }
+            Self::AscendingString(text) | Self::DescendingString(Reverse(text)) => text.into(),
+            Self::Missing => serde_json::Value::Null,
+        }
+    }
+}
+
+/// Which documents a top selection must return.
+#[derive(Clone, Copy, Debug)]
+pub struct TopRequest {
+    pub count: usize,
+    pub direction: SortDirection,
+    /// Whether every document that ties with the last one is needed. Otherwise ties are broken by
+    /// ordinal.
+    pub keep_ties: bool,
+}
+
+impl Column {
+    /// Returns the code by which `ordinal` sorts.
+    #[inline]
+    fn get_sort_code(&self, ordinal: u32, direction: SortDirection) -> Option<u32> {
+        let codes = self.open_forward().iterate_codes(ordinal);
+        let mut codes = codes.filter(|&code| code >= FIRST_VALUE_CODE);
+        match direction {
+            SortDirection::Ascending => codes.next(),
+            SortDirection::Descending => codes.min_by_key(|&code| self.get_rank(code, direction)),
+        }
+    }
+
+    /// Maps a value code to its position in sort order. The function is its own inverse.
+    #[inline]
+    fn get_rank(&self, code: u32, direction: SortDirection) -> u32 {
+        if direction == SortDirection::Ascending {
+            return code;
+        }
+        let numeric_codes = self.get_numeric_codes();
+        let codes = if code < numeric_codes.end { numeric_codes } else { self.get_string_codes() };
+        codes.start + (codes.end - 1 - code)
+    }
+
+    /// Removes from `codes` the first ones in sort order that have about `size` postings, and
+    /// returns them. Codes with equal keys stay together.
+    fn take_step(
+        &self,
+        codes: &mut Range<u32>,
+        size: usize,
+        direction: SortDirection,
+    ) -> Range<u32> {
+        let Range { start, end } = *codes;
+        let is_tied = |code: u32| self.get_key(code - 1) == self.get_key(code);
+        if direction == SortDirection::Ascending {
+            let split = find_partition_point(start + 1..end, |code| {
+                self.count_postings(start..code + 1) <= size
+            });
+            codes.start = (split..end).find(|&code| !is_tied(code)).unwrap_or(end);
+            start..codes.start
+        } else {
+            let split =
+                find_partition_point(start..end - 1, |code| self.count_postings(code..end) > size);
+            codes.end = (start + 1..=split).rfind(|&code| !is_tied(code)).unwrap_or(start);
+            codes.end..end
+        }
+    }
+
+    /// Traverses the postings in sort order and returns a superset of the first documents that
+    /// `retain` accepts, or `None` if that takes more than `budget` postings.
+    fn traverse_top(
+        &self,
+        request: TopRequest,
+        bounds: Range<u32>,
+        budget: &mut usize,
+        retain: impl Fn(&mut [u32]) -> usize,
+    ) -> Option<Bitmap> {
+        let mut top = Bitmap::new();
+        let mut test_batch = |batch: &mut [u32], top: &mut Bitmap| {
+            *budget = budget.checked_sub(batch.len())?;
+            let length = retain(batch);
+            top.add_many(&batch[..length]);
+            Some(length)
+        };
+        let mut step_size = FIRST_STEP_SIZE;
+        let mut batch = Vec::new();
+        for mut codes in [self.get_numeric_codes(), self.get_string_codes()] {
+            // A document with several values may sort by one that lies outside `bounds`.
+            if self.layout.forward.row_ranges.is_none() {
+                codes = codes.start.max(bounds.start)..codes.end.min(bounds.end);
+            }
+            while !codes.is_empty() && (top.cardinality() as usize) < request.count {
+                let step = self.take_step(&mut codes, step_size, request.direction);
+                batch.clear();
+                batch.extend(self.iterate_lists(step.clone()));
+                test_batch(&mut batch, &mut top)?;
+                for bitmap in self.iterate_bitmaps(step) {
+                    batch.resize(step_size, 0);
+                    let mut cursor = bitmap.cursor();
+                    let mut match_count = 0;
+                    while cursor.has_value() && (request.keep_ties || match_count < request.count) {
+                        let length = cursor.read_many(&mut batch);
+                        match_count += test_batch(&mut batch[..length], &mut top)?;
+                    }
+                }
+                step_size = (step_size * 2).min(MAX_STEP_SIZE);
+            }
+        }
+        Some(top)
+    }
+
+    /// Reads the code of every candidate and returns a superset of the first ones with a value.
+    fn scan_top(&self, request: TopRequest, candidates: &Bitmap) -> Bitmap {
+        let TopRequest { count, direction, .. } = request;
+        let get_key = |rank| self.get_key(self.get_rank(rank, direction));
+        // Discards all but the first `count` entries and their ties, and returns the last rank.
+        let truncate = |ranked: &mut Vec<(u32, u32)>| {
+            let last_rank = ranked.select_nth_unstable(count - 1).1.0;
+            let ties = (last_rank..self.get_code_count())
+                .take_while(|&rank| get_key(rank) == get_key(last_rank));
+            let max_rank = ties.last().unwrap_or(last_rank);
+            ranked.retain(|&(rank, _)| rank <= max_rank);
+            max_rank
+        };
+        let mut ranked = Vec::new();
+        let (mut max_rank, mut retained_count) = (u32::MAX, count);
+        let scalar_codes = self.open_forward().as_scalar();
+        visit_batches(candidates, |batch| {
+            for &mut ordinal in batch {
+                let code = match scalar_codes {
+                    Some(codes) => Some(codes.get(ordinal as usize) as u32)
+                        .filter(|&code| code >= FIRST_VALUE_CODE),
+                    None => self.get_sort_code(ordinal, direction),
+                };
+                if let Some(rank) = code.map(|code| self.get_rank(code, direction))
+                    && rank <= max_rank
+                {
+                    ranked.push((rank, ordinal));
+                }
+            }
+            if ranked.len() / 2 > retained_count {
+                max_rank = truncate(&mut ranked);
+                retained_count = ranked.len();
+            }
+        });
+        ranked.into_iter().map(|(_, ordinal)| ordinal).collect()
+    }
+}
+
+impl<'a> FieldView<'a> {
+    #[inline]
+    pub fn get_sort_key(&self, ordinal: u32, direction: SortDirection) -> SortKey<'a> {
+        let column = self.get_column(self.find_run(ordinal));
+        let key = column
+            .and_then(|column| Some(column.get_key(column.get_sort_code(ordinal, direction)?)));
+        key.map_or(SortKey::Missing, |key| SortKey::new(key, direction))
+    }
+
+    /// Returns a subset of `candidates` that contains their first `count` documents in sort order.
+    ///
+    /// Many candidates are found early in the postings and few are cheap to scan, so for candidates
+    /// that are independent of the field, the cost grows with the square root of the segment size.
+    pub fn select_top(
+        &self,
+        candidates: &Bitmap,
+        count: usize,
+        direction: SortDirection,
+        keep_ties: bool,
+    ) -> Bitmap {
+        let request = TopRequest { count, direction, keep_ties };
+        let candidate_count = candidates.cardinality() as usize;
+        if count == 0 {
+            return Bitmap::new();
+        } else if candidate_count <= count {
+            return candidates.clone();
+        }
+        let retain =
+            |batch: &mut [u32]| compact_ordinals(batch, |ordinal| candidates.contains(ordinal));
+        let budget = candidate_count / MEMBERSHIP_COST;
+        if self.estimate_traversal(count, candidate_count) <= budget
+            && let Some(top) = self.traverse_top(request, budget * 2, |_| 0..u32::MAX, retain)
+        {
+            return top;
+        }
+        let mut top = Bitmap::new();
+        for (run, column) in self.iterate_runs() {
+            top.or_inplace(&column.scan_top(request, &self.restrict_to_run(run, candidates)));
+        }
+        if (top.cardinality() as usize) < count { candidates.clone() } else { top }
+    }
+
+    /// The expected number of postings that precede the first `count` of `candidate_count`
+    /// uniformly distributed candidates.
+    pub(crate) fn estimate_traversal(&self, count: usize, candidate_count: usize) -> usize {
+        let document_count =
+            self.iterate_runs().map(|(_, column)| column.layout.document_count).max();
+        count.saturating_mul(document_count.unwrap_or(0) as usize) / candidate_count.max(1)
+    }
+
+    /// Like [`Self::select_top`] for the documents that `retain` moves to the front of a batch.
+    /// Returns `None` after `budget` postings, or if too few of those documents have a value.
+    /// Each of those documents has a code in the range that `get_bounds` returns for its run.
+    pub(crate) fn traverse_top(
+        &self,
+        request: TopRequest,
+        mut budget: usize,
+        get_bounds: impl Fn(usize) -> Range<u32>,
+        retain: impl Fn(&mut [u32]) -> usize,
+    ) -> Option<Bitmap> {
+        let mut top = Bitmap::new();
+        for (run, column) in self.iterate_runs() {
+            top.or_inplace(&column.traverse_top(
+                request,
+                get_bounds(run),
+                &mut budget,
+                |batch| {
+                    let length = retain(batch);
+                    compact_ordinals(&mut batch[..length], |ordinal| self.find_run(ordinal) == run)
+                },
+            )?);
+        }
+        (top.cardinality() as usize >= request.count).then_some(top)
+    }
+}

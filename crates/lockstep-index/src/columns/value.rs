@@ -1,0 +1,119 @@
+//! Column values and their total order.
+
+use std::fmt;
+
+use unicode_normalization::UnicodeNormalization;
+
+const SIGN_BIT: u64 = 1 << 63;
+/// Integers below this magnitude (2^53) are exact in an `f64`.
+const EXACT_FLOAT_LIMIT: f64 = 9_007_199_254_740_992.0;
+/// Integers up to this magnitude (2^64) are exact in a [`Number`].
+const EXACT_INTEGER_LIMIT: f64 = 18_446_744_073_709_551_616.0;
+
+/// A totally ordered number that represents every `f64`, `i64` and `u64` exactly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Number {
+    /// The nearest `f64`, encoded so that integer order is numeric order.
+    pub(super) ordered_bits: u64,
+    /// The exact integer minus the nearest `f64`.
+    pub(super) residual: i16,
+}
+
+impl Number {
+    /// Parses decimal or exponent notation. Magnitudes beyond `f64` saturate.
+    pub fn parse(text: &str) -> Option<Self> {
+        // Rejects "inf" and "NaN", which `f64::from_str` accepts.
+        if text.ends_with(|character: char| character.is_ascii_alphabetic()) {
+            return None;
+        }
+        // Adding zero turns negative zero into zero.
+        let nearest = text.parse::<f64>().ok()?.clamp(f64::MIN, f64::MAX) + 0.0;
+        let mut residual = 0;
+        if (EXACT_FLOAT_LIMIT..=EXACT_INTEGER_LIMIT).contains(&nearest.abs()) {
+            let integer_part = text.split_once('.').map_or(text, |(integer, _)| integer);
+            if let (Ok(integer), false) = (integer_part.parse::<i128>(), text.contains(['e', 'E']))
+            {
+                residual = (integer - nearest as i128) as i16;
+            }
+        }
+        let bits = nearest.to_bits();
+        let ordered_bits = if bits & SIGN_BIT == 0 { bits | SIGN_BIT } else { !bits };
+        Some(Self { ordered_bits, residual })
+    }
+
+    pub fn to_f64(self) -> f64 {
+        let bits = self.ordered_bits;
+        f64::from_bits(if bits & SIGN_BIT == 0 { !bits } else { bits ^ SIGN_BIT })
+    }
+}
+
+impl fmt::Display for Number {
+    /// Writes a valid JSON number, without a fraction when it is an integer.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let nearest = self.to_f64();
+        if nearest.abs() <= EXACT_INTEGER_LIMIT && nearest.fract() == 0.0 {
+            (nearest as i128 + i128::from(self.residual)).fmt(formatter)
+        } else {
+            nearest.fmt(formatter)
+        }
+    }
+}
+
+/// What sorting compares: numbers and numeric strings first, then normalized strings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ValueKey<'a> {
+    Number(Number),
+    String(&'a str),
+}
+
+/// A number, string or boolean of a document. Booleans are the strings `true` and `false`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ColumnValue<'a> {
+    pub key: ValueKey<'a>,
+    /// The result of [`normalize_facet_text`]. Empty for a JSON number.
+    pub normalized: &'a str,
+    /// The spelling in the document. Empty for a JSON number.
+    pub original: &'a str,
+}
+
+impl<'a> ColumnValue<'a> {
+    pub(super) fn from_number(number: Number) -> Self {
+        Self { key: ValueKey::Number(number), normalized: "", original: "" }
+    }
+
+    pub(super) fn from_text(normalized: &'a str, original: &'a str) -> Self {
+        let number = is_decimal(normalized).then(|| Number::parse(normalized)).flatten();
+        let key = number.map_or(ValueKey::String(normalized), ValueKey::Number);
+        Self { key, normalized, original }
+    }
+
+    /// Drops the spelling. Facets and distinct treat values with one identity as the same value.
+    pub fn get_identity(self) -> Self {
+        Self { original: "", ..self }
+    }
+}
+
+/// Trims, decomposes (NFKD) and lowercases `text`. Strings compare in this form.
+pub fn normalize_facet_text(text: &str) -> String {
+    let text = text.trim();
+    if text.is_ascii() {
+        text.to_ascii_lowercase()
+    } else {
+        text.nfkd().collect::<String>().to_lowercase()
+    }
+}
+
+/// Whether `text` matches `-?[0-9]+(\.[0-9]+)?`. An exponent, as in `1E5`, denotes a part number.
+fn is_decimal(text: &str) -> bool {
+    let mut parts = text.strip_prefix('-').unwrap_or(text).splitn(2, '.');
+    parts.all(|part| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
+/// Whether equality by numeric value is safe for `text`. It is not for identifiers: digits with
+/// leading zeros, or more digits than a [`Number`] distinguishes.
+pub(crate) fn is_quantity(text: &str) -> bool {
+    let integer_part = text.trim_start_matches('-').split('.').next().unwrap_or_default();
+    is_decimal(text)
+        && integer_part.len() <= 19
+        && (integer_part == "0" || !integer_part.starts_with('0'))
+}

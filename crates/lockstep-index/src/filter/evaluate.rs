@@ -1,0 +1,181 @@
+//! Evaluates a filter in one segment, either to a bitmap or as a test on batches of ordinals.
+
+use std::ops::Range;
+
+use croaring::Bitmap;
+
+use super::Expression;
+use crate::SegmentView;
+use crate::columns::{BATCH_SIZE, CodeSet, FieldView, TopRequest, compact_ordinals};
+
+/// A filter whose literals are resolved to the codes of one segment.
+pub struct SegmentFilter<'a> {
+    segment: &'a SegmentView,
+    root: Node<'a>,
+}
+
+struct Node<'a> {
+    /// The estimated fraction of documents that match, assuming independent conditions.
+    selectivity: f64,
+    operation: Operation<'a>,
+}
+
+enum Operation<'a> {
+    Condition {
+        path: &'a str,
+        field: FieldView<'a>,
+        codes: Vec<CodeSet>,
+    },
+    Not(Box<Node<'a>>),
+    /// Operands are in ascending order of selectivity. There is at least one.
+    And(Vec<Node<'a>>),
+    Or(Vec<Node<'a>>),
+}
+
+impl<'a> SegmentFilter<'a> {
+    pub(super) fn new(expression: &'a Expression, segment: &'a SegmentView) -> Self {
+        Self { segment, root: Node::new(expression, segment) }
+    }
+
+    /// Returns the live matching documents.
+    pub fn evaluate(&self) -> Bitmap {
+        self.root.select_documents(self.segment.live())
+    }
+
+    /// Returns the number of live matching documents, or `limit` if there are more. Evaluates the
+    /// filter on growing ranges of ordinals until `limit` is reached.
+    pub fn count_matches(&self, limit: usize) -> usize {
+        let document_count = self.segment.document_count();
+        let mut range_length =
+            ((limit as f64 * 1.25 / self.root.selectivity) as u32).max(BATCH_SIZE as u32);
+        let (mut match_count, mut start) = (0, 0);
+        while match_count < limit && start < document_count {
+            let end = start.saturating_add(range_length).min(document_count);
+            let universe = Bitmap::from_range(start..end).and(self.segment.live());
+            match_count += self.root.select_documents(&universe).cardinality() as usize;
+            (start, range_length) = (end, range_length.saturating_mul(4));
+        }
+        match_count.min(limit)
+    }
+
+    /// Returns live matching documents that include the first ones in the order of `path`, without
+    /// evaluating the filter on the whole segment. Returns `None` if that would be no faster.
+    pub fn traverse_top(&self, path: &str, request: TopRequest) -> Option<Bitmap> {
+        let field = FieldView::new(self.segment, path);
+        let match_count = (self.root.selectivity * f64::from(self.segment.live_count())) as usize;
+        if field.estimate_traversal(request.count, match_count) > match_count {
+            return None;
+        }
+        let get_bounds = |run| self.root.get_code_bounds(path, run);
+        field.traverse_top(request, match_count * 2, get_bounds, |batch| {
+            let length = self.root.retain_matches(batch);
+            compact_ordinals(&mut batch[..length], |ordinal| self.segment.live().contains(ordinal))
+        })
+    }
+}
+
+impl<'a> Node<'a> {
+    fn new(expression: &'a Expression, segment: &'a SegmentView) -> Self {
+        let bind_operands = |operands: &'a [Expression]| -> Vec<Self> {
+            operands.iter().map(|operand| Self::new(operand, segment)).collect()
+        };
+        let (selectivity, operation) = match expression {
+            Expression::Condition { path, condition } => {
+                let field = FieldView::new(segment, path);
+                let codes = field.resolve_codes(|column| condition.resolve_codes(column));
+                let fraction =
+                    field.estimate_matches(&codes) as f64 / f64::from(segment.document_count());
+                (fraction.min(1.0), Operation::Condition { path, field, codes })
+            }
+            Expression::Not(operand) => {
+                let operand = Self::new(operand, segment);
+                (1.0 - operand.selectivity, Operation::Not(Box::new(operand)))
+            }
+            Expression::And(operands) => {
+                let mut operands = bind_operands(operands);
+                operands.sort_by(|left, right| left.selectivity.total_cmp(&right.selectivity));
+                (
+                    operands.iter().map(|operand| operand.selectivity).product(),
+                    Operation::And(operands),
+                )
+            }
+            Expression::Or(operands) => {
+                let operands = bind_operands(operands);
+                let rejected: f64 =
+                    operands.iter().map(|operand| 1.0 - operand.selectivity).product();
+                (1.0 - rejected, Operation::Or(operands))
+            }
+        };
+        Self { selectivity, operation }
+    }
+
+    /// Returns the range that holds the code of every match, if `sort_path` is single-valued in `run`.
+    fn get_code_bounds(&self, sort_path: &str, run: usize) -> Range<u32> {
+        match &self.operation {
+            Operation::Condition { path, codes, .. } if *path == sort_path => {
+                let ranges = codes[run].ranges();
+                ranges
+                    .first()
+                    .zip(ranges.last())
+                    .map_or(0..0, |(first, last)| first.start..last.end)
+            }
+            Operation::And(operands) => operands.iter().fold(0..u32::MAX, |bounds, operand| {
+                let other = operand.get_code_bounds(sort_path, run);
+                bounds.start.max(other.start)..bounds.end.min(other.end)
+            }),
+            _ => 0..u32::MAX,
+        }
+    }
+
+    /// Returns the matching documents of `universe`.
+    fn select_documents(&self, universe: &Bitmap) -> Bitmap {
+        if universe.is_empty() {
+            return Bitmap::new();
+        }
+        match &self.operation {
+            Operation::Condition { field, codes, .. } => field.select_documents(codes, universe),
+            Operation::Not(operand) => universe.andnot(&operand.select_documents(universe)),
+            Operation::And(operands) => {
+                let first = operands[0].select_documents(universe);
+                operands[1..]
+                    .iter()
+                    .fold(first, |documents, operand| operand.select_documents(&documents))
+            }
+            Operation::Or(operands) => {
+                let mut documents = Bitmap::new();
+                for operand in operands {
+                    documents.or_inplace(&operand.select_documents(universe));
+                }
+                documents
+            }
+        }
+    }
+
+    /// Moves the matching ordinals to the front, in their original order, and returns their count.
+    fn retain_matches(&self, ordinals: &mut [u32]) -> usize {
+        match &self.operation {
+            Operation::Condition { field, codes, .. } => field.retain_matches(codes, ordinals),
+            Operation::Not(operand) => {
+                retain_complement(ordinals, |batch| operand.retain_matches(batch))
+            }
+            Operation::And(operands) => operands.iter().fold(ordinals.len(), |length, operand| {
+                operand.retain_matches(&mut ordinals[..length])
+            }),
+            Operation::Or(operands) => retain_complement(ordinals, |rejected| {
+                operands.iter().fold(rejected.len(), |length, operand| {
+                    retain_complement(&mut rejected[..length], |batch| {
+                        operand.retain_matches(batch)
+                    })
+                })
+            }),
+        }
+    }
+}
+
+/// Retains the ordinals that the order-preserving function `retain` rejects.
+fn retain_complement(ordinals: &mut [u32], retain: impl FnOnce(&mut [u32]) -> usize) -> usize {
+    let mut accepted = ordinals.to_vec();
+    let length = retain(&mut accepted);
+    let mut accepted = accepted[..length].iter().peekable();
+    compact_ordinals(ordinals, |ordinal| accepted.next_if_eq(&&ordinal).is_none())
+}

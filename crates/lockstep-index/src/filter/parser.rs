@@ -1,0 +1,212 @@
+//! A recursive descent parser for filter expressions.
+
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use lockstep_types::{ApiError, ErrorCode};
+
+use super::condition::{Condition, Literal};
+use super::lexer::{Token, read_token};
+use super::{Expression, MAX_FILTER_DEPTH};
+
+/// Names that Meilisearch reserves for geographic, vector, join and shard filters.
+const UNSUPPORTED_NAMES: [&str; 8] = [
+    "_geoRadius",
+    "_geoBoundingBox",
+    "_geoPolygon",
+    "_geoPoint",
+    "_geoDistance",
+    "_vectors",
+    "_foreign",
+    "_shard",
+];
+
+/// Returns `None` if `text` is blank.
+pub(super) fn parse_expression(
+    text: &str,
+    error_code: ErrorCode,
+) -> Result<Option<Expression>, ApiError> {
+    let mut parser = Parser { text, error_code, token: Token::End, token_start: 0, token_end: 0 };
+    parser.take_token()?;
+    if parser.token == Token::End {
+        return Ok(None);
+    }
+    let expression = parser.parse_disjunction(0)?;
+    if parser.token != Token::End {
+        return Err(parser.create_error("expected `AND`, `OR` or the end of the filter"));
+    }
+    Ok(Some(expression))
+}
+
+struct Parser<'a> {
+    text: &'a str,
+    error_code: ErrorCode,
+    /// The lookahead.
+    token: Token<'a>,
+    token_start: usize,
+    token_end: usize,
+}
+
+impl<'a> Parser<'a> {
+    fn create_error(&self, cause: &str) -> ApiError {
+        let (parsed, remaining) = self.text.split_at(self.token_start);
+        let location = match remaining {
+            "" => "at its end".to_owned(),
+            _ => format!("at character {} (`{remaining:.40}`)", parsed.chars().count() + 1),
+        };
+        ApiError::new(
+            self.error_code,
+            format!("Invalid filter `{:.200}` {location}: {cause}.", self.text),
+        )
+    }
+
+    /// Returns the lookahead and reads the next one.
+    fn take_token(&mut self) -> Result<Token<'a>, ApiError> {
+        let remaining = self.text[self.token_end..].trim_start();
+        self.token_start = self.text.len() - remaining.len();
+        let (token, length) = read_token(remaining).map_err(|cause| self.create_error(&cause))?;
+        self.token_end = self.token_start + length;
+        Ok(std::mem::replace(&mut self.token, token))
+    }
+
+    fn accept_syntax(&mut self, syntax: &str) -> Result<bool, ApiError> {
+        let is_match = self.token == Token::Syntax(syntax);
+        if is_match {
+            self.take_token()?;
+        }
+        Ok(is_match)
+    }
+
+    fn expect_syntax(&mut self, syntax: &str) -> Result<(), ApiError> {
+        if self.accept_syntax(syntax)? {
+            return Ok(());
+        }
+        Err(self.create_error(&format!("expected `{syntax}`")))
+    }
+
+    fn parse_disjunction(&mut self, depth: usize) -> Result<Expression, ApiError> {
+        let mut operands = vec![self.parse_conjunction(depth)?];
+        while self.accept_syntax("OR")? {
+            operands.push(self.parse_conjunction(depth)?);
+        }
+        Ok(Expression::join_with_or(operands))
+    }
+
+    fn parse_conjunction(&mut self, depth: usize) -> Result<Expression, ApiError> {
+        let mut operands = vec![self.parse_operand(depth)?];
+        while self.accept_syntax("AND")? {
+            operands.push(self.parse_operand(depth)?);
+        }
+        Ok(Expression::join_with_and(operands))
+    }
+
+    fn parse_operand(&mut self, depth: usize) -> Result<Expression, ApiError> {
+        if depth > MAX_FILTER_DEPTH {
+            Err(self.create_error(&format!("the nesting depth exceeds {MAX_FILTER_DEPTH}")))
+        } else if self.accept_syntax("NOT")? {
+            Ok(Expression::Not(Box::new(self.parse_operand(depth + 1)?)))
+        } else if self.accept_syntax("(")? {
+            let expression = self.parse_disjunction(depth + 1)?;
+            self.expect_syntax(")")?;
+            Ok(expression)
+        } else {
+            self.parse_condition()
+        }
+    }
+
+    fn parse_condition(&mut self) -> Result<Expression, ApiError> {
+        let path = self.get_value("an attribute name")?.to_owned();
+        let top_level_name = path.split('.').next().unwrap_or_default();
+        if matches!(self.token, Token::Word(_)) && UNSUPPORTED_NAMES.contains(&top_level_name) {
+            let message = format!("Filtering with `{top_level_name}` is not supported.");
+            return Err(ApiError::new(ErrorCode::FeatureNotSupported, message));
+        }
+        self.take_token()?;
+
+        let is_marker_test = self.accept_syntax("IS")?;
+        let has_not = self.accept_syntax("NOT")?;
+        let is_negated = has_not || self.token == Token::Syntax("!=");
+        let (condition, expected) = if is_marker_test {
+            (self.parse_marker_test()?, "expected `NULL` or `EMPTY`")
+        } else if has_not {
+            (self.parse_keyword_operator()?, "expected `IN`, `EXISTS`, `STARTS WITH` or `CONTAINS`")
+        } else {
+            let expected = "expected one of the operators `=`, `!=`, `<`, `<=`, `>`, `>=`, `TO`, \
+                            `IN`, `EXISTS`, `IS NULL`, `IS EMPTY`, `STARTS WITH` and `CONTAINS`";
+            (self.parse_operator()?, expected)
+        };
+        let condition = condition.ok_or_else(|| self.create_error(expected))?;
+        let expression = Expression::Condition { path, condition };
+        Ok(if is_negated { Expression::Not(Box::new(expression)) } else { expression })
+    }
+
+    fn parse_marker_test(&mut self) -> Result<Option<Condition>, ApiError> {
+        if self.accept_syntax("NULL")? {
+            return Ok(Some(Condition::IsNull));
+        }
+        Ok(self.accept_syntax("EMPTY")?.then_some(Condition::IsEmpty))
+    }
+
+    fn parse_operator(&mut self) -> Result<Option<Condition>, ApiError> {
+        let create_condition: fn(Literal) -> Condition = match self.token {
+            Token::Syntax("=" | "!=") => |literal| Condition::In(vec![literal]),
+            Token::Syntax("<") => |literal| Condition::Range(Unbounded, Excluded(literal)),
+            Token::Syntax("<=") => |literal| Condition::Range(Unbounded, Included(literal)),
+            Token::Syntax(">") => |literal| Condition::Range(Excluded(literal), Unbounded),
+            Token::Syntax(">=") => |literal| Condition::Range(Included(literal), Unbounded),
+            Token::Word(_) | Token::Quoted(_) => {
+                let lower = Included(self.parse_literal()?);
+                self.expect_syntax("TO")?;
+                return Ok(Some(Condition::Range(lower, Included(self.parse_literal()?))));
+            }
+            _ => return self.parse_keyword_operator(),
+        };
+        self.take_token()?;
+        Ok(Some(create_condition(self.parse_literal()?)))
+    }
+
+    /// Parses an operator that `NOT` may precede.
+    fn parse_keyword_operator(&mut self) -> Result<Option<Condition>, ApiError> {
+        Ok(if self.accept_syntax("IN")? {
+            Some(Condition::In(self.parse_list()?))
+        } else if self.accept_syntax("STARTS")? {
+            self.expect_syntax("WITH")?;
+            Some(Condition::StartsWith(self.parse_literal()?.text))
+        } else if self.accept_syntax("CONTAINS")? {
+            Some(Condition::Contains(self.parse_literal()?.text))
+        } else {
+            self.accept_syntax("EXISTS")?.then_some(Condition::Exists)
+        })
+    }
+
+    fn parse_list(&mut self) -> Result<Vec<Literal>, ApiError> {
+        self.expect_syntax("[")?;
+        let mut literals = Vec::new();
+        while self.token != Token::Syntax("]") {
+            literals.push(self.parse_literal()?);
+            if !self.accept_syntax(",")? {
+                break;
+            }
+        }
+        self.expect_syntax("]")?;
+        Ok(literals)
+    }
+
+    fn parse_literal(&mut self) -> Result<Literal, ApiError> {
+        let literal =
+            Literal::new(self.get_value("a value")?, matches!(self.token, Token::Quoted(_)));
+        self.take_token()?;
+        Ok(literal)
+    }
+
+    /// Returns the text of the lookahead, which must be a word or a quoted string.
+    fn get_value(&self, expected: &str) -> Result<&str, ApiError> {
+        match &self.token {
+            Token::Word(text) => Ok(text),
+            Token::Quoted(text) => Ok(text),
+            Token::Syntax(syntax) => Err(self.create_error(&format!(
+                "expected {expected}, but `{syntax}` is reserved unless it is quoted"
+            ))),
+            Token::End => Err(self.create_error(&format!("expected {expected}"))),
+        }
+    }
+}
