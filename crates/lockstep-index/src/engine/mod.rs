@@ -9,7 +9,7 @@ use lockstep_types::*;
 
 use crate::Settings;
 use crate::columns::{ColumnOverlay, Columns};
-use crate::text::TextIndex;
+use crate::text::TextReader;
 
 #[derive(Clone, Debug, Default)]
 pub struct EngineOptions {
@@ -106,7 +106,7 @@ impl SegmentView {
     pub fn live_count(&self) -> u32 {
         todo!()
     }
-    pub fn text(&self) -> &TextIndex {
+    pub fn text(&self) -> &TextReader {
         todo!()
     }
     pub fn columns(&self) -> &Columns {

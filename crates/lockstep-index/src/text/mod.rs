@@ -1,3 +1,47 @@
-//! The text index of a segment.
+//! The positional inverted index of a segment, and the tokenizer that feeds it.
+//!
+//! The index maps each term to its *occurrences*: pairs of a document ordinal and a [`Slot`]
+//! (field and word position). It holds no ranking settings, so attribute order, typo tolerance
+//! and synonyms change without reindexing.
+//!
+//! Terms are partitioned into *shards* by [`Namespace`] and first byte. Shards are independent,
+//! so a build writes them in parallel and a merge holds one at a time. A shard contains:
+//!
+//! - a burst trie from terms to ranges of the next two arrays (`dictionary`);
+//! - the *inline occurrences* of rare terms, fixed-width and in term order, so that all rare
+//!   terms under a prefix are one sequential read;
+//! - the posting lists of frequent terms, one per field and per dominant position, each with a
+//!   summary of its positions from which ranking derives score bounds (`postings`);
+//! - *prefix covers*: merged posting lists for prefixes that would be slow to expand.
+//!
+//! Readers trust the bytes: the segment's checksum is verified before they are opened.
 
-pub struct TextIndex;
+mod builder;
+mod dictionary;
+mod encoding;
+mod merge;
+mod occurrence;
+mod part_numbers;
+mod postings;
+mod reader;
+mod section;
+mod shard_writer;
+mod synonyms;
+#[cfg(test)]
+mod tests;
+mod tokenizer;
+mod typos;
+
+pub use builder::{TextBuilder, TextField, TextRun, write_text};
+pub use merge::{TextMergeInput, merge_text};
+pub use occurrence::{Occurrence, PositionSet, Slot, sort_by_ordinal};
+pub use part_numbers::{
+    MIN_PART_NUMBER_KEY_BYTES, PartNumberKey, PartNumberSplitter, canonicalize_part_number,
+};
+pub use postings::{BLOCK_LENGTH, PostingList};
+pub use reader::{Namespace, TermRange, TextReader};
+pub use synonyms::SynonymMap;
+pub use tokenizer::{
+    MAX_WORD_BYTES, Token, TokenKind, Tokenizer, TokenizerOptions, normalize_text, push_normalized,
+};
+pub use typos::{TypoAutomaton, TypoMatch};

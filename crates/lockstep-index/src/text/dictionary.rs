@@ -1,0 +1,401 @@
+//! The term dictionary of a shard: a burst trie over the bytes after the first.
+//!
+//! A *branch* holds its child count, its prefix cover, the children's labels, and a pointer and a
+//! start [`Offsets`] per child. A *bucket* holds a term count and front-coded suffixes, each with
+//! the size of its postings. Postings are in term order, so a node's terms own one contiguous range.
+
+use super::encoding::{read_u32, read_varint, write_u32, write_varint};
+use super::typos::{TypoAutomaton, TypoState};
+
+pub(super) const NO_COVER: u32 = u32::MAX;
+
+const BUCKET_FLAG: u32 = 1 << 31;
+const BRANCH_HEADER_BYTES: usize = 5;
+const CHILD_BYTES: usize = 12;
+
+/// Bucket entry header: suffix length in bits 0-3, shared length in bits 4-6. The largest value of
+/// either means that the length follows as a varint.
+const MAX_SUFFIX_CODE: usize = 15;
+const MAX_SHARED_CODE: usize = 7;
+/// The term has one inline occurrence and no list, so no sizes follow.
+const SINGLE_OCCURRENCE_FLAG: u8 = 0x80;
+
+/// Indexes into a shard's inline occurrences and posting lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(super) struct Offsets {
+    pub inline: u32,
+    pub list: u32,
+}
+
+/// The postings of consecutive terms, and the prefix cover that replaces them, if any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct PostingsRange {
+    pub start: Offsets,
+    pub end: Offsets,
+    pub cover: u32,
+}
+
+impl PostingsRange {
+    fn new(start: Offsets, end: Offsets) -> Self {
+        Self { start, end, cover: NO_COVER }
+    }
+}
+
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(super) struct Node {
+    pub pointer: u32,
+    pub start: Offsets,
+    pub end: Offsets,
+}
+
+/// Appends a bucket of at most 255 terms, given as suffix and end offsets. Returns its pointer.
+pub(super) fn write_bucket<'a>(
+    output: &mut Vec<u8>,
+    mut start: Offsets,
+    terms: impl ExactSizeIterator<Item = (&'a [u8], Offsets)>,
+) -> u32 {
+    let pointer = output.len() as u32 | BUCKET_FLAG;
+    output.push(terms.len() as u8);
+    let mut previous: &[u8] = &[];
+    for (term, end) in terms {
+        let shared = count_shared_bytes(previous, term);
+        let suffix = &term[shared..];
+        let (inline_count, list_count) = (end.inline - start.inline, end.list - start.list);
+        let flag = if (inline_count, list_count) == (1, 0) { SINGLE_OCCURRENCE_FLAG } else { 0 };
+        output.push(
+            flag | (shared.min(MAX_SHARED_CODE) << 4 | suffix.len().min(MAX_SUFFIX_CODE)) as u8,
+        );
+        for (length, max_code) in [(shared, MAX_SHARED_CODE), (suffix.len(), MAX_SUFFIX_CODE)] {
+            if length >= max_code {
+                write_varint(output, length as u32);
+            }
+        }
+        output.extend_from_slice(suffix);
+        if flag == 0 {
+            write_varint(output, inline_count << 1 | u32::from(list_count > 0));
+            if list_count > 0 {
+                write_varint(output, list_count);
+            }
+        }
+        (previous, start) = (term, end);
+    }
+    pointer
+}
+
+/// Appends a branch whose children are already written. Returns its pointer.
+pub(super) fn write_branch(output: &mut Vec<u8>, cover: u32, children: &[(u8, Node)]) -> u32 {
+    let pointer = output.len() as u32;
+    output.push(children.len() as u8);
+    write_u32(output, cover);
+    output.extend(children.iter().map(|(label, _)| label));
+    for (_, child) in children {
+        for value in [child.pointer, child.start.inline, child.start.list] {
+            write_u32(output, value);
+        }
+    }
+    pointer
+}
+
+#[inline]
+fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+    left.iter().zip(right).take_while(|(left, right)| left == right).count()
+}
+
+struct Branch<'a> {
+    labels: &'a [u8],
+    children: &'a [u8],
+    range: PostingsRange,
+}
+
+impl Branch<'_> {
+    #[inline]
+    fn get_child_start(&self, index: usize) -> Offsets {
+        match self.children.get(index * CHILD_BYTES..(index + 1) * CHILD_BYTES) {
+            Some(child) => Offsets { inline: read_u32(child, 4), list: read_u32(child, 8) },
+            None => self.range.end,
+        }
+    }
+
+    #[inline]
+    fn get_child(&self, index: usize) -> Node {
+        Node {
+            pointer: read_u32(self.children, index * CHILD_BYTES),
+            start: self.get_child_start(index),
+            end: self.get_child_start(index + 1),
+        }
+    }
+
+    /// The postings of the term that ends at this branch.
+    #[inline]
+    fn get_own_term(&self) -> Option<PostingsRange> {
+        let end = self.get_child_start(0);
+        (end != self.range.start).then_some(PostingsRange::new(self.range.start, end))
+    }
+}
+
+struct BucketEntry<'a> {
+    shared: usize,
+    suffix: &'a [u8],
+    range: PostingsRange,
+}
+
+#[derive(Clone, Default)]
+struct Bucket<'a> {
+    bytes: &'a [u8],
+    offset: usize,
+    remaining: u8,
+    start: Offsets,
+}
+
+impl<'a> Iterator for Bucket<'a> {
+    type Item = BucketEntry<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<BucketEntry<'a>> {
+        self.remaining = self.remaining.checked_sub(1)?;
+        let header = self.bytes[self.offset];
+        self.offset += 1;
+        let (mut shared, mut length) =
+            (header as usize >> 4 & MAX_SHARED_CODE, header as usize & MAX_SUFFIX_CODE);
+        if shared == MAX_SHARED_CODE {
+            shared = read_varint(self.bytes, &mut self.offset) as usize;
+        }
+        if length == MAX_SUFFIX_CODE {
+            length = read_varint(self.bytes, &mut self.offset) as usize;
+        }
+        let suffix = &self.bytes[self.offset..self.offset + length];
+        self.offset += length;
+        let start = self.start;
+        if header & SINGLE_OCCURRENCE_FLAG != 0 {
+            self.start.inline += 1;
+        } else {
+            let sizes = read_varint(self.bytes, &mut self.offset);
+            self.start.inline += sizes >> 1;
+            if sizes & 1 != 0 {
+                self.start.list += read_varint(self.bytes, &mut self.offset);
+            }
+        }
+        Some(BucketEntry { shared, suffix, range: PostingsRange::new(start, self.start) })
+    }
+}
+
+impl Bucket<'_> {
+    /// The end of the last entry read and of the following ones that share `length` bytes with it.
+    fn find_prefix_end(&self, length: usize) -> Offsets {
+        self.clone()
+            .take_while(|entry| entry.shared >= length)
+            .last()
+            .map_or(self.start, |entry| entry.range.end)
+    }
+}
+
+enum NodeContent<'a> {
+    Branch(Branch<'a>),
+    Bucket(Bucket<'a>),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Dictionary<'a> {
+    pub bytes: &'a [u8],
+    pub root: Node,
+}
+
+impl<'a> Dictionary<'a> {
+    #[inline(always)]
+    fn read_node(&self, node: Node) -> NodeContent<'a> {
+        let bytes = &self.bytes[(node.pointer & !BUCKET_FLAG) as usize..];
+        if node.pointer & BUCKET_FLAG != 0 {
+            return NodeContent::Bucket(Bucket {
+                bytes,
+                offset: 1,
+                remaining: bytes[0],
+                start: node.start,
+            });
+        }
+        let (labels, children) = bytes[BRANCH_HEADER_BYTES..].split_at(bytes[0] as usize);
+        let range = PostingsRange { start: node.start, end: node.end, cover: read_u32(bytes, 1) };
+        NodeContent::Branch(Branch {
+            labels,
+            children: &children[..labels.len() * CHILD_BYTES],
+            range,
+        })
+    }
+
+    /// Finds the term `key`, or with `is_prefix` all terms that start with it.
+    pub fn find_terms(&self, mut key: &[u8], is_prefix: bool) -> Option<PostingsRange> {
+        let mut node = self.root;
+        let mut bucket = loop {
+            match self.read_node(node) {
+                NodeContent::Bucket(bucket) => break bucket,
+                NodeContent::Branch(branch) => {
+                    let Some((byte, rest)) = key.split_first() else {
+                        return if is_prefix { Some(branch.range) } else { branch.get_own_term() };
+                    };
+                    node = branch.get_child(branch.labels.binary_search(byte).ok()?);
+                    key = rest;
+                }
+            }
+        };
+        let mut matched = 0;
+        loop {
+            let entry = bucket.next().filter(|entry| entry.shared >= matched)?;
+            if entry.shared > matched {
+                continue;
+            }
+            let length = count_shared_bytes(entry.suffix, &key[matched..]);
+            matched += length;
+            match key.get(matched) {
+                None if is_prefix => {
+                    return Some(PostingsRange::new(
+                        entry.range.start,
+                        bucket.find_prefix_end(matched),
+                    ));
+                }
+                None => return (length == entry.suffix.len()).then_some(entry.range),
+                expected if entry.suffix.get(length) > expected => return None,
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// Visits the terms under `node` that match with at least one typo. The ranges of a prefix
+    /// automaton also contain the terms below them that match with fewer typos. `states` is scratch
+    /// space.
+    pub fn visit_typo_matches(
+        &self,
+        node: Node,
+        automaton: &TypoAutomaton,
+        mut state: TypoState,
+        states: &mut Vec<TypoState>,
+        visit: &mut impl FnMut(PostingsRange, u8),
+    ) {
+        let content = self.read_node(node);
+        let typo_count = automaton.get_typo_count(&state);
+        if automaton.is_prefix
+            && let Some(typo_count) = typo_count
+        {
+            match &content {
+                NodeContent::Branch(branch) => visit(branch.range, typo_count),
+                NodeContent::Bucket(_) => {
+                    visit(PostingsRange::new(node.start, node.end), typo_count)
+                }
+            }
+            match state.restrict_below(typo_count) {
+                Some(restricted) if typo_count > 1 => state = restricted,
+                _ => return,
+            }
+        }
+        match content {
+            NodeContent::Branch(branch) => {
+                if !automaton.is_prefix
+                    && let Some(typo_count) = typo_count
+                    && let Some(range) = branch.get_own_term()
+                {
+                    visit(range, typo_count);
+                }
+                for (index, &label) in branch.labels.iter().enumerate() {
+                    if let Some(next) = automaton.step(&state, label) {
+                        self.visit_typo_matches(
+                            branch.get_child(index),
+                            automaton,
+                            next,
+                            states,
+                            visit,
+                        );
+                    }
+                }
+            }
+            NodeContent::Bucket(bucket) => {
+                states.clear();
+                states.push(state);
+                visit_bucket_typo_matches(bucket, automaton, states, visit);
+            }
+        }
+    }
+
+    pub fn iterate_terms(self) -> TermIterator<'a> {
+        TermIterator {
+            dictionary: self,
+            pending: vec![(self.root, 0, None)],
+            bucket: Bucket::default(),
+            bucket_depth: 0,
+            term: Vec::new(),
+        }
+    }
+}
+
+/// `states[n]` is the state after `n` bytes of the current entry, as far as the automaton got.
+fn visit_bucket_typo_matches(
+    mut bucket: Bucket<'_>,
+    automaton: &TypoAutomaton,
+    states: &mut Vec<TypoState>,
+    visit: &mut impl FnMut(PostingsRange, u8),
+) {
+    'entries: while let Some(entry) = bucket.next() {
+        if entry.shared >= states.len() {
+            continue;
+        }
+        states.truncate(entry.shared + 1);
+        for &byte in entry.suffix {
+            let Some(mut state) = automaton.step(&states[states.len() - 1], byte) else {
+                continue 'entries;
+            };
+            if automaton.is_prefix
+                && let Some(typo_count) = automaton.get_typo_count(&state)
+            {
+                visit(
+                    PostingsRange::new(entry.range.start, bucket.find_prefix_end(states.len())),
+                    typo_count,
+                );
+                match state.restrict_below(typo_count) {
+                    Some(restricted) if typo_count > 1 => state = restricted,
+                    _ => continue 'entries,
+                }
+            }
+            states.push(state);
+        }
+        if let Some(typo_count) = automaton.get_typo_count(&states[states.len() - 1]) {
+            visit(entry.range, typo_count);
+        }
+    }
+}
+
+/// Yields the terms of a dictionary in order.
+pub(super) struct TermIterator<'a> {
+    dictionary: Dictionary<'a>,
+    /// Unvisited nodes, each with the length of its parent's prefix and its label.
+    pending: Vec<(Node, usize, Option<u8>)>,
+    bucket: Bucket<'a>,
+    bucket_depth: usize,
+    /// The term that the last call of `advance` returned the postings of.
+    pub term: Vec<u8>,
+}
+
+impl TermIterator<'_> {
+    pub fn advance(&mut self) -> Option<PostingsRange> {
+        loop {
+            if let Some(entry) = self.bucket.next() {
+                self.term.truncate(self.bucket_depth + entry.shared);
+                self.term.extend_from_slice(entry.suffix);
+                return Some(entry.range);
+            }
+            let (node, depth, label) = self.pending.pop()?;
+            self.term.truncate(depth);
+            self.term.extend(label);
+            let depth = self.term.len();
+            match self.dictionary.read_node(node) {
+                NodeContent::Bucket(bucket) => (self.bucket, self.bucket_depth) = (bucket, depth),
+                NodeContent::Branch(branch) => {
+                    let children = branch.labels.iter().enumerate().rev();
+                    self.pending.extend(
+                        children
+                            .map(|(index, &label)| (branch.get_child(index), depth, Some(label))),
+                    );
+                    if let Some(range) = branch.get_own_term() {
+                        return Some(range);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Zero-copy access to a text section.
+
+use std::io;
+
+use bytes::Bytes;
+
+use super::dictionary::{Dictionary, NO_COVER, PostingsRange};
+use super::encoding::create_invalid_data_error;
+use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard};
+use super::shard_writer::read_cover;
+use super::{Occurrence, PostingList, Slot, TypoAutomaton};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Namespace {
+    Words,
+    /// Canonical keys of `partNumberAttributes` values.
+    PartNumbers,
+}
+
+impl Namespace {
+    pub(super) fn get_shard_number(self, first_byte: u8) -> usize {
+        self as usize * 256 + first_byte as usize
+    }
+}
+
+/// One term, or all terms with some prefix. Valid only for the reader that returned it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TermRange {
+    pub(super) shard_number: u16,
+    pub(super) postings: PostingsRange,
+}
+
+pub struct TextReader {
+    bytes: Bytes,
+    footer: Footer,
+    inline_format: InlineFormat,
+    /// For each shard number, its index in `footer.shards`, or `u16::MAX`.
+    shard_indexes: Box<[u16; SHARD_COUNT]>,
+}
+
+impl TextReader {
+    pub fn open(bytes: Bytes) -> io::Result<Self> {
+        let footer = Footer::read(&bytes)?;
+        let mut shard_indexes = Box::new([u16::MAX; SHARD_COUNT]);
+        for (index, (number, _)) in footer.shards.iter().enumerate() {
+            let entry = shard_indexes.get_mut(*number as usize);
+            *entry.ok_or_else(|| {
+                create_invalid_data_error(format!("invalid text shard number {number}"))
+            })? = index as u16;
+        }
+        Ok(Self { bytes, inline_format: footer.tables.get_inline_format(), footer, shard_indexes })
+    }
+
+    pub fn get_document_count(&self) -> u32 {
+        self.footer.tables.document_count
+    }
+
+    /// The dotted paths of the indexed fields, sorted.
+    pub fn get_field_names(&self) -> &[String] {
+        &self.footer.tables.field_names
+    }
+
+    /// The table that [`Occurrence::slot_index`] refers to, sorted.
+    #[inline]
+    pub fn get_slots(&self) -> &[Slot] {
+        &self.footer.tables.slots
+    }
+
+    #[inline]
+    fn get_shard(&self, number: usize) -> Option<&Shard<usize>> {
+        self.footer.shards.get(self.shard_indexes[number] as usize).map(|(_, shard)| shard)
+    }
+
+    #[inline]
+    pub(super) fn get_dictionary(&self, shard_number: usize) -> Option<Dictionary<'_>> {
+        self.get_shard(shard_number)
+            .map(|shard| Dictionary { bytes: &self.bytes[shard.dictionary..], root: shard.root })
+    }
+
+    /// Finds the term `text`, or with `is_prefix` all terms that start with it.
+    pub fn find_terms(
+        &self,
+        namespace: Namespace,
+        text: &str,
+        is_prefix: bool,
+    ) -> Option<TermRange> {
+        let (&first_byte, suffix) = text.as_bytes().split_first()?;
+        let shard_number = namespace.get_shard_number(first_byte);
+        let postings = self.get_dictionary(shard_number)?.find_terms(suffix, is_prefix)?;
+        Some(TermRange { shard_number: shard_number as u16, postings })
+    }
+
+    /// Calls `visit` with the words that match with at least one typo, and the typo count. The
+    /// ranges of a prefix automaton also contain the words below them that match with fewer typos.
+    pub fn visit_typo_matches(
+        &self,
+        automaton: &TypoAutomaton,
+        mut visit: impl FnMut(TermRange, u8),
+    ) {
+        let first_bytes = if automaton.allows_first_character_typo() {
+            0..=u8::MAX
+        } else {
+            automaton.first_byte..=automaton.first_byte
+        };
+        let start_state = automaton.get_start_state();
+        let mut states = Vec::with_capacity(16);
+        for first_byte in first_bytes {
+            let shard_number = Namespace::Words.get_shard_number(first_byte);
+            let Some(dictionary) = self.get_dictionary(shard_number) else { continue };
+            let Some(state) = automaton.step(&start_state, first_byte) else { continue };
+            dictionary.visit_typo_matches(
+                dictionary.root,
+                automaton,
+                state,
+                &mut states,
+                &mut |postings, typo_count| {
+                    if typo_count > 0 {
+                        visit(
+                            TermRange { shard_number: shard_number as u16, postings },
+                            typo_count,
+                        );
+                    }
+                },
+            );
+        }
+    }
+
+    /// Reads the postings of `terms`: appends the inline occurrences, which are not sorted, to
+    /// `occurrences` and the posting lists to `lists`.
+    #[inline]
+    pub fn read_postings<'a>(
+        &'a self,
+        terms: TermRange,
+        occurrences: &mut Vec<Occurrence>,
+        lists: &mut Vec<PostingList<'a>>,
+    ) {
+        let shard =
+            self.get_shard(terms.shard_number as usize).expect("the range comes from this reader");
+        let open_list = |index| {
+            PostingList::open(&self.bytes[shard.descriptors..], &self.bytes[shard.bodies..], index)
+        };
+        let PostingsRange { start, end, cover } = terms.postings;
+        if cover == NO_COVER {
+            self.inline_format.append_occurrences(
+                &self.bytes[shard.inline..],
+                start.inline..end.inline,
+                occurrences,
+            );
+            lists.extend((start.list..end.list).map(open_list));
+        } else {
+            lists.extend(read_cover(&self.bytes[shard.covers..], cover).map(open_list));
+        }
+    }
+}

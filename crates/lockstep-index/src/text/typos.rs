@@ -1,0 +1,160 @@
+//! A bit-parallel automaton that counts typos between a query word and a term.
+//!
+//! A typo is an insertion, deletion, substitution or transposition of characters. A typo in the
+//! first character counts as two.
+
+/// Longer words match without typos.
+const MAX_CHARACTER_COUNT: usize = 62;
+
+pub struct TypoAutomaton {
+    /// Bit `n + 1` of a character's mask is set if it is character `n` of the word.
+    ascii_masks: [u64; 128],
+    other_masks: Vec<(u32, u64)>,
+    final_bit: u64,
+    max_typos: u8,
+    pub(super) first_byte: u8,
+    pub(super) is_prefix: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct TypoState {
+    /// Bit `n` of `rows[k]`: the input matches the first `n` characters with `k` typos to spare.
+    rows: [u64; 3],
+    /// States of `rows[k]` that the second half of a transposition would reach.
+    transpositions: [u64; 2],
+    /// Decoded bits and missing byte count of an incomplete UTF-8 sequence.
+    code_point: u32,
+    pending_bytes: u8,
+    max_typos: u8,
+    has_started: bool,
+}
+
+impl TypoState {
+    /// Restricts the state to matches with fewer than `typo_count` typos.
+    #[inline]
+    pub fn restrict_below(mut self, typo_count: u8) -> Option<Self> {
+        while self.max_typos >= typo_count {
+            self.rows = [self.rows[1], self.rows[2], 0];
+            self.transpositions = [self.transpositions[1], 0];
+            self.max_typos = self.max_typos.checked_sub(1)?;
+        }
+        (self.rows[0] != 0).then_some(self)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TypoMatch {
+    pub typo_count: u8,
+}
+
+impl TypoAutomaton {
+    /// Returns `None` if `word` is empty or too long. `max_typos` is capped at 2. With `is_prefix`,
+    /// a term matches if any prefix of it does.
+    pub fn new(word: &str, max_typos: u8, is_prefix: bool) -> Option<Self> {
+        let mut automaton = Self {
+            ascii_masks: [0; 128],
+            other_masks: Vec::new(),
+            final_bit: 1,
+            max_typos: max_typos.min(2),
+            first_byte: *word.as_bytes().first()?,
+            is_prefix,
+        };
+        for (index, character) in word.chars().enumerate() {
+            if index == MAX_CHARACTER_COUNT {
+                return None;
+            }
+            automaton.final_bit <<= 1;
+            match automaton.ascii_masks.get_mut(character as usize) {
+                Some(mask) => *mask |= automaton.final_bit,
+                None => automaton.other_masks.push((character as u32, automaton.final_bit)),
+            }
+        }
+        Some(automaton)
+    }
+
+    /// Returns the match with the fewest typos, if `term` has one.
+    pub fn match_term(&self, term: &str) -> Option<TypoMatch> {
+        let mut state = self.get_start_state();
+        let mut best = None;
+        for byte in term.bytes() {
+            let Some(next) = self.step(&state, byte) else { return best };
+            state = next;
+            if self.is_prefix
+                && let Some(typo_count) = self.get_typo_count(&state)
+            {
+                best = Some(TypoMatch { typo_count });
+                let Some(restricted) = state.restrict_below(typo_count) else { return best };
+                state = restricted;
+            }
+        }
+        best.or(self.get_typo_count(&state).map(|typo_count| TypoMatch { typo_count }))
+    }
+
+    pub(super) fn allows_first_character_typo(&self) -> bool {
+        self.max_typos == 2
+    }
+
+    pub(super) fn get_start_state(&self) -> TypoState {
+        let deletions = (2 << self.max_typos) - 1;
+        TypoState {
+            rows: [deletions, deletions >> 1, deletions >> 2],
+            max_typos: self.max_typos,
+            ..TypoState::default()
+        }
+    }
+
+    /// The number of typos if the input so far matches the whole word.
+    #[inline]
+    pub(super) fn get_typo_count(&self, state: &TypoState) -> Option<u8> {
+        if state.rows[0] & self.final_bit == 0 || state.pending_bytes > 0 {
+            return None;
+        }
+        Some(
+            state.max_typos
+                - u8::from(state.rows[1] & self.final_bit != 0)
+                - u8::from(state.rows[2] & self.final_bit != 0),
+        )
+    }
+
+    /// Consumes one byte of valid UTF-8. Returns `None` if no continuation can match.
+    #[inline(always)]
+    pub(super) fn step(&self, state: &TypoState, byte: u8) -> Option<TypoState> {
+        let mut next = *state;
+        let mask = if byte.is_ascii() {
+            self.ascii_masks[byte as usize]
+        } else {
+            (next.code_point, next.pending_bytes) = match state.pending_bytes {
+                0 => {
+                    (u32::from(byte) & (0x7F >> byte.leading_ones()), byte.leading_ones() as u8 - 1)
+                }
+                pending => (state.code_point << 6 | u32::from(byte & 0x3F), pending - 1),
+            };
+            if next.pending_bytes > 0 {
+                return Some(next);
+            }
+            self.other_masks
+                .iter()
+                .filter(|(code_point, _)| *code_point == next.code_point)
+                .fold(0, |mask, (_, bit)| mask | bit)
+        };
+        let valid_bits = (self.final_bit << 1) - 1;
+        next.rows[2] = state.rows[2] << 1 & mask;
+        for spare in [1, 0] {
+            let source = state.rows[spare + 1];
+            let edited = source
+                | source << 1
+                | next.rows[spare + 1] << 1
+                | (state.transpositions[spare] & mask << 1);
+            next.rows[spare] = (state.rows[spare] << 1 & mask) | (edited & valid_bits);
+            next.transpositions[spare] = source << 2 & mask;
+        }
+        if !state.has_started {
+            next.has_started = true;
+            if mask & 2 == 0 {
+                next.rows = [next.rows[1], 0, 0];
+                next.transpositions = [next.transpositions[1], 0];
+            }
+        }
+        (next.rows[0] != 0).then_some(next)
+    }
+}
