@@ -27,7 +27,7 @@ pub struct ClusterConfig {
     pub read_barrier_timeout: Duration,
     /// How long `cluster remove` and `cluster transfer-leader` wait for their effect.
     pub membership_timeout: Duration,
-    /// Period of join requests, membership decisions and orphan deletion.
+    /// Period of join requests, membership decisions and the closing of payload ids.
     pub maintenance_interval: Duration,
     /// Finished tasks beyond this count are pruned while this node leads.
     pub max_task_history: u64,
@@ -59,6 +59,29 @@ impl ClusterConfig {
     /// Returns the address that other nodes dial.
     pub fn get_own_address(&self) -> &str {
         &self.peers[&self.name]
+    }
+
+    /// Returns the name of the peer that forms a new cluster (I10).
+    pub(crate) fn get_founder_name(&self) -> &str {
+        self.peers.keys().next().expect("`peers` contains `name`")
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        let RaftConfig { heartbeat_interval, leader_lease, election_timeout, .. } = self.raft;
+        if !self.peers.contains_key(&self.name) {
+            return Err(format!("`--peers` has no entry for this node's name `{}`", self.name));
+        }
+        if heartbeat_interval < Duration::from_millis(2)
+            || leader_lease < heartbeat_interval * 2
+            || election_timeout < leader_lease
+        {
+            return Err(format!(
+                "the heartbeat interval ({heartbeat_interval:?}) must be at least 2ms and at most \
+                 half of the leader lease ({leader_lease:?}), which must not exceed the election \
+                 timeout ({election_timeout:?})"
+            ));
+        }
+        Ok(())
     }
 }
 

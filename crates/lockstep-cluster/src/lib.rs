@@ -5,10 +5,15 @@
 
 mod config;
 pub mod consensus;
+mod leader_call;
+mod membership;
 mod node;
+mod read_barrier;
 pub mod replica;
 mod status;
+mod write;
 
 pub use config::{ClusterConfig, RaftConfig};
-pub use node::{Node, StartError, TaskRequest};
+pub use node::{Node, StartError};
 pub use status::{ClusterStatus, MemberStatus, NodeStatus, PayloadStoreStatus};
+pub use write::TaskRequest;

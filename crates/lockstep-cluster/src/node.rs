@@ -1,35 +1,45 @@
-//! One cluster node: its startup, its public operations and its shutdown.
-#![allow(unused_variables)]
+//! One cluster node: its startup, its background tasks and its shutdown.
 
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
-use futures::stream::BoxStream;
-use lockstep_payload::PayloadStore;
-use lockstep_runtime::Runtime;
-use lockstep_tasks::{ApiKey, ApiKeyChange, TaskOperation, TaskState, TaskSummary};
-use lockstep_types::{ApiError, IndexEngine, TaskUid};
+use lockstep_payload::{PayloadError, PayloadStore};
+use lockstep_runtime::{Endpoint, Runtime};
+use lockstep_tasks::{PayloadStatus, TaskState};
+use lockstep_types::IndexEngine;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
 
-use crate::consensus::Consensus;
+use crate::ClusterConfig;
+use crate::consensus::{ClusterView, Consensus, StoreError};
+use crate::leader_call::RecentAttempts;
 use crate::replica::Replica;
-use crate::{ClusterConfig, ClusterStatus, NodeStatus};
+use crate::write::PayloadIds;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("invalid configuration: {0}")]
     Config(String),
+    #[error("cannot open {}", path.display())]
+    Store { path: PathBuf, source: StoreError },
+    #[error("cannot open the payload store")]
+    Payloads(#[from] PayloadError),
 }
 
-/// A client's write, without its body.
-#[derive(Clone, Debug)]
-pub struct TaskRequest {
-    pub operation: TaskOperation,
-    pub custom_metadata: Option<String>,
-    /// The `Idempotency-Key` header.
-    pub idempotency_key: Option<String>,
+pub struct Node {
+    pub(crate) config: Arc<ClusterConfig>,
+    pub(crate) runtime: Runtime,
+    pub(crate) endpoint: Endpoint,
+    pub(crate) consensus: Consensus,
+    pub(crate) payloads: PayloadStore,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) payload_ids: Mutex<PayloadIds>,
+    pub(crate) recent_attempts: Mutex<RecentAttempts>,
+    /// Held by the leader throughout each membership change.
+    pub(crate) membership_lock: tokio::sync::Mutex<()>,
+    background_tasks: Mutex<JoinSet<()>>,
+    weak_self: Weak<Self>,
 }
-
-pub struct Node {}
 
 impl Node {
     /// Opens the stores and starts the background tasks. Returns without waiting for any peer.
@@ -38,87 +48,133 @@ impl Node {
         runtime: Runtime,
         engine: Arc<dyn IndexEngine>,
     ) -> Result<Arc<Self>, StartError> {
-        todo!()
+        config.validate().map_err(StartError::Config)?;
+        let config = Arc::new(config);
+        let endpoint = Endpoint::new(&runtime);
+        let open_stores = async {
+            let directory = config.data_directory.join("payloads");
+            let payloads = PayloadStore::open(
+                runtime.clone(),
+                endpoint.clone(),
+                directory,
+                config.payload.clone(),
+            )
+            .await?;
+            let has_other_data = payloads.get_usage().payload_count > 0
+                || engine.get_committed_checkpoint().is_some();
+            let consensus =
+                Consensus::open(config.clone(), runtime.clone(), endpoint.clone(), has_other_data);
+            Ok::<_, StartError>((payloads, consensus.await?))
+        };
+        let (payloads, consensus) = open_stores.await.inspect_err(|_| endpoint.close())?;
+        let state_reader = consensus.clone();
+        payloads.set_obsolete_predicate(move |id| {
+            state_reader.read_state(|state| state.get_payload_status(id))
+                == PayloadStatus::Unreferenced
+        });
+        set_payload_members(&payloads, &consensus.get_view());
+        let replica = Replica::start(
+            &config,
+            runtime.clone(),
+            endpoint.clone(),
+            consensus.clone(),
+            payloads.clone(),
+            engine,
+        );
+        let node = Arc::new_cyclic(|weak_self| Self {
+            config,
+            runtime,
+            endpoint,
+            consensus,
+            payloads,
+            replica,
+            payload_ids: Mutex::default(),
+            recent_attempts: Mutex::default(),
+            membership_lock: Default::default(),
+            background_tasks: Mutex::default(),
+            weak_self: weak_self.clone(),
+        });
+        node.register_write_services();
+        node.register_read_barrier_service();
+        node.register_membership_services();
+        node.spawn_task(|node| node.consensus.clone().run());
+        node.spawn_task(async |node| node.follow_membership().await);
+        node.spawn_task(async |node| node.run_write_maintenance().await);
+        node.spawn_task(async |node| node.run_admission_requests().await);
+        node.spawn_task(async |node| node.run_member_probes().await);
+        node.spawn_task(async |node| node.run_voter_changes().await);
+        node.spawn_task(async |node| node.run_disk_watchdog().await);
+        Ok(node)
     }
 
     pub fn config(&self) -> &ClusterConfig {
-        todo!()
+        &self.config
     }
 
     pub fn consensus(&self) -> &Consensus {
-        todo!()
+        &self.consensus
     }
 
     pub fn payloads(&self) -> &PayloadStore {
-        todo!()
+        &self.payloads
     }
 
     pub fn replica(&self) -> &Arc<Replica> {
-        todo!()
-    }
-
-    /// Registers a task through the leader, exactly once (P1). `body` becomes its payload; an error
-    /// of that stream aborts the write. `build_details` runs after the end of `body` and returns
-    /// the task's initial `details` JSON object. Dropping the future is safe.
-    pub async fn submit_task(
-        &self,
-        request: TaskRequest,
-        body: Option<BoxStream<'_, Result<Bytes, ApiError>>>,
-        build_details: impl FnOnce() -> Option<String> + Send,
-    ) -> Result<TaskSummary, ApiError> {
-        todo!()
-    }
-
-    /// Commits `change` and waits until every lease holder has applied it. Returns the key that
-    /// was created or updated.
-    pub async fn update_api_key(&self, change: ApiKeyChange) -> Result<Option<ApiKey>, ApiError> {
-        todo!()
-    }
-
-    /// Fails an unfinished task on every replica.
-    pub async fn fail_task(&self, task_uid: TaskUid) -> Result<(), ApiError> {
-        todo!()
-    }
-
-    /// Waits until the local task state includes every entry committed before the call (I5).
-    /// Returns `false` if no leader confirms that in time, so that the state may be stale.
-    pub async fn pass_read_barrier(&self) -> bool {
-        todo!()
+        &self.replica
     }
 
     /// Reads the local task state. Raft applies no entry while `reader` runs.
     pub fn read_state<T>(&self, reader: impl FnOnce(&TaskState) -> T) -> T {
-        todo!()
+        self.consensus.read_state(reader)
     }
 
-    /// Removes the member `name` from the cluster (I9).
-    pub async fn remove_member(&self, name: &str) -> Result<(), ApiError> {
-        todo!()
-    }
-
-    /// Moves leadership to `target`, or to the most up-to-date voter. Returns the leader's name.
-    pub async fn transfer_leadership(&self, target: Option<&str>) -> Result<String, ApiError> {
-        todo!()
-    }
-
-    /// Describes this node without network access.
-    pub fn get_node_status(&self) -> NodeStatus {
-        todo!()
-    }
-
-    /// Describes this node and asks every member for its status, with a short timeout.
-    pub async fn get_cluster_status(&self) -> ClusterStatus {
-        todo!()
+    /// Returns `TaskState::api_key_revision` without taking a lock.
+    pub fn get_api_key_revision(&self) -> u64 {
+        self.consensus.get_api_key_revision()
     }
 
     /// First step of a graceful shutdown: hands over leadership and releases the read lease. The
     /// node still serves every request, so the caller drains its connections afterward.
     pub async fn begin_shutdown(&self) {
-        todo!()
+        self.resign_leadership().await;
+        self.replica.release_lease().await;
     }
 
     /// Commits a last checkpoint, stops all background tasks and closes the stores.
     pub async fn shut_down(&self) {
-        todo!()
+        self.replica.shut_down().await;
+        // The sync only shortens the next start, so a failing disk must not block the shutdown.
+        let sync = tokio::time::timeout(self.config.raft.call_timeout, self.consensus.sync_state());
+        if sync.await.is_err() {
+            tracing::warn!("the task state was not synced; the next start replays the log");
+        }
+        self.endpoint.close();
+        let mut tasks = std::mem::take(&mut *self.background_tasks.lock());
+        tasks.shutdown().await;
+        self.consensus.close().await;
     }
+
+    pub(crate) fn to_arc(&self) -> Arc<Self> {
+        self.weak_self.upgrade().expect("a node exists only inside its `Arc`")
+    }
+
+    fn spawn_task<F>(&self, build_task: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.background_tasks.lock().spawn(build_task(self.to_arc()));
+    }
+
+    async fn follow_membership(&self) {
+        let mut views = self.consensus.watch_view();
+        views.mark_changed();
+        while views.changed().await.is_ok() {
+            set_payload_members(&self.payloads, &self.consensus.get_view());
+        }
+    }
+}
+
+fn set_payload_members(payloads: &PayloadStore, view: &ClusterView) {
+    let addresses = view.members.iter().map(|(id, member)| (*id, member.address.clone()));
+    payloads.set_members(view.node_id, addresses.collect());
 }

@@ -1,9 +1,11 @@
 //! The data of `GET /cluster`.
 
-use lockstep_types::TaskUid;
+use lockstep_tasks::{PayloadStatus, TaskState};
+use lockstep_types::{NodeId, TaskUid};
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::{LogStatus, Role};
+use crate::Node;
+use crate::consensus::{ClusterView, LogStatus, Role};
 use crate::replica::{MemberReplicaStatus, ReplicaStatus, ReplicationStatus};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,4 +62,74 @@ pub struct ClusterStatus {
     /// Ordered by name.
     pub members: Vec<MemberStatus>,
     pub replication: ReplicationStatus,
+}
+
+impl Node {
+    /// Describes this node without network access.
+    pub fn get_node_status(&self) -> NodeStatus {
+        self.build_node_status(&self.consensus.get_view())
+    }
+
+    /// Describes this node and asks every member for its status, with a short timeout.
+    pub async fn get_cluster_status(&self) -> ClusterStatus {
+        let mut replication = self.replica.get_replication_status().await;
+        let view = self.consensus.get_view();
+        let members = view.members.iter().map(|(id, member)| MemberStatus {
+            name: member.name.clone(),
+            id: format!("{id:016x}"),
+            address: member.address.clone(),
+            role: get_member_role(&view, *id),
+            replication: replication.members.remove(id).unwrap_or_default(),
+        });
+        let mut members: Vec<_> = members.collect();
+        members.sort_by(|left, right| left.name.cmp(&right.name));
+        ClusterStatus { node: self.build_node_status(&view), members, replication }
+    }
+
+    fn build_node_status(&self, view: &ClusterView) -> NodeStatus {
+        let replica = self.replica.get_status();
+        NodeStatus {
+            name: self.config.name.clone(),
+            id: format!("{:016x}", view.node_id),
+            cluster_id: self.endpoint.get_cluster_id().map(|id| format!("{id:032x}")),
+            role: view.role,
+            leader: view.get_leader().map(|leader| leader.name.clone()),
+            term: view.term,
+            last_applied_task_uid: replica.last_applied_task_uid,
+            last_registered_task_uid: self.read_state(TaskState::last_task_uid),
+            log: self.consensus.get_log_status(),
+            membership_blocker: self.consensus.get_membership_blocker(),
+            storage_error: self.consensus.get_storage_error(),
+            payload_store: self.get_payload_store_status(),
+            replica,
+        }
+    }
+
+    fn get_payload_store_status(&self) -> PayloadStoreStatus {
+        let usage = self.payloads.get_usage();
+        let mut unreferenced = self.payloads.list_payloads();
+        self.read_state(|state| {
+            unreferenced.retain(|(id, _)| {
+                !matches!(state.get_payload_status(*id), PayloadStatus::Retained(_))
+            });
+        });
+        PayloadStoreStatus {
+            file_count: usage.payload_count,
+            bytes: usage.payload_bytes + usage.staged_bytes,
+            staged_bytes: usage.staged_bytes,
+            unreferenced_bytes: unreferenced.iter().map(|(_, size_bytes)| size_bytes).sum(),
+        }
+    }
+}
+
+fn get_member_role(view: &ClusterView, node_id: NodeId) -> Role {
+    if node_id == view.node_id {
+        view.role
+    } else if view.leader_id == Some(node_id) {
+        Role::Leader
+    } else if view.is_voter(node_id) {
+        Role::Follower
+    } else {
+        Role::Learner
+    }
 }

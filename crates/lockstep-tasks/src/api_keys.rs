@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Reply, TaskState};
 
+/// Covers the key changes that can commit while one of them is being retried.
+const MAX_RECENT_REPLY_COUNT: usize = 256;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ApiKey {
     pub uid: String,
@@ -49,7 +52,26 @@ impl TaskState {
         self.header.has_created_default_keys
     }
 
-    pub(crate) fn update_api_key(
+    pub(crate) fn update_api_key_once(
+        &mut self,
+        request_id: u128,
+        timestamp: TimestampMicros,
+        change: ApiKeyChange,
+    ) -> Reply {
+        let replies = &self.header.recent_api_key_replies;
+        if let Some((_, reply)) = replies.iter().find(|(id, _)| *id == request_id) {
+            return reply.clone();
+        }
+        let reply = self.update_api_key(timestamp, change).unwrap_or_else(Reply::Rejected);
+        let replies = &mut self.header.recent_api_key_replies;
+        if replies.len() == MAX_RECENT_REPLY_COUNT {
+            replies.pop_front();
+        }
+        replies.push_back((request_id, reply.clone()));
+        reply
+    }
+
+    fn update_api_key(
         &mut self,
         timestamp: TimestampMicros,
         change: ApiKeyChange,

@@ -43,6 +43,8 @@ pub enum Command {
         task_uid: TaskUid,
     },
     UpdateApiKey {
+        /// Random. An entry that repeats a recent id only returns the original reply.
+        request_id: u128,
         timestamp: TimestampMicros,
         change: ApiKeyChange,
     },

@@ -1,6 +1,6 @@
 //! The state container: entry dispatch, and conversion to and from storage records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lockstep_types::{
     AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, TaskUid, TimestampMicros,
@@ -43,6 +43,7 @@ pub(crate) struct Header {
     pub retention: Retention,
     pub api_key_revision: u64,
     pub has_created_default_keys: bool,
+    pub recent_api_key_replies: VecDeque<(u128, Reply)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -74,7 +75,9 @@ impl TaskState {
                 Ok(Reply::Applied)
             }
             Command::FailTask { task_uid } => self.fail_task(task_uid),
-            Command::UpdateApiKey { timestamp, change } => self.update_api_key(timestamp, change),
+            Command::UpdateApiKey { request_id, timestamp, change } => {
+                Ok(self.update_api_key_once(request_id, timestamp, change))
+            }
         };
         result.unwrap_or_else(Reply::Rejected)
     }
@@ -97,6 +100,14 @@ impl TaskState {
         self.header.last_timestamp
     }
 
+    /// The highest term and log index that the state refers to. The log of a cluster that is
+    /// founded from this state must start after them.
+    pub fn get_last_referenced_position(&self) -> LogPosition {
+        let batch_log_index = self.replay_batches.values().next_back().map(|batch| batch.log_index);
+        let index = batch_log_index.max(self.header.retention.floor_log_index).unwrap_or(0);
+        LogPosition { term: self.header.term, index }
+    }
+
     /// Clamps an entry's timestamp so that timestamps strictly increase (I2).
     pub(crate) fn advance_timestamp(&mut self, timestamp: TimestampMicros) -> TimestampMicros {
         self.header.last_timestamp = timestamp.max(self.header.last_timestamp + 1);
@@ -106,8 +117,7 @@ impl TaskState {
     /// Returns the records that changed since the last call. The caller stores them atomically
     /// with the applied log position.
     pub fn take_changes(&mut self) -> Vec<RecordChange> {
-        let mut changes =
-            vec![RecordChange { key: vec![HEADER_TAG], value: Some(encode_value(&self.header)) }];
+        let mut changes = vec![self.build_header_record()];
         self.tasks.drain_changes(TASK_TAG, &mut changes);
         self.batches.drain_changes(BATCH_TAG, &mut changes);
         self.replay_tasks.drain_changes(REPLAY_TASK_TAG, &mut changes);
@@ -115,6 +125,21 @@ impl TaskState {
         self.idempotency.records.drain_changes(IDEMPOTENCY_TAG, &mut changes);
         self.api_keys.drain_changes(API_KEY_TAG, &mut changes);
         changes
+    }
+
+    /// Returns every record, whether or not it has changed.
+    pub fn to_records(&self) -> impl Iterator<Item = RecordChange> {
+        std::iter::once(self.build_header_record())
+            .chain(self.tasks.to_records(TASK_TAG))
+            .chain(self.batches.to_records(BATCH_TAG))
+            .chain(self.replay_tasks.to_records(REPLAY_TASK_TAG))
+            .chain(self.replay_batches.to_records(REPLAY_BATCH_TAG))
+            .chain(self.idempotency.records.to_records(IDEMPOTENCY_TAG))
+            .chain(self.api_keys.to_records(API_KEY_TAG))
+    }
+
+    fn build_header_record(&self) -> RecordChange {
+        RecordChange { key: vec![HEADER_TAG], value: Some(encode_value(&self.header)) }
     }
 
     /// Rebuilds the state from all stored `(key, value)` records, in any order.

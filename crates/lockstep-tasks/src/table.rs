@@ -98,13 +98,18 @@ impl<K: RecordKey, V: Serialize + DeserializeOwned> Table<K, V> {
 
     pub fn drain_changes(&mut self, tag: u8, changes: &mut Vec<RecordChange>) {
         for key in std::mem::take(&mut self.changed_keys) {
-            let mut encoded_key = vec![tag];
-            key.encode_key(&mut encoded_key);
-            changes.push(RecordChange {
-                key: encoded_key,
-                value: self.rows.get(&key).map(encode_value),
-            });
+            changes.push(Self::build_record(tag, &key, self.rows.get(&key)));
         }
+    }
+
+    pub fn to_records(&self, tag: u8) -> impl Iterator<Item = RecordChange> {
+        self.rows.iter().map(move |(key, value)| Self::build_record(tag, key, Some(value)))
+    }
+
+    fn build_record(tag: u8, key: &K, value: Option<&V>) -> RecordChange {
+        let mut encoded_key = vec![tag];
+        key.encode_key(&mut encoded_key);
+        RecordChange { key: encoded_key, value: value.map(encode_value) }
     }
 
     pub fn load_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {

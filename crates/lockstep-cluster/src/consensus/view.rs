@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_types::NodeId;
+use lockstep_types::{ENGINE_VERSION, NodeId};
 use serde::{Deserialize, Serialize};
+
+use crate::ClusterConfig;
 
 /// A member's record in the Raft membership.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +21,19 @@ pub struct Member {
     pub engine_version: u32,
 }
 
+impl Member {
+    pub(crate) fn from_config(config: &ClusterConfig) -> Self {
+        let may_found = config.join_addresses.is_empty();
+        Self {
+            name: config.name.clone(),
+            address: config.get_own_address().to_owned(),
+            is_voting: config.is_voting,
+            founding_peers: may_found.then(|| config.peers.keys().cloned().collect()),
+            engine_version: ENGINE_VERSION,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum Role {
@@ -30,7 +45,7 @@ pub enum Role {
 }
 
 /// Leadership and membership as this node sees them.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterView {
     /// This node's Raft id. It changes when the node rejoins after a rollback (I12).
     pub node_id: NodeId,
@@ -58,6 +73,15 @@ impl ClusterView {
 
     pub fn is_voter(&self, node_id: NodeId) -> bool {
         self.voter_sets.iter().any(|voters| voters.contains(&node_id))
+    }
+
+    /// Whether this node leads `term` and a majority has answered it recently.
+    pub(crate) fn is_active_leader(&self, term: u64) -> bool {
+        self.get_leading_term() == Some(term) && self.leader_id == Some(self.node_id)
+    }
+
+    pub(crate) fn find_member_ids(&self, name: &str) -> BTreeSet<NodeId> {
+        self.members.iter().filter(|(_, member)| member.name == name).map(|(id, _)| *id).collect()
     }
 }
 

@@ -1,0 +1,109 @@
+//! The election timer.
+//!
+//! openraft's own timer fires only after its lease plus a random timeout, and cannot tell a dead
+//! leader from a slow one. This timer probes the leader when the lease expires. If its process is
+//! gone, followers campaign at once; otherwise they wait for the whole election timeout. They
+//! campaign one after another, so that votes are rarely split. Every campaign starts with a
+//! pre-vote, so one follower's wrong suspicion disturbs nothing.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use lockstep_runtime::CallError;
+use lockstep_types::NodeId;
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::type_config::TypeConfigExt;
+use tokio::time::sleep;
+
+use super::handle::Shared;
+use super::types::{Raft, RaftInstant, RaftTypes};
+use super::{ClusterView, Role};
+
+/// Limits the doubling of the delay between campaigns, which lets slow disks finish an election.
+const MAX_BACKOFF_EXPONENT: u64 = 4;
+
+impl Shared {
+    /// Whether this node may become the leader.
+    pub fn may_campaign(&self) -> bool {
+        *self.vote_floor.lock() <= self.stores.get_last_log_id()
+            && self.stores.get_error().is_none()
+            && !self.is_shutting_down.load(Ordering::Relaxed)
+    }
+
+    /// Returns only if Raft has stopped.
+    pub async fn run_election_timer(&self, raft: &Raft) {
+        let config = &self.config.raft;
+        let started_at = RaftTypes::now();
+        let mut last_led_term = self.get_view().term;
+        let mut views = self.view.subscribe();
+        loop {
+            let is_campaigner = |view: &ClusterView| {
+                matches!(view.role, Role::Follower | Role::Candidate)
+                    || (view.role == Role::Learner && view.leader_id.is_none())
+            };
+            drop(views.wait_for(|view| is_campaigner(view)).await);
+            let view = self.get_view();
+            let leader_id = raft.metrics().borrow_watched().current_leader;
+            if leader_id.is_some() {
+                last_led_term = view.term;
+            }
+            let failed_term_count = view.term.saturating_sub(last_led_term + 1);
+            let backoff_factor = 1 << failed_term_count.min(MAX_BACKOFF_EXPONENT);
+
+            let is_only_voter = view.voter_sets.iter().flatten().eq([&view.node_id]);
+            if !is_only_voter {
+                let activity = self.get_last_activity(raft);
+                let silent_since = activity.unwrap_or(started_at);
+                RaftTypes::sleep_until(silent_since + config.leader_lease * backoff_factor).await;
+                if self.get_last_activity(raft) != activity {
+                    continue;
+                }
+                if !self.is_leader_gone(&view, leader_id).await {
+                    RaftTypes::sleep_until(silent_since + config.election_timeout).await;
+                }
+                sleep(compute_stagger(&view, leader_id, config.heartbeat_interval)).await;
+                if self.get_last_activity(raft) != activity {
+                    continue;
+                }
+            }
+            // The only voter needs no second campaign, which would just supersede the first.
+            let is_redundant = is_only_voter && view.role == Role::Candidate;
+            if self.may_campaign() && !is_redundant && raft.trigger().elect(true).await.is_err() {
+                return;
+            }
+            let jitter = (self.runtime.random.generate_u64() % 1000) as f64 / 1000.0;
+            sleep(config.leader_lease.mul_f64(0.5 + jitter) * backoff_factor).await;
+        }
+    }
+
+    /// Returns when this node last heard from a leader or granted a vote.
+    fn get_last_activity(&self, raft: &Raft) -> Option<RaftInstant> {
+        let contact = raft.metrics().borrow_watched().last_leader_contact;
+        contact.map(|time| time.into_inner()).max(*self.last_vote_granted_at.lock())
+    }
+
+    /// Whether there is evidence, beyond silence, that `leader_id` no longer leads.
+    async fn is_leader_gone(&self, view: &ClusterView, leader_id: Option<NodeId>) -> bool {
+        let config = &self.config.raft;
+        let Some(leader) = leader_id.and_then(|id| view.members.get(&id)) else {
+            return true;
+        };
+        let probe_timeout = config.election_timeout.saturating_sub(config.leader_lease);
+        match self.describe_peer(&leader.address, probe_timeout).await {
+            Ok(peer) => Some(peer.view.node_id) != leader_id || peer.view.role != Role::Leader,
+            Err(error) => !matches!(error, CallError::Timeout(_)),
+        }
+    }
+}
+
+/// Returns this node's delay in a campaign order that all voters compute alike and that rotates
+/// with the term. The first delay covers the differences between the voters' lease expiries.
+fn compute_stagger(view: &ClusterView, leader_id: Option<NodeId>, step: Duration) -> Duration {
+    let candidates: Vec<_> =
+        view.members.keys().filter(|id| view.is_voter(**id) && Some(**id) != leader_id).collect();
+    let rank = candidates
+        .iter()
+        .position(|id| **id == view.node_id)
+        .map_or(0, |index| (index as u64 + view.term) % candidates.len() as u64);
+    step / 5 + step * rank as u32
+}

@@ -1,0 +1,99 @@
+//! Operations of the leader on Raft itself: membership entries and leadership transfer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_types::NodeId;
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition};
+use tokio::time::timeout;
+
+use super::types::CommittedLeaderId;
+use super::{Consensus, ConsensusError, Member};
+
+pub(crate) enum MembershipChange {
+    /// Adds a learner, or updates the record of a member.
+    SetMember(NodeId, Member),
+    RemoveLearners(BTreeSet<NodeId>),
+    /// Passes through a joint configuration. The caller has prepared the change (I9).
+    SetVoters {
+        voters: BTreeSet<NodeId>,
+        keeps_removed_as_learners: bool,
+    },
+}
+
+impl Consensus {
+    /// Commits `change` if this node leads `term`, and waits until the view reflects it.
+    pub(crate) async fn change_membership(
+        &self,
+        term: u64,
+        change: MembershipChange,
+    ) -> Result<(), ConsensusError> {
+        let raft = self.get_leading_raft(term)?;
+        let (change, retain) = match change {
+            MembershipChange::SetMember(id, member) => {
+                (ChangeMembers::SetNodes(BTreeMap::from([(id, member)])), true)
+            }
+            MembershipChange::RemoveLearners(ids) => (ChangeMembers::RemoveNodes(ids), true),
+            MembershipChange::SetVoters { voters, keeps_removed_as_learners } => {
+                (ChangeMembers::ReplaceAllVoters(voters), keeps_removed_as_learners)
+            }
+        };
+        let committed_leader_id = CommittedLeaderId::new(term);
+        let conditions = [Precondition::CommittedLeaderId { committed_leader_id }];
+        let commit = async {
+            raft.change_membership_if(change, retain, conditions).await.ok()?;
+            let state = &self.shared.stores.state;
+            let applied = state.read_state(|state| state.header.meta.last_membership.clone());
+            let view = self.wait_for_view(|view| {
+                applied.nodes().eq(&view.members) && *applied.get_joint_config() == view.voter_sets
+            });
+            Some(view.await)
+        };
+        let view = self.run_while_leading(term, commit).await.flatten();
+        view.map(drop).ok_or(ConsensusError::OutcomeUnknown)
+    }
+
+    /// On the leader, returns each other member that has answered within the leader lease, with the
+    /// last log index that it has acknowledged.
+    pub(crate) fn list_responsive_members(&self) -> BTreeMap<NodeId, Option<u64>> {
+        let Some(raft) = self.shared.get_raft() else {
+            return BTreeMap::new();
+        };
+        let receiver = raft.metrics();
+        let metrics = receiver.borrow_watched();
+        let lease = self.shared.config.raft.leader_lease;
+        let heartbeats = metrics.heartbeat.iter().flatten();
+        heartbeats
+            .filter(|(id, time)| **id != metrics.id && time.is_some_and(|t| t.elapsed() < lease))
+            .filter_map(|(id, _)| Some((*id, metrics.replication.as_ref()?.get(id)?.index())))
+            .collect()
+    }
+
+    /// Hands the leadership of `term` to `target_id`, or to the most up-to-date voter. Returns
+    /// whether that node then leads. Writes are not interrupted unless a voter is ready to lead.
+    pub(crate) async fn transfer_leadership(&self, term: u64, target_id: Option<NodeId>) -> bool {
+        let view = self.get_view();
+        let mut candidates: Vec<_> = self.list_responsive_members().into_iter().collect();
+        candidates.retain(|(id, _)| {
+            view.voter_sets.iter().all(|voters| voters.contains(id))
+                && target_id.is_none_or(|target_id| target_id == *id)
+        });
+        candidates.sort_by_key(|(_, log_index)| std::cmp::Reverse(*log_index));
+        for (id, _) in candidates {
+            let applied_index = self.get_applied().index;
+            let is_ready = self.describe_peer(&view.members[&id].address).await.is_ok_and(|peer| {
+                peer.may_campaign
+                    && peer.member.is_voting
+                    && peer.last_log_id.index() >= Some(applied_index)
+            });
+            if is_ready && let Ok(raft) = self.get_leading_raft(term) {
+                drop(raft.trigger().transfer_leader(id).await);
+                let elected =
+                    self.wait_for_view(|view| view.term > term && view.leader_id.is_some());
+                let view = timeout(self.shared.config.raft.election_timeout * 2, elected).await;
+                return view.is_ok_and(|view| view.leader_id == Some(id));
+            }
+        }
+        false
+    }
+}

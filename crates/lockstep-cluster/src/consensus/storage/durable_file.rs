@@ -1,0 +1,183 @@
+//! Asynchronous access to a [`RecordFile`] that outlasts disk faults.
+//!
+//! Both stores hold their whole content in memory. A failed write is therefore retried until it
+//! succeeds, and a file that is found corrupt is rewritten from memory. To Raft, a full disk is
+//! only a slow disk.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_runtime::{OpenMode, Priority, Runtime};
+use lockstep_tasks::RecordChange;
+use parking_lot::Mutex;
+
+use super::record_file::{RecordFile, Records, StoreError};
+use crate::{ClusterConfig, StartError};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const RESERVE_FILE: &str = "raft/reserve";
+/// The reserve file is created only while this multiple of its size is free.
+const RESERVE_HEADROOM_FACTOR: u64 = 4;
+
+pub struct DurableFile {
+    runtime: Runtime,
+    path: PathBuf,
+    reserve_path: PathBuf,
+    /// `None` once closed.
+    file: Arc<Mutex<Option<RecordFile>>>,
+    error: Mutex<Option<String>>,
+}
+
+impl DurableFile {
+    pub fn new(config: &ClusterConfig, runtime: &Runtime, relative_path: &str) -> Self {
+        let path = config.data_directory.join(relative_path);
+        let file =
+            RecordFile::new(runtime.disk.clone(), path.clone(), config.raft.store_cache_bytes);
+        Self {
+            runtime: runtime.clone(),
+            path,
+            reserve_path: config.data_directory.join(RESERVE_FILE),
+            file: Arc::new(Mutex::new(Some(file))),
+            error: Mutex::default(),
+        }
+    }
+
+    /// Returns the error on which a write is being retried.
+    pub fn get_error(&self) -> Option<String> {
+        self.error.lock().clone()
+    }
+
+    /// Runs `operation` once, outside the async executor.
+    pub async fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut RecordFile) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let (file, disk) = (self.file.clone(), self.runtime.disk.clone());
+        let reserve_path = self.reserve_path.clone();
+        let job = move || {
+            let result = match file.lock().as_mut() {
+                Some(file) => operation(file),
+                None => Err(io::Error::other("the store is closed").into()),
+            };
+            if result.as_ref().is_err_and(is_disk_full) {
+                disk.remove_file_if_present(&reserve_path)?;
+            }
+            result
+        };
+        self.runtime.run_blocking(Priority::Foreground, job).await
+    }
+
+    /// Reads and decodes the file at startup. A corrupt file is quarantined and read as empty.
+    /// Also returns whether a quarantined file exists.
+    pub async fn load_content<T: Send + 'static>(
+        &self,
+        decode: impl Fn(&Records) -> Result<T, StoreError> + Copy + Send + 'static,
+    ) -> Result<(T, bool), StartError> {
+        loop {
+            let path = self.path.clone();
+            let operation = move |file: &mut RecordFile| {
+                let content = match file.read_records().and_then(|records| decode(&records)) {
+                    Err(error @ StoreError::Corrupt(_)) => {
+                        tracing::error!(path = %path.display(), %error, "quarantining a store");
+                        file.quarantine_file()?;
+                        decode(&file.read_records()?)
+                    }
+                    result => result,
+                };
+                Ok((content?, file.has_quarantined_file()))
+            };
+            match self.run_operation(operation).await {
+                Err(error) if is_disk_full(&error) => self.wait_for_retry(error).await,
+                result => {
+                    self.clear_error();
+                    return result
+                        .map_err(|source| StartError::Store { path: self.path.clone(), source });
+                }
+            }
+        }
+    }
+
+    /// Returns once `changes` are durable. `dump_records` returns the current content in memory,
+    /// which includes `changes`.
+    pub async fn commit_changes<F: Future<Output = Records>>(
+        &self,
+        changes: Vec<RecordChange>,
+        dump_records: impl FnOnce() -> F,
+    ) {
+        let changes = Arc::new(changes);
+        loop {
+            let changes = changes.clone();
+            match self.run_operation(move |file| file.commit_changes(&changes)).await {
+                Ok(()) => return self.clear_error(),
+                Err(StoreError::Io(error)) if error.kind() != io::ErrorKind::NotFound => {
+                    self.wait_for_retry(error.into()).await;
+                }
+                Err(error) => {
+                    let path = self.path.display();
+                    tracing::error!(%path, %error, "rewriting a store from memory");
+                    return self.replace_records(dump_records().await).await;
+                }
+            }
+        }
+    }
+
+    /// Returns once the file durably holds only `records`.
+    pub async fn replace_records(&self, records: Records) {
+        loop {
+            let records = records.clone();
+            match self.run_operation(move |file| file.replace_records(&records)).await {
+                Ok(()) => return self.clear_error(),
+                Err(error) => self.wait_for_retry(error).await,
+            }
+        }
+    }
+
+    /// Waits for the operation in progress and refuses later ones.
+    pub async fn close(&self) {
+        let file = self.file.clone();
+        let job = move || file.lock().take().map(|mut file| file.close_database());
+        self.runtime.run_blocking(Priority::Foreground, job).await;
+    }
+
+    async fn wait_for_retry(&self, error: StoreError) {
+        let message = format!("cannot write {}: {error}", self.path.display());
+        let is_repeated = self.error.lock().replace(message.clone()).is_some();
+        if is_repeated {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        } else {
+            tracing::error!("{message}; retrying");
+        }
+    }
+
+    fn clear_error(&self) {
+        if self.error.lock().take().is_some() {
+            tracing::info!(path = %self.path.display(), "the store is writable again");
+        }
+    }
+}
+
+fn is_disk_full(error: &StoreError) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error, StoreError::Io(error)
+        if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge))
+}
+
+/// Creates the reserve file if it is missing and there is room. Freeing disk space takes writes to
+/// both stores, for which deleting this file makes room.
+pub async fn restore_reserve_file(config: &ClusterConfig, runtime: &Runtime) -> io::Result<()> {
+    let (disk, directory) = (runtime.disk.clone(), config.data_directory.clone());
+    let size_bytes = config.raft.reserve_file_bytes;
+    let job = move || {
+        let available_bytes = disk.get_space(&directory)?.available_bytes;
+        if available_bytes >= RESERVE_HEADROOM_FACTOR * size_bytes as u64 {
+            let file = disk.open_file(&directory.join(RESERVE_FILE), OpenMode::OpenOrCreate)?;
+            if file.get_size()? < size_bytes as u64 {
+                file.write_all_at(0, &vec![0; size_bytes])?;
+            }
+        }
+        Ok(())
+    };
+    runtime.run_blocking(Priority::Background, job).await
+}

@@ -1,0 +1,158 @@
+//! openraft's log storage: reads come from memory, and one writer task commits changes in groups.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use super::durable_file::DurableFile;
+use super::log::{Identity, Log};
+use crate::consensus::types::{Entry, LogId, RaftTypes, Vote};
+
+type SyncCallback = Box<dyn FnOnce() + Send>;
+
+pub struct LogStore {
+    pub(super) file: DurableFile,
+    log: Mutex<Log>,
+    /// Each runs once all changes that preceded it are durable.
+    callbacks: Mutex<Vec<SyncCallback>>,
+    commit_requested: Notify,
+}
+
+impl LogStore {
+    pub(super) fn new(file: DurableFile, log: Log) -> Arc<Self> {
+        let (callbacks, commit_requested) = Default::default();
+        Arc::new(Self { file, log: Mutex::new(log), callbacks, commit_requested })
+    }
+
+    pub fn read_log<T>(&self, reader: impl FnOnce(&Log) -> T) -> T {
+        reader(&self.log.lock())
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.read_log(|log| log.header.identity.clone())
+    }
+
+    /// Applies `update` atomically, and waits until the whole log is durable.
+    pub async fn update_log(&self, update: impl FnOnce(&mut Log)) {
+        update(&mut self.log.lock());
+        self.sync_log().await;
+    }
+
+    pub async fn sync_log(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.request_commit(Box::new(move || sender.send(()).unwrap_or_default()));
+        if receiver.await.is_err() {
+            // The writer was stopped by a shutdown, so the change must not be reported as durable.
+            std::future::pending().await
+        }
+    }
+
+    pub(super) async fn run_writer(&self) {
+        loop {
+            self.commit_requested.notified().await;
+            let callbacks = std::mem::take(&mut *self.callbacks.lock());
+            self.commit_changes().await;
+            callbacks.into_iter().for_each(|callback| callback());
+            if self.read_log(Log::has_pending_deletions) {
+                self.commit_requested.notify_one();
+            }
+        }
+    }
+
+    /// Calls must not overlap.
+    pub(super) async fn commit_changes(&self) {
+        let changes = self.log.lock().take_changes();
+        self.file.commit_changes(changes, || async { self.log.lock().take_all_records() }).await;
+    }
+
+    fn request_commit(&self, callback: SyncCallback) {
+        let mut callbacks = self.callbacks.lock();
+        if callbacks.is_empty() {
+            self.commit_requested.notify_one();
+        }
+        callbacks.push(callback);
+    }
+}
+
+impl RaftLogReader<RaftTypes> for Arc<LogStore> {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let start = match range.start_bound() {
+            Bound::Included(index) => *index,
+            Bound::Excluded(index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(index) => index.saturating_add(1),
+            Bound::Excluded(index) => *index,
+            Bound::Unbounded => u64::MAX,
+        };
+        Ok(self.read_log(|log| log.read_entries(start..end).collect()))
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.read_log(|log| log.header.vote))
+    }
+}
+
+impl RaftLogStorage<RaftTypes> for Arc<LogStore> {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<RaftTypes>> {
+        Ok(self.read_log(|log| LogState {
+            last_purged_log_id: log.header.purged,
+            last_log_id: log.get_last_log_id(),
+        }))
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.update_log(|log| log.header.vote = Some(*vote)).await;
+        Ok(())
+    }
+
+    /// The value is stored with the next commit. An older value only shortens the replay at startup.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.log.lock().header.committed = committed;
+        Ok(())
+    }
+
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        Ok(self.read_log(|log| log.header.committed))
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<RaftTypes>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let mut log = self.log.lock();
+        entries.into_iter().try_for_each(|entry| log.append_entry(&entry))?;
+        drop(log);
+        self.request_commit(Box::new(move || callback.io_completed(Ok(()))));
+        Ok(())
+    }
+
+    /// Becomes durable together with the next append or vote.
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.log.lock().truncate_from(last_log_id.next_index());
+        Ok(())
+    }
+
+    /// Does not wait for the disk, because openraft sends no heartbeat until this returns.
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.log.lock().purge_through(log_id);
+        self.commit_requested.notify_one();
+        Ok(())
+    }
+}

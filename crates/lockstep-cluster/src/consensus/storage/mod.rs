@@ -1,0 +1,233 @@
+//! The two durable stores of a node: the Raft log in `raft/` and the task state in `tasks/`.
+
+mod durable_file;
+mod log;
+mod log_store;
+mod record_file;
+mod state_store;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use durable_file::{DurableFile, restore_reserve_file};
+use lockstep_runtime::Runtime;
+use lockstep_tasks::TaskState;
+use lockstep_types::NodeId;
+pub use log::Identity;
+use log::Log;
+use log_store::LogStore;
+use openraft::{EntryPayload, LogIdOptionExt};
+pub use record_file::{Records, StoreError};
+use state_store::{AppliedState, StateStore};
+pub use state_store::{Snapshot, SnapshotData, StateMachine};
+
+use super::Member;
+use super::types::{Entry, LogId, Membership, Vote, build_log_id};
+use crate::{ClusterConfig, StartError};
+
+const LOG_FILE: &str = "raft/log.redb";
+const STATE_FILE: &str = "tasks/state.redb";
+const RESERVE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// No node has this id, so a vote for it grants nothing and excludes every other vote in its term.
+const ABSTENTION_ID: NodeId = 0;
+
+fn encode_value(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("postcard supports every stored type")
+}
+
+pub fn generate_node_id(runtime: &Runtime) -> NodeId {
+    runtime.random.generate_u64().max(ABSTENTION_ID + 1)
+}
+
+/// Makes the node refuse votes up to `term`, and leaders below it.
+pub fn raise_term(log: &mut Log, term: u64) {
+    if log.header.vote.map_or(0, |vote| vote.leader_id.term) < term {
+        log.header.vote = Some(Vote::new(term, ABSTENTION_ID));
+    }
+}
+
+#[derive(Clone)]
+pub struct Stores {
+    pub log: Arc<LogStore>,
+    pub state: Arc<StateStore>,
+    /// Whether this process generated the node's id, which therefore has never voted.
+    pub has_new_identity: bool,
+}
+
+impl Stores {
+    /// Opens both stores and makes them consistent with each other. A node whose log is missing or
+    /// unusable gets a new id (I11). `has_other_data` tells whether payloads or indexes exist.
+    pub async fn open(
+        config: &ClusterConfig,
+        runtime: &Runtime,
+        has_other_data: bool,
+    ) -> Result<Self, StartError> {
+        let state_file = DurableFile::new(config, runtime, STATE_FILE);
+        let (state, has_corrupt_state) =
+            state_file.load_content(AppliedState::from_records).await?;
+        let (applied, cluster_id) = (state.header.meta.last_log_id, state.header.cluster_id);
+
+        let decode_log = move |records: &Records| match Log::from_records(records)? {
+            Some(log) if log.header.purged.next_index() > applied.next_index() => {
+                Err(StoreError::Corrupt("it has purged entries that the task store lacks".into()))
+            }
+            Some(log) if cluster_id.is_some() && log.header.identity.cluster_id != cluster_id => {
+                Err(StoreError::Corrupt("its cluster id differs from the task store's".into()))
+            }
+            log => Ok(log),
+        };
+        let log_file = DurableFile::new(config, runtime, LOG_FILE);
+        let (log, has_corrupt_log) = log_file.load_content(decode_log).await?;
+        let has_new_identity = log.is_none();
+        let mut log = log.unwrap_or_default();
+        if has_new_identity {
+            log.header.identity = Identity {
+                name: config.name.clone(),
+                node_id: generate_node_id(runtime),
+                cluster_id,
+                has_earlier_data: has_other_data || has_corrupt_state || has_corrupt_log,
+                is_admitted: false,
+            };
+        } else if log.header.identity.name != config.name {
+            return Err(StartError::Config(format!(
+                "the data directory {} belongs to node `{}`, but `--name` is `{}`",
+                config.data_directory.display(),
+                log.header.identity.name,
+                config.name
+            )));
+        }
+        align_log(&mut log, applied);
+
+        let log = LogStore::new(log_file, log);
+        if has_new_identity {
+            log.commit_changes().await;
+        }
+        let state = StateStore::new(runtime.clone(), state_file, state);
+        Ok(Self { log, state, has_new_identity })
+    }
+
+    /// Persists changes to both stores. Never returns.
+    pub async fn run_writers(&self, config: &ClusterConfig, runtime: &Runtime) {
+        let maintain_reserve_file = async {
+            loop {
+                if let Err(error) = restore_reserve_file(config, runtime).await {
+                    tracing::warn!(%error, "cannot create the reserve file");
+                }
+                tokio::time::sleep(RESERVE_CHECK_INTERVAL).await;
+            }
+        };
+        let write_state = self.state.run_writer(config.raft.state_sync_interval);
+        futures::future::join3(self.log.run_writer(), write_state, maintain_reserve_file).await;
+    }
+
+    /// Returns the error on which a write is being retried.
+    pub fn get_error(&self) -> Option<String> {
+        self.log.file.get_error().or_else(|| self.state.file.get_error())
+    }
+
+    /// Returns the newest entry in the log or in the task state.
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let applied = *self.state.watch_applied().borrow();
+        let applied = (applied.index > 0).then(|| build_log_id(applied.term, applied.index));
+        self.log.read_log(Log::get_last_log_id).max(applied)
+    }
+
+    /// Returns the newest membership in the log or in the task state.
+    pub fn find_last_membership(&self) -> Membership {
+        let meta = self.state.read_state(|state| state.header.meta.clone());
+        self.find_logged_membership(meta.last_log_id.next_index()..u64::MAX)
+            .unwrap_or_else(|| meta.last_membership.membership().clone())
+    }
+
+    /// Returns the last membership among the log entries in `indexes`.
+    pub fn find_logged_membership(&self, indexes: std::ops::Range<u64>) -> Option<Membership> {
+        self.log.read_log(|log| {
+            log.read_entries(indexes).rev().find_map(|entry| match entry.payload {
+                EntryPayload::Membership(membership) => Some(membership),
+                _ => None,
+            })
+        })
+    }
+
+    pub async fn remove_quarantined_files(&self) {
+        for file in [&self.log.file, &self.state.file] {
+            if let Err(error) = file.run_operation(|file| file.remove_quarantined_file()).await {
+                tracing::warn!(%error, "cannot remove a quarantined store");
+            }
+        }
+    }
+
+    pub async fn close(&self) {
+        self.log.file.close().await;
+        self.state.file.close().await;
+    }
+}
+
+/// Makes the log continue from `applied`. A crash between a snapshot installation and its purge
+/// leaves a log that ends earlier or conflicts, and openraft 0.10.2 would keep the conflicting tail.
+fn align_log(log: &mut Log, applied: Option<LogId>) {
+    if let Some(applied) = applied {
+        if !log.contains_log_id(applied) {
+            log.truncate_from(0);
+            log.purge_through(applied);
+        }
+        raise_term(log, applied.leader_id.term);
+    }
+    log.header.committed = log.header.committed.filter(|log_id| log.contains_log_id(*log_id));
+}
+
+/// Returns the task state of a stopped node after its whole log, for disaster recovery. That
+/// includes entries which the node does not know to be committed: they may have been acknowledged.
+pub async fn load_task_state(
+    config: &ClusterConfig,
+    runtime: &Runtime,
+) -> Result<TaskState, StartError> {
+    let state_file = DurableFile::new(config, runtime, STATE_FILE);
+    let (mut state, _) = state_file.load_content(AppliedState::from_records).await?;
+    state_file.close().await;
+    let log_file = DurableFile::new(config, runtime, LOG_FILE);
+    let mut log = log_file.load_content(Log::from_records).await?.0.unwrap_or_default();
+    log_file.close().await;
+    let applied = state.header.meta.last_log_id;
+    if log.header.purged.next_index() > applied.next_index() {
+        let source = StoreError::Corrupt("it lacks entries that the log has purged".into());
+        return Err(StartError::Store { path: config.data_directory.join(STATE_FILE), source });
+    }
+    align_log(&mut log, applied);
+    for entry in log.read_entries(applied.next_index()..u64::MAX) {
+        state.apply_entry(entry);
+    }
+    Ok(state.tasks)
+}
+
+/// Replaces the stores of a stopped node, so that it starts as the only voter of a new cluster
+/// whose state is `tasks`. The new log continues after every position that `tasks` refers to.
+pub async fn found_cluster(config: &ClusterConfig, runtime: &Runtime, tasks: TaskState) {
+    let identity = Identity {
+        name: config.name.clone(),
+        node_id: generate_node_id(runtime),
+        cluster_id: Some(runtime.random.generate_u128()),
+        has_earlier_data: true,
+        is_admitted: true,
+    };
+    let members = BTreeMap::from([(identity.node_id, Member::from_config(config))]);
+    let membership = Membership::new(vec![BTreeSet::from([identity.node_id])], members)
+        .expect("the voter is a member");
+    let last_position = tasks.get_last_referenced_position();
+    let log_id = build_log_id(last_position.term + 1, last_position.index + 1);
+    let mut state = AppliedState { tasks, ..Default::default() };
+    state.header.cluster_id = identity.cluster_id;
+    state.apply_entry(Entry { log_id, payload: EntryPayload::Membership(membership) });
+    let mut log = Log::default();
+    log.header.identity = identity;
+    align_log(&mut log, Some(log_id));
+    for (path, records) in [(STATE_FILE, state.to_records()), (LOG_FILE, log.take_all_records())] {
+        let file = DurableFile::new(config, runtime, path);
+        file.replace_records(records).await;
+        file.close().await;
+    }
+}

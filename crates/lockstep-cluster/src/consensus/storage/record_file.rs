@@ -1,0 +1,318 @@
+//! A redb file of checksummed key-value records. Every method blocks.
+//!
+//! redb verifies its page checksums only when it opens a file. So each value carries a checksum of
+//! its key and content, and a summary record holds the sum of all checksums. A full read thereby
+//! detects an altered, missing or resurrected record.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, io};
+
+use bytes::{BufMut, Bytes};
+use lockstep_runtime::{Disk, DiskFile, OpenMode};
+use lockstep_tasks::RecordChange;
+use lockstep_types::FORMAT_VERSION;
+use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::{Deserialize, Serialize};
+
+use super::encode_value;
+
+const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
+/// Sorts last, so that it shares a page with the newest log entries.
+const SUMMARY_KEY: &[u8] = &[0xff];
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the file is corrupt: {0}")]
+    Corrupt(String),
+    #[error("the file has format version {0}, but this build supports {FORMAT_VERSION}")]
+    FormatVersion(u32),
+}
+
+impl From<postcard::Error> for StoreError {
+    fn from(error: postcard::Error) -> Self {
+        Self::Corrupt(error.to_string())
+    }
+}
+
+fn classify_error(error: impl Into<redb::Error>) -> StoreError {
+    use io::ErrorKind::{InvalidData, InvalidInput, UnexpectedEof};
+    match error.into() {
+        redb::Error::Io(error)
+            if !matches!(error.kind(), InvalidData | InvalidInput | UnexpectedEof) =>
+        {
+            StoreError::Io(error)
+        }
+        error @ redb::Error::PreviousIo => StoreError::Io(io::Error::other(error.to_string())),
+        error => StoreError::Corrupt(error.to_string()),
+    }
+}
+
+/// Key-value records in one buffer, each field prefixed by its length.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Records(pub Bytes);
+
+impl Records {
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut remaining = &self.0[..];
+        let mut read_field = move || {
+            let (length, rest) = remaining.split_first_chunk()?;
+            let (field, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+            remaining = rest;
+            Some(field)
+        };
+        std::iter::from_fn(move || Some((read_field()?, read_field()?)))
+    }
+}
+
+impl FromIterator<RecordChange> for Records {
+    fn from_iter<I: IntoIterator<Item = RecordChange>>(changes: I) -> Self {
+        let mut buffer = Vec::new();
+        for change in changes {
+            if let Some(value) = &change.value {
+                append_record(&mut buffer, &change.key, value);
+            }
+        }
+        Self(buffer.into())
+    }
+}
+
+fn append_record(buffer: &mut Vec<u8>, key: &[u8], value: &[u8]) {
+    for field in [key, value] {
+        buffer.put_u32_le(field.len() as u32);
+        buffer.put_slice(field);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    format_version: u32,
+    checksum_sum: u64,
+}
+
+pub struct RecordFile {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    cache_bytes: usize,
+    /// `None` before the first use and after an error, because redb then refuses all further work.
+    database: Option<Database>,
+}
+
+impl RecordFile {
+    pub fn new(disk: Arc<dyn Disk>, path: PathBuf, cache_bytes: usize) -> Self {
+        Self { disk, path, cache_bytes, database: None }
+    }
+
+    /// Returns all records in key order, verified and durable. Creates a missing file.
+    pub fn read_records(&mut self) -> Result<Records, StoreError> {
+        match self.use_database(read_verified_records) {
+            Err(StoreError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
+                self.replace_records(&Records::default()).map(|()| Records::default())
+            }
+            result => result,
+        }
+    }
+
+    /// Stores `changes` atomically and durably. Repeating a failed call is safe.
+    pub fn commit_changes(&mut self, changes: &[RecordChange]) -> Result<(), StoreError> {
+        let changes = changes.iter().map(|change| (&change.key[..], change.value.as_deref()));
+        self.use_database(|database| write_changes(database, changes))
+    }
+
+    /// Atomically and durably replaces the file with one that holds only `records`.
+    pub fn replace_records(&mut self, records: &Records) -> Result<(), StoreError> {
+        self.close_database();
+        self.disk.create_directory(self.get_directory())?;
+        let temporary_path = self.path.with_added_extension("tmp");
+        self.disk.remove_file_if_present(&temporary_path)?;
+        let database = self.open_database(&temporary_path)?;
+        if let Err(error) = write_changes(&database, records.iter().map(|(k, v)| (k, Some(v)))) {
+            self.disk.remove_file_if_present(&temporary_path)?;
+            return Err(error);
+        }
+        self.disk.rename_file(&temporary_path, &self.path)?;
+        self.disk.sync_directory(self.get_directory())?;
+        self.database = Some(database);
+        Ok(())
+    }
+
+    /// Renames the file to `<path>.corrupt`, where it stays available for manual recovery.
+    pub fn quarantine_file(&mut self) -> Result<(), StoreError> {
+        self.close_database();
+        match self.disk.rename_file(&self.path, &self.get_quarantine_path()) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(self.disk.sync_directory(self.get_directory())?),
+        }
+    }
+
+    pub fn has_quarantined_file(&self) -> bool {
+        self.disk.open_file(&self.get_quarantine_path(), OpenMode::Read).is_ok()
+    }
+
+    pub fn remove_quarantined_file(&self) -> Result<(), StoreError> {
+        Ok(self.disk.remove_file_if_present(&self.get_quarantine_path())?)
+    }
+
+    pub fn close_database(&mut self) {
+        let database = self.database.take();
+        // Closing writes to the file, so it can panic on corrupt pages like any other operation.
+        drop(catch_unwind(AssertUnwindSafe(|| drop(database))));
+    }
+
+    fn get_directory(&self) -> &Path {
+        self.path.parent().expect("a store is inside the data directory")
+    }
+
+    fn get_quarantine_path(&self) -> PathBuf {
+        self.path.with_added_extension("corrupt")
+    }
+
+    fn use_database<T>(
+        &mut self,
+        operation: impl FnOnce(&Database) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            let database = match self.database.take() {
+                Some(database) => database,
+                None => self.open_existing_database()?,
+            };
+            operation(self.database.insert(database))
+        }))
+        .unwrap_or_else(|_| Err(StoreError::Corrupt("redb panicked".to_owned())));
+        if result.is_err() {
+            self.close_database();
+        }
+        result
+    }
+
+    fn open_existing_database(&self) -> Result<Database, StoreError> {
+        if self.disk.open_file(&self.path, OpenMode::Read)?.get_size()? == 0 {
+            return Err(StoreError::Corrupt("its size is 0".to_owned()));
+        }
+        self.disk.sync_directory(self.get_directory())?;
+        self.open_database(&self.path)
+    }
+
+    fn open_database(&self, path: &Path) -> Result<Database, StoreError> {
+        let file = self.disk.open_file(path, OpenMode::OpenOrCreate)?;
+        // openraft counts whatever it reads at startup as durable, even after a process crash.
+        file.sync_data()?;
+        Database::builder()
+            .set_cache_size(self.cache_bytes)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(DiskBackend(file))
+            .map_err(classify_error)
+    }
+}
+
+fn compute_checksum(key: &[u8], value: &[u8]) -> u64 {
+    let key_length = (key.len() as u32).to_le_bytes();
+    let hash = blake3::Hasher::new().update(&key_length).update(key).update(value).finalize();
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+fn add_checksum(key: &[u8], value: &[u8]) -> (u64, Vec<u8>) {
+    let checksum = compute_checksum(key, value);
+    (checksum, [&checksum.to_le_bytes(), value].concat())
+}
+
+fn verify_checksum<'a>(key: &[u8], stored: &'a [u8]) -> Result<(u64, &'a [u8]), StoreError> {
+    stored
+        .split_first_chunk()
+        .map(|(checksum, value)| (u64::from_le_bytes(*checksum), value))
+        .filter(|(checksum, value)| *checksum == compute_checksum(key, value))
+        .ok_or_else(|| StoreError::Corrupt(format!("record {key:02x?} has a wrong checksum")))
+}
+
+fn decode_checksum_sum(stored: &[u8]) -> Result<u64, StoreError> {
+    let summary: Summary = postcard::from_bytes(verify_checksum(SUMMARY_KEY, stored)?.1)?;
+    match summary.format_version {
+        FORMAT_VERSION => Ok(summary.checksum_sum),
+        version => Err(StoreError::FormatVersion(version)),
+    }
+}
+
+fn write_changes<'a>(
+    database: &Database,
+    changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+) -> Result<(), StoreError> {
+    let mut transaction = database.begin_write().map_err(classify_error)?;
+    // With one phase, redb treats a corrupt last commit as incomplete and silently drops it.
+    transaction.set_two_phase_commit(true);
+    let mut table = transaction.open_table(RECORDS).map_err(classify_error)?;
+    let mut checksum_sum = match table.get(SUMMARY_KEY).map_err(classify_error)? {
+        Some(stored) => decode_checksum_sum(stored.value())?,
+        None => 0,
+    };
+    for (key, value) in changes {
+        let previous = match value {
+            Some(value) => {
+                let (checksum, stored) = add_checksum(key, value);
+                checksum_sum = checksum_sum.wrapping_add(checksum);
+                table.insert(key, &stored[..])
+            }
+            None => table.remove(key),
+        };
+        if let Some(previous) = previous.map_err(classify_error)? {
+            checksum_sum = checksum_sum.wrapping_sub(verify_checksum(key, previous.value())?.0);
+        }
+    }
+    let summary = encode_value(&Summary { format_version: FORMAT_VERSION, checksum_sum });
+    table
+        .insert(SUMMARY_KEY, &add_checksum(SUMMARY_KEY, &summary).1[..])
+        .map_err(classify_error)?;
+    drop(table);
+    transaction.commit().map_err(classify_error)
+}
+
+fn read_verified_records(database: &Database) -> Result<Records, StoreError> {
+    let transaction = database.begin_read().map_err(classify_error)?;
+    let table = transaction.open_table(RECORDS).map_err(classify_error)?;
+    let summary = table.get(SUMMARY_KEY).map_err(classify_error)?;
+    let expected_sum = summary.map(|stored| decode_checksum_sum(stored.value())).transpose()?;
+    let mut buffer = Vec::new();
+    let mut checksum_sum = 0u64;
+    for record in table.range(..SUMMARY_KEY).map_err(classify_error)? {
+        let (key, stored) = record.map_err(classify_error)?;
+        let (checksum, value) = verify_checksum(key.value(), stored.value())?;
+        checksum_sum = checksum_sum.wrapping_add(checksum);
+        append_record(&mut buffer, key.value(), value);
+    }
+    if expected_sum != Some(checksum_sum) {
+        return Err(StoreError::Corrupt("its records do not match its summary".to_owned()));
+    }
+    Ok(Records(buffer.into()))
+}
+
+struct DiskBackend(Arc<dyn DiskFile>);
+
+impl fmt::Debug for DiskBackend {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("DiskBackend")
+    }
+}
+
+impl redb::StorageBackend for DiskBackend {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.get_size()?)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.0.read_exact_at(offset, buffer)?)
+    }
+
+    fn set_len(&self, size_bytes: u64) -> Result<(), BackendError> {
+        Ok(self.0.set_size(size_bytes)?)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(self.0.sync_data()?)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
+        Ok(self.0.write_all_at(offset, bytes)?)
+    }
+}

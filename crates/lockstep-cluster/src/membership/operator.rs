@@ -1,0 +1,133 @@
+//! `cluster remove`, `cluster transfer-leader`, and the transfers that a leader starts by itself.
+
+use lockstep_types::{ApiError, ErrorCode};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Node;
+use crate::consensus::MembershipChange;
+use crate::leader_call::{AttemptError, LeaderRequest};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RemoveMember {
+    name: String,
+}
+
+impl LeaderRequest for RemoveMember {
+    type Output = ();
+    const SERVICE: &'static str = "membership.remove";
+
+    async fn execute_request(
+        self,
+        node: &Node,
+        term: u64,
+        deadline: Instant,
+    ) -> Result<(), AttemptError> {
+        let _guard = timeout_at(deadline, node.membership_lock.lock()).await.map_err(|_| {
+            AttemptError::from_transient_cause("another membership change is in progress")
+        })?;
+        node.consensus.confirm_leadership(term).await?;
+        node.end_interrupted_change(term).await?;
+        let view = node.consensus.get_view();
+        let (ids, voters) = (view.find_member_ids(&self.name), &view.voter_sets[0]);
+        let (remaining_voters, learners) = (voters - &ids, &ids - voters);
+        if remaining_voters.is_empty() {
+            let message = format!("`{}` is the only voter, so it cannot be removed.", self.name);
+            return Err(AttemptError::from_bad_request(message));
+        }
+        if remaining_voters != *voters {
+            node.change_voters(term, remaining_voters, false, deadline).await?;
+        }
+        if !learners.is_empty() {
+            node.consensus
+                .change_membership(term, MembershipChange::RemoveLearners(learners))
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct TransferLeadership {
+    target: Option<String>,
+    /// Without a target, the leader of any later term fulfills the request.
+    original_term: u64,
+}
+
+impl LeaderRequest for TransferLeadership {
+    /// The leader's name.
+    type Output = String;
+    const SERVICE: &'static str = "membership.transfer_leadership";
+
+    async fn execute_request(
+        self,
+        node: &Node,
+        term: u64,
+        _deadline: Instant,
+    ) -> Result<String, AttemptError> {
+        let own_name = &node.config.name;
+        if self.target.as_ref().map_or(term > self.original_term, |target| target == own_name) {
+            return Ok(own_name.clone());
+        }
+        let view = node.consensus.get_view();
+        let find_voter = |name: String| {
+            let voter = view.find_member_ids(&name).into_iter().find(|id| view.is_voter(*id));
+            voter.ok_or_else(|| AttemptError::from_bad_request(format!("`{name}` is not a voter.")))
+        };
+        node.consensus.transfer_leadership(term, self.target.map(find_voter).transpose()?).await;
+        // After a transfer, the new leader answers the next attempt.
+        let message = "Leadership was not transferred: no eligible voter is reachable and current.";
+        Err(AttemptError::Retryable(ApiError::new(ErrorCode::ReplicaUnavailable, message)))
+    }
+}
+
+impl Node {
+    /// Removes the member `name` from the cluster (I9).
+    pub async fn remove_member(&self, name: &str) -> Result<(), ApiError> {
+        // The leader accepts an unknown name, because it cannot tell a retry from a mistake.
+        if self.pass_read_barrier().await
+            && self.consensus.get_view().find_member_ids(name).is_empty()
+        {
+            let message = format!("The cluster has no member named `{name}`.");
+            return Err(ApiError::new(ErrorCode::BadRequest, message));
+        }
+        self.call_leader(RemoveMember { name: name.to_owned() }, self.config.membership_timeout)
+            .await
+    }
+
+    /// Moves leadership to `target`, or to the most up-to-date voter. Returns the leader's name.
+    pub async fn transfer_leadership(&self, target: Option<&str>) -> Result<String, ApiError> {
+        let original_term = self.consensus.get_view().term;
+        let request = TransferLeadership { target: target.map(str::to_owned), original_term };
+        self.call_leader(request, self.config.write_timeout).await
+    }
+
+    /// Hands over leadership for good. Gives up after `write_timeout`, or if no voter answers.
+    pub(crate) async fn resign_leadership(&self) {
+        self.consensus.stop_campaigning();
+        let deadline = Instant::now() + self.config.write_timeout;
+        loop {
+            let view = self.consensus.get_view();
+            let responsive = self.consensus.list_responsive_members();
+            if view.get_leading_term().is_none()
+                || !responsive.into_keys().any(|id| view.is_voter(id))
+                || Instant::now() >= deadline
+                || self.consensus.transfer_leadership(view.term, None).await
+            {
+                return;
+            }
+            sleep(self.config.raft.heartbeat_interval).await;
+        }
+    }
+
+    /// Hands over leadership whenever this node cannot write its stores. Never returns.
+    pub(crate) async fn run_disk_watchdog(&self) {
+        loop {
+            let view = self.consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
+            if self.consensus.get_storage_error().is_some() {
+                self.consensus.transfer_leadership(view.term, None).await;
+            }
+            sleep(self.config.maintenance_interval).await;
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The leader's changes to the voter set (I9).
+
+use std::collections::BTreeSet;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lockstep_tasks::Command;
+use lockstep_types::NodeId;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Node;
+use crate::consensus::{ClusterView, ConsensusError, MembershipChange};
+use crate::leader_call::AttemptError;
+
+fn collect_voters(view: &ClusterView) -> BTreeSet<NodeId> {
+    view.voter_sets.iter().flatten().copied().collect()
+}
+
+/// Returns the voters once `node_id` has the role that it asks for and has replaced every other id
+/// of its name.
+fn compute_requested_voters(view: &ClusterView, node_id: NodeId) -> BTreeSet<NodeId> {
+    let member = &view.members[&node_id];
+    let mut voters = &collect_voters(view) - &view.find_member_ids(&member.name);
+    voters.extend(member.is_voting.then_some(node_id));
+    voters
+}
+
+/// Explains why I10 forbids promoting `learner_id`: a set of wiped voters that is smaller than a
+/// majority could found a second cluster.
+pub(super) fn find_growth_blocker(view: &ClusterView, learner_id: NodeId) -> Option<String> {
+    let voters = compute_requested_voters(view, learner_id);
+    if voters.len() <= collect_voters(view).len() {
+        return None;
+    }
+    let members = voters.iter().map(|id| &view.members[id]);
+    let names: BTreeSet<_> = members.clone().map(|member| member.name.clone()).collect();
+    let lists_minority =
+        |peers: &BTreeSet<_>| peers.intersection(&names).count() <= names.len() / 2;
+    let mut unsafe_names: Vec<_> = members
+        .filter(|member| member.founding_peers.as_ref().is_some_and(lists_minority))
+        .map(|member| format!("`{}`", member.name))
+        .collect();
+    unsafe_names.sort();
+    (!unsafe_names.is_empty()).then(|| {
+        format!(
+            "growth to {} voters is refused, because {} could found a second cluster after losing \
+             a disk; restart each with `--join`, or with a majority of the voters in `--peers`",
+            names.len(),
+            unsafe_names.join(", ")
+        )
+    })
+}
+
+impl Node {
+    /// While this node leads, moves the voter set toward what the members ask for. Never returns.
+    pub(crate) async fn run_voter_changes(&self) {
+        loop {
+            let view = self.consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
+            let caught_up_index = self.consensus.get_applied().index;
+            sleep(self.config.maintenance_interval).await;
+            let _guard = self.membership_lock.lock().await;
+            if let Err(error) = self.reconcile_voters(view.term, caught_up_index).await {
+                tracing::debug!(?error, "cannot change the voters");
+            }
+        }
+    }
+
+    async fn reconcile_voters(&self, term: u64, caught_up_index: u64) -> Result<(), AttemptError> {
+        self.end_interrupted_change(term).await?;
+        let view = self.consensus.get_view();
+        let current_voters = collect_voters(&view);
+        let mut members = self.consensus.list_responsive_members();
+        members.retain(|_, log_index| *log_index >= Some(caught_up_index));
+        let ids = members.into_keys().chain([view.node_id]);
+        for id in ids.filter(|id| view.members.contains_key(id)) {
+            let voters = compute_requested_voters(&view, id);
+            if voters == current_voters || voters.is_empty() {
+                continue;
+            }
+            // A replacement improves on a dead id at once. An addition enlarges the majority, so
+            // the node first copies the index.
+            let is_growth = voters.len() > current_voters.len();
+            if is_growth
+                && (find_growth_blocker(&view, id).is_some()
+                    || !self.replica.holds_retained_state(id, caught_up_index).await)
+            {
+                continue;
+            }
+            let deadline = Instant::now() + self.config.raft.call_timeout;
+            return self.change_voters(term, voters, view.is_voter(id), deadline).await;
+        }
+        Ok(())
+    }
+
+    /// Completes a change that has reached its joint configuration, and aborts any other. The
+    /// caller holds `membership_lock`.
+    pub(super) async fn end_interrupted_change(&self, term: u64) -> Result<(), ConsensusError> {
+        let view = self.consensus.get_view();
+        if let [previous, voters] = &view.voter_sets[..] {
+            let is_demotion = previous.difference(voters).all(|id| !view.members[id].is_voting);
+            self.set_voters(term, voters.clone(), is_demotion).await?;
+        }
+        if self.read_state(|state| state.intended_voters().is_some()) {
+            self.consensus.propose(term, Command::PrepareMembership { voters: None }).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes `voters` the voter set, or has no effect if a majority of them is not ready by
+    /// `deadline`. The caller holds `membership_lock`.
+    pub(super) async fn change_voters(
+        &self,
+        term: u64,
+        voters: BTreeSet<NodeId>,
+        keeps_removed_as_learners: bool,
+        deadline: Instant,
+    ) -> Result<(), AttemptError> {
+        // Once the change is prepared, every write needs a majority of `voters` too.
+        let applied_index = self.consensus.confirm_leadership(term).await?;
+        self.wait_for_ready_majority(term, &voters, applied_index, deadline).await?;
+        if !voters.contains(&self.consensus.get_view().node_id) {
+            self.consensus.transfer_leadership(term, None).await;
+            return Err(AttemptError::from_transient_cause("no other voter took over leadership"));
+        }
+        let command = Command::PrepareMembership { voters: Some(voters.clone()) };
+        let prepared = self.consensus.propose(term, command).await?;
+        self.wait_for_ready_majority(term, &voters, prepared.log_index, deadline).await?;
+        Ok(self.set_voters(term, voters, keeps_removed_as_learners).await?)
+    }
+
+    async fn set_voters(
+        &self,
+        term: u64,
+        voters: BTreeSet<NodeId>,
+        keeps_removed_as_learners: bool,
+    ) -> Result<(), ConsensusError> {
+        tracing::info!(?voters, "changing the voters");
+        let change = MembershipChange::SetVoters { voters, keeps_removed_as_learners };
+        self.consensus.change_membership(term, change).await
+    }
+
+    /// Waits until a majority of `voters` has applied `log_index`, and holds a checkpoint at or
+    /// above the retention floor and every retained payload.
+    async fn wait_for_ready_majority(
+        &self,
+        term: u64,
+        voters: &BTreeSet<NodeId>,
+        log_index: u64,
+        deadline: Instant,
+    ) -> Result<(), AttemptError> {
+        let wait_for_voter = |id: NodeId| async move {
+            while !self.replica.holds_retained_state(id, log_index).await {
+                sleep(self.config.raft.heartbeat_interval).await;
+            }
+        };
+        let waits: FuturesUnordered<_> = voters.iter().copied().map(wait_for_voter).collect();
+        let majority = waits.take(voters.len() / 2 + 1).count();
+        match timeout_at(deadline, self.consensus.run_while_leading(term, majority)).await {
+            Ok(Some(_)) => Ok(()),
+            Ok(None) => Err(ConsensusError::NotLeader.into()),
+            Err(_) => Err(AttemptError::from_transient_cause(
+                "too few of the resulting voters are reachable and hold the retained data",
+            )),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::Member;
+
+    /// Returns the founders `a`, `b` and `c` followed by joined members, with ids from 0.
+    fn build_view(joined_names: &[&str], voter_count: u64) -> ClusterView {
+        let founders = ["a", "b", "c"];
+        let members = (0..).zip(founders.iter().chain(joined_names)).map(|(id, name)| {
+            let founding_peers = founders.contains(name).then(|| founders.map(String::from).into());
+            let name = (*name).to_owned();
+            (id, Member { name, is_voting: true, founding_peers, ..Default::default() })
+        });
+        let voter_sets = vec![(0..voter_count).collect()];
+        ClusterView { members: members.collect(), voter_sets, ..Default::default() }
+    }
+
+    #[test]
+    fn growth_stops_when_the_founders_are_no_majority() {
+        assert_eq!(find_growth_blocker(&build_view(&["d", "e"], 4), 4), None);
+        let blocker = find_growth_blocker(&build_view(&["d", "e", "f"], 5), 5).unwrap();
+        assert!(blocker.contains("6 voters") && blocker.contains("`a`, `b`, `c`"), "{blocker}");
+    }
+
+    #[test]
+    fn new_id_replaces_the_voter_of_its_name() {
+        let view = build_view(&["b"], 3);
+        assert_eq!(compute_requested_voters(&view, 3), BTreeSet::from([0, 2, 3]));
+        assert_eq!(find_growth_blocker(&view, 3), None);
+    }
+}
