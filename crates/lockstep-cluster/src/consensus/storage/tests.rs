@@ -1,1 +1,178 @@
-//! Tests of both stores.
+//! Tests of both stores on a real file system.
+
+use std::fs;
+use std::net::TcpListener;
+
+use lockstep_runtime::system::{SystemDisk, create_runtime};
+use lockstep_tasks::RecordChange;
+use openraft::StorageError;
+use openraft::storage::RaftStateMachine;
+use openraft::testing::log::{StoreBuilder, Suite};
+use proptest::prelude::*;
+use tempfile::TempDir;
+use tokio::task::JoinSet;
+
+use super::record_file::RecordFile;
+use super::*;
+use crate::consensus::types::RaftTypes;
+
+struct Fixture {
+    stores: Stores,
+    writers: JoinSet<()>,
+    directory: TempDir,
+}
+
+fn build_environment(directory: &TempDir) -> (ClusterConfig, Runtime) {
+    let peers = BTreeMap::from([("n1".to_owned(), "127.0.0.1:0".to_owned())]);
+    let mut config = ClusterConfig::new("n1".to_owned(), directory.path().to_owned(), peers);
+    config.raft.reserve_file_bytes = 0;
+    config.raft.state_sync_interval = Duration::from_secs(3600);
+    (config, create_runtime(TcpListener::bind("127.0.0.1:0").unwrap(), None).unwrap())
+}
+
+fn build_entry(term: u64, index: u64) -> Entry {
+    Entry { log_id: build_log_id(term, index), payload: EntryPayload::Blank }
+}
+
+fn list_log_ids(log: &Log) -> Vec<LogId> {
+    log.read_entries(0..u64::MAX).map(|entry| entry.log_id).collect()
+}
+
+impl Fixture {
+    async fn open(directory: TempDir) -> Self {
+        let (config, runtime) = build_environment(&directory);
+        let stores = Stores::open(&config, &runtime, false).await.unwrap();
+        let (mut writers, written_stores) = (JoinSet::new(), stores.clone());
+        writers.spawn(async move { written_stores.run_writers(&config, &runtime).await });
+        Self { stores, writers, directory }
+    }
+
+    /// Logs entries 0 to 7 of term 1, and syncs a task state that has applied `applied`.
+    async fn create_with_history(applied: Entry) -> Self {
+        let fixture = Self::open(TempDir::new().unwrap()).await;
+        let Stores { log, state, .. } = &fixture.stores;
+        log.update_log(|log| (0..8).for_each(|i| log.append_entry(&build_entry(1, i)).unwrap()))
+            .await;
+        let entries = futures::stream::iter([Ok((applied, None))]);
+        state.acquire_state_machine(None).await.apply(entries).await.unwrap();
+        state.sync_state().await;
+        fixture
+    }
+
+    async fn close(mut self) -> TempDir {
+        self.writers.shutdown().await;
+        self.stores.close().await;
+        self.directory
+    }
+}
+
+struct FixtureBuilder;
+
+impl StoreBuilder<RaftTypes, Arc<LogStore>, StateMachine, Fixture> for FixtureBuilder {
+    async fn build(
+        &self,
+    ) -> Result<(Fixture, Arc<LogStore>, StateMachine), StorageError<RaftTypes>> {
+        let fixture = Fixture::open(TempDir::new().unwrap()).await;
+        let log = fixture.stores.log.clone();
+        let state_machine = fixture.stores.state.acquire_state_machine(None).await;
+        Ok((fixture, log, state_machine))
+    }
+}
+
+#[tokio::test]
+async fn stores_pass_the_openraft_suite() {
+    Suite::test_all(FixtureBuilder).await.unwrap();
+}
+
+#[tokio::test]
+async fn restart_keeps_the_identity_and_a_matching_log() {
+    let fixture = Fixture::create_with_history(build_entry(1, 5)).await;
+    let identity = fixture.stores.log.get_identity();
+    let fixture = Fixture::open(fixture.close().await).await;
+    assert_eq!(fixture.stores.log.get_identity(), identity);
+    assert_eq!(fixture.stores.log.read_log(list_log_ids).len(), 8);
+}
+
+#[tokio::test]
+async fn restart_drops_a_log_that_conflicts_with_an_installed_snapshot() {
+    let fixture = Fixture::create_with_history(build_entry(2, 5)).await;
+    let fixture = Fixture::open(fixture.close().await).await;
+    assert_eq!(fixture.stores.log.read_log(list_log_ids), []);
+    assert_eq!(fixture.stores.log.read_log(|log| log.header.purged), Some(build_log_id(2, 5)));
+}
+
+#[tokio::test]
+async fn losing_the_task_store_after_a_purge_changes_the_node_id() {
+    let fixture = Fixture::create_with_history(build_entry(1, 5)).await;
+    fixture.stores.log.update_log(|log| log.purge_through(build_log_id(1, 3))).await;
+    let previous_id = fixture.stores.log.get_identity().node_id;
+    let directory = fixture.close().await;
+    fs::remove_file(directory.path().join(STATE_FILE)).unwrap();
+    let fixture = Fixture::open(directory).await;
+    let identity = fixture.stores.log.get_identity();
+    assert!(identity.node_id != previous_id && identity.has_earlier_data);
+    assert_eq!(fixture.stores.get_last_log_id(), None);
+}
+
+#[test]
+fn flipped_bit_is_detected_or_changes_no_record() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("records.redb");
+    let open_file = || RecordFile::new(Arc::new(SystemDisk), path.clone(), 1 << 20);
+    let mut file = open_file();
+    file.read_records().unwrap();
+    for key in 0..40u8 {
+        file.commit_changes(&[RecordChange { key: vec![key], value: Some(vec![key; 200]) }])
+            .unwrap();
+    }
+    let expected = file.read_records().unwrap();
+    let crashed_image = fs::read(&path).unwrap();
+    drop(file);
+    for image in [crashed_image, fs::read(&path).unwrap()] {
+        let used_offsets = (512..image.len()).step_by(997).filter(|offset| image[*offset] != 0);
+        let mut detection_count = 0;
+        for offset in (0..320).step_by(3).chain(used_offsets) {
+            let mut corrupt_image = image.clone();
+            corrupt_image[offset] ^= 1 << (offset % 8);
+            fs::write(&path, corrupt_image).unwrap();
+            match open_file().read_records() {
+                Ok(records) => assert!(records == expected, "undetected flip at offset {offset}"),
+                Err(StoreError::Corrupt(_)) => detection_count += 1,
+                Err(error) => {
+                    panic!("the flip at offset {offset} is not reported as corrupt: {error}")
+                }
+            }
+        }
+        assert!(detection_count > 0);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 64,
+        rng_seed: prop::test_runner::RngSeed::Fixed(1),
+        ..Default::default()
+    })]
+
+    #[test]
+    fn committed_changes_reproduce_the_log(
+        operations in prop::collection::vec((0..4u8, prop_oneof![0..4u64, 0..3000u64]), 1..40),
+    ) {
+        let mut log = Log::default();
+        let mut file = BTreeMap::new();
+        for (term, (kind, count)) in (1..).zip(operations) {
+            let (start, end) = (log.header.purged.next_index(), log.get_last_log_id().next_index());
+            match kind {
+                0 => (end..end + count).try_for_each(|i| log.append_entry(&build_entry(term, i)))?,
+                1 => log.truncate_from(end.saturating_sub(count).max(start)),
+                2 => log.purge_through(build_log_id(term, start + count)),
+                _ => {
+                    file.extend(log.take_changes().into_iter().map(|c| (c.key.clone(), c)));
+                    let stored = Log::from_records(&file.values().cloned().collect())?.unwrap();
+                    prop_assert_eq!(list_log_ids(&stored), list_log_ids(&log));
+                    prop_assert_eq!(stored.get_last_log_id(), log.get_last_log_id());
+                }
+            }
+        }
+    }
+}
