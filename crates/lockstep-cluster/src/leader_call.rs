@@ -22,6 +22,8 @@ const ATTEMPT_IDS_PER_GENERATION: usize = 50_000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum AttemptError {
+    /// The attempt had no effect, because the node has lost its term or its majority.
+    NotLeader,
     /// The attempt had no effect, and another may succeed. Holds the answer if none does.
     Retryable(ApiError),
     /// The attempt had no effect, and the request is refused.
@@ -44,7 +46,7 @@ impl AttemptError {
 impl From<ConsensusError> for AttemptError {
     fn from(error: ConsensusError) -> Self {
         match error {
-            ConsensusError::NotLeader => Self::from_transient_cause("the leader lost its majority"),
+            ConsensusError::NotLeader => Self::NotLeader,
             ConsensusError::OutcomeUnknown => Self::OutcomeUnknown,
         }
     }
@@ -142,7 +144,10 @@ impl Node {
             let view = self.consensus.wait_for_view(|view| view.get_leader().is_some());
             let Ok(view) = timeout_at(deadline, view).await else { break };
             let started_at = Instant::now();
-            match self.send_attempt(request.clone(), &view, deadline).await {
+            let result = self.send_attempt(request.clone(), &view, deadline).await;
+            let was_interrupted =
+                matches!(result, Err(AttemptError::NotLeader | AttemptError::OutcomeUnknown));
+            match result {
                 Ok(output) => return Ok(output),
                 Err(AttemptError::Rejected(error)) => return Err(error),
                 Err(AttemptError::Refused(error)) => {
@@ -152,14 +157,17 @@ impl Node {
                     }
                 }
                 Err(AttemptError::Retryable(error)) => last_error = Some(error),
+                Err(AttemptError::NotLeader) => last_error = None,
                 Err(AttemptError::OutcomeUnknown) => may_have_effect = true,
             }
             // A bulk task that loses its leader during preparation has used up its deadline.
-            let is_bulk = request.estimate_extra_duration(&self.config) >= retry_timeout;
-            let was_long = started_at.elapsed() >= retry_timeout / 2;
-            if is_bulk && was_long && may_have_effect && extension_count < MAX_DEADLINE_EXTENSIONS {
+            if was_interrupted
+                && started_at.elapsed() >= retry_timeout / 2
+                && self.consensus.get_leaderless_duration() < self.config.raft.election_timeout
+                && extension_count < MAX_DEADLINE_EXTENSIONS
+            {
                 extension_count += 1;
-                deadline = Instant::now() + retry_timeout;
+                deadline = deadline.max(Instant::now() + self.config.write_timeout / 2);
             }
             let new_term = self.consensus.wait_for_view(|current| current.term != view.term);
             drop(timeout(self.config.raft.heartbeat_interval, new_term).await);
@@ -171,7 +179,8 @@ impl Node {
                  time. Retry it with the same `Idempotency-Key`.",
             )
         } else {
-            last_error.unwrap_or_else(|| build_no_quorum_error("this node knows no leader"))
+            last_error
+                .unwrap_or_else(|| build_no_quorum_error("no leader with a majority is reachable"))
         })
     }
 
