@@ -94,6 +94,9 @@ pub struct RaftConfig {
     /// Time without a heartbeat after which a follower campaigns. If the leader's host refuses
     /// connections, the follower campaigns after `leader_lease` instead.
     pub election_timeout: Duration,
+    /// A leader that needs longer than this to reach a majority looks for a much faster voter, and
+    /// hands over leadership to it.
+    pub slow_leader_round_trip: Duration,
     /// Timeout of one Raft message.
     pub call_timeout: Duration,
     /// How long a starting node waits for its peers before it trusts its own disk (I12).
@@ -114,6 +117,7 @@ impl Default for RaftConfig {
             heartbeat_interval: Duration::from_millis(50),
             leader_lease: Duration::from_millis(250),
             election_timeout: Duration::from_millis(650),
+            slow_leader_round_trip: Duration::from_millis(15),
             call_timeout: Duration::from_secs(2),
             vote_floor_timeout: Duration::from_secs(3),
             state_sync_interval: Duration::from_secs(1),

@@ -103,7 +103,7 @@ impl Node {
         node.spawn_task(async |node| node.run_admission_requests().await);
         node.spawn_task(async |node| node.run_member_probes().await);
         node.spawn_task(async |node| node.run_voter_changes().await);
-        node.spawn_task(async |node| node.run_disk_watchdog().await);
+        node.spawn_task(async |node| node.run_leader_watchdog().await);
         Ok(node)
     }
 

@@ -80,6 +80,11 @@ impl ClusterView {
         self.get_leading_term() == Some(term) && self.leader_id == Some(self.node_id)
     }
 
+    pub(crate) fn list_other_voters(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        let members = self.members.iter().map(|(id, member)| (*id, member));
+        members.filter(|(id, _)| *id != self.node_id && self.is_voter(*id))
+    }
+
     pub(crate) fn find_member_ids(&self, name: &str) -> BTreeSet<NodeId> {
         self.members.iter().filter(|(_, member)| member.name == name).map(|(id, _)| *id).collect()
     }

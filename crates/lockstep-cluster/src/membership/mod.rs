@@ -5,6 +5,7 @@
 //! is completed or aborted by the next leader.
 
 mod admission;
+mod handover;
 mod operator;
 mod voters;
 
@@ -15,6 +16,7 @@ use crate::Node;
 impl Node {
     pub(crate) fn register_membership_services(self: &Arc<Self>) {
         self.register_admission_service();
+        self.register_round_trip_service();
         self.register_leader_service::<operator::RemoveMember>();
         self.register_leader_service::<operator::TransferLeadership>();
     }

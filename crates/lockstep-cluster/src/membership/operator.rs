@@ -1,8 +1,8 @@
-//! `cluster remove`, `cluster transfer-leader`, and the transfers that a leader starts by itself.
+//! `cluster remove` and `cluster transfer-leader`.
 
 use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Node;
 use crate::consensus::MembershipChange;
@@ -100,34 +100,5 @@ impl Node {
         let original_term = self.consensus.get_view().term;
         let request = TransferLeadership { target: target.map(str::to_owned), original_term };
         self.call_leader(request, self.config.write_timeout).await
-    }
-
-    /// Hands over leadership for good. Gives up after `write_timeout`, or if no voter answers.
-    pub(crate) async fn resign_leadership(&self) {
-        self.consensus.stop_campaigning();
-        let deadline = Instant::now() + self.config.write_timeout;
-        loop {
-            let view = self.consensus.get_view();
-            let responsive = self.consensus.list_responsive_members();
-            if view.get_leading_term().is_none()
-                || !responsive.into_keys().any(|id| view.is_voter(id))
-                || Instant::now() >= deadline
-                || self.consensus.transfer_leadership(view.term, None).await
-            {
-                return;
-            }
-            sleep(self.config.raft.heartbeat_interval).await;
-        }
-    }
-
-    /// Hands over leadership whenever this node cannot write its stores. Never returns.
-    pub(crate) async fn run_disk_watchdog(&self) {
-        loop {
-            let view = self.consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
-            if self.consensus.get_storage_error().is_some() {
-                self.consensus.transfer_leadership(view.term, None).await;
-            }
-            sleep(self.config.maintenance_interval).await;
-        }
     }
 }
