@@ -1,1 +1,26 @@
-//! Query parsing, ranking, facets and highlighting.
+//! Read requests over an immutable index [`Version`](lockstep_index::Version).
+//!
+//! A request is parsed without an index, so the caller can wait for its [`Freshness`] and add a
+//! tenant filter before it picks a version. Each execution function is synchronous and appends one
+//! JSON object to a buffer. After an error, the buffer's new content is unspecified.
+
+mod documents;
+mod facet_search;
+mod facets;
+mod federation;
+mod hits;
+mod json;
+mod query;
+mod ranking;
+mod request;
+mod search;
+
+pub use documents::{fetch_documents, get_document};
+pub use facet_search::execute_facet_search;
+pub use federation::execute_multi_search;
+pub use json::MAX_RESPONSE_BYTES;
+pub use request::{
+    FacetSearchRequest, FetchRequest, Freshness, GetDocumentRequest, IndexQuery, MAX_QUERY_COUNT,
+    MultiSearchRequest, SearchRequest,
+};
+pub use search::execute_search;

@@ -44,6 +44,16 @@ impl<'a> FieldView<'a> {
         self.select_documents(&codes, universe)
     }
 
+    /// Whether one of `documents` has the field, with any value.
+    pub fn exists_in(&self, documents: &Bitmap) -> bool {
+        self.iterate_runs().any(|(run, column)| {
+            let documents = self.restrict_to_run(run, documents);
+            let codes = 0..column.get_code_count();
+            column.iterate_lists(codes.clone()).any(|ordinal| documents.contains(ordinal))
+                || column.iterate_bitmaps(codes).any(|bitmap| bitmap.intersect(&documents))
+        })
+    }
+
     /// Returns the code set of each run.
     pub(crate) fn resolve_codes(&self, resolve: impl Fn(&Column) -> CodeSet) -> Vec<CodeSet> {
         let runs = 0..=self.layers.len();

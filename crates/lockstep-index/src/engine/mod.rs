@@ -62,6 +62,9 @@ pub struct IndexStats {
 pub struct IndexView;
 
 impl IndexView {
+    pub fn tokenizer(&self) -> &crate::text::Tokenizer {
+        todo!()
+    }
     pub fn settings(&self) -> &Settings {
         todo!()
     }

@@ -39,23 +39,30 @@ impl<'a> SegmentFilter<'a> {
 
     /// Returns the live matching documents.
     pub fn evaluate(&self) -> Bitmap {
-        self.root.select_documents(self.segment.live())
+        self.select_documents(self.segment.live())
     }
 
-    /// Returns the number of live matching documents, or `limit` if there are more. Evaluates the
-    /// filter on growing ranges of ordinals until `limit` is reached.
-    pub fn count_matches(&self, limit: usize) -> usize {
+    /// Returns the matching documents of `universe`.
+    pub fn select_documents(&self, universe: &Bitmap) -> Bitmap {
+        self.root.select_documents(universe)
+    }
+
+    /// Returns the live matching documents up to some ordinal: at least the first `count`, or all.
+    pub fn evaluate_prefix(&self, count: usize) -> Bitmap {
         let document_count = self.segment.document_count();
         let mut range_length =
-            ((limit as f64 * 1.25 / self.root.selectivity) as u32).max(BATCH_SIZE as u32);
-        let (mut match_count, mut start) = (0, 0);
-        while match_count < limit && start < document_count {
+            ((count as f64 * 1.25 / self.root.selectivity) as u32).max(BATCH_SIZE as u32);
+        if range_length >= document_count {
+            return self.evaluate();
+        }
+        let (mut documents, mut start) = (Bitmap::new(), 0);
+        while (documents.cardinality() as usize) < count && start < document_count {
             let end = start.saturating_add(range_length).min(document_count);
             let universe = Bitmap::from_range(start..end).and(self.segment.live());
-            match_count += self.root.select_documents(&universe).cardinality() as usize;
+            documents.or_inplace(&self.root.select_documents(&universe));
             (start, range_length) = (end, range_length.saturating_mul(4));
         }
-        match_count.min(limit)
+        documents
     }
 
     /// Returns live matching documents that include the first ones in the order of `path`, without

@@ -1,0 +1,210 @@
+//! Times read requests in process on one thread, from request bytes to response bytes.
+//!
+//! `cargo run --release -p lockstep-search --example time_searches -- --data-dir DIR`
+
+#[path = "../tests/search/harness.rs"]
+mod harness;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use clap::Parser;
+use harness::TestEngine;
+use lockstep_bench::workload::{Catalog, Change, Random, Revision};
+use lockstep_index::Version;
+use lockstep_search::*;
+use lockstep_types::{ApiError, IndexEngine, WriteMethod};
+use serde_json::{Value, json};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const DOCUMENTS_PER_TASK: u64 = 750_000;
+
+#[derive(Parser)]
+struct Options {
+    #[command(flatten)]
+    catalog: Catalog,
+    /// Keeps the index here, and reuses one that exists.
+    #[arg(long)]
+    data_dir: Option<PathBuf>,
+    /// Update tasks to apply after loading a new index. The reference workload has 400 a minute.
+    #[arg(long, default_value_t = 0)]
+    updates: u64,
+    #[arg(long, default_value_t = 20_000)]
+    searches: usize,
+    /// Times only this kind of request.
+    #[arg(long)]
+    kind: Option<String>,
+    /// Times worst cases and the other read routes instead of the search mix.
+    #[arg(long)]
+    worst_cases: bool,
+    /// Prints this many of the slowest requests.
+    #[arg(long, default_value_t = 0)]
+    slowest: usize,
+}
+
+fn load_catalog(engine: &TestEngine, catalog: &Catalog, update_count: u64) {
+    for index in 0..catalog.index_count {
+        let (uid, size) = (Catalog::get_index_uid(index), catalog.compute_index_size(index));
+        engine.update_settings(&uid, &Catalog::build_settings());
+        for start in (0..size).step_by(DOCUMENTS_PER_TASK as usize) {
+            let mut payload = Vec::new();
+            for id in start..size.min(start + DOCUMENTS_PER_TASK) {
+                payload.push(if id == start { b'[' } else { b',' });
+                catalog.generate_part(index, id, Revision::default()).write_json(&mut payload);
+            }
+            payload.push(b']');
+            engine.write_documents(&uid, WriteMethod::Replace, payload);
+        }
+        for number in 1..=(update_count as f64 * catalog.compute_index_weight(index)) as u64 {
+            let update = catalog.generate_update(index, number);
+            let payload = catalog.encode_update(&update);
+            match update.change {
+                Change::Write => engine.write_documents(&uid, WriteMethod::Replace, payload),
+                Change::Price => engine.write_documents(&uid, WriteMethod::Update, payload),
+                Change::Delete => engine.delete_documents(&uid, payload),
+            }
+        }
+    }
+    engine.engine.commit_checkpoint(&engine.engine.create_checkpoint().unwrap().unwrap()).unwrap();
+}
+
+fn generate_worst_case(catalog: &Catalog, size: u64, number: u64) -> (&'static str, Value) {
+    let mut random = Random::from_key(&[number]);
+    let mut sample_part =
+        || catalog.generate_part(0, random.sample_below(size), Revision::default());
+    let part = sample_part();
+    let (name, price) = (&part.name, part.price_cents / 100);
+    match number % 16 {
+        0 => ("one-letter", json!({"q": name[..1]})),
+        1 => ("many-words", json!({"q": part.description})),
+        2 => ("deep-page", json!({"q": name, "page": 50})),
+        3 => ("array-facet", json!({"q": name, "facets": ["vehicles"]})),
+        4 => ("price-facet", json!({"q": name, "facets": ["price"]})),
+        5 => ("browse-facets", json!({"facets": ["brand", "category"]})),
+        6 => (
+            "filter-facets",
+            json!({"filter": format!("category = '{}'", part.category), "facets": ["brand", "category"]}),
+        ),
+        7 => {
+            let vehicles: Vec<_> = (0..1000).map(|_| sample_part().vehicles.remove(0)).collect();
+            ("in-1000", json!({"q": name, "filter": format!("vehicles IN {vehicles:?}")}))
+        }
+        8 => (
+            "text-range",
+            json!({"q": name, "filter": format!("stock > 0 AND price {price} TO {}", price * 4)}),
+        ),
+        9 => ("text-sort", json!({"q": name, "sort": ["price:desc"]})),
+        10 => (
+            "format-all",
+            json!({"q": name, "attributesToHighlight": ["*"], "attributesToCrop": ["description"]}),
+        ),
+        11 => ("fetch-deep", json!({"offset": part.id})),
+        12 => (
+            "fetch-sorted",
+            json!({"filter": format!("brand = '{}'", part.brand), "sort": ["price:asc"]}),
+        ),
+        13 => (
+            "facet-search",
+            json!({"facetName": "vehicles", "facetQuery": part.vehicles[0][..1 + part.id as usize % 8]}),
+        ),
+        14 => (
+            "facet-search-q",
+            json!({"facetName": "brand", "facetQuery": part.brand[..2], "q": name}),
+        ),
+        _ => {
+            let queries = (0..catalog.index_count)
+                .map(|index| json!({"indexUid": Catalog::get_index_uid(index), "q": name}));
+            ("federation", json!({"federation": {}, "queries": queries.collect::<Value>()}))
+        }
+    }
+}
+
+fn execute_request(
+    version: &Version,
+    uid: &str,
+    kind: &str,
+    body: &[u8],
+    output: &mut Vec<u8>,
+) -> Result<(), ApiError> {
+    match kind {
+        "federation" => {
+            execute_multi_search(version, &MultiSearchRequest::from_json(body)?, output)
+        }
+        "fetch-deep" | "fetch-sorted" => {
+            fetch_documents(version, uid, &FetchRequest::from_json(body)?, output)
+        }
+        "facet-search" | "facet-search-q" => {
+            execute_facet_search(version, uid, &FacetSearchRequest::from_json(body)?, output)
+        }
+        _ => execute_search(version, uid, &SearchRequest::from_json(body)?, output),
+    }
+}
+
+fn main() {
+    let options = Options::parse();
+    let catalog = &options.catalog;
+    let engine = TestEngine::open(options.data_dir.as_deref());
+    if engine.get_version().position.is_none() {
+        load_catalog(&engine, catalog, options.updates);
+    }
+    let (version, uid, size) =
+        (engine.get_version(), Catalog::get_index_uid(0), catalog.compute_index_size(0));
+    let index = version.get_index(&uid).unwrap();
+    let sizes: Vec<_> = index
+        .segments()
+        .iter()
+        .map(|segment| (segment.live_count(), segment.document_count()))
+        .collect();
+    println!(
+        "{} bytes per document; segments (live, all): {sizes:?}",
+        index.get_stats().index_bytes / size
+    );
+
+    let generate_request = |number| {
+        if options.worst_cases {
+            return generate_worst_case(catalog, size, number);
+        }
+        let search = catalog.generate_search(0, size, number);
+        (search.kind.into(), search.to_request())
+    };
+    // Other requests of the same distribution warm the memory map first.
+    let warmup_count = options.searches / 4;
+    let requests: Vec<_> = (0..)
+        .map(generate_request)
+        .filter(|(kind, _)| options.kind.as_ref().is_none_or(|expected| expected == kind))
+        .take(warmup_count + options.searches)
+        .map(|(kind, body)| (kind, body.to_string()))
+        .collect();
+    let mut output = Vec::new();
+    let mut samples: Vec<_> = (requests.iter())
+        .map(|(kind, body)| {
+            output.clear();
+            let start_time = Instant::now();
+            execute_request(&version, &uid, kind, body.as_bytes(), &mut output).unwrap();
+            (start_time.elapsed(), *kind, body)
+        })
+        .collect();
+    let samples = &mut samples[warmup_count..];
+    samples.sort();
+
+    let mut micros_by_kind: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (duration, kind, _) in samples.iter() {
+        for kind in [kind, "ALL"] {
+            micros_by_kind.entry(kind).or_default().push(duration.as_secs_f64() * 1e6);
+        }
+    }
+    println!("{:16}{:>8}{:>10}{:>10}{:>10}{:>10}", "µs", "count", "mean", "p50", "p99", "max");
+    for (kind, micros) in micros_by_kind.iter().rev() {
+        let count = micros.len();
+        let mean = micros.iter().sum::<f64>() / count as f64;
+        let [median, p99, maximum] =
+            [50, 99, 100].map(|percent| micros[(count - 1) * percent / 100]);
+        println!("{kind:16}{count:8}{mean:10.1}{median:10.1}{p99:10.1}{maximum:10.1}");
+    }
+    for (duration, _, body) in samples.iter().rev().take(options.slowest) {
+        println!("{duration:10.1?} {body:.200}");
+    }
+}

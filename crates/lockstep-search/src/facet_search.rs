@@ -1,0 +1,131 @@
+//! Searches the string values of one facet by prefix, with typo tolerance.
+
+use std::borrow::Cow;
+use std::time::Instant;
+
+use itertools::Itertools;
+use lockstep_index::text::{TypoAutomaton, normalize_text};
+use lockstep_index::{Settings, TypoTolerance, Version, is_path_within};
+use lockstep_types::{ApiError, ErrorCode};
+use serde_json::json;
+
+use crate::FacetSearchRequest;
+use crate::facets::{count_columns, select_values};
+use crate::json::{write_member, write_processing_time};
+use crate::search::{RankingScope, rank_request};
+
+/// Appends the response of a facet search to `output`.
+pub fn execute_facet_search(
+    version: &Version,
+    index_uid: &str,
+    request: &FacetSearchRequest,
+    output: &mut Vec<u8>,
+) -> Result<(), ApiError> {
+    let start_time = Instant::now();
+    let index = version.get_index(index_uid)?;
+    let (settings, path) = (index.settings(), request.facet_name.as_str());
+    check_facet_searchable(settings, path)?;
+    let scope = RankingScope {
+        hit_range: 0..0,
+        exhaustive_total: request.is_exhaustive,
+        needs_candidates: true,
+        distinct: request.search.distinct.as_deref(),
+    };
+    let ranking = rank_request(index, index_uid, &request.search, scope)?;
+
+    let matcher = &ValueMatcher::new(
+        &settings.typo_tolerance,
+        path,
+        request.facet_query.as_deref().unwrap_or_default(),
+    );
+    let columns = count_columns(index, path, ranking.candidates.as_deref().unwrap_or_default());
+    let counts = (columns.iter())
+        .map(|column| {
+            column.iter().filter(|entry| {
+                !entry.value.original.is_empty() && matcher.matches_value(entry.value.normalized)
+            })
+        })
+        .kmerge_by(|left, right| left.value < right.value);
+    let values = select_values(
+        counts,
+        settings.faceting.get_order(path),
+        settings.faceting.max_values_per_facet,
+    );
+    let hits: Vec<_> = values
+        .iter()
+        .map(|entry| json!({"value": entry.value.original, "count": entry.count}))
+        .collect();
+
+    output.push(b'{');
+    write_member(output, "facetHits", &hits);
+    write_member(output, "facetQuery", &request.facet_query);
+    write_processing_time(output, start_time);
+    output.push(b'}');
+    Ok(())
+}
+
+fn check_facet_searchable(settings: &Settings, path: &str) -> Result<(), ApiError> {
+    if !settings.facet_search {
+        return Err(ApiError::new(
+            ErrorCode::FacetSearchDisabled,
+            "The facet search is disabled for this index",
+        ));
+    }
+    if !settings.get_filterable_features(path).is_some_and(|features| features.facet_search) {
+        let message = format!(
+            "Attribute `{path}` is not facet-searchable. Add it to the `filterableAttributes` \
+             setting, as a string or with `features.facetSearch` enabled."
+        );
+        return Err(ApiError::new(ErrorCode::InvalidFacetSearchFacetName, message));
+    }
+    Ok(())
+}
+
+enum ValueMatcher {
+    All,
+    Prefix(String),
+    Typos(Box<TypoAutomaton>),
+}
+
+impl ValueMatcher {
+    fn new(tolerance: &TypoTolerance, path: &str, query: &str) -> Self {
+        let query = fold_text(query).into_owned();
+        let is_exact_number =
+            tolerance.disable_on_numbers && query.bytes().any(|byte| byte.is_ascii_digit());
+        let is_tolerant = tolerance.enabled
+            && !is_exact_number
+            && !tolerance
+                .disable_on_attributes
+                .iter()
+                .any(|attribute| is_path_within(path, attribute))
+            && !tolerance.disable_on_words.iter().any(|word| fold_text(word) == query);
+        let sizes = &tolerance.min_word_size_for_typos;
+        let length = query.chars().count();
+        let max_typos =
+            u8::from(length >= sizes.one_typo.into()) + u8::from(length >= sizes.two_typos.into());
+        match (is_tolerant && max_typos > 0)
+            .then(|| TypoAutomaton::new(&query, max_typos, true))
+            .flatten()
+        {
+            Some(automaton) => Self::Typos(Box::new(automaton)),
+            None if query.is_empty() => Self::All,
+            None => Self::Prefix(query),
+        }
+    }
+
+    fn matches_value(&self, value: &str) -> bool {
+        match self {
+            Self::All => true,
+            Self::Prefix(prefix) => fold_text(value).starts_with(prefix),
+            Self::Typos(automaton) => automaton.match_term(&fold_text(value)).is_some(),
+        }
+    }
+}
+
+/// Removes case and accents, and keeps spaces.
+fn fold_text(text: &str) -> Cow<'_, str> {
+    if text.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase()) {
+        return Cow::Borrowed(text);
+    }
+    text.split(' ').map(normalize_text).join(" ").into()
+}

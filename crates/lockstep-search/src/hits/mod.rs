@@ -1,0 +1,85 @@
+//! Renders hits. Stored JSON text is copied, so numbers keep their digits.
+
+mod crop;
+mod formatter;
+mod projection;
+
+use lockstep_index::IndexView;
+use lockstep_types::ApiError;
+
+use self::formatter::{Formatter, PositionCollector};
+use self::projection::write_projection;
+pub(crate) use self::projection::{AttributeSet, write_attributes};
+use crate::json::{check_response_size, write_key, write_member, write_separator};
+use crate::ranking::{RankedHit, Ranking};
+use crate::request::HitOptions;
+
+/// Writes the hits of one ranking.
+pub(crate) struct HitWriter<'a> {
+    index: &'a IndexView,
+    ranking: &'a Ranking<'a>,
+    options: &'a HitOptions,
+    /// The displayed and the retrieved attributes.
+    attribute_sets: [AttributeSet<'a>; 2],
+    formatter: Option<Formatter<'a>>,
+    position_collector: Option<PositionCollector<'a>>,
+    document_buffer: Vec<u8>,
+}
+
+impl<'a> HitWriter<'a> {
+    pub fn new(index: &'a IndexView, ranking: &'a Ranking<'a>, options: &'a HitOptions) -> Self {
+        let displayed = AttributeSet::new(Some(&index.settings().displayed_attributes));
+        let attribute_sets =
+            [displayed, AttributeSet::new(options.attributes_to_retrieve.as_deref())];
+        Self {
+            index,
+            ranking,
+            options,
+            attribute_sets,
+            formatter: Formatter::new(index, options, attribute_sets, || ranking.create_matcher()),
+            position_collector: options.show_matches_position.then(|| PositionCollector {
+                displayed,
+                matcher: ranking.create_matcher(),
+                positions: Default::default(),
+            }),
+            document_buffer: Vec::new(),
+        }
+    }
+
+    /// Appends `hit` to an array.
+    pub fn write_hit(&mut self, hit: &RankedHit, output: &mut Vec<u8>) -> Result<(), ApiError> {
+        let document = self.index.segments()[hit.segment]
+            .read_document(hit.ordinal, &mut self.document_buffer);
+        write_separator(output);
+        write_attributes(document, self.attribute_sets, output);
+        // Reopens the object.
+        output.pop();
+        if let Some(formatter) = &mut self.formatter {
+            let member_start = output.len();
+            write_key(output, "_formatted");
+            let value_start = output.len();
+            write_projection(document, formatter, output);
+            if &output[value_start..] == b"{}" {
+                output.truncate(member_start);
+            }
+        }
+        if let Some(collector) = &mut self.position_collector {
+            write_projection(document, collector, &mut Vec::new());
+            write_member(output, "_matchesPosition", &std::mem::take(&mut collector.positions));
+        }
+        if self.options.show_ranking_score {
+            write_member(output, "_rankingScore", &self.ranking.get_score(hit));
+        }
+        if self.options.show_ranking_score_details {
+            write_member(output, "_rankingScoreDetails", &self.ranking.render_score_details(hit));
+        }
+        output.push(b'}');
+        check_response_size(output)
+    }
+}
+
+/// Whether a live document has a top-level field that is `path` or could contain it.
+pub(crate) fn may_have_path(index: &IndexView, path: &str) -> bool {
+    let mut ends = path.match_indices('.').map(|(end, _)| end).chain([path.len()]);
+    ends.any(|end| index.field_distribution().contains_key(&path[..end]))
+}

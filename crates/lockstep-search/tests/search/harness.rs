@@ -1,0 +1,75 @@
+//! An in-process engine that applies one task per batch.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use lockstep_index::{Engine, EngineOptions, Version};
+use lockstep_types::*;
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub struct TestEngine {
+    pub engine: Engine,
+    _temporary_directory: TempDir,
+}
+
+impl TestEngine {
+    /// Opens the engine in `directory`, or in a temporary directory.
+    pub fn open(directory: Option<&Path>) -> Self {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let engine =
+            Engine::open(directory.unwrap_or(temporary_directory.path()), EngineOptions::default())
+                .unwrap();
+        engine.load_committed_state().unwrap();
+        Self { engine, _temporary_directory: temporary_directory }
+    }
+
+    pub fn get_version(&self) -> Arc<Version> {
+        self.engine.get_version().unwrap()
+    }
+
+    /// Panics if the task fails.
+    pub fn apply_task(&self, operation: IndexOperation, payload: impl Into<Vec<u8>>) {
+        let payload = payload.into();
+        let uid = self.get_version().position.map_or(0, |position| position.task_uid + 1);
+        let payload = VerifiedPayload {
+            hash: Digest(blake3::hash(&payload).into()),
+            bytes: Arc::new(payload),
+        };
+        let task =
+            TaskInput { uid, enqueued_at: uid, operation: Some(operation), payload: Some(payload) };
+        let batch = BatchInput { uid, engine_version: ENGINE_VERSION, tasks: vec![task] };
+        assert_eq!(self.engine.apply_batch(&batch).unwrap().outcomes[0].error, None);
+    }
+
+    pub fn update_settings(&self, index_uid: &str, settings: &Value) {
+        let operation = IndexOperation::UpdateSettings {
+            index_uid: index_uid.into(),
+            allow_index_creation: true,
+        };
+        self.apply_task(operation, settings.to_string());
+    }
+
+    /// `documents` is a JSON array of objects with the primary key `id`.
+    pub fn write_documents(
+        &self,
+        index_uid: &str,
+        method: WriteMethod,
+        documents: impl Into<Vec<u8>>,
+    ) {
+        let operation = IndexOperation::WriteDocuments {
+            index_uid: index_uid.into(),
+            method,
+            format: DocumentFormat::Json,
+            primary_key: Some("id".into()),
+            skip_creation: method == WriteMethod::Update,
+            allow_index_creation: true,
+        };
+        self.apply_task(operation, documents);
+    }
+
+    /// `ids` is a JSON array.
+    pub fn delete_documents(&self, index_uid: &str, ids: impl Into<Vec<u8>>) {
+        self.apply_task(IndexOperation::DeleteDocumentsById { index_uid: index_uid.into() }, ids);
+    }
+}
