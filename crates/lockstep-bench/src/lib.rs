@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod capacity;
 pub mod check;
+pub mod compare;
 pub mod driver;
 pub mod load;
 pub mod local_cluster;

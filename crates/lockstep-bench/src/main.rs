@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use lockstep_bench::capacity::{CapacityOptions, measure_capacity};
+use lockstep_bench::compare::{CompareOptions, compare_servers};
 use lockstep_bench::driver::{Driver, DriverOptions};
 use lockstep_bench::load::{load_catalog, time_bulk_tasks};
 use lockstep_bench::local_cluster::{LocalCluster, LocalClusterOptions};
@@ -52,6 +53,8 @@ enum Command {
     },
     /// Load the catalog into a running, empty system.
     Load(RemoteCatalog),
+    /// Load one catalog into two servers and compare their answers to the same searches.
+    Compare(CompareOptions),
     /// Time bulk tasks on a loaded system. Its answers cannot be checked afterward.
     Bulk(RemoteCatalog),
     /// Run the workload at a fixed rate against a loaded system.
@@ -134,6 +137,7 @@ fn main() -> Result<()> {
         Command::Load(remote) => {
             block_on(load_catalog(&Target::new(remote.target), remote.catalog))
         }
+        Command::Compare(options) => block_on(compare_servers(options)),
         Command::Bulk(remote) => {
             block_on(time_bulk_tasks(&Target::new(remote.target), remote.catalog))
         }

@@ -49,18 +49,37 @@ struct Comparison {
 }
 
 impl Comparison {
-    async fn send_json(&self, server: usize, method: Method, route: &str, body: &impl serde::Serialize) -> Result<Value> {
-        let request = self.servers[server].build_request(0, method, &format!("{}/{route}", self.index_path));
+    async fn send_json(
+        &self,
+        server: usize,
+        method: Method,
+        route: &str,
+        body: &impl serde::Serialize,
+    ) -> Result<Value> {
+        let request =
+            self.servers[server].build_request(0, method, &format!("{}/{route}", self.index_path));
         fetch_json(request.body(serde_json::to_vec(body)?)).await
     }
 
     async fn load_corpus(&self, server: usize, corpus: &Corpus) -> Result<()> {
-        let mut tasks = vec![self.send_json(server, Method::PATCH, "settings", &corpus.build_settings()).await?];
+        let mut tasks = vec![
+            self.send_json(server, Method::PATCH, "settings", &corpus.build_settings()).await?,
+        ];
         for chunk in corpus.documents.chunks(100_000) {
-            tasks.push(self.send_json(server, Method::POST, &format!("documents?primaryKey={PRIMARY_KEY}"), &chunk).await?);
+            tasks.push(
+                self.send_json(
+                    server,
+                    Method::POST,
+                    &format!("documents?primaryKey={PRIMARY_KEY}"),
+                    &chunk,
+                )
+                .await?,
+            );
         }
         for task in tasks {
-            self.servers[server].wait_for_success(serde_json::from_value(task["taskUid"].clone())?).await?;
+            self.servers[server]
+                .wait_for_success(serde_json::from_value(task["taskUid"].clone())?)
+                .await?;
         }
         Ok(())
     }
@@ -75,12 +94,21 @@ impl Comparison {
             ("total", actual["estimatedTotalHits"] == expected["estimatedTotalHits"]),
         ];
         if request.get("facets").is_some() {
-            agreement.push(("facet counts", get_facet_numbers(&actual["facetDistribution"]) == get_facet_numbers(&expected["facetDistribution"])));
-            agreement.push(("facet stats", get_facet_numbers(&actual["facetStats"]) == get_facet_numbers(&expected["facetStats"])));
+            agreement.push((
+                "facet counts",
+                get_facet_numbers(&actual["facetDistribution"])
+                    == get_facet_numbers(&expected["facetDistribution"]),
+            ));
+            agreement.push((
+                "facet stats",
+                get_facet_numbers(&actual["facetStats"])
+                    == get_facet_numbers(&expected["facetStats"]),
+            ));
         }
         if request.get("attributesToHighlight").is_some() {
             let is_same = get_hits(&actual).all(|hit| {
-                find_hit(&expected, &hit[PRIMARY_KEY]).is_none_or(|other| hit["_formatted"] == other["_formatted"])
+                find_hit(&expected, &hit[PRIMARY_KEY])
+                    .is_none_or(|other| hit["_formatted"] == other["_formatted"])
             });
             agreement.push(("formatting", is_same));
         }
@@ -88,17 +116,27 @@ impl Comparison {
     }
 
     /// Whether the reference server scores each actual hit like its own hit at the same rank.
-    async fn is_same_ranking(&self, request: &Value, actual: &Value, expected: &Value) -> Result<bool> {
+    async fn is_same_ranking(
+        &self,
+        request: &Value,
+        actual: &Value,
+        expected: &Value,
+    ) -> Result<bool> {
         let (actual_ids, expected_ids) = (get_ids(actual), get_ids(expected));
         if actual_ids == expected_ids || actual_ids.len() != expected_ids.len() {
             return Ok(actual_ids == expected_ids);
         }
         let mut restricted = request.clone();
-        restricted["filter"] = json!([request["filter"].as_str().unwrap_or(""), format!("{PRIMARY_KEY} IN {}", json!(actual_ids))]);
+        restricted["filter"] = json!([
+            request["filter"].as_str().unwrap_or(""),
+            format!("{PRIMARY_KEY} IN {}", json!(actual_ids))
+        ]);
         let rescored = self.send_json(1, Method::POST, "search", &restricted).await?;
         Ok(actual_ids.iter().zip(get_hits(expected)).all(|(id, expected_hit)| {
             let hit = find_hit(expected, id).or_else(|| find_hit(&rescored, id));
-            hit.is_some_and(|hit| hit["_rankingScoreDetails"] == expected_hit["_rankingScoreDetails"])
+            hit.is_some_and(|hit| {
+                hit["_rankingScoreDetails"] == expected_hit["_rankingScoreDetails"]
+            })
         }))
     }
 }
@@ -129,9 +167,14 @@ fn get_facet_numbers(facets: &Value) -> BTreeMap<(&String, String), Option<f64>>
 /// Loads the catalog into both servers and prints how often each aspect of their answers agrees.
 pub async fn compare_servers(options: CompareOptions) -> Result<()> {
     let urls = &options.target.urls;
-    ensure!(urls.len() == 2, "--urls must name two servers: the one under test, then the reference");
+    ensure!(
+        urls.len() == 2,
+        "--urls must name two servers: the one under test, then the reference"
+    );
     let comparison = &Comparison {
-        servers: [0, 1].map(|index| Target::new(TargetOptions { urls: vec![urls[index].clone()], ..options.target.clone() })),
+        servers: [0, 1].map(|index| {
+            Target::new(TargetOptions { urls: vec![urls[index].clone()], ..options.target.clone() })
+        }),
         index_path: format!("/indexes/{}", options.index_uid),
     };
     let corpus = Corpus::load(&options.files, &options.catalog)?;
@@ -141,8 +184,12 @@ pub async fn compare_servers(options: CompareOptions) -> Result<()> {
 
     let mut differences = options.differences.map(std::fs::File::create).transpose()?;
     let mut outcomes = futures::stream::iter(0..options.searches)
-        .map(|number| corpus.generate_search(&mut Random::from_key(&[options.catalog.seed, number])))
-        .map(|(kind, request)| async move { anyhow::Ok((kind, comparison.compare_search(request).await?)) })
+        .map(|number| {
+            corpus.generate_search(&mut Random::from_key(&[options.catalog.seed, number]))
+        })
+        .map(|(kind, request)| async move {
+            anyhow::Ok((kind, comparison.compare_search(request).await?))
+        })
         .buffered(CONCURRENT_SEARCH_COUNT);
     let mut counts: BTreeMap<_, (u32, u32)> = BTreeMap::new();
     while let Some((kind, (agreement, mut record))) = outcomes.try_next().await? {
@@ -153,7 +200,8 @@ pub async fn compare_servers(options: CompareOptions) -> Result<()> {
                 *count += 1;
             }
         }
-        let aspects: Vec<_> = agreement.iter().filter(|(_, is_same)| !is_same).map(|&(aspect, _)| aspect).collect();
+        let aspects: Vec<_> =
+            agreement.iter().filter(|(_, is_same)| !is_same).map(|&(aspect, _)| aspect).collect();
         if let Some(file) = differences.as_mut().filter(|_| !aspects.is_empty()) {
             (record["kind"], record["aspects"]) = (kind.into(), aspects.into());
             file.write_all(format!("{record}\n").as_bytes())?;

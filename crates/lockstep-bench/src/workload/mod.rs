@@ -9,5 +9,6 @@ mod vocabulary;
 
 pub use catalog::{Catalog, Part, Revision};
 pub use random::Random;
+pub(crate) use searches::insert_typo;
 pub use searches::{Filter, QueryKind, RETRIEVED_ATTRIBUTES, SEARCH_LIMIT, Search};
 pub use updates::{Change, IdSet, Update, UpdateSize};

@@ -175,7 +175,7 @@ fn generate_text(part: &Part, random: &mut Random) -> String {
 }
 
 /// Makes one edit after the first letter of a word that is long enough to tolerate it.
-fn insert_typo(text: &str, random: &mut Random) -> String {
+pub(crate) fn insert_typo(text: &str, random: &mut Random) -> String {
     let mut words: Vec<String> = text.split(' ').map(Into::into).collect();
     let eligible: Vec<_> =
         (0..words.len()).filter(|position| words[*position].len() >= 5).collect();

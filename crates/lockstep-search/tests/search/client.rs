@@ -9,10 +9,13 @@ use crate::harness::TestEngine;
 /// The index that single-index requests address.
 pub const INDEX_UID: &str = "parts";
 
-fn parse_response(execute: impl FnOnce(&mut Vec<u8>) -> Result<(), ApiError>) -> Result<Value, ApiError> {
+fn parse_response(
+    execute: impl FnOnce(&mut Vec<u8>) -> Result<(), ApiError>,
+) -> Result<Value, ApiError> {
     let mut output = Vec::new();
     execute(&mut output)?;
-    Ok(serde_json::from_slice(&output).unwrap_or_else(|error| panic!("{error}: {}", output.escape_ascii())))
+    Ok(serde_json::from_slice(&output)
+        .unwrap_or_else(|error| panic!("{error}: {}", output.escape_ascii())))
 }
 
 pub fn get_ids(hits: &Value) -> Vec<u64> {
@@ -50,7 +53,9 @@ impl TestEngine {
 
     pub fn run_facet_search(&self, body: Value) -> Result<Value, ApiError> {
         let request = FacetSearchRequest::from_json(body.to_string().as_bytes())?;
-        parse_response(|output| execute_facet_search(&self.get_version(), INDEX_UID, &request, output))
+        parse_response(|output| {
+            execute_facet_search(&self.get_version(), INDEX_UID, &request, output)
+        })
     }
 
     pub fn run_fetch(&self, body: Value) -> Result<Value, ApiError> {

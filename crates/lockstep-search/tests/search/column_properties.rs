@@ -35,18 +35,21 @@ impl Scenario {
             "faceting": {"maxValuesPerFacet": MAX_FACET_VALUES, "sortFacetValuesBy": {"tags": "count"}},
         });
         engine.update_settings(INDEX_UID, &settings);
-        let mut scenario = Self { engine, random: Random::from_key(&[seed]), id_count, documents: Vec::new() };
+        let mut scenario =
+            Self { engine, random: Random::from_key(&[seed]), id_count, documents: Vec::new() };
         scenario.replace_documents((0..id_count).collect());
         scenario
     }
 
     fn generate_document(&mut self, id: u64, names: &[&str]) -> Value {
-        let fields = names.iter().filter_map(|&name| Some((name, generate_field(name, &mut self.random)?)));
+        let fields =
+            names.iter().filter_map(|&name| Some((name, generate_field(name, &mut self.random)?)));
         [("id", json!(id))].into_iter().chain(fields).collect()
     }
 
     fn remove_ids(&mut self, ids: &[u64]) {
-        self.documents.retain(|document| ids.binary_search(&document["id"].as_u64().unwrap()).is_err());
+        self.documents
+            .retain(|document| ids.binary_search(&document["id"].as_u64().unwrap()).is_err());
     }
 
     fn replace_documents(&mut self, ids: Vec<u64>) {
@@ -54,16 +57,23 @@ impl Scenario {
         let start = self.documents.len();
         for id in ids {
             let mut document = self.generate_document(id, &TOP_LEVEL_NAMES);
-            document["name"] = [0; 2].map(|_| WORDS[self.random.sample_zipf(6) as usize]).join(" ").into();
+            document["name"] =
+                [0; 2].map(|_| WORDS[self.random.sample_zipf(6) as usize]).join(" ").into();
             self.documents.push(document);
         }
-        self.engine.write_documents(INDEX_UID, WriteMethod::Replace, json!(self.documents[start..]).to_string());
+        self.engine.write_documents(
+            INDEX_UID,
+            WriteMethod::Replace,
+            json!(self.documents[start..]).to_string(),
+        );
     }
 
     fn apply_random_task(&mut self) {
-        let percent = self.random.choose_item(&[1, 1, 3, 10, 40]) as f64 * self.random.sample_fraction();
+        let percent =
+            self.random.choose_item(&[1, 1, 3, 10, 40]) as f64 * self.random.sample_fraction();
         let fraction = (percent / 100.0).max(2.0 / self.id_count as f64);
-        let ids: Vec<_> = (0..self.id_count).filter(|_| self.random.sample_fraction() < fraction).collect();
+        let ids: Vec<_> =
+            (0..self.id_count).filter(|_| self.random.sample_fraction() < fraction).collect();
         match self.random.sample_below(10) {
             0..3 => self.replace_documents(ids),
             3 => {
@@ -72,17 +82,29 @@ impl Scenario {
             }
             4 => {
                 let (text, predicate) = generate_filter(&mut self.random, 2);
-                let operation = IndexOperation::DeleteDocumentsByFilter { index_uid: INDEX_UID.into() };
+                let operation =
+                    IndexOperation::DeleteDocumentsByFilter { index_uid: INDEX_UID.into() };
                 self.engine.apply_task(operation, json!([text, "stock = 3"]).to_string());
                 self.documents.retain(|document| !(predicate(document) && document["stock"] == 3));
             }
             _ => {
-                let names: Vec<_> = TOP_LEVEL_NAMES.into_iter().filter(|_| self.random.sample_percent(60)).collect();
-                let patches: Vec<_> = ids.iter().map(|&id| self.generate_document(id, &names)).collect();
-                self.engine.write_documents(INDEX_UID, WriteMethod::Update, json!(patches).to_string());
+                let names: Vec<_> = TOP_LEVEL_NAMES
+                    .into_iter()
+                    .filter(|_| self.random.sample_percent(60))
+                    .collect();
+                let patches: Vec<_> =
+                    ids.iter().map(|&id| self.generate_document(id, &names)).collect();
+                self.engine.write_documents(
+                    INDEX_UID,
+                    WriteMethod::Update,
+                    json!(patches).to_string(),
+                );
                 for document in &mut self.documents {
                     if let Ok(index) = ids.binary_search(&document["id"].as_u64().unwrap()) {
-                        document.as_object_mut().unwrap().extend(patches[index].as_object().unwrap().clone());
+                        document
+                            .as_object_mut()
+                            .unwrap()
+                            .extend(patches[index].as_object().unwrap().clone());
                     }
                 }
             }
@@ -99,29 +121,46 @@ impl Scenario {
             .map(|_| (random.choose_item(&PATHS), random.choose_item(&["asc", "desc"])))
             .unique_by(|&(path, _)| path)
             .collect();
-        let mut matches: Vec<_> = self.documents.iter().filter(|document| predicate(document)).collect();
+        let mut matches: Vec<_> =
+            self.documents.iter().filter(|document| predicate(document)).collect();
         matches.sort_by_cached_key(|document| {
-            criteria.iter().map(|(path, direction)| compute_sort_key(document, path, direction)).collect_vec()
+            criteria
+                .iter()
+                .map(|(path, direction)| compute_sort_key(document, path, direction))
+                .collect_vec()
         });
-        let sort = criteria.iter().map(|(path, direction)| format!("{path}:{direction}")).collect_vec();
-        let (offset, limit) = (random.sample_zipf(self.id_count) as usize, random.sample_zipf(40) as usize);
+        let sort =
+            criteria.iter().map(|(path, direction)| format!("{path}:{direction}")).collect_vec();
+        let (offset, limit) =
+            (random.sample_zipf(self.id_count) as usize, random.sample_zipf(40) as usize);
         let body = json!({"filter": filter, "sort": sort, "offset": offset, "limit": limit});
 
         let response = engine.run_fetch(body.clone()).unwrap();
         let expected = json!(matches.iter().skip(offset).take(limit).collect_vec());
         assert_eq!(get_ids(&response["results"]), get_ids(&expected), "fetch {body}");
-        assert_eq!((&response["results"], &response["total"]), (&expected, &json!(matches.len())), "fetch {body}");
+        assert_eq!(
+            (&response["results"], &response["total"]),
+            (&expected, &json!(matches.len())),
+            "fetch {body}"
+        );
 
         let response = engine.run_search(body.clone()).unwrap();
-        let expected = json!(matches.iter().take(MAX_TOTAL_HITS).skip(offset).take(limit).collect_vec());
+        let expected =
+            json!(matches.iter().take(MAX_TOTAL_HITS).skip(offset).take(limit).collect_vec());
         assert_eq!(get_ids(&response["hits"]), get_ids(&expected), "search {body}");
-        assert_eq!(response["estimatedTotalHits"], matches.len().min(MAX_TOTAL_HITS), "search {body}");
+        assert_eq!(
+            response["estimatedTotalHits"],
+            matches.len().min(MAX_TOTAL_HITS),
+            "search {body}"
+        );
 
         // The last word is a prefix, and only the first word is mandatory.
         let query = random.choose_item(&["", "", "p", "pad", "pad hose", "hose pump", "rotor"]);
         matches.retain(|document| {
             let mut words = document["name"].as_str().unwrap().split(' ');
-            words.any(|word| query.split_once(' ').map_or(word.starts_with(query), |(first, _)| word == first))
+            words.any(|word| {
+                query.split_once(' ').map_or(word.starts_with(query), |(first, _)| word == first)
+            })
         });
         let path = random.choose_item(&PATHS);
         let body = json!({"q": query, "filter": filter, "facets": [path]});
@@ -140,7 +179,10 @@ fn check_facet(response: &Value, matches: &[&Value], path: &str, body: &Value) {
     assert_eq!(actual.collect_vec(), expected, "{body}");
     assert_eq!(response["estimatedTotalHits"], matches.len().min(MAX_TOTAL_HITS), "{body}");
 
-    let numbers = matches.iter().flat_map(|document| find_scalars(document, path)).filter_map(|value| value.hundredths);
+    let numbers = matches
+        .iter()
+        .flat_map(|document| find_scalars(document, path))
+        .filter_map(|value| value.hundredths);
     let expected = numbers.map(|hundredths| (hundredths / 25) as f64 / 4.0).minmax().into_option();
     let stats = &response["facetStats"][path];
     assert_eq!(stats["min"].as_f64().zip(stats["max"].as_f64()), expected, "{body}");
@@ -148,7 +190,8 @@ fn check_facet(response: &Value, matches: &[&Value], path: &str, body: &Value) {
 
 /// `LOCKSTEP_TEST_SEED` selects another block of seeds.
 fn run_scenarios(scenario_count: u64, id_count: u64, task_count: usize, read_count: usize) {
-    let first_seed = std::env::var("LOCKSTEP_TEST_SEED").map_or(0, |seed| seed.parse().unwrap()) * scenario_count;
+    let first_seed = std::env::var("LOCKSTEP_TEST_SEED").map_or(0, |seed| seed.parse().unwrap())
+        * scenario_count;
     for seed in first_seed..first_seed + scenario_count {
         println!("seed {seed}");
         let mut scenario = Scenario::new(seed, id_count);
@@ -177,7 +220,10 @@ fn large_indexes_match_the_model() {
 #[test]
 fn mutated_filters_succeed_or_report_invalid_search_filter() {
     let Scenario { engine, mut random, .. } = Scenario::new(0, 50);
-    let fragments = ["", "(", ")", "[", "]", ",", "'", "\"", "\\", "\\u", "é", " NOT ", " TO ", "!", "=", "-", "e999"];
+    let fragments = [
+        "", "(", ")", "[", "]", ",", "'", "\"", "\\", "\\u", "é", " NOT ", " TO ", "!", "=", "-",
+        "e999",
+    ];
     let mut accepted_count = 0;
     for _ in 0..20_000 {
         let (mut text, _) = generate_filter(&mut random, 2);

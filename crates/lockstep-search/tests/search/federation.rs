@@ -12,7 +12,11 @@ fn create_engine() -> TestEngine {
         ("b", [(3, "brake disc", "x", 20), (4, "rear brake pad", "z", 40)]),
     ] {
         let documents = rows.map(|(id, name, brand, price)| json!({"id": id, "name": name, "brand": brand, "price": price}));
-        engine.add_index(index_uid, json!({"filterableAttributes": ["brand", "price"], "sortableAttributes": ["price"]}), json!(documents));
+        engine.add_index(
+            index_uid,
+            json!({"filterableAttributes": ["brand", "price"], "sortableAttributes": ["price"]}),
+            json!(documents),
+        );
     }
     engine
 }
@@ -22,7 +26,8 @@ fn hits_merge_by_weighted_score() {
     let engine = create_engine();
     for (weight, expected) in [(1.0, [1, 4, 2, 3]), (10.0, [4, 3, 1, 2])] {
         let queries = json!([{"indexUid": "a", "q": "brake pad"}, {"indexUid": "b", "q": "brake pad", "federationOptions": {"weight": weight}}]);
-        let response = engine.run_multi_search(json!({"federation": {}, "queries": queries})).unwrap();
+        let response =
+            engine.run_multi_search(json!({"federation": {}, "queries": queries})).unwrap();
         assert_eq!(get_ids(&response["hits"]), expected);
     }
 }
@@ -30,16 +35,27 @@ fn hits_merge_by_weighted_score() {
 #[test]
 fn sorted_hits_merge_by_value_without_duplicates() {
     let engine = create_engine();
-    let queries = ["a", "b", "a"].map(|index_uid| json!({"indexUid": index_uid, "sort": ["price:desc"]}));
-    let run_federation = |federation| engine.run_multi_search(json!({"federation": federation, "queries": queries})).unwrap();
+    let queries =
+        ["a", "b", "a"].map(|index_uid| json!({"indexUid": index_uid, "sort": ["price:desc"]}));
+    let run_federation = |federation| {
+        engine.run_multi_search(json!({"federation": federation, "queries": queries})).unwrap()
+    };
 
     let response = run_federation(json!({"offset": 1, "facetsByIndex": {"a": ["brand"]}}));
     assert_eq!(get_ids(&response["hits"]), [1, 3, 2]);
     assert_eq!(response["estimatedTotalHits"], 4);
-    assert_eq!(response["hits"][1]["_federation"], json!({"indexUid": "b", "queriesPosition": 1, "weightedRankingScore": 1.0}));
-    assert_eq!(response["facetsByIndex"], json!({"a": {"distribution": {"brand": {"x": 1, "y": 1}}, "stats": {}}}));
+    assert_eq!(
+        response["hits"][1]["_federation"],
+        json!({"indexUid": "b", "queriesPosition": 1, "weightedRankingScore": 1.0})
+    );
+    assert_eq!(
+        response["facetsByIndex"],
+        json!({"a": {"distribution": {"brand": {"x": 1, "y": 1}}, "stats": {}}})
+    );
 
-    let response = run_federation(json!({"facetsByIndex": {"a": ["*"], "b": ["*"]}, "mergeFacets": {"maxValuesPerFacet": 2}}));
+    let response = run_federation(
+        json!({"facetsByIndex": {"a": ["*"], "b": ["*"]}, "mergeFacets": {"maxValuesPerFacet": 2}}),
+    );
     assert_eq!(response["facetDistribution"]["brand"], json!({"x": 2, "y": 1}));
     assert_eq!(response["facetStats"], json!({"price": {"min": 10, "max": 40}}));
 
@@ -48,7 +64,8 @@ fn sorted_hits_merge_by_value_without_duplicates() {
 
 #[test]
 fn separate_results_name_their_index() {
-    let queries = json!([{"indexUid": "b", "q": "disc"}, {"indexUid": "a", "filter": "price < 20"}]);
+    let queries =
+        json!([{"indexUid": "b", "q": "disc"}, {"indexUid": "a", "filter": "price < 20"}]);
     let response = create_engine().run_multi_search(json!({"queries": queries})).unwrap();
     for (position, (index_uid, id)) in [("b", 3), ("a", 2)].into_iter().enumerate() {
         assert_eq!(response["results"][position]["indexUid"], index_uid);
@@ -64,10 +81,17 @@ fn errors_name_the_query() {
         (json!({"indexUid": "c"}), "index_not_found"),
         (json!({"indexUid": "b", "limit": 1}), "invalid_multi_search_query_pagination"),
         (json!({"indexUid": "b", "facets": ["brand"]}), "invalid_multi_search_query_facets"),
-        (json!({"indexUid": "b", "sort": ["price:desc"]}), "invalid_multi_search_query_ranking_rules"),
-        (json!({"indexUid": "b", "federationOptions": {"weight": -1}}), "invalid_multi_search_weight"),
+        (
+            json!({"indexUid": "b", "sort": ["price:desc"]}),
+            "invalid_multi_search_query_ranking_rules",
+        ),
+        (
+            json!({"indexUid": "b", "federationOptions": {"weight": -1}}),
+            "invalid_multi_search_weight",
+        ),
     ] {
-        let body = json!({"federation": {}, "queries": [{"indexUid": "a", "sort": ["price:asc"]}, query]});
+        let body =
+            json!({"federation": {}, "queries": [{"indexUid": "a", "sort": ["price:asc"]}, query]});
         let error = engine.run_multi_search(body).unwrap_err();
         assert_eq!(error.code.as_str(), code);
         assert!(error.message.contains(".queries[1]"), "{error}");

@@ -16,7 +16,10 @@ fn create_engine() -> TestEngine {
         "sortableAttributes": ["id"],
         "pagination": {"maxTotalHits": 25},
     });
-    TestEngine::with_index(settings, (0..30).map(|id| json!({"id": id, "shop": id % 3, "shopCost": 1})).collect())
+    TestEngine::with_index(
+        settings,
+        (0..30).map(|id| json!({"id": id, "shop": id % 3, "shopCost": 1})).collect(),
+    )
 }
 
 #[test]
@@ -45,7 +48,10 @@ fn invalid_parameters_have_their_own_error_codes() {
             assert_eq!(engine.run_search(body.clone()).unwrap_err().code.as_str(), code, "{body}");
         }
     }
-    assert_eq!(engine.search_ids(json!({"q": null, "hybrid": null, "retrieveVectors": false, "limit": 1})), [0]);
+    assert_eq!(
+        engine.search_ids(json!({"q": null, "hybrid": null, "retrieveVectors": false, "limit": 1})),
+        [0]
+    );
 }
 
 #[test]
@@ -55,22 +61,40 @@ fn pagination_stops_at_max_total_hits() {
     let response = engine.run_search(json!({"page": 7, "hitsPerPage": 4, "offset": 1})).unwrap();
     assert_eq!(get_ids(&response["hits"]), [24]);
     assert_eq!([&response["totalHits"], &response["totalPages"]], [25, 7]);
-    for body in [json!({"page": 0}), json!({"hitsPerPage": 0}), json!({"page": u64::MAX}), json!({"offset": u64::MAX})] {
+    for body in [
+        json!({"page": 0}),
+        json!({"hitsPerPage": 0}),
+        json!({"page": u64::MAX}),
+        json!({"offset": u64::MAX}),
+    ] {
         assert!(engine.search_ids(body).is_empty());
     }
 }
 
 #[test]
 fn query_strings_are_parsed_like_bodies() {
-    let pairs = [("filter", r#"[["shop = 0", "shop = 1"]]"#), ("sort", "id:desc"), ("limit", "2"), ("attributesToRetrieve", "id,shop"), ("minTaskUid", "7")];
-    let request = SearchRequest::from_query_pairs(&pairs.map(|(name, value)| (name.into(), value.into()))).unwrap();
+    let pairs = [
+        ("filter", r#"[["shop = 0", "shop = 1"]]"#),
+        ("sort", "id:desc"),
+        ("limit", "2"),
+        ("attributesToRetrieve", "id,shop"),
+        ("minTaskUid", "7"),
+    ];
+    let request =
+        SearchRequest::from_query_pairs(&pairs.map(|(name, value)| (name.into(), value.into())))
+            .unwrap();
     assert_eq!(request.freshness.min_task_uid, Some(7));
-    assert_eq!(create_engine().run_parsed_search(&request).unwrap()["hits"], json!([{"id": 28, "shop": 1}, {"id": 27, "shop": 0}]));
+    assert_eq!(
+        create_engine().run_parsed_search(&request).unwrap()["hits"],
+        json!([{"id": 28, "shop": 1}, {"id": 27, "shop": 0}])
+    );
 }
 
 #[test]
 fn tenant_filter_restricts_hits_totals_and_facets() {
-    let mut request = SearchRequest::from_json(br#"{"filter": "id < 5 OR shop = 2", "facets": ["shop"]}"#).unwrap();
+    let mut request =
+        SearchRequest::from_json(br#"{"filter": "id < 5 OR shop = 2", "facets": ["shop"]}"#)
+            .unwrap();
     request.add_tenant_filter(&json!("shop = 1")).unwrap();
     let response = create_engine().run_parsed_search(&request).unwrap();
     assert_eq!(get_ids(&response["hits"]), [1, 4]);
@@ -81,8 +105,12 @@ fn tenant_filter_restricts_hits_totals_and_facets() {
 #[test]
 fn fetch_combines_ids_filter_and_fields() {
     let engine = create_engine();
-    let response = engine.run_fetch(json!({"ids": [29, "2", 2, 3, 99], "filter": "shop = 2", "fields": ["id"]}));
-    assert_eq!(response.unwrap(), json!({"results": [{"id": 2}, {"id": 29}], "offset": 0, "limit": 20, "total": 2}));
+    let response = engine
+        .run_fetch(json!({"ids": [29, "2", 2, 3, 99], "filter": "shop = 2", "fields": ["id"]}));
+    assert_eq!(
+        response.unwrap(),
+        json!({"results": [{"id": 2}, {"id": 29}], "offset": 0, "limit": 20, "total": 2})
+    );
     for (body, code) in [
         (json!({"ids": ["a b"]}), "invalid_document_ids"),
         (json!({"filter": "name = 1"}), "invalid_document_filter"),
