@@ -117,7 +117,7 @@ impl ValueMatcher {
         match self {
             Self::All => true,
             Self::Prefix(prefix) => fold_text(value).starts_with(prefix),
-            Self::Typos(automaton) => automaton.match_term(&fold_text(value)).is_some(),
+            Self::Typos(automaton) => automaton.count_typos(&fold_text(value)).is_some(),
         }
     }
 }

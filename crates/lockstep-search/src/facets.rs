@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use lockstep_index::columns::{
-    ColumnCounts, FieldView, Number, ValueCount, ValueKey, list_column_paths,
+    ColumnCounts, CountAnchor, FieldView, Number, ValueCount, ValueKey, list_column_paths,
 };
 use lockstep_index::filter::describe_filterable_attributes;
 use lockstep_index::{FacetOrder, FilterableRule, IndexView, Settings, matches_attribute_pattern};
@@ -13,7 +13,7 @@ use lockstep_types::{ApiError, ErrorCode};
 
 use crate::hits::may_have_path;
 use crate::json::{write_key, write_member};
-use croaring::Bitmap;
+use crate::ranking::SegmentCandidates;
 
 /// The facets of a set of documents, by attribute path.
 #[derive(Default)]
@@ -82,16 +82,22 @@ fn has_live_field(index: &IndexView, path: &str) -> bool {
             .any(|segment| FieldView::new(segment, path).exists_in(segment.live()))
 }
 
-/// Counts the values of `path` in each column. `candidates` has one bitmap per segment.
+/// Counts the values of `path` in each column. `candidates` has one element per segment.
 pub(crate) fn count_columns<'a>(
     index: &'a IndexView,
     path: &str,
-    candidates: &[Bitmap],
+    candidates: &[SegmentCandidates],
 ) -> Vec<ColumnCounts<'a>> {
     let mut counts = Vec::new();
     for (segment, candidates) in index.segments().iter().zip(candidates) {
-        if !candidates.is_empty() {
-            counts.extend(FieldView::new(segment, path).count_values(candidates, &[]));
+        if !candidates.documents.is_empty() {
+            let terms = candidates.frequent_terms.iter();
+            let anchors: Vec<_> = terms
+                .map(|term| CountAnchor { key: term.key, documents: &term.documents })
+                .collect();
+            counts.extend(
+                FieldView::new(segment, path).count_values(&candidates.documents, &anchors),
+            );
         }
     }
     counts
@@ -141,7 +147,11 @@ fn unite_bounds(bounds: impl Iterator<Item = (Number, Number)>) -> Option<(Numbe
 }
 
 impl<'a> Facets<'a> {
-    pub fn compute(index: &'a IndexView, paths: BTreeSet<&'a str>, candidates: &[Bitmap]) -> Self {
+    pub fn compute(
+        index: &'a IndexView,
+        paths: BTreeSet<&'a str>,
+        candidates: &[SegmentCandidates],
+    ) -> Self {
         let faceting = &index.settings().faceting;
         let compute_facet = |path| {
             let columns = count_columns(index, path, candidates);

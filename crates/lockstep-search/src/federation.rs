@@ -4,7 +4,6 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashSet};
 use std::time::Instant;
 
-use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::columns::{ColumnValue, FieldView};
 use lockstep_index::{IndexView, RankingRule, Version};
@@ -14,7 +13,7 @@ use serde_json::json;
 use crate::facets::{Facets, resolve_facet_paths};
 use crate::hits::HitWriter;
 use crate::json::{write_key, write_member, write_separator};
-use crate::ranking::{RankedHit, Ranking, RuleScore};
+use crate::ranking::{RankedHit, Ranking, RuleScore, SegmentCandidates};
 use crate::request::Federation;
 use crate::search::{RankingScope, add_context, finish_response, rank_request, write_pagination};
 use crate::{IndexQuery, MultiSearchRequest, execute_search};
@@ -54,7 +53,7 @@ struct RankedQuery<'a> {
 
 struct FederatedHit<'a> {
     query_position: usize,
-    hit: &'a RankedHit,
+    hit: &'a RankedHit<'a>,
     weight: f64,
     weighted_score: f64,
     rule_scores: Vec<RuleScore<'a>>,
@@ -227,12 +226,12 @@ impl FederatedHit<'_> {
 }
 
 /// Returns the documents of each segment that any query of `group`, which share an index, matches.
-fn unite_candidates(group: &[&RankedQuery<'_>]) -> Vec<Bitmap> {
-    let mut union = vec![Bitmap::new(); group[0].index.segments().len()];
+fn unite_candidates(group: &[&RankedQuery<'_>]) -> Vec<SegmentCandidates> {
+    let mut union = vec![SegmentCandidates::default(); group[0].index.segments().len()];
     for result in group {
         for (target, candidates) in union.iter_mut().zip(result.ranking.candidates.iter().flatten())
         {
-            target.or_inplace(candidates);
+            target.documents.or_inplace(&candidates.documents);
         }
     }
     union
@@ -242,7 +241,8 @@ fn count_matches(group: &[&RankedQuery<'_>]) -> usize {
     if let [result] = group {
         return result.ranking.total_hits;
     }
-    let count: u64 = unite_candidates(group).iter().map(Bitmap::cardinality).sum();
+    let count: u64 =
+        unite_candidates(group).iter().map(|segment| segment.documents.cardinality()).sum();
     group[0].index.settings().pagination.max_total_hits.min(count as usize)
 }
 

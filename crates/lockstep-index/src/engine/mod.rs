@@ -62,6 +62,9 @@ pub struct IndexStats {
 pub struct IndexView;
 
 impl IndexView {
+    pub fn synonyms(&self) -> &crate::text::SynonymMap {
+        todo!()
+    }
     pub fn tokenizer(&self) -> &crate::text::Tokenizer {
         todo!()
     }

@@ -21,14 +21,16 @@ const MAX_SHARED_CODE: usize = 7;
 const SINGLE_OCCURRENCE_FLAG: u8 = 0x80;
 
 /// Indexes into a shard's inline occurrences and posting lists.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub(super) struct Offsets {
     pub inline: u32,
     pub list: u32,
 }
 
 /// The postings of consecutive terms, and the prefix cover that replaces them, if any.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct PostingsRange {
     pub start: Offsets,
     pub end: Offsets,
@@ -221,8 +223,15 @@ impl<'a> Dictionary<'a> {
         })
     }
 
-    /// Finds the term `key`, or with `is_prefix` all terms that start with it.
-    pub fn find_terms(&self, mut key: &[u8], is_prefix: bool) -> Option<PostingsRange> {
+    /// Finds the term `key`, or with `is_prefix` all terms that start with it. For each term that is
+    /// a proper prefix of `key`, calls `visit_prefix` with the number of bytes that follow it.
+    #[inline]
+    pub fn find_terms(
+        &self,
+        mut key: &[u8],
+        is_prefix: bool,
+        mut visit_prefix: impl FnMut(usize),
+    ) -> Option<PostingsRange> {
         let mut node = self.root;
         let mut bucket = loop {
             match self.read_node(node) {
@@ -231,6 +240,9 @@ impl<'a> Dictionary<'a> {
                     let Some((byte, rest)) = key.split_first() else {
                         return if is_prefix { Some(branch.range) } else { branch.get_own_term() };
                     };
+                    if branch.get_own_term().is_some() {
+                        visit_prefix(key.len());
+                    }
                     node = branch.get_child(branch.labels.binary_search(byte).ok()?);
                     key = rest;
                 }
@@ -253,6 +265,7 @@ impl<'a> Dictionary<'a> {
                 }
                 None => return (length == entry.suffix.len()).then_some(entry.range),
                 expected if entry.suffix.get(length) > expected => return None,
+                Some(_) if length == entry.suffix.len() => visit_prefix(key.len() - matched),
                 Some(_) => {}
             }
         }

@@ -27,6 +27,7 @@ mod reader;
 mod section;
 mod shard_writer;
 mod synonyms;
+mod term_documents;
 #[cfg(test)]
 mod tests;
 mod tokenizer;
@@ -41,7 +42,9 @@ pub use part_numbers::{
 pub use postings::{BLOCK_LENGTH, PostingList};
 pub use reader::{Namespace, TermRange, TextReader};
 pub use synonyms::SynonymMap;
+pub use term_documents::TermDocuments;
 pub use tokenizer::{
-    MAX_WORD_BYTES, Token, TokenKind, Tokenizer, TokenizerOptions, normalize_text, push_normalized,
+    HARD_SEPARATOR_DISTANCE, MAX_WORD_BYTES, Token, TokenKind, Tokenizer, TokenizerOptions,
+    normalize_text, push_normalized,
 };
-pub use typos::{TypoAutomaton, TypoMatch};
+pub use typos::TypoAutomaton;

@@ -161,8 +161,25 @@ impl<'a> PostingList<'a> {
         self.get_block_length(block)
     }
 
+    /// The slot index of one occurrence, without decoding its block.
     #[inline]
-    pub fn decode_slot_indexes(&self, block: usize, output: &mut [u32; BLOCK_LENGTH]) {
+    pub fn get_slot_index(&self, block: usize, offset: usize) -> u32 {
+        let (packed, ordinal_bits, bits) = self.read_block_header(block);
+        if bits == 0 {
+            return self.base_slot_index;
+        }
+        let bit_offset = offset / 4 * bits as usize;
+        let word_offset = get_packed_bytes(self.get_block_length(block), ordinal_bits)
+            + bit_offset / 32 * 16
+            + offset % 4 * 4;
+        let next_word_offset =
+            word_offset + if bit_offset % 32 + bits as usize > 32 { 16 } else { 0 };
+        let lane = u64::from(read_u32(packed, word_offset))
+            | u64::from(read_u32(packed, next_word_offset)) << 32;
+        self.base_slot_index + (lane >> (bit_offset % 32) & ((1 << bits) - 1)) as u32
+    }
+
+    fn decode_slot_indexes(&self, block: usize, output: &mut [u32; BLOCK_LENGTH]) {
         let (packed, ordinal_bits, bits) = self.read_block_header(block);
         let packed = &packed[get_packed_bytes(self.get_block_length(block), ordinal_bits)..];
         call_with_padding(packed, |packed| BitPacker4x::new().decompress(packed, output, bits));

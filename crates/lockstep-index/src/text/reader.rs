@@ -1,6 +1,7 @@
 //! Zero-copy access to a text section.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -8,6 +9,7 @@ use super::dictionary::{Dictionary, NO_COVER, PostingsRange};
 use super::encoding::create_invalid_data_error;
 use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard};
 use super::shard_writer::read_cover;
+use super::term_documents::{TermDocumentCache, TermDocuments};
 use super::{Occurrence, PostingList, Slot, TypoAutomaton};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +26,7 @@ impl Namespace {
 }
 
 /// One term, or all terms with some prefix. Valid only for the reader that returned it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TermRange {
     pub(super) shard_number: u16,
     pub(super) postings: PostingsRange,
@@ -36,6 +38,7 @@ pub struct TextReader {
     inline_format: InlineFormat,
     /// For each shard number, its index in `footer.shards`, or `u16::MAX`.
     shard_indexes: Box<[u16; SHARD_COUNT]>,
+    term_documents: TermDocumentCache,
 }
 
 impl TextReader {
@@ -48,7 +51,13 @@ impl TextReader {
                 create_invalid_data_error(format!("invalid text shard number {number}"))
             })? = index as u16;
         }
-        Ok(Self { bytes, inline_format: footer.tables.get_inline_format(), footer, shard_indexes })
+        Ok(Self {
+            bytes,
+            inline_format: footer.tables.get_inline_format(),
+            footer,
+            shard_indexes,
+            term_documents: TermDocumentCache::default(),
+        })
     }
 
     pub fn get_document_count(&self) -> u32 {
@@ -86,8 +95,23 @@ impl TextReader {
     ) -> Option<TermRange> {
         let (&first_byte, suffix) = text.as_bytes().split_first()?;
         let shard_number = namespace.get_shard_number(first_byte);
-        let postings = self.get_dictionary(shard_number)?.find_terms(suffix, is_prefix)?;
+        let postings = self.get_dictionary(shard_number)?.find_terms(suffix, is_prefix, |_| {})?;
         Some(TermRange { shard_number: shard_number as u16, postings })
+    }
+
+    /// Calls `visit` with the byte length of each indexed word that is a proper prefix of `text`.
+    pub fn visit_prefix_words(&self, text: &str, mut visit: impl FnMut(usize)) {
+        if let Some((&first_byte, suffix)) = text.as_bytes().split_first()
+            && let Some(dictionary) =
+                self.get_dictionary(Namespace::Words.get_shard_number(first_byte))
+        {
+            dictionary.find_terms(suffix, false, |remaining| visit(text.len() - remaining));
+        }
+    }
+
+    /// The documents that contain one of `terms` in any field, deleted ones included. Cached.
+    pub fn get_term_documents(&self, terms: TermRange) -> Arc<TermDocuments> {
+        self.term_documents.get_or_decode(self, terms)
     }
 
     /// Calls `visit` with the words that match with at least one typo, and the typo count. The

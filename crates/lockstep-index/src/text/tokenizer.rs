@@ -16,7 +16,7 @@ use unicode_normalization::char::decompose_compatible;
 pub const MAX_WORD_BYTES: usize = 250;
 
 /// Difference between the positions of two words across a hard separator or an array boundary.
-pub(super) const HARD_SEPARATOR_DISTANCE: u32 = 8;
+pub const HARD_SEPARATOR_DISTANCE: u32 = 8;
 
 /// The index settings that determine tokenization. A change requires reindexing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

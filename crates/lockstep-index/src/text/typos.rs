@@ -42,11 +42,6 @@ impl TypoState {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TypoMatch {
-    pub typo_count: u8,
-}
-
 impl TypoAutomaton {
     /// Returns `None` if `word` is empty or too long. `max_typos` is capped at 2. With `is_prefix`,
     /// a term matches if any prefix of it does.
@@ -72,8 +67,8 @@ impl TypoAutomaton {
         Some(automaton)
     }
 
-    /// Returns the match with the fewest typos, if `term` has one.
-    pub fn match_term(&self, term: &str) -> Option<TypoMatch> {
+    /// Returns the fewest typos with which `term` matches, if it does.
+    pub fn count_typos(&self, term: &str) -> Option<u8> {
         let mut state = self.get_start_state();
         let mut best = None;
         for byte in term.bytes() {
@@ -82,12 +77,12 @@ impl TypoAutomaton {
             if self.is_prefix
                 && let Some(typo_count) = self.get_typo_count(&state)
             {
-                best = Some(TypoMatch { typo_count });
+                best = Some(typo_count);
                 let Some(restricted) = state.restrict_below(typo_count) else { return best };
                 state = restricted;
             }
         }
-        best.or(self.get_typo_count(&state).map(|typo_count| TypoMatch { typo_count }))
+        best.or(self.get_typo_count(&state))
     }
 
     pub(super) fn allows_first_character_typo(&self) -> bool {

@@ -1,0 +1,215 @@
+//! The set of all matching documents, for totals, facets and distinct.
+
+use std::sync::Arc;
+
+use croaring::Bitmap;
+use lockstep_index::text::TermDocuments;
+
+use super::expansion::ANY_TYPO_COUNT;
+use super::planner::{create_term_clauses, select_sources};
+use super::rules::NO_MATCH;
+use super::scan::Scan;
+use super::searcher::Searcher;
+use super::sources::SourceSet;
+use crate::query::{Query, TermMask};
+
+/// The matching documents of one segment.
+#[derive(Clone, Default)]
+pub struct SegmentCandidates {
+    pub documents: Bitmap,
+    /// The frequent terms whose documents, before filters and deletes, make up most of the set.
+    pub frequent_terms: Vec<Arc<TermDocuments>>,
+}
+
+/// The documents of `universe` that match a node that satisfies `is_selected(node's terms)`.
+fn unite_sources(
+    set: &SourceSet<'_>,
+    query: &Query,
+    universe: &Bitmap,
+    is_selected: impl Fn(TermMask) -> bool,
+) -> SegmentCandidates {
+    let is_node_selected = |node: u16| is_selected(query.nodes[node as usize].terms);
+    let frequent_terms = set.frequent_terms.iter().filter(|(node, _)| is_node_selected(*node));
+    let frequent_terms: Vec<_> =
+        frequent_terms.map(|&(_, terms)| set.text.get_term_documents(terms)).collect();
+    let mut parts = Vec::new();
+    for source in set
+        .sources
+        .iter()
+        .filter(|source| !source.is_frequent && is_node_selected(source.summary.derivation.node))
+    {
+        let mut part = Bitmap::new();
+        set.find_block(source, |block| {
+            part.add_many(block);
+            false
+        });
+        parts.push(part);
+    }
+    let parts: Vec<&Bitmap> =
+        frequent_terms.iter().map(|term| &term.documents).chain(&parts).collect();
+    let documents = match parts[..] {
+        [] => Bitmap::new(),
+        [part] => part.and(universe),
+        [first, second, ref rest @ ..] => {
+            let mut documents = first.or(second);
+            rest.iter().for_each(|part| documents.or_inplace(part));
+            documents.and_inplace(universe);
+            documents
+        }
+    };
+    SegmentCandidates { documents, frequent_terms }
+}
+
+impl Searcher<'_, '_> {
+    pub fn exclude_negations(&mut self) {
+        if self.query.nodes.last().is_some_and(|node| node.terms == 0) {
+            for segment in &mut self.segments {
+                let allowed = segment.get_filter().documents;
+                let excluded =
+                    unite_sources(&segment.sources, self.query, allowed, |terms| terms == 0);
+                segment.set_allowed_documents(allowed.andnot(&excluded.documents));
+            }
+        }
+    }
+
+    /// The number of live documents that match `term`, whatever the filter.
+    pub fn count_term_documents(&mut self, term: TermMask) -> u64 {
+        self.expand_nodes(ANY_TYPO_COUNT, |terms| terms & term != 0);
+        let unions = self.segments.iter().map(|segment| {
+            unite_sources(&segment.sources, self.query, segment.view.live(), |terms| {
+                terms & term != 0
+            })
+        });
+        unions.map(|union| union.documents.cardinality()).sum()
+    }
+
+    /// The terms that every matching document covers.
+    fn get_mandatory_terms(&self) -> TermMask {
+        self.term_sets[self.term_sets.len() - 1]
+    }
+
+    /// Whether every node that covers a mandatory term matches a set of terms by itself.
+    fn is_union(&self) -> bool {
+        let mandatory_terms = self.get_mandatory_terms();
+        self.query
+            .nodes
+            .iter()
+            .all(|node| node.terms & mandatory_terms == 0 || self.term_sets.contains(&node.terms))
+    }
+
+    pub fn find_candidates(&mut self) -> Vec<SegmentCandidates> {
+        let mandatory_terms = self.get_mandatory_terms();
+        let is_mandatory = |terms| terms & mandatory_terms != 0;
+        let is_union = self.is_union();
+        self.expand_nodes(ANY_TYPO_COUNT, |terms| !is_union || is_mandatory(terms));
+        let segment_count = self.segments.len();
+        let find_segment_candidates = |number: usize| {
+            let segment = &self.segments[number];
+            if mandatory_terms != 0 && is_union {
+                return unite_sources(
+                    &segment.sources,
+                    self.query,
+                    segment.get_filter().documents,
+                    is_mandatory,
+                );
+            }
+            let mut candidates = SegmentCandidates::default();
+            if mandatory_terms == 0 {
+                candidates.documents.clone_from(segment.get_filter().documents);
+            } else {
+                self.visit_candidates(number, usize::MAX, |batch| {
+                    candidates.documents.add_many(batch)
+                });
+            }
+            candidates
+        };
+        (0..segment_count).map(find_segment_candidates).collect()
+    }
+
+    /// The number of matching documents, or `max_count` if there are more.
+    pub fn count_candidates(&mut self, max_count: usize) -> usize {
+        let mandatory_terms = self.get_mandatory_terms();
+        let allowed_count = self
+            .segments
+            .iter()
+            .map(|segment| segment.get_filter().document_count as usize)
+            .sum::<usize>();
+        if mandatory_terms == 0 {
+            return allowed_count.min(max_count);
+        }
+        // The sources that are already expanded often suffice to reach the cap.
+        let mut counts = vec![None; self.segments.len()];
+        if allowed_count >= max_count && self.update_counts(&mut counts, max_count) == max_count {
+            return max_count;
+        }
+        let is_union = self.is_union();
+        self.expand_nodes(ANY_TYPO_COUNT, |terms| !is_union || terms & mandatory_terms != 0);
+        self.update_counts(&mut counts, max_count)
+    }
+
+    /// `counts` holds each segment's source count and candidate count from an earlier call.
+    fn update_counts(&mut self, counts: &mut [Option<(usize, usize)>], max_count: usize) -> usize {
+        let mut total = 0;
+        for (number, entry) in counts.iter_mut().enumerate() {
+            let source_count = self.segments[number].sources.sources.len();
+            let count = match *entry {
+                Some((previous_source_count, count)) if previous_source_count == source_count => {
+                    count
+                }
+                _ => self.visit_candidates(number, max_count - total, |_| {}),
+            };
+            *entry = Some((source_count, count));
+            total += count;
+            if total >= max_count {
+                return max_count;
+            }
+        }
+        total
+    }
+
+    /// Visits batches of the matching documents of a segment until there are at least `max_count`.
+    /// Returns their number.
+    fn visit_candidates(
+        &mut self,
+        number: usize,
+        max_count: usize,
+        mut visit: impl FnMut(&[u32]),
+    ) -> usize {
+        let mandatory_terms = self.get_mandatory_terms();
+        let segment = &self.segments[number];
+        let set = &segment.sources;
+        if set.sources.is_empty() || segment.get_filter().document_count == 0 {
+            return 0;
+        }
+        let sources = select_sources(set, self.query, |terms| terms != 0);
+        let clauses = create_term_clauses(set, self.query, &sources, mandatory_terms);
+        // Nodes of several terms can cover every mandatory term without forming a path.
+        let needs_path = !self.is_union()
+            && set.sources.iter().any(|source| {
+                self.query.nodes[source.summary.derivation.node as usize].terms.count_ones() > 1
+            });
+        let mut scorers: Vec<_> = self
+            .term_sets
+            .iter()
+            .rev()
+            .filter(|_| needs_path)
+            .map(|&terms| self.create_scorer(terms))
+            .collect();
+        let batch_scorer = &mut self.workspace.batch_scorer;
+        let mut scan =
+            Scan::new(set, segment.get_filter(), &mut self.workspace.scan_buffers, max_count);
+        let mut count = 0;
+        while count < max_count && scan.advance_batch(&clauses) {
+            if needs_path {
+                batch_scorer.gather_occurrences(set, &mut scan, &sources);
+                scan.batch.retain_candidates(|candidate, _| {
+                    let matches = batch_scorer.get_matches(set, candidate);
+                    scorers.iter_mut().any(|scorer| scorer.compute_cost(matches) != NO_MATCH)
+                });
+            }
+            count += scan.batch.get_ordinals().len();
+            visit(scan.batch.get_ordinals());
+        }
+        count
+    }
+}

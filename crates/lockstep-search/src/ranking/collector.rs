@@ -1,0 +1,146 @@
+//! Keeps the best documents seen so far, and tells scans which costs are still competitive.
+
+use std::collections::BinaryHeap;
+
+use lockstep_index::SegmentView;
+use lockstep_index::columns::{FieldView, SortKey};
+
+use super::RankedHit;
+use super::rules::{Cost, NO_MATCH, RuleSet};
+
+pub(super) struct Collector<'a, 'r> {
+    rules: &'r RuleSet,
+    pub capacity: usize,
+    hits: BinaryHeap<RankedHit<'a>>,
+    /// Whether a cost reaches `rankingScoreThreshold`. True up to some cost and false beyond it.
+    is_acceptable: &'r dyn Fn(Cost) -> bool,
+    least_rejected_cost: Cost,
+    /// The sorted sequences of the hits of earlier passes, which a later pass finds again.
+    earlier_sequences: Vec<u64>,
+    /// Holds the sort keys of a candidate until it is accepted.
+    sort_keys: Vec<(Cost, SortKey<'a>)>,
+}
+
+/// A segment with its columns for each sort rule.
+pub(super) struct SortedSegment<'a> {
+    index: usize,
+    pub view: &'a SegmentView,
+    pub sort_fields: Vec<FieldView<'a>>,
+}
+
+impl<'a, 'r> Collector<'a, 'r> {
+    /// `capacity` is at least 1.
+    pub fn new(
+        rules: &'r RuleSet,
+        capacity: usize,
+        is_acceptable: &'r dyn Fn(Cost) -> bool,
+    ) -> Self {
+        let hits = BinaryHeap::with_capacity(capacity.min(64));
+        Self {
+            rules,
+            capacity,
+            hits,
+            is_acceptable,
+            least_rejected_cost: NO_MATCH,
+            earlier_sequences: Vec::new(),
+            sort_keys: Vec::new(),
+        }
+    }
+
+    pub fn open_segment(&self, index: usize, view: &'a SegmentView) -> SortedSegment<'a> {
+        SortedSegment {
+            index,
+            view,
+            sort_fields: self
+                .rules
+                .sort_rules
+                .iter()
+                .map(|rule| FieldView::new(view, &rule.criterion.field))
+                .collect(),
+        }
+    }
+
+    /// Allows documents to be offered again, at the same cost or a higher one.
+    pub fn start_pass(&mut self) {
+        self.earlier_sequences.clear();
+        self.earlier_sequences.extend(self.hits.iter().map(|hit| hit.sequence));
+        self.earlier_sequences.sort_unstable();
+    }
+
+    /// The hit that the next accepted document evicts.
+    #[inline]
+    fn get_last_hit(&self) -> Option<&RankedHit<'a>> {
+        self.hits.peek().filter(|_| self.hits.len() >= self.capacity)
+    }
+
+    /// A document with at least `min_sequence` is accepted only if its cost is below the result.
+    #[inline]
+    pub fn get_cost_limit(&self, min_sequence: u64) -> Cost {
+        let limit =
+            self.get_last_hit().map_or(NO_MATCH, |last| match self.rules.sort_rules.first() {
+                Some(rule) => ((last.cost >> rule.shift) + 1) << rule.shift,
+                None => last.cost + Cost::from(min_sequence < last.sequence),
+            });
+        limit.min(self.least_rejected_cost)
+    }
+
+    /// If the first sort rule decides among documents that cost at least `lower_bound`, returns a
+    /// predicate that rejects the ordinals that lose by it.
+    pub fn create_sort_filter(
+        &self,
+        segment: &SortedSegment<'a>,
+        lower_bound: Cost,
+    ) -> Option<impl Fn(u32) -> bool> {
+        let (rule, &(leading_cost, last_key)) =
+            self.rules.sort_rules.first().zip(self.get_last_hit()?.sort_keys.first())?;
+        let direction = rule.criterion.get_direction();
+        (lower_bound >> rule.shift >= leading_cost).then_some(move |ordinal| {
+            segment.sort_fields[0].get_sort_key(ordinal, direction) <= last_key
+        })
+    }
+
+    /// Returns whether the document was accepted.
+    pub fn offer_document(
+        &mut self,
+        segment: &SortedSegment<'a>,
+        ordinal: u32,
+        cost: Cost,
+    ) -> bool {
+        if !(self.is_acceptable)(cost) {
+            self.least_rejected_cost = self.least_rejected_cost.min(cost);
+            return false;
+        }
+        let mut sort_keys = std::mem::take(&mut self.sort_keys);
+        sort_keys.clear();
+        for (rule, field) in self.rules.sort_rules.iter().zip(&segment.sort_fields) {
+            sort_keys.push((
+                cost >> rule.shift,
+                field.get_sort_key(ordinal, rule.criterion.get_direction()),
+            ));
+        }
+        let mut hit = RankedHit {
+            sort_keys,
+            cost,
+            sequence: segment.view.get_sequence(ordinal),
+            segment: segment.index,
+            ordinal,
+        };
+        let is_accepted = self.get_last_hit().is_none_or(|last| hit < *last)
+            && self.earlier_sequences.binary_search(&hit.sequence).is_err();
+        if is_accepted && self.hits.len() < self.capacity {
+            self.hits.push(hit);
+            return true;
+        }
+        if is_accepted && let Some(mut last) = self.hits.peek_mut() {
+            std::mem::swap(&mut *last, &mut hit);
+        }
+        self.sort_keys = hit.sort_keys;
+        is_accepted
+    }
+
+    pub fn into_hits(self) -> Vec<RankedHit<'a>> {
+        let mut hits = self.hits.into_vec();
+        hits.sort_unstable();
+        hits
+    }
+}

@@ -1,0 +1,231 @@
+//! Looks up the derivations of a query's nodes in every segment, when a pass first needs them.
+
+use lockstep_index::text::{Namespace, TermRange, TypoAutomaton};
+
+use super::phrases::{PhraseOccurrences, find_phrase};
+use super::scorer::{Derivation, MatchClass};
+use super::searcher::Searcher;
+use super::sources::{FieldScope, SourceSet};
+use crate::query::{Node, NodeKind, Phrase, TermMask};
+
+/// Expands every derivation.
+pub(super) const ANY_TYPO_COUNT: u8 = u8::MAX;
+
+impl Searcher<'_, '_> {
+    /// Adds the sources that cost at most `max_typo_count` typos, for each node that satisfies
+    /// `is_selected(node's terms)`.
+    pub fn expand_nodes(&mut self, max_typo_count: u8, is_selected: impl Fn(TermMask) -> bool) {
+        for (index, node) in
+            (0..).zip(&self.query.nodes).filter(|(_, node)| is_selected(node.terms))
+        {
+            let join_count = if matches!(node.kind, NodeKind::Joined(_)) {
+                node.terms.count_ones() as u8 - 1
+            } else {
+                0
+            };
+            let Some(last_level) = max_typo_count.checked_sub(join_count).map(|count| count.min(2))
+            else {
+                continue;
+            };
+            let first_level = self.expanded_levels[index as usize];
+            if first_level > last_level {
+                continue;
+            }
+            self.expanded_levels[index as usize] = last_level + 1;
+            if first_level == 0 {
+                self.expand_without_typos(index, node);
+            }
+            if first_level <= 1 && last_level >= 1 && node.is_splittable() {
+                self.expand_split(index, node);
+            }
+            let (min_typos, max_typos) = (first_level.max(1), last_level.min(node.max_typos));
+            if min_typos <= max_typos {
+                self.expand_typos(index, node, min_typos, max_typos);
+            }
+        }
+    }
+
+    fn expand_without_typos(&mut self, index: u16, node: &Node) {
+        if let NodeKind::Phrase(phrase) = &node.kind {
+            return self.expand_phrase(index, MatchClass::Exact, phrase);
+        }
+        for segment in &mut self.segments {
+            let set = &mut segment.sources;
+            match node.kind {
+                NodeKind::PartNumber => {
+                    add_word(
+                        set,
+                        index,
+                        node,
+                        Namespace::PartNumbers,
+                        MatchClass::Exact,
+                        FieldScope::All,
+                    );
+                    // A plain word matches these terms at a lower cost.
+                    if self
+                        .query
+                        .iterate_terms(node.terms)
+                        .any(|term| term.text != node.text || (node.is_prefix && !term.is_prefix))
+                    {
+                        add_word(
+                            set,
+                            index,
+                            node,
+                            Namespace::Words,
+                            MatchClass::Exact,
+                            FieldScope::PartNumbers,
+                        );
+                    }
+                }
+                NodeKind::Joined(_) => add_word(
+                    set,
+                    index,
+                    node,
+                    Namespace::Words,
+                    MatchClass::Inexact,
+                    FieldScope::TypoTolerant,
+                ),
+                _ => {
+                    add_word(set, index, node, Namespace::Words, MatchClass::Exact, FieldScope::All)
+                }
+            }
+        }
+        for synonym in &node.synonyms {
+            self.expand_phrase(index, MatchClass::Inexact, synonym);
+        }
+    }
+
+    fn expand_phrase(&mut self, node: u16, class: MatchClass, phrase: &Phrase) {
+        let derivation = Derivation { node, class, phrase_span: phrase.get_span() };
+        if let [(word, _)] = &phrase.words[..] {
+            for set in self.segments.iter_mut().map(|segment| &mut segment.sources) {
+                set.add_terms(
+                    derivation,
+                    FieldScope::All,
+                    set.text.find_terms(Namespace::Words, word, false).as_slice(),
+                );
+            }
+        } else {
+            let found = (0..self.segments.len())
+                .map(|segment| (segment, self.find_live_phrase(segment, phrase, usize::MAX)))
+                .collect();
+            self.add_phrase_occurrences(derivation, found);
+        }
+    }
+
+    fn find_live_phrase(
+        &mut self,
+        segment: usize,
+        phrase: &Phrase,
+        max_document_count: usize,
+    ) -> PhraseOccurrences {
+        let segment = &self.segments[segment];
+        let SourceSet { text, fields, .. } = segment.sources;
+        find_phrase(
+            text,
+            fields,
+            segment.get_live_filter(),
+            phrase,
+            max_document_count,
+            &mut self.workspace.scan_buffers,
+        )
+    }
+
+    fn add_phrase_occurrences(
+        &mut self,
+        derivation: Derivation,
+        found: Vec<(usize, PhraseOccurrences)>,
+    ) {
+        for (segment, found) in found {
+            let set = &mut self.segments[segment].sources;
+            set.pending_occurrences = found.occurrences;
+            set.add_pending_occurrences(derivation, FieldScope::All);
+        }
+    }
+
+    /// Adds the split of the node into two words that the most live documents contain side by side.
+    fn expand_split(&mut self, index: u16, node: &Node) {
+        // The byte offset of each possible split, with each segment that has both words.
+        let mut splits = Vec::new();
+        for (segment, text) in self.segments.iter().map(|segment| segment.sources.text).enumerate()
+        {
+            text.visit_prefix_words(&node.text, |offset| {
+                if text.find_terms(Namespace::Words, &node.text[offset..], false).is_some() {
+                    splits.push((offset, segment));
+                }
+            });
+        }
+        // The split into the original terms adds nothing, but it suppresses any rarer one.
+        splits.sort_unstable_by_key(|&(offset, segment)| {
+            (node.is_original_split(offset), offset, segment)
+        });
+        let (mut best, mut best_count, mut best_offset) = (Vec::new(), 0, 0);
+        for group in splits.chunk_by(|left, right| left.0 == right.0) {
+            let offset = group[0].0;
+            let is_original = node.is_original_split(offset);
+            if is_original && best_count == 0 {
+                break;
+            }
+            let phrase = Phrase::from_words([&node.text[..offset], &node.text[offset..]]);
+            let max_count = if is_original { best_count + 1 } else { usize::MAX };
+            let found: Vec<_> = group
+                .iter()
+                .map(|&(_, segment)| (segment, self.find_live_phrase(segment, &phrase, max_count)))
+                .collect();
+            let count = found.iter().map(|(_, found)| found.document_count).sum();
+            if count > best_count || (count == best_count && offset < best_offset) {
+                (best, best_count, best_offset) =
+                    (if is_original { Vec::new() } else { found }, count, offset);
+            }
+        }
+        self.add_phrase_occurrences(
+            Derivation { node: index, class: MatchClass::OneTypo, phrase_span: 2 },
+            best,
+        );
+    }
+
+    fn expand_typos(&mut self, index: u16, node: &Node, min_typos: u8, max_typos: u8) {
+        let Some(automaton) = TypoAutomaton::new(&node.text, max_typos, node.is_prefix) else {
+            return;
+        };
+        let mut terms: [Vec<TermRange>; 2] = Default::default();
+        for set in self.segments.iter_mut().map(|segment| &mut segment.sources) {
+            set.text.visit_typo_matches(&automaton, |range, typo_count| {
+                if typo_count >= min_typos {
+                    terms[typo_count as usize - 1].push(range);
+                }
+            });
+            for (terms, class) in terms.iter_mut().zip([MatchClass::OneTypo, MatchClass::TwoTypos])
+            {
+                set.add_terms(
+                    Derivation { node: index, class, phrase_span: 0 },
+                    FieldScope::TypoTolerant,
+                    terms,
+                );
+                terms.clear();
+            }
+        }
+    }
+}
+
+/// Adds the term that equals the node's text as `class`, and the longer ones if it is a prefix.
+fn add_word(
+    set: &mut SourceSet<'_>,
+    index: u16,
+    node: &Node,
+    namespace: Namespace,
+    class: MatchClass,
+    scope: FieldScope,
+) {
+    let exact = set.text.find_terms(namespace, &node.text, false);
+    set.add_terms(Derivation { node: index, class, phrase_span: 0 }, scope, exact.as_slice());
+    if node.is_prefix {
+        let prefixed =
+            set.text.find_terms(namespace, &node.text, true).filter(|&range| Some(range) != exact);
+        set.add_terms(
+            Derivation { node: index, class: MatchClass::Inexact, phrase_span: 0 },
+            scope,
+            prefixed.as_slice(),
+        );
+    }
+}

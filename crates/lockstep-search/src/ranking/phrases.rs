@@ -1,0 +1,111 @@
+//! Finds the occurrences of a phrase in one segment.
+
+use lockstep_index::text::{Namespace, Occurrence, TextReader};
+
+use super::positions::Positions;
+use super::scan::{Clause, DocumentFilter, Scan, ScanBuffers};
+use super::scorer::{Derivation, MatchClass};
+use super::sources::{FieldScope, FieldSelection, Source, SourceSet};
+use crate::query::Phrase;
+
+/// The occurrences of a phrase's last word that end the phrase, in ordinal order.
+#[derive(Default)]
+pub(super) struct PhraseOccurrences {
+    pub occurrences: Vec<Occurrence>,
+    pub document_count: usize,
+}
+
+/// Stops early, with an incomplete result, once `max_document_count` documents are found.
+pub(super) fn find_phrase(
+    text: &TextReader,
+    fields: FieldSelection<'_>,
+    filter: DocumentFilter<'_>,
+    phrase: &Phrase,
+    max_document_count: usize,
+    buffers: &mut ScanBuffers,
+) -> PhraseOccurrences {
+    let mut result = PhraseOccurrences::default();
+    let terms: Option<Vec<_>> = phrase
+        .words
+        .iter()
+        .map(|(word, _)| text.find_terms(Namespace::Words, word, false))
+        .collect();
+    let Some(terms) = terms else { return result };
+    let mut set = SourceSet::new(text, fields);
+    let mut word_sources = Vec::new();
+    for (node, term) in (0..).zip(terms) {
+        let start = set.sources.len();
+        set.add_terms(
+            Derivation { node, class: MatchClass::Exact, phrase_span: 0 },
+            FieldScope::All,
+            &[term],
+        );
+        word_sources.push(start..set.sources.len());
+    }
+
+    // Keep the sources whose summaries allow the previous and the next word beside them.
+    let is_adjacent = |word: usize, left: &Source<'_>, right: &Source<'_>| {
+        let distance = phrase.words[word + 1].1 - phrase.words[word].1;
+        left.summary.field == right.summary.field
+            && left.summary.positions.precedes(right.summary.positions, distance.into())
+    };
+    let iterate_sources = |word: usize| set.sources[word_sources[word].clone()].iter();
+    let is_usable = |word: usize, source: &Source<'_>| {
+        (word == 0 || iterate_sources(word - 1).any(|left| is_adjacent(word - 1, left, source)))
+            && (word + 1 == word_sources.len()
+                || iterate_sources(word + 1).any(|right| is_adjacent(word, source, right)))
+    };
+    let create_clause = |word: usize| {
+        Clause::new(
+            &set,
+            word_sources[word]
+                .clone()
+                .filter(|&index| is_usable(word, &set.sources[index]))
+                .map(|index| index as u32),
+        )
+    };
+    let word_clauses: Vec<_> = (0..word_sources.len()).map(create_clause).collect();
+    let mut clauses = word_clauses.clone();
+    clauses.sort_by_key(|clause| clause.occurrence_count);
+
+    // Each element is a packed candidate index, field and start position, and a slot index.
+    let (mut starts, mut word_starts) = (Vec::<(u64, u32)>::new(), Vec::new());
+    let mut scan = Scan::new(&set, filter, buffers, max_document_count.saturating_mul(16));
+    while result.document_count < max_document_count && scan.advance_batch(&clauses) {
+        for (clause, &(_, offset)) in word_clauses.iter().zip(&phrase.words) {
+            word_starts.clear();
+            for &source in &clause.sources {
+                scan.visit_occurrences(source, |candidate, slot_index| {
+                    let slot = text.get_slots()[slot_index as usize];
+                    if let Some(start) = slot.position.checked_sub(offset) {
+                        word_starts.push((
+                            (candidate as u64) << 48
+                                | u64::from(slot.field) << 16
+                                | u64::from(start),
+                            slot_index,
+                        ));
+                    }
+                });
+            }
+            word_starts.sort_by_key(|&(start, _)| start);
+            if offset > 0 {
+                let mut previous = starts.iter().map(|&(start, _)| start).peekable();
+                word_starts.retain(|&(start, _)| {
+                    while previous.next_if(|&other| other < start).is_some() {}
+                    previous.peek() == Some(&start)
+                });
+            }
+            std::mem::swap(&mut starts, &mut word_starts);
+            if starts.is_empty() {
+                break;
+            }
+        }
+        for &(start, slot_index) in &starts {
+            let ordinal = scan.batch.get_ordinals()[(start >> 48) as usize];
+            result.document_count +=
+                usize::from(result.occurrences.last().is_none_or(|last| last.ordinal != ordinal));
+            result.occurrences.push(Occurrence { ordinal, slot_index });
+        }
+    }
+    result
+}

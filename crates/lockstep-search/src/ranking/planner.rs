@@ -1,0 +1,146 @@
+//! Derives the clauses that every document below a cost limit must satisfy.
+//!
+//! If the lower bound of a set of sources is not below the limit, a competitive document must occur
+//! in one of the other sources, which therefore form a clause. As in the MaxScore algorithm, the
+//! set is filled greedily with the longest sources, so that the clause consists of short ones. The
+//! planner knows nothing about individual ranking rules.
+
+use std::cmp::Reverse;
+
+use lockstep_index::text::PositionSet;
+
+use super::rules::Cost;
+use super::scan::Clause;
+use super::scorer::{Match, Scorer};
+use super::sources::SourceSet;
+use crate::query::{Query, TermMask};
+
+/// The sources whose nodes satisfy `is_selected(node's terms)`, ordered by node.
+pub(super) fn select_sources(
+    set: &SourceSet<'_>,
+    query: &Query,
+    is_selected: impl Fn(TermMask) -> bool,
+) -> Vec<u32> {
+    let get_node = |&index: &u32| set.sources[index as usize].summary.derivation.node;
+    let mut sources = Vec::with_capacity(set.sources.len());
+    sources.extend(
+        (0..set.sources.len() as u32)
+            .filter(|index| is_selected(query.nodes[get_node(index) as usize].terms)),
+    );
+    sources.sort_by_key(get_node);
+    sources
+}
+
+/// One clause for each of `terms`, with those of `sources` that cover it, smallest first.
+pub(super) fn create_term_clauses(
+    set: &SourceSet<'_>,
+    query: &Query,
+    sources: &[u32],
+    terms: TermMask,
+) -> Vec<Clause> {
+    let get_terms = |index: u32| {
+        query.nodes[set.sources[index as usize].summary.derivation.node as usize].terms
+    };
+    let create_clause = |term: TermMask| {
+        Clause::new(set, sources.iter().copied().filter(|&index| get_terms(index) & term != 0))
+    };
+    let mut clauses: Vec<_> =
+        query.iterate_terms(terms).map(|node| create_clause(node.terms)).collect();
+    clauses.sort_by_key(|clause| clause.occurrence_count);
+    clauses
+}
+
+/// The union of the summaries of some sources, sorted by derivation and field.
+#[derive(Default)]
+pub(super) struct Planner {
+    summaries: Vec<Match<PositionSet>>,
+}
+
+impl Planner {
+    /// The least cost of any document in `sources`.
+    pub fn compute_lower_bound(
+        &mut self,
+        set: &SourceSet<'_>,
+        scorer: &mut Scorer<'_>,
+        sources: &[u32],
+    ) -> Cost {
+        self.summaries.clear();
+        for &index in sources {
+            self.add_summary(&set.sources[index as usize].summary);
+        }
+        scorer.compute_cost(&self.summaries)
+    }
+
+    /// Returns the index of the entry and its previous positions, if it existed.
+    fn add_summary(&mut self, summary: &Match<PositionSet>) -> (usize, Option<PositionSet>) {
+        match self.summaries.binary_search_by_key(&(summary.derivation, summary.field), |other| {
+            (other.derivation, other.field)
+        }) {
+            Ok(index) => {
+                let previous = self.summaries[index].positions;
+                self.summaries[index].positions.insert_all(summary.positions);
+                (index, Some(previous))
+            }
+            Err(index) => {
+                self.summaries.insert(index, *summary);
+                (index, None)
+            }
+        }
+    }
+
+    /// Adds `summary` unless that brings the lower bound below `cost_limit`.
+    fn try_add_summary(
+        &mut self,
+        summary: &Match<PositionSet>,
+        scorer: &mut Scorer<'_>,
+        cost_limit: Cost,
+    ) -> bool {
+        let (index, previous) = self.add_summary(summary);
+        if previous == Some(self.summaries[index].positions)
+            || !scorer.covers_required_terms(&self.summaries)
+            || scorer.compute_cost(&self.summaries) >= cost_limit
+        {
+            return true;
+        }
+        match previous {
+            Some(positions) => self.summaries[index].positions = positions,
+            None => drop(self.summaries.remove(index)),
+        }
+        false
+    }
+
+    /// Adds to `clauses` those that `cost_limit` implies, and removes the ones that they subsume.
+    /// The lower bound of `sources` must be below `cost_limit`.
+    pub fn refine_clauses(
+        &mut self,
+        set: &SourceSet<'_>,
+        scorer: &mut Scorer<'_>,
+        sources: &[u32],
+        cost_limit: Cost,
+        clauses: &mut Vec<Clause>,
+    ) {
+        let get_summary = |index: u32| &set.sources[index as usize].summary;
+        let mut unused = sources.to_vec();
+        unused.sort_unstable_by_key(|&index| Reverse(set.sources[index as usize].occurrence_count));
+        // Each round starts from the sources of the earlier clauses, so that it finds another one.
+        let mut used = Vec::new();
+        for _ in 0..scorer.get_required_term_count() + 1 {
+            self.summaries.clear();
+            let mut rejected: Vec<u32> = used
+                .iter()
+                .copied()
+                .filter(|&index| !self.try_add_summary(get_summary(index), scorer, cost_limit))
+                .collect();
+            if !rejected.is_empty() {
+                break;
+            }
+            rejected.extend(unused.extract_if(.., |index| {
+                !self.try_add_summary(get_summary(*index), scorer, cost_limit)
+            }));
+            used.extend_from_slice(&rejected);
+            clauses.retain(|clause| !rejected.iter().all(|index| clause.sources.contains(index)));
+            clauses.push(Clause::new(set, rejected.into_iter()));
+        }
+        clauses.sort_by_key(|clause| clause.occurrence_count);
+    }
+}

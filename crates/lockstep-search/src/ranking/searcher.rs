@@ -1,0 +1,244 @@
+//! The state of one search over all segments, and its passes.
+
+use std::borrow::Cow;
+
+use croaring::Bitmap;
+use lockstep_index::{IndexView, ProximityPrecision, SegmentView};
+
+use super::collector::Collector;
+use super::expansion::ANY_TYPO_COUNT;
+use super::rules::{NO_MATCH, RuleSet, TextRule};
+use super::scan::DocumentFilter;
+use super::scorer::{MatchClass, Scorer};
+use super::sources::{FieldSelection, SourceSet};
+use super::top_k::Workspace;
+use super::{MatchingStrategy, RankingRequest};
+use crate::query::{NodeKind, Query, TermMask};
+
+pub(super) struct SegmentState<'a> {
+    pub view: &'a SegmentView,
+    pub sources: SourceSet<'a>,
+    /// The live documents that pass the filter and the negations.
+    allowed: Cow<'a, Bitmap>,
+    allowed_count: u64,
+}
+
+impl<'a> SegmentState<'a> {
+    pub fn get_filter(&self) -> DocumentFilter<'_> {
+        DocumentFilter { documents: &self.allowed, document_count: self.allowed_count }
+    }
+
+    pub fn get_live_filter(&self) -> DocumentFilter<'a> {
+        DocumentFilter {
+            documents: self.view.live(),
+            document_count: self.view.live_count().into(),
+        }
+    }
+
+    pub fn set_allowed_documents(&mut self, documents: Bitmap) {
+        self.allowed_count = documents.cardinality();
+        self.allowed = Cow::Owned(documents);
+    }
+}
+
+/// `'a` is the lifetime of the index, which hits borrow from.
+pub(super) struct Searcher<'a, 's> {
+    pub index: &'a IndexView,
+    pub query: &'s Query,
+    pub rules: &'s RuleSet,
+    pub workspace: &'s mut Workspace,
+    pub segments: Vec<SegmentState<'s>>,
+    /// For each node, the number of typo counts, from zero up, whose sources have been added.
+    pub expanded_levels: Vec<u8>,
+    /// The sets of terms that a document may match, from all terms to the fewest.
+    pub term_sets: Vec<TermMask>,
+    /// The terms that some live document contains verbatim, and the phrases.
+    indexed_terms: TermMask,
+}
+
+impl<'a: 's, 's> Searcher<'a, 's> {
+    pub fn new(
+        index: &'a IndexView,
+        request: &RankingRequest<'s>,
+        query: &'s Query,
+        rules: &'s RuleSet,
+        workspace: &'s mut Workspace,
+    ) -> Self {
+        let attributes_to_search_on = request
+            .attributes_to_search_on
+            .filter(|patterns| patterns.iter().all(|pattern| pattern != "*"));
+        let fields = FieldSelection { settings: index.settings(), attributes_to_search_on };
+        let create_state = |(number, view): (usize, &'s SegmentView)| {
+            let (allowed, allowed_count) = match request.filters {
+                Some(filters) => (&filters[number], filters[number].cardinality()),
+                None => (view.live(), view.live_count().into()),
+            };
+            SegmentState {
+                view,
+                sources: SourceSet::new(view.text(), fields),
+                allowed: Cow::Borrowed(allowed),
+                allowed_count,
+            }
+        };
+        let segments = index.segments().iter().enumerate().map(create_state).collect();
+        let expanded_levels = vec![0; query.nodes.len()];
+        let mut searcher = Self {
+            index,
+            query,
+            rules,
+            workspace,
+            segments,
+            expanded_levels,
+            term_sets: Vec::new(),
+            indexed_terms: 0,
+        };
+        searcher.expand_nodes(0, |_| true);
+        searcher.exclude_negations();
+        searcher.indexed_terms = searcher.find_indexed_terms();
+        searcher.term_sets = searcher.list_term_sets(request.matching_strategy);
+        searcher
+    }
+}
+
+impl<'a, 's> Searcher<'a, 's> {
+    fn get_phrase_terms(&self) -> TermMask {
+        self.query
+            .nodes
+            .iter()
+            .filter(|node| matches!(node.kind, NodeKind::Phrase(_)))
+            .fold(0, |terms, node| terms | node.terms)
+    }
+
+    fn find_indexed_terms(&self) -> TermMask {
+        let mut terms = self.get_phrase_terms();
+        for SegmentState { view, sources: set, .. } in &self.segments {
+            for source in set
+                .sources
+                .iter()
+                .filter(|source| source.summary.derivation.class == MatchClass::Exact)
+            {
+                let node = &self.query.nodes[source.summary.derivation.node as usize];
+                if node.terms & !terms != 0
+                    && node.is_original()
+                    && (view.live_count() == view.document_count()
+                        || set.find_block(source, |block| {
+                            block.iter().any(|&ordinal| view.live().contains(ordinal))
+                        }))
+                {
+                    terms |= node.terms;
+                }
+            }
+        }
+        terms
+    }
+
+    /// Phrases are never dropped, and neither is the last remaining group of words.
+    fn list_term_sets(&mut self, strategy: MatchingStrategy) -> Vec<TermMask> {
+        let mut terms = self.query.get_all_terms();
+        let mut term_sets = vec![terms];
+        if strategy == MatchingStrategy::All || self.query.term_count < 2 {
+            return term_sets;
+        }
+        // Words with equal priority are dropped together, the highest first.
+        let mut words: Vec<(u64, TermMask)> = Vec::new();
+        for node in self.query.iterate_terms(terms & !self.get_phrase_terms()) {
+            let priority = match strategy {
+                MatchingStrategy::Frequency => {
+                    self.count_term_documents(node.terms).wrapping_sub(1)
+                }
+                _ => node.terms.into(),
+            };
+            words.push((priority, node.terms));
+        }
+        words.sort_unstable();
+        for group in words.chunk_by(|left, right| left.0 == right.0).rev() {
+            terms = group.iter().fold(terms, |terms, (_, term)| terms & !term);
+            term_sets.extend((terms != 0).then_some(terms));
+        }
+        term_sets
+    }
+
+    pub fn create_scorer(&self, required_terms: TermMask) -> Scorer<'s> {
+        let is_by_attribute =
+            self.index.settings().proximity_precision == ProximityPrecision::ByAttribute;
+        Scorer::new(self.query, self.rules, is_by_attribute, required_terms, self.indexed_terms)
+    }
+
+    /// Runs one pass for each set of terms and typo limit, in order of cost, while the collector
+    /// can still accept that cost.
+    pub fn collect_hits(&mut self, collector: &mut Collector<'a, '_>) {
+        if self.query.term_count == 0 {
+            return self.collect_all_documents(collector);
+        }
+        let typo_unit = self.rules.get_unit(TextRule::Typo);
+        for set_index in 0..self.term_sets.len() {
+            let required_terms = self.term_sets[set_index];
+            let mut scorer = self.create_scorer(required_terms);
+            let allows_two_typos =
+                self.query.iterate_terms(required_terms).any(|node| node.max_typos == 2);
+            let typo_limits: &[u8] = match self.rules.is_ordered_by_typos() {
+                true if allows_two_typos && set_index == 0 => &[0, 1, ANY_TYPO_COUNT],
+                true => &[0, ANY_TYPO_COUNT],
+                false => &[ANY_TYPO_COUNT],
+            };
+            let mut cost_floor = scorer.get_base_cost();
+            for &typo_limit in typo_limits {
+                if collector.get_cost_limit(0) <= cost_floor {
+                    return;
+                }
+                // Above the ceiling, a derivation that is not expanded yet could lower a cost.
+                let cost_ceiling = if typo_limit == ANY_TYPO_COUNT {
+                    NO_MATCH
+                } else {
+                    scorer.get_base_cost() + (u64::from(typo_limit) + 1) * typo_unit
+                };
+                self.expand_nodes(typo_limit, |terms| terms & !required_terms == 0);
+                collector.start_pass();
+                for (number, (segment, view)) in
+                    self.segments.iter().zip(self.index.segments()).enumerate()
+                {
+                    if segment.allowed_count > 0
+                        && scorer.covers_required_terms(
+                            segment.sources.sources.iter().map(|source| &source.summary),
+                        )
+                    {
+                        let sorted = collector.open_segment(number, view);
+                        self.workspace.collect_segment(
+                            &sorted,
+                            &segment.sources,
+                            segment.get_filter(),
+                            &mut scorer,
+                            cost_ceiling,
+                            collector,
+                        );
+                    }
+                }
+                cost_floor = cost_ceiling;
+            }
+        }
+    }
+
+    /// Ranks a search without terms.
+    fn collect_all_documents(&self, collector: &mut Collector<'a, '_>) {
+        for (number, (segment, view)) in self.segments.iter().zip(self.index.segments()).enumerate()
+        {
+            let sorted = collector.open_segment(number, view);
+            if let Some(rule) = self.rules.sort_rules.first() {
+                let keep_ties = self.rules.sort_rules.len() > 1;
+                for ordinal in sorted.sort_fields[0]
+                    .select_top(
+                        &segment.allowed,
+                        collector.capacity,
+                        rule.criterion.get_direction(),
+                        keep_ties,
+                    )
+                    .iter()
+                {
+                    collector.offer_document(&sorted, ordinal, 0);
+                }
+            } else {
+                segment.allowed.iter().all(|ordinal| collector.offer_document(&sorted, ordinal, 0));
+            }
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The postings that a query's nodes match in one segment.
+
+use std::ops::Range;
+
+use lockstep_index::text::{
+    BLOCK_LENGTH, Occurrence, PositionSet, PostingList, TermRange, TextReader, sort_by_ordinal,
+};
+use lockstep_index::{Settings, is_path_within, matches_attribute_pattern};
+
+use super::scorer::{Derivation, Match};
+
+/// If a derivation has more lists than this, the short ones are decoded and merged.
+const MAX_UNMERGED_LISTS: usize = 8;
+const MAX_MERGED_LIST_LENGTH: u32 = 512;
+
+/// The document sets of terms with this many occurrences come from the reader's cache.
+const MIN_FREQUENT_OCCURRENCES: u64 = 2048;
+
+#[derive(Clone, Copy)]
+pub(super) enum Postings<'a> {
+    List(PostingList<'a>),
+    /// An offset into the decoded arrays of the [`SourceSet`].
+    Decoded(usize),
+}
+
+/// Occurrences of one derivation in one field, in ordinal order.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    pub summary: Match<PositionSet>,
+    pub occurrence_count: u32,
+    /// The source is part of one of [`SourceSet::frequent_terms`].
+    pub is_frequent: bool,
+    pub postings: Postings<'a>,
+}
+
+impl Source<'_> {
+    #[inline]
+    pub fn get_block_count(&self) -> usize {
+        (self.occurrence_count as usize).div_ceil(BLOCK_LENGTH)
+    }
+
+    /// The range of `block` in the decoded arrays, for postings that start at `offset`.
+    #[inline]
+    pub fn get_decoded_block(&self, offset: usize, block: usize) -> Range<usize> {
+        offset + block * BLOCK_LENGTH
+            ..offset + ((block + 1) * BLOCK_LENGTH).min(self.occurrence_count as usize)
+    }
+}
+
+/// The fields in which a derivation matches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FieldScope {
+    All,
+    /// Fields outside `typoTolerance.disableOnAttributes`.
+    TypoTolerant,
+    PartNumbers,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct FieldSelection<'a> {
+    pub settings: &'a Settings,
+    pub attributes_to_search_on: Option<&'a [String]>,
+}
+
+impl FieldSelection<'_> {
+    /// Returns `None` if the field is not searched.
+    fn get_weight(&self, path: &str, scope: FieldScope) -> Option<u16> {
+        let is_in_scope = match scope {
+            FieldScope::All => true,
+            FieldScope::TypoTolerant => !self
+                .settings
+                .typo_tolerance
+                .disable_on_attributes
+                .iter()
+                .any(|attribute| is_path_within(path, attribute)),
+            FieldScope::PartNumbers => self.settings.is_part_number(path),
+        };
+        let is_selected = |pattern: &String| {
+            is_path_within(path, pattern) || matches_attribute_pattern(path, pattern)
+        };
+        if !is_in_scope
+            || self
+                .attributes_to_search_on
+                .is_some_and(|patterns| !patterns.iter().any(is_selected))
+        {
+            return None;
+        }
+        self.settings.get_searchable_rank(path).map(|rank| rank.try_into().unwrap_or(u16::MAX))
+    }
+
+    fn includes_all_fields(&self, scope: FieldScope) -> bool {
+        self.attributes_to_search_on.is_none()
+            && (scope == FieldScope::All
+                || (scope == FieldScope::TypoTolerant
+                    && self.settings.typo_tolerance.disable_on_attributes.is_empty()))
+    }
+}
+
+pub(super) struct SourceSet<'a> {
+    pub text: &'a TextReader,
+    pub fields: FieldSelection<'a>,
+    pub sources: Vec<Source<'a>>,
+    pub decoded_ordinals: Vec<u32>,
+    pub decoded_slot_indexes: Vec<u32>,
+    /// Each with the index of its node.
+    pub frequent_terms: Vec<(u16, TermRange)>,
+    /// Occurrences that the next call of `add_pending_occurrences` turns into sources.
+    pub pending_occurrences: Vec<Occurrence>,
+}
+
+impl<'a> SourceSet<'a> {
+    pub fn new(text: &'a TextReader, fields: FieldSelection<'a>) -> Self {
+        Self {
+            text,
+            fields,
+            sources: Vec::new(),
+            decoded_ordinals: Vec::new(),
+            decoded_slot_indexes: Vec::new(),
+            frequent_terms: Vec::new(),
+            pending_occurrences: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn get_last_ordinal(&self, source: &Source<'_>, block: usize) -> u32 {
+        match source.postings {
+            Postings::List(list) => list.get_last_ordinal(block),
+            Postings::Decoded(offset) => {
+                self.decoded_ordinals[source.get_decoded_block(offset, block).end - 1]
+            }
+        }
+    }
+
+    /// Calls `visit` with the ordinals of each block of `source` until it returns `true`.
+    pub fn find_block(&self, source: &Source<'_>, mut visit: impl FnMut(&[u32]) -> bool) -> bool {
+        match source.postings {
+            Postings::Decoded(offset) => {
+                visit(&self.decoded_ordinals[offset..][..source.occurrence_count as usize])
+            }
+            Postings::List(list) => {
+                let mut ordinals = [0; BLOCK_LENGTH];
+                (0..list.get_block_count()).any(|block| {
+                    let length = list.decode_ordinals(block, &mut ordinals);
+                    visit(&ordinals[..length])
+                })
+            }
+        }
+    }
+
+    /// Adds the postings of `terms`. Better derivations of the node must be added first.
+    pub fn add_terms(&mut self, derivation: Derivation, scope: FieldScope, terms: &[TermRange]) {
+        let first_source = self.sources.len();
+        let mut lists = Vec::new();
+        for &range in terms {
+            self.text.read_postings(range, &mut self.pending_occurrences, &mut lists);
+            let is_frequent =
+                lists.iter().map(|list| u64::from(list.occurrence_count)).sum::<u64>()
+                    >= MIN_FREQUENT_OCCURRENCES
+                    && self.fields.includes_all_fields(scope);
+            if is_frequent && !self.frequent_terms.contains(&(derivation.node, range)) {
+                self.frequent_terms.push((derivation.node, range));
+            }
+            for list in lists.drain(..) {
+                let is_duplicate = self.sources[..first_source].iter().any(|source| {
+                    let other = source.summary.derivation;
+                    (other.node, other.phrase_span) == (derivation.node, derivation.phrase_span) && matches!(source.postings, Postings::List(other) if other.is_same_list(&list))
+                });
+                if !is_duplicate
+                    && let Some(summary) =
+                        self.create_summary(derivation, scope, list.field, list.positions)
+                {
+                    self.sources.push(Source {
+                        summary,
+                        occurrence_count: list.occurrence_count,
+                        is_frequent,
+                        postings: Postings::List(list),
+                    });
+                }
+            }
+        }
+        if self.sources.len() - first_source > MAX_UNMERGED_LISTS
+            && (terms.len() > 1 || derivation.class != super::scorer::MatchClass::Exact)
+        {
+            for source in self.sources.extract_if(first_source.., |source| {
+                source.occurrence_count < MAX_MERGED_LIST_LENGTH
+            }) {
+                if let Postings::List(list) = source.postings {
+                    list.append_occurrences(&mut self.pending_occurrences);
+                }
+            }
+        }
+        self.add_pending_occurrences(derivation, scope);
+    }
+
+    /// Adds one source for each field of `pending_occurrences`, and clears them.
+    pub fn add_pending_occurrences(&mut self, derivation: Derivation, scope: FieldScope) {
+        if self.pending_occurrences.is_empty() {
+            return;
+        }
+        sort_by_ordinal(&mut self.pending_occurrences);
+        let slots = self.text.get_slots();
+        // For each field, the occurrence count and then the next offset to write at.
+        let mut fields = vec![(0, PositionSet::default()); self.text.get_field_names().len()];
+        for occurrence in &self.pending_occurrences {
+            let slot = slots[occurrence.slot_index as usize];
+            let (count, positions) = &mut fields[slot.field as usize];
+            *count += 1;
+            positions.insert(slot);
+        }
+        let mut offset = self.decoded_ordinals.len();
+        for (field, (count, positions)) in
+            (0..).zip(&mut fields).filter(|(_, (count, _))| *count > 0)
+        {
+            if let Some(summary) = self.create_summary(derivation, scope, field, *positions) {
+                self.sources.push(Source {
+                    summary,
+                    occurrence_count: *count as u32,
+                    is_frequent: false,
+                    postings: Postings::Decoded(offset),
+                });
+            }
+            offset += std::mem::replace(count, offset);
+        }
+        self.decoded_ordinals.resize(offset, 0);
+        self.decoded_slot_indexes.resize(offset, 0);
+        for occurrence in self.pending_occurrences.drain(..) {
+            let (offset, _) = &mut fields[slots[occurrence.slot_index as usize].field as usize];
+            self.decoded_ordinals[*offset] = occurrence.ordinal;
+            self.decoded_slot_indexes[*offset] = occurrence.slot_index;
+            *offset += 1;
+        }
+    }
+
+    fn create_summary(
+        &self,
+        derivation: Derivation,
+        scope: FieldScope,
+        field: u32,
+        positions: PositionSet,
+    ) -> Option<Match<PositionSet>> {
+        let weight = self.fields.get_weight(&self.text.get_field_names()[field as usize], scope)?;
+        Some(Match { derivation, weight, field, positions })
+    }
+}

@@ -1,0 +1,191 @@
+//! Finds the best documents of one segment, tightening the scan as the collector fills.
+
+use lockstep_index::text::Slot;
+
+use super::collector::{Collector, SortedSegment};
+use super::planner::{Planner, create_term_clauses, select_sources};
+use super::rules::Cost;
+use super::scan::{DocumentFilter, Scan, ScanBuffers};
+use super::scorer::{Match, Scorer};
+use super::sources::SourceSet;
+
+const COST_CACHE_LENGTH: usize = 512;
+
+/// Planning costs about as much as this many candidates per source.
+const PLANNING_COST: u64 = 8;
+
+const NO_LINK: u32 = u32::MAX;
+
+/// An occurrence in the linked list of a candidate.
+struct Link {
+    next: u32,
+    source: u32,
+    slot_index: u32,
+}
+
+/// Computes the cost of each candidate of a batch.
+///
+/// The cost depends only on the multiset of derivations and slots, which repeats often in a
+/// catalog, so it is cached by a 64-bit hash of that multiset.
+#[derive(Default)]
+pub(super) struct BatchScorer {
+    /// The hash and the first link of each candidate.
+    candidates: Vec<(u64, u32)>,
+    links: Vec<Link>,
+    matches: Vec<Match<Slot>>,
+    cached_costs: Vec<(u64, Cost)>,
+    /// Part of every hash. Changing it invalidates the cache.
+    salt: u64,
+}
+
+/// The finalizer of the SplitMix64 generator.
+#[inline]
+fn mix_bits(mut value: u64) -> u64 {
+    value = value.wrapping_add(0x9E37_79B9_7F4A_7C15);
+    value = (value ^ value >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    value = (value ^ value >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+    value ^ value >> 31
+}
+
+impl BatchScorer {
+    fn invalidate_cache(&mut self) {
+        self.cached_costs.resize(COST_CACHE_LENGTH, (0, 0));
+        self.salt = mix_bits(!self.salt);
+    }
+
+    /// Reads the occurrences of the batch in `sources`, which is ordered by node.
+    pub fn gather_occurrences(
+        &mut self,
+        set: &SourceSet<'_>,
+        scan: &mut Scan<'_>,
+        sources: &[u32],
+    ) {
+        self.candidates.clear();
+        self.candidates.resize(scan.batch.get_ordinals().len(), (self.salt, NO_LINK));
+        self.links.clear();
+        for &source in sources.iter().rev() {
+            let derivation = set.sources[source as usize].summary.derivation;
+            let identity = u64::from(derivation.node) << 50
+                | (derivation.class as u64) << 48
+                | u64::from(derivation.phrase_span) << 32;
+            scan.visit_occurrences(source, |candidate, slot_index| {
+                let (hash, first_link) = &mut self.candidates[candidate];
+                *hash = hash.wrapping_add(mix_bits(identity | u64::from(slot_index)));
+                let next = std::mem::replace(first_link, self.links.len() as u32);
+                self.links.push(Link { next, source, slot_index });
+            });
+        }
+    }
+
+    /// The matches of a candidate of the last gathered batch, ordered by node.
+    pub fn get_matches(&mut self, set: &SourceSet<'_>, candidate: usize) -> &[Match<Slot>] {
+        self.matches.clear();
+        let mut next = self.candidates[candidate].1;
+        while let Some(link) = self.links.get(next as usize) {
+            let Match { derivation, weight, field, .. } = set.sources[link.source as usize].summary;
+            self.matches.push(Match {
+                derivation,
+                weight,
+                field,
+                positions: set.text.get_slots()[link.slot_index as usize],
+            });
+            next = link.next;
+        }
+        &self.matches
+    }
+
+    #[inline]
+    fn get_cost(&mut self, set: &SourceSet<'_>, scorer: &mut Scorer<'_>, candidate: usize) -> Cost {
+        let hash = self.candidates[candidate].0;
+        let index = hash as usize % COST_CACHE_LENGTH;
+        if self.cached_costs[index].0 != hash {
+            self.cached_costs[index] =
+                (hash, scorer.compute_cost(self.get_matches(set, candidate)));
+        }
+        self.cached_costs[index].1
+    }
+}
+
+/// Memory that the searches of one thread reuse.
+#[derive(Default)]
+pub(super) struct Workspace {
+    pub scan_buffers: ScanBuffers,
+    pub batch_scorer: BatchScorer,
+    planner: Planner,
+}
+
+impl Workspace {
+    /// Offers to `collector` every competitive document that costs less than `cost_ceiling`.
+    pub fn collect_segment<'a>(
+        &mut self,
+        segment: &SortedSegment<'a>,
+        set: &SourceSet<'_>,
+        filter: DocumentFilter<'_>,
+        scorer: &mut Scorer<'_>,
+        cost_ceiling: Cost,
+        collector: &mut Collector<'a, '_>,
+    ) {
+        let required_terms = scorer.required_terms;
+        let sources =
+            select_sources(set, scorer.query, |terms| terms != 0 && terms & !required_terms == 0);
+        let lower_bound = self.planner.compute_lower_bound(set, scorer, &sources);
+        let document_count = segment.view.document_count();
+        let mut scan =
+            Scan::new(set, filter, &mut self.scan_buffers, collector.capacity.saturating_mul(4));
+        let (mut term_clauses, mut refined_clauses) = (Vec::new(), Vec::new());
+        let mut planned_limit = cost_ceiling;
+        self.batch_scorer.invalidate_cache();
+        while scan.next_ordinal < document_count {
+            let min_sequence = segment.view.get_sequence(scan.next_ordinal);
+            let mut cost_limit = collector.get_cost_limit(min_sequence).min(cost_ceiling);
+            if lower_bound >= cost_limit {
+                return;
+            }
+            if term_clauses.is_empty() {
+                term_clauses = create_term_clauses(set, scorer.query, &sources, required_terms);
+            }
+            let driver_count = refined_clauses
+                .first()
+                .unwrap_or(&term_clauses[0])
+                .occurrence_count
+                .min(filter.document_count);
+            let remaining_count = driver_count * u64::from(document_count - scan.next_ordinal)
+                / u64::from(document_count);
+            if cost_limit < planned_limit && remaining_count > sources.len() as u64 * PLANNING_COST
+            {
+                refined_clauses.clone_from(&term_clauses);
+                self.planner.refine_clauses(
+                    set,
+                    scorer,
+                    &sources,
+                    cost_limit,
+                    &mut refined_clauses,
+                );
+                planned_limit = cost_limit;
+            }
+            if !scan.advance_batch(if refined_clauses.is_empty() {
+                &term_clauses
+            } else {
+                &refined_clauses
+            }) {
+                return;
+            }
+            if let Some(is_competitive) = collector.create_sort_filter(segment, lower_bound) {
+                scan.batch.retain_candidates(|_, ordinal| is_competitive(ordinal));
+            }
+            if scan.batch.get_ordinals().is_empty() {
+                continue;
+            }
+            self.batch_scorer.gather_occurrences(set, &mut scan, &sources);
+            for (candidate, &ordinal) in scan.batch.get_ordinals().iter().enumerate() {
+                let cost = self.batch_scorer.get_cost(set, scorer, candidate);
+                if cost < cost_limit {
+                    collector.offer_document(segment, ordinal, cost);
+                    cost_limit = collector
+                        .get_cost_limit(segment.view.get_sequence(ordinal))
+                        .min(cost_ceiling);
+                }
+            }
+        }
+    }
+}
