@@ -125,7 +125,8 @@ impl Consensus {
 
     /// Stops Raft and closes the stores, after the task of [`Self::run`] has been aborted.
     pub(crate) async fn close(&self) {
-        self.shared.stop_raft().await;
+        // Raft cannot stop while it waits for a vote that the aborted writer will never sync.
+        drop(timeout(self.shared.config.raft.leader_lease, self.shared.stop_raft()).await);
         self.shared.stores.close().await;
     }
 

@@ -72,10 +72,10 @@ impl Shared {
 
     pub async fn stop_raft(&self) {
         let raft = self.raft.write().take();
+        self.publish_stored_view();
         if let Some(raft) = raft {
             drop(raft.shutdown().await);
         }
-        self.publish_stored_view();
     }
 
     /// Publishes the view of a node whose Raft instance is not running.

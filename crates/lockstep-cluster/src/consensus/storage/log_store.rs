@@ -118,7 +118,12 @@ impl RaftLogStorage<RaftTypes> for Arc<LogStore> {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.update_log(|log| log.header.vote = Some(*vote)).await;
+        let previous = self.log.lock().header.vote.replace(*vote);
+        // Raft's safety rests on the term and the candidate. That the candidate has won is stored
+        // with the next commit, which removes two commits from every failover.
+        if previous.is_none_or(|previous| previous.leader_id != vote.leader_id) {
+            self.sync_log().await;
+        }
         Ok(())
     }
 
