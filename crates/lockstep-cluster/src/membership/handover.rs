@@ -1,0 +1,119 @@
+//! The transfers that a leader starts by itself: at shutdown, on a failing disk, and when its
+//! network would otherwise set the latency of every write.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lockstep_runtime::{Lane, Request};
+use lockstep_types::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::Node;
+use crate::consensus::ClusterView;
+
+/// A measurement is the minimum of this many samples, which excludes scheduling delays.
+const SAMPLE_COUNT: usize = 3;
+/// The number of consecutive checks in which another voter must be faster than the leader.
+const SLOW_CHECK_COUNT: u32 = 5;
+/// How many times faster than the leader that voter must reach a majority.
+const MIN_SPEEDUP: u32 = 3;
+
+#[derive(Serialize, Deserialize)]
+struct MeasureRoundTrip;
+
+impl Request for MeasureRoundTrip {
+    type Response = Option<Duration>;
+    const SERVICE: &'static str = "membership.measure_round_trip";
+    const LANE: Lane = Lane::Control;
+}
+
+impl Node {
+    pub(super) fn register_round_trip_service(self: &Arc<Self>) {
+        let node = self.clone();
+        self.endpoint.register_service(move |MeasureRoundTrip| {
+            let node = node.clone();
+            async move { node.measure_majority_round_trip(Duration::ZERO).await }
+        });
+    }
+
+    /// Hands over leadership for good. Gives up after `write_timeout`, or if no voter answers.
+    pub(crate) async fn resign_leadership(&self) {
+        self.consensus.stop_campaigning();
+        let deadline = Instant::now() + self.config.write_timeout;
+        loop {
+            let view = self.consensus.get_view();
+            let responsive = self.consensus.list_responsive_members();
+            if view.get_leading_term().is_none()
+                || !responsive.into_keys().any(|id| view.is_voter(id))
+                || Instant::now() >= deadline
+                || self.consensus.transfer_leadership(view.term, None).await
+            {
+                return;
+            }
+            sleep(self.config.raft.heartbeat_interval).await;
+        }
+    }
+
+    /// Hands over leadership whenever this node cannot write its stores, or another voter is much
+    /// closer to a majority. Never returns.
+    pub(crate) async fn run_leader_watchdog(&self) {
+        let mut slow_check_count = 0;
+        loop {
+            sleep(self.config.maintenance_interval).await;
+            let view = self.consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
+            if self.consensus.get_storage_error().is_some() {
+                self.consensus.transfer_leadership(view.term, None).await;
+                continue;
+            }
+            let faster_voter = self.find_faster_voter(&view).await;
+            slow_check_count = if faster_voter.is_some() { slow_check_count + 1 } else { 0 };
+            if slow_check_count >= SLOW_CHECK_COUNT {
+                tracing::warn!("handing leadership to a voter that reaches a majority faster");
+                self.consensus.transfer_leadership(view.term, faster_voter).await;
+                slow_check_count = 0;
+            }
+        }
+    }
+
+    async fn find_faster_voter(&self, view: &ClusterView) -> Option<NodeId> {
+        let limit = self.config.raft.slow_leader_round_trip;
+        let own_round_trip =
+            self.measure_majority_round_trip(limit).await.filter(|own| *own > limit)?;
+        let timeout = self.config.raft.call_timeout;
+        let measurements = view.list_other_voters().map(|(id, member)| async move {
+            Some((self.endpoint.call(&member.address, &MeasureRoundTrip, timeout).await.ok()??, id))
+        });
+        let (round_trip, id) =
+            futures::future::join_all(measurements).await.into_iter().flatten().min()?;
+        (round_trip * MIN_SPEEDUP < own_round_trip).then_some(id)
+    }
+
+    /// Returns the time in which enough voters answer to form a majority with this node, or `None`
+    /// if too few answer. Stops sampling once the result is at most `sufficient_round_trip`.
+    async fn measure_majority_round_trip(
+        &self,
+        sufficient_round_trip: Duration,
+    ) -> Option<Duration> {
+        let view = self.consensus.get_view();
+        let mut round_trip = Duration::MAX;
+        for _ in 0..SAMPLE_COUNT {
+            let started_at = Instant::now();
+            let mut replies: FuturesUnordered<_> = view
+                .list_other_voters()
+                .map(|(_, member)| self.consensus.describe_peer(&member.address))
+                .collect();
+            let mut missing_count = replies.len().div_ceil(2);
+            while missing_count > 0 {
+                missing_count -= usize::from(replies.next().await?.is_ok());
+            }
+            round_trip = round_trip.min(started_at.elapsed());
+            if round_trip <= sufficient_round_trip {
+                break;
+            }
+        }
+        Some(round_trip)
+    }
+}
