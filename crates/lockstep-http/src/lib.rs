@@ -1,1 +1,95 @@
-//! HTTP routes, authentication and the web console.
+//! The HTTP API of one node: routes, authentication, limits, metrics and the web console.
+//!
+//! `server` accepts connections, `dispatch` matches each request against the table in `routes` and
+//! authorizes it, and the handlers use `read` for index reads and `write` for tasks.
+
+mod admission;
+mod auth;
+mod body;
+pub mod config;
+mod dispatch;
+mod metrics;
+mod openapi;
+mod parameters;
+mod read;
+mod response;
+mod routes;
+mod routing;
+mod server;
+mod timestamp;
+mod write;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use lockstep_cluster::Node;
+use lockstep_index::Engine;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+pub use config::{HttpConfig, TlsFiles};
+pub use openapi::build_openapi_document;
+pub use server::{Server, build_http_runtime};
+
+/// The state that all requests share.
+pub struct Api {
+    config: HttpConfig,
+    node: Arc<Node>,
+    engine: Arc<Engine>,
+    cluster_runtime: Handle,
+    authenticator: auth::Authenticator,
+    search_admission: admission::SearchAdmission,
+    upload_permits: Arc<Semaphore>,
+    metrics: metrics::Metrics,
+    is_shutting_down: AtomicBool,
+}
+
+impl Api {
+    /// Call it inside the runtime from [`build_http_runtime`]. `cluster_runtime` drives `node`.
+    pub fn new(
+        config: HttpConfig,
+        node: Arc<Node>,
+        engine: Arc<Engine>,
+        cluster_runtime: Handle,
+    ) -> io::Result<Arc<Self>> {
+        let api = Arc::new(Self {
+            authenticator: auth::Authenticator::new(config.master_key.clone(), node.clone()),
+            search_admission: admission::SearchAdmission::start(&config, Handle::current())?,
+            upload_permits: Arc::new(Semaphore::new(config.max_concurrent_uploads)),
+            metrics: metrics::Metrics::new(),
+            is_shutting_down: AtomicBool::new(false),
+            config,
+            node,
+            engine,
+            cluster_runtime,
+        });
+        read::register_forwarded_read_handler(&api, Handle::current());
+        Ok(api)
+    }
+
+    /// Fails the health checks from now on, and closes each connection after its next response.
+    pub fn begin_shutdown(&self) {
+        self.is_shutting_down.store(true, Ordering::Relaxed);
+    }
+
+    fn is_shutting_down(&self) -> bool {
+        self.is_shutting_down.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the local task state includes every entry committed before the call.
+    async fn pass_read_barrier(&self) -> bool {
+        self.call_node(|node| async move { node.pass_read_barrier().await }).await
+    }
+
+    /// Starts a node operation on the cluster runtime, so that the tasks and connections that it
+    /// creates never wait behind searches. A client's disconnection does not cancel it.
+    fn call_node<C, F>(&self, call: C) -> impl Future<Output = F::Output> + use<C, F>
+    where
+        C: FnOnce(Arc<Node>) -> F,
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let task = self.cluster_runtime.spawn(call(self.node.clone()));
+        async { task.await.expect("a node operation panicked") }
+    }
+}

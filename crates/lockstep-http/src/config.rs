@@ -1,0 +1,63 @@
+//! Configuration and limits of the HTTP server.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// Limit of the request line and headers.
+pub const MAX_HEADER_BYTES: usize = 256 << 10;
+/// Limit of a JSON body that is not stored as a payload, such as a search.
+pub const MAX_REQUEST_BODY_BYTES: u64 = 1 << 20;
+/// Limit of a settings body.
+pub const MAX_SETTINGS_BODY_BYTES: u64 = 4 << 20;
+/// Limit of a list of document ids to delete.
+pub const MAX_ID_LIST_BODY_BYTES: u64 = 32 << 20;
+/// A body larger than this counts toward [`HttpConfig::max_concurrent_uploads`].
+pub const MAX_SMALL_BODY_BYTES: u64 = 64 << 10;
+/// A body that arrives at a lower average rate is refused, after [`HttpConfig::client_timeout`].
+pub const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 8 << 10;
+/// Limit of `minTaskTimeoutMs`.
+pub const MAX_MIN_TASK_TIMEOUT_MS: u64 = 60_000;
+
+/// PEM files for HTTPS.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    pub certificate_chain: PathBuf,
+    pub private_key: PathBuf,
+}
+
+/// Does not implement `Debug`, so that the master key cannot reach a log.
+#[derive(Clone)]
+pub struct HttpConfig {
+    /// `None` disables authentication.
+    pub master_key: Option<String>,
+    pub tls: Option<TlsFiles>,
+    /// Limit of a document payload after decompression.
+    pub max_payload_bytes: u64,
+    pub max_concurrent_uploads: usize,
+    pub max_concurrent_searches: usize,
+    pub max_waiting_searches: usize,
+    pub max_connections: usize,
+    /// How long a client may stall while it sends a body or receives a response.
+    pub client_timeout: Duration,
+    /// How long a connection may stay open without a complete request head.
+    pub idle_timeout: Duration,
+}
+
+impl Default for HttpConfig {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            master_key: None,
+            tls: None,
+            max_payload_bytes: 1 << 30,
+            max_concurrent_uploads: 64,
+            // More than one per core, so that the kernel preempts a slow search for fast ones.
+            max_concurrent_searches: 2 * core_count,
+            max_waiting_searches: (64 * core_count).max(128),
+            max_connections: 20_000,
+            client_timeout: Duration::from_secs(30),
+            // Longer than the idle timeouts of common load balancers and connection pools.
+            idle_timeout: Duration::from_secs(120),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Prometheus metrics. Request metrics accumulate; node metrics are read at each scrape.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use lockstep_cluster::NodeStatus;
+use lockstep_cluster::consensus::Role;
+use lockstep_cluster::replica::{ApplierPhase, CatchUpStage};
+use lockstep_types::ApiError;
+use prometheus_client::encoding::EncodeLabelSet;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+use crate::Api;
+use crate::auth::Access;
+use crate::dispatch::Request;
+use crate::response::{ApiResult, build_response};
+use crate::routing::Route;
+
+const DURATION_BUCKET_SECONDS: [f64; 14] =
+    [0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0, 30.0];
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct RequestLabels {
+    method: &'static str,
+    route: &'static str,
+    status: u16,
+}
+
+pub(crate) struct Metrics {
+    request_durations: Family<RequestLabels, Histogram>,
+    errors: Family<[(&'static str, &'static str); 1], Counter>,
+    pub stale_reads: Counter,
+    pub open_connections: Gauge,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        Self {
+            request_durations: Family::new_with_constructor(|| {
+                Histogram::new(DURATION_BUCKET_SECONDS)
+            }),
+            errors: Family::default(),
+            stale_reads: Counter::default(),
+            open_connections: Gauge::default(),
+        }
+    }
+
+    pub(crate) fn record_request(
+        &self,
+        route: &'static Route,
+        status: u16,
+        error: Option<&ApiError>,
+        duration: Duration,
+    ) {
+        let labels = RequestLabels { method: route.method.as_str(), route: &route.path, status };
+        self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
+        if let Some(error) = error {
+            self.errors.get_or_create(&[("code", error.code.as_str())]).inc();
+        }
+    }
+}
+
+pub(crate) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
+    let mut registry = Registry::with_prefix("lockstep");
+    let status = api.node.get_node_status();
+    register_http_metrics(&mut registry, api);
+    register_node_metrics(&mut registry, &status);
+    register_task_metrics(&mut registry, api, &status);
+    register_index_metrics(&mut registry, api);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a string cannot fail");
+    Ok(build_response("application/openmetrics-text; version=1.0.0; charset=utf-8", text))
+}
+
+#[rustfmt::skip]
+fn register_http_metrics(registry: &mut Registry, api: &Api) {
+    let Metrics { request_durations, errors, stale_reads, open_connections } = &api.metrics;
+    let waiting_count = api.search_admission.count_waiting_searches() as i64;
+    let upload_count = api.config.max_concurrent_uploads - api.upload_permits.available_permits();
+    registry.register("http_request_duration_seconds", "Request latency", request_durations.clone());
+    registry.register("http_errors", "Error responses by code", errors.clone());
+    registry.register("http_connections", "Open client connections", open_connections.clone());
+    registry.register("stale_reads", "Index reads answered as stale", stale_reads.clone());
+    registry.register("waiting_searches", "Searches in the queue", ConstGauge::new(waiting_count));
+    registry.register("uploads", "Large uploads in progress", ConstGauge::new(upload_count as i64));
+}
+
+#[rustfmt::skip]
+fn register_node_metrics(registry: &mut Registry, status: &NodeStatus) {
+    let (replica, payloads) = (&status.replica, &status.payload_store);
+    let has_local_error = status.storage_error.is_some() || replica.error.is_some();
+    let cannot_keep_up = replica.catch_up_stage == CatchUpStage::CannotKeepUp;
+    for (name, help, is_set) in [
+        ("has_leader", "1 if the node knows a leader", status.leader.is_some()),
+        ("is_leader", "1 on the leader", status.role == Role::Leader),
+        ("has_read_lease", "1 if the node holds a usable read lease", replica.has_lease),
+        ("has_local_error", "1 while a local error is being retried", has_local_error),
+        ("applier_stopped", "1 at the batch attempt limit", replica.phase == ApplierPhase::Stopped),
+        ("cannot_keep_up", "1 if catch-up does not converge", cannot_keep_up),
+    ] {
+        registry.register(name, help, ConstGauge::new(i64::from(is_set)));
+    }
+    let remaining_bytes = replica.transfer.as_ref()
+        .map_or(0, |transfer| transfer.total_bytes.saturating_sub(transfer.completed_bytes));
+    for (name, help, value) in [
+        ("raft_term", "Current Raft term", status.term),
+        ("payload_files", "Files in the payload store", payloads.file_count),
+        ("payload_bytes", "Size of the payload store", payloads.bytes),
+        ("unreferenced_payload_bytes", "Payloads without a task", payloads.unreferenced_bytes),
+        ("disk_free_bytes", "Free space of the data directory", replica.disk_free_bytes),
+        ("disk_size_bytes", "Capacity of the data directory", replica.disk_total_bytes),
+        ("snapshot_remaining_bytes", "Snapshot bytes left to download", remaining_bytes),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    let staleness = ConstGauge::new(replica.staleness_ms as f64 / 1000.0);
+    registry.register("staleness_seconds", "Upper bound of the index state's age", staleness);
+    let counters = replica.counters;
+    for (name, help, value) in [
+        ("checkpoints", "Committed checkpoints", counters.checkpoint_count),
+        ("installed_snapshots", "Installed index snapshots", counters.installed_snapshot_count),
+        ("downloaded_snapshot_bytes", "Snapshot downloads", counters.downloaded_snapshot_bytes),
+        ("divergences", "Digests that differed from the log", counters.divergence_count),
+        ("corruptions", "Index files that failed verification", counters.corruption_count),
+        ("forwarded_reads", "Reads forwarded to a lease holder", counters.forwarded_read_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_task_metrics(registry: &mut Registry, api: &Api, status: &NodeStatus) {
+    let finished_position = api.node.read_state(|state| state.last_finished_position());
+    for (stage, uid) in [
+        ("registered", status.last_registered_task_uid),
+        ("applied", status.last_applied_task_uid),
+        ("finished", finished_position.map(|position| position.task_uid)),
+    ] {
+        registry.register(
+            format!("last_{stage}_task_uid"),
+            format!("Uid of the last {stage} task, or -1"),
+            ConstGauge::new(uid.map_or(-1, |uid| uid as i64)),
+        );
+    }
+}
+
+fn register_index_metrics(registry: &mut Registry, api: &Api) {
+    type IndexGauges = Family<[(&'static str, String); 1], Gauge<u64, AtomicU64>>;
+    let [documents, bytes, segments]: [IndexGauges; 3] = Default::default();
+    for (uid, index) in api.engine.get_version().iter().flat_map(|version| &version.indexes) {
+        let (labels, stats) = ([("index", uid.clone())], index.get_stats());
+        documents.get_or_create(&labels).set(stats.document_count);
+        bytes.get_or_create(&labels).set(stats.index_bytes);
+        segments.get_or_create(&labels).set(stats.segment_count as u64);
+    }
+    registry.register("index_documents", "Documents in the index", documents);
+    registry.register("index_bytes", "Size of the index's segments", bytes);
+    registry.register("index_segments", "Segments of the index", segments);
+}

@@ -1,0 +1,90 @@
+//! Batch reads (I5). A batch's `details` and `stats` are computed from its tasks.
+
+use std::collections::BTreeMap;
+
+use lockstep_tasks::{Page, Task, TaskFilter};
+use lockstep_types::{BatchUid, ErrorCode};
+use serde_json::{Map, Value, json};
+
+use super::task_filter::{build_access_filter, parse_page_request, parse_task_filter};
+use super::tasks::{parse_path_uid, render_details, render_page, respond_after_barrier};
+use crate::Api;
+use crate::auth::Access;
+use crate::dispatch::Request;
+use crate::response::{ApiResult, api_error};
+use crate::timestamp::{format_duration, format_timestamp};
+
+/// Sums the counts in the tasks' details. For any other field, the last task's value wins.
+fn merge_details(tasks: &[Task]) -> Map<String, Value> {
+    let mut merged = Map::new();
+    for task in tasks {
+        let Value::Object(details) = render_details(task) else { continue };
+        for (name, value) in details {
+            let is_count =
+                ["Documents", "Ids", "Tasks"].iter().any(|suffix| name.ends_with(suffix));
+            let total = merged.entry(name).or_insert(Value::Null);
+            *total = match (total.as_u64(), value.as_u64()) {
+                (Some(total), count) if is_count => (total + count.unwrap_or(0)).into(),
+                _ => value,
+            };
+        }
+    }
+    merged
+}
+
+fn count_names<'a>(names: impl Iterator<Item = &'a str>) -> BTreeMap<&'a str, u64> {
+    let mut counts = BTreeMap::new();
+    names.for_each(|name| *counts.entry(name).or_default() += 1);
+    counts
+}
+
+/// Renders a batch from its tasks that match `access_filter`. Returns `None` if there are none.
+fn render_batch(api: &Api, uid: BatchUid, access_filter: &TaskFilter) -> Option<Value> {
+    let (batch, tasks) = api.node.read_state(|state| {
+        let batch = state.get_batch(uid)?;
+        let tasks = state.get_batch_tasks(batch).filter(|task| access_filter.matches(task));
+        Some((batch.clone(), tasks.cloned().collect::<Vec<_>>()))
+    })?;
+    (!tasks.is_empty()).then(|| {
+        json!({
+            "uid": batch.uid,
+            "progress": null,
+            "details": merge_details(&tasks),
+            "stats": {
+                "totalNbTasks": tasks.len(),
+                "status": count_names(tasks.iter().map(|task| task.status.into())),
+                "types": count_names(tasks.iter().map(|task| task.task_type.into())),
+                "indexUids": count_names(tasks.iter().filter_map(|task| task.index_uid.as_deref())),
+            },
+            "duration": format_duration(Some(batch.started_at), batch.finished_at),
+            "startedAt": format_timestamp(batch.started_at),
+            "finishedAt": batch.finished_at.map(format_timestamp),
+            "batchStrategy": "batched consecutive tasks in log order",
+        })
+    })
+}
+
+pub(super) async fn list_batches(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+    let filter = parse_task_filter(&request.query, access)?;
+    let page_request = parse_page_request(&request.query)?;
+    let access_filter = build_access_filter(access);
+    let render_listing = || {
+        let Page { results, total, next } =
+            api.node.read_state(|state| state.list_batches(&filter, page_request));
+        let results = results
+            .iter()
+            .filter_map(|batch| render_batch(api, batch.uid, &access_filter))
+            .collect();
+        Ok(render_page(Page { results, total, next }, page_request))
+    };
+    respond_after_barrier(api, || tokio::task::block_in_place(render_listing)).await
+}
+
+pub(super) async fn get_batch(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+    let uid = parse_path_uid(request, ErrorCode::InvalidBatchUids)?;
+    respond_after_barrier(api, || {
+        render_batch(api, uid, &build_access_filter(access))
+            .ok_or_else(|| api_error!(ErrorCode::BatchNotFound, "Batch `{uid}` not found."))
+    })
+    .await
+}

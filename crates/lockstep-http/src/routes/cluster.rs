@@ -1,0 +1,106 @@
+//! Health checks, cluster status and administration.
+
+use lockstep_types::ErrorCode;
+use serde_json::json;
+
+use crate::Api;
+use crate::auth::Access;
+use crate::dispatch::Request;
+use crate::read::build_unavailable_error;
+use crate::response::{ApiResult, api_error, build_empty_response, respond_ok};
+
+/// The Meilisearch release whose API this server implements. Clients test it for features.
+const MEILISEARCH_API_VERSION: &str = "1.60.1";
+
+pub(super) async fn check_health(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
+    if api.is_shutting_down() {
+        Err(api_error!(ErrorCode::ReplicaUnavailable, "This node is shutting down."))
+    } else if api.node.replica().is_available() {
+        respond_ok(&json!({"status": "available"}))
+    } else {
+        Err(build_unavailable_error())
+    }
+}
+
+pub(super) async fn check_freshness(
+    api: &Api,
+    request: &mut Request,
+    access: &Access,
+) -> ApiResult {
+    if !api.node.replica().is_fresh() {
+        return Err(api_error!(
+            ErrorCode::ReplicaUnavailable,
+            "This node has no usable read lease."
+        ));
+    }
+    check_health(api, request, access).await
+}
+
+pub(super) async fn get_version(_: &Api, _: &mut Request, _: &Access) -> ApiResult {
+    respond_ok(&json!({
+        "commitSha": "unknown",
+        "commitDate": "unknown",
+        "pkgVersion": MEILISEARCH_API_VERSION,
+        "lockstepVersion": env!("CARGO_PKG_VERSION"),
+    }))
+}
+
+pub(super) async fn get_status(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
+    respond_ok(&api.call_node(|node| async move { node.get_cluster_status().await }).await)
+}
+
+pub(super) async fn get_digest(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
+    let position = api.engine.get_version().ok_or_else(build_unavailable_error)?.position;
+    respond_ok(&json!({
+        "lastAppliedTaskUid": position.map(|position| position.task_uid),
+        "digest": position.map(|position| position.digest).unwrap_or_default().to_string(),
+    }))
+}
+
+/// Each member compares its recomputed digest with the log, so members without an `error` agree
+/// even when they report different task uids.
+pub(super) async fn verify_replicas(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
+    let (results, status) = api
+        .call_node(|node| async move {
+            (node.replica().scrub_all_replicas().await, node.get_cluster_status().await)
+        })
+        .await;
+    let members: Vec<_> = (status.members.iter())
+        .map(|member| {
+            let result = u64::from_str_radix(&member.id, 16).ok().and_then(|id| results.get(&id));
+            let result = result.cloned().unwrap_or(Err("joined during verification".to_owned()));
+            let position = result.as_ref().ok().copied().flatten();
+            json!({
+                "name": member.name,
+                "lastAppliedTaskUid": position.map(|position| position.task_uid),
+                "digest": position.map(|position| position.digest.to_string()),
+                "error": result.err(),
+            })
+        })
+        .collect();
+    let is_verified = !members.is_empty() && members.iter().all(|member| member["error"].is_null());
+    respond_ok(&json!({"verified": is_verified, "members": members}))
+}
+
+pub(super) async fn remove_member(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let name = request.resource_id.clone();
+    api.call_node(|node| async move { node.remove_member(&name).await }).await?;
+    Ok(build_empty_response())
+}
+
+pub(super) async fn transfer_leadership(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let target: Option<String> =
+        request.read_fields().await?.take_optional("target", ErrorCode::BadRequest)?;
+    let leader = api
+        .call_node(|node| async move { node.transfer_leadership(target.as_deref()).await })
+        .await?;
+    respond_ok(&json!({"leader": leader}))
+}
+
+pub(super) async fn fail_task(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let mut fields = request.read_fields().await?;
+    let task_uid =
+        fields.take_required("taskUid", ErrorCode::InvalidTaskUids, ErrorCode::BadRequest)?;
+    api.call_node(|node| async move { node.fail_task(task_uid).await }).await?;
+    Ok(build_empty_response())
+}

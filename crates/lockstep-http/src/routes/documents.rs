@@ -1,0 +1,144 @@
+//! Document reads, writes and deletions.
+
+use bytes::Bytes;
+use hyper::Method;
+use lockstep_index::filter::parse_deletion_filter;
+use lockstep_search::{FetchRequest, GetDocumentRequest};
+use lockstep_tasks::TaskOperation;
+use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
+
+use crate::Api;
+use crate::auth::{Access, Action};
+use crate::body::{JSON_CONTENT_TYPE, match_content_type, parse_json};
+use crate::config::MAX_ID_LIST_BODY_BYTES;
+use crate::dispatch::Request;
+use crate::parameters::parse_boolean;
+use crate::read::{ReadContext, ReadPlan};
+use crate::response::{ApiResult, api_error, serialize_json};
+use crate::write::{submit_documents, submit_task};
+
+const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
+const CSV_CONTENT_TYPE: &str = "text/csv";
+pub(super) const DOCUMENT_CONTENT_TYPES: &[&str] =
+    &[JSON_CONTENT_TYPE, NDJSON_CONTENT_TYPE, CSV_CONTENT_TYPE];
+pub(super) const FETCH_PARAMETERS: &[&str] =
+    &["offset", "limit", "fields", "retrieveVectors", "ids", "filter", "sort"];
+
+fn plan_fetch(fetch: FetchRequest) -> ApiResult<ReadPlan> {
+    Ok(ReadPlan {
+        min_task: fetch.freshness,
+        execute: Box::new(move |ReadContext { version, request, .. }| {
+            let mut output = Vec::new();
+            lockstep_search::fetch_documents(version, &request.index_uid, &fetch, &mut output)?;
+            Ok(output)
+        }),
+    })
+}
+
+pub(super) fn parse_fetch_query(request: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
+    plan_fetch(FetchRequest::from_query_pairs(request.query.pairs())?)
+}
+
+pub(super) fn parse_fetch_body(_: &Request, body: &[u8]) -> ApiResult<ReadPlan> {
+    plan_fetch(FetchRequest::from_json(body)?)
+}
+
+pub(super) fn parse_get_document(request: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
+    let options = GetDocumentRequest::from_query_pairs(request.query.pairs())?;
+    Ok(ReadPlan {
+        min_task: options.freshness,
+        execute: Box::new(move |ReadContext { version, request, .. }| {
+            let Request { index_uid, resource_id, .. } = request;
+            let mut output = Vec::new();
+            lockstep_search::get_document(version, index_uid, resource_id, &options, &mut output)?;
+            Ok(output)
+        }),
+    })
+}
+
+fn parse_document_format(request: &Request) -> ApiResult<DocumentFormat> {
+    let delimiter = request.query.parse_with(
+        "csvDelimiter",
+        ErrorCode::InvalidDocumentCsvDelimiter,
+        |text| match text.as_bytes() {
+            [byte] => Ok(*byte),
+            _ => Err(format!("expected one ASCII character, but found `{text}`")),
+        },
+    )?;
+    match match_content_type(&request.head.headers, DOCUMENT_CONTENT_TYPES)? {
+        CSV_CONTENT_TYPE => Ok(DocumentFormat::Csv { delimiter }),
+        content_type if delimiter.is_some() => Err(api_error!(
+            ErrorCode::InvalidContentType,
+            "`csvDelimiter` requires the Content-Type `{CSV_CONTENT_TYPE}`, not `{content_type}`."
+        )),
+        NDJSON_CONTENT_TYPE => Ok(DocumentFormat::Ndjson),
+        _ => Ok(DocumentFormat::Json),
+    }
+}
+
+pub(super) async fn write_documents(
+    api: &Api,
+    request: &mut Request,
+    access: &Access,
+) -> ApiResult {
+    let format = parse_document_format(request)?;
+    let skip_creation =
+        request.query.parse_with("skipCreation", ErrorCode::InvalidSkipCreation, parse_boolean)?;
+    let is_update = request.head.method == Method::PUT;
+    let operation = IndexOperation::WriteDocuments {
+        index_uid: request.index_uid.clone(),
+        method: if is_update { WriteMethod::Update } else { WriteMethod::Replace },
+        format,
+        primary_key: request.query.get_text("primaryKey").map(str::to_owned),
+        skip_creation: skip_creation.unwrap_or(false),
+        allow_index_creation: access.allows_action(Action::IndexesCreate),
+    };
+    submit_documents(api, request, operation, format).await
+}
+
+async fn submit_id_list(api: &Api, request: &mut Request, ids_json: Bytes) -> ApiResult {
+    let id_count = parse_json::<Vec<IgnoredAny>>(&ids_json)?.len();
+    let operation = IndexOperation::DeleteDocumentsById { index_uid: request.index_uid.clone() };
+    let details =
+        json!({"providedIds": id_count, "deletedDocuments": null, "originalFilter": null});
+    submit_task(api, request, TaskOperation::Index(operation), Some(ids_json), details).await
+}
+
+pub(super) async fn delete_document(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let ids_json = serialize_json(&[&request.resource_id]);
+    submit_id_list(api, request, ids_json.into()).await
+}
+
+pub(super) async fn delete_by_ids(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let ids_json = request.body.read_json_text(MAX_ID_LIST_BODY_BYTES).await?;
+    submit_id_list(api, request, ids_json).await
+}
+
+pub(super) async fn delete_by_filter(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let mut fields = request.read_fields().await?;
+    let filter: Value = fields.take_required(
+        "filter",
+        ErrorCode::InvalidDocumentFilter,
+        ErrorCode::MissingDocumentFilter,
+    )?;
+    parse_deletion_filter(&filter)?;
+    let filter_json = filter.to_string();
+    let operation =
+        IndexOperation::DeleteDocumentsByFilter { index_uid: request.index_uid.clone() };
+    let details =
+        json!({"providedIds": 0, "deletedDocuments": null, "originalFilter": filter_json});
+    submit_task(api, request, TaskOperation::Index(operation), Some(filter_json.into()), details)
+        .await
+}
+
+pub(super) async fn delete_all_documents(
+    api: &Api,
+    request: &mut Request,
+    _: &Access,
+) -> ApiResult {
+    let operation = IndexOperation::DeleteAllDocuments { index_uid: request.index_uid.clone() };
+    let details = json!({"deletedDocuments": null});
+    submit_task(api, request, TaskOperation::Index(operation), None, details).await
+}

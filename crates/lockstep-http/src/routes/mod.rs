@@ -1,0 +1,315 @@
+//! The route table. It drives dispatch, authorization, metrics labels and the OpenAPI document.
+
+mod batches;
+mod cluster;
+mod documents;
+mod features;
+mod indexes;
+mod keys;
+mod search;
+mod settings;
+mod stats;
+mod task_filter;
+mod tasks;
+
+use hyper::StatusCode;
+use lockstep_index::SETTING_NAMES;
+
+use crate::auth::Action::{self, *};
+use crate::body::JSON_CONTENT_TYPE;
+use crate::parameters::Pagination;
+use crate::read::MIN_TASK_PARAMETERS;
+use crate::routing::Handler::{self, Constant, Read, Unsupported};
+use crate::routing::Route;
+use crate::{metrics, openapi};
+
+/// Wraps an `async fn(&Api, &mut Request, &Access)` as a [`Handler`].
+macro_rules! call {
+    ($function:path) => {
+        Handler::Async(|api, request, access| Box::pin($function(api, request, access)))
+    };
+}
+
+struct RouteTable(Vec<Route>);
+
+impl RouteTable {
+    /// Adds the route `METHOD /path`.
+    fn add(
+        &mut self,
+        method_and_path: &str,
+        action: impl Into<Option<Action>>,
+        handler: Handler,
+    ) -> &mut Route {
+        let (method, path) = method_and_path.split_once(' ').expect("a route has a method");
+        let is_read = matches!(handler, Read(_));
+        self.0.push_mut(Route {
+            method: method.parse().expect("a route has a valid method"),
+            path: path.to_owned(),
+            summary: String::new(),
+            action: action.into(),
+            handler,
+            query_parameters: if is_read { MIN_TASK_PARAMETERS.to_vec() } else { Vec::new() },
+            content_types: &[],
+            body_fields: &[],
+            success_status: StatusCode::OK,
+        })
+    }
+
+    /// Adds the route `METHOD /suffix` below `/indexes/{indexUid}`.
+    fn add_to_index(
+        &mut self,
+        method_and_suffix: &str,
+        action: Action,
+        handler: Handler,
+    ) -> &mut Route {
+        self.add(&method_and_suffix.replace(' ', " /indexes/{indexUid}"), action, handler)
+    }
+}
+
+impl Route {
+    fn with_summary(&mut self, summary: impl Into<String>) -> &mut Self {
+        self.summary = summary.into();
+        self
+    }
+
+    /// Describes a route that registers a task.
+    fn with_task(&mut self, summary: impl Into<String>) -> &mut Self {
+        self.with_summary(summary).with_status(StatusCode::ACCEPTED)
+    }
+
+    fn with_status(&mut self, status: StatusCode) -> &mut Self {
+        self.success_status = status;
+        self
+    }
+
+    fn with_query(&mut self, names: &[&'static str]) -> &mut Self {
+        self.query_parameters.retain(|name| !names.contains(name));
+        self.query_parameters.extend(names);
+        self
+    }
+
+    fn with_json_body(&mut self, fields: &'static [&'static str]) -> &mut Self {
+        self.content_types = &[JSON_CONTENT_TYPE];
+        self.body_fields = fields;
+        self
+    }
+}
+
+pub(crate) fn build_route_table() -> Vec<Route> {
+    let mut table = RouteTable(Vec::new());
+    add_search_routes(&mut table);
+    add_document_routes(&mut table);
+    add_index_routes(&mut table);
+    add_settings_routes(&mut table);
+    add_task_routes(&mut table);
+    add_key_routes(&mut table);
+    add_cluster_routes(&mut table);
+    add_unsupported_routes(&mut table);
+    table.0
+}
+
+#[rustfmt::skip]
+fn add_search_routes(table: &mut RouteTable) {
+    table.add_to_index("POST /search", Search, Read(search::parse_search_body))
+        .with_summary("Search an index")
+        .with_json_body(search::SEARCH_PARAMETERS);
+    table.add_to_index("GET /search", Search, Read(search::parse_search_query))
+        .with_summary("Search an index")
+        .with_query(search::SEARCH_PARAMETERS);
+    table.add("POST /multi-search", Search, Read(search::parse_multi_search))
+        .with_summary("Run several searches, or one federated search, on one version")
+        .with_json_body(&["queries", "federation", "minTaskUid", "minTaskTimeoutMs"]);
+    table.add_to_index("POST /facet-search", Search, Read(search::parse_facet_search))
+        .with_summary("Search the values of a facet")
+        .with_json_body(&["facetName", "facetQuery", "q", "filter", "matchingStrategy"]);
+}
+
+#[rustfmt::skip]
+fn add_document_routes(table: &mut RouteTable) {
+    use documents::*;
+    table.add_to_index("GET /documents", DocumentsGet, Read(parse_fetch_query))
+        .with_summary("List documents")
+        .with_query(FETCH_PARAMETERS);
+    table.add_to_index("POST /documents/fetch", DocumentsGet, Read(parse_fetch_body))
+        .with_summary("List documents")
+        .with_json_body(FETCH_PARAMETERS);
+    table.add_to_index("GET /documents/{documentId}", DocumentsGet, Read(parse_get_document))
+        .with_summary("Get a document")
+        .with_query(&["fields", "retrieveVectors"]);
+    for (route, summary) in [
+        ("POST /documents", "Add or replace documents"),
+        ("PUT /documents", "Add documents or update their top-level fields"),
+    ] {
+        table.add_to_index(route, DocumentsAdd, call!(write_documents))
+            .with_task(summary)
+            .with_query(&["primaryKey", "csvDelimiter", "customMetadata", "skipCreation"])
+            .content_types = DOCUMENT_CONTENT_TYPES;
+    }
+    table.add_to_index("DELETE /documents", DocumentsDelete, call!(delete_all_documents))
+        .with_task("Delete all documents")
+        .with_query(&["customMetadata"]);
+    table.add_to_index("DELETE /documents/{documentId}", DocumentsDelete, call!(delete_document))
+        .with_task("Delete a document")
+        .with_query(&["customMetadata"]);
+    table.add_to_index("POST /documents/delete-batch", DocumentsDelete, call!(delete_by_ids))
+        .with_task("Delete the documents in a JSON array of ids")
+        .with_query(&["customMetadata"])
+        .with_json_body(&[]);
+    table.add_to_index("POST /documents/delete", DocumentsDelete, call!(delete_by_filter))
+        .with_task("Delete the documents that match a filter")
+        .with_query(&["customMetadata"])
+        .with_json_body(&["filter"]);
+}
+
+#[rustfmt::skip]
+fn add_index_routes(table: &mut RouteTable) {
+    table.add("GET /indexes", IndexesGet, Read(indexes::parse_list_indexes))
+        .with_summary("List indexes")
+        .with_query(Pagination::PARAMETERS);
+    table.add("GET /indexes/{indexUid}", IndexesGet, Read(indexes::parse_get_index))
+        .with_summary("Get an index");
+    table.add("POST /indexes", IndexesCreate, call!(indexes::create_index))
+        .with_task("Create an index")
+        .with_json_body(&["uid", "primaryKey"]);
+    table.add("PATCH /indexes/{indexUid}", IndexesUpdate, call!(indexes::update_index))
+        .with_task("Set the primary key of an index, or rename it")
+        .with_json_body(&["primaryKey", "uid"]);
+    table.add("DELETE /indexes/{indexUid}", IndexesDelete, call!(indexes::delete_index))
+        .with_task("Delete an index");
+    table.add("POST /swap-indexes", IndexesSwap, call!(indexes::swap_indexes))
+        .with_task("Swap or rename pairs of indexes atomically")
+        .with_json_body(&[]);
+    table.add("GET /stats", StatsGet, Read(stats::parse_global_stats))
+        .with_summary("Get the statistics of all indexes")
+        .with_query(stats::PARAMETERS);
+    table.add_to_index("GET /stats", StatsGet, Read(stats::parse_index_stats))
+        .with_summary("Get the statistics of an index")
+        .with_query(stats::PARAMETERS);
+}
+
+#[rustfmt::skip]
+fn add_settings_routes(table: &mut RouteTable) {
+    use settings::*;
+    for name in [None].into_iter().chain(SETTING_NAMES.iter().copied().map(Some)) {
+        let (method, path) = (get_update_method(name), build_settings_path(name));
+        let subject = name.map_or("the settings".to_owned(), |name| format!("`{name}`"));
+        table.add_to_index(&format!("GET {path}"), SettingsGet, Read(parse_get_settings))
+            .with_summary(format!("Get {subject}"));
+        table.add_to_index(&format!("{method} {path}"), SettingsUpdate, call!(update_settings))
+            .with_task(format!("Update {subject}"))
+            .with_json_body(if name.is_none() { SETTING_NAMES } else { &[] });
+        table.add_to_index(&format!("DELETE {path}"), SettingsUpdate, call!(reset_settings))
+            .with_task(format!("Reset {subject}"));
+    }
+}
+
+#[rustfmt::skip]
+fn add_task_routes(table: &mut RouteTable) {
+    use task_filter::{FILTER_PARAMETERS, PAGE_PARAMETERS};
+    table.add("GET /tasks", TasksGet, call!(tasks::list_tasks))
+        .with_summary("List tasks")
+        .with_query(PAGE_PARAMETERS)
+        .with_query(FILTER_PARAMETERS);
+    table.add("GET /tasks/{taskUid}", TasksGet, call!(tasks::get_task))
+        .with_summary("Get a task");
+    table.add("POST /tasks/cancel", TasksCancel, call!(tasks::cancel_tasks))
+        .with_task("Cancel the matching tasks that are in no batch yet")
+        .with_query(FILTER_PARAMETERS);
+    table.add("DELETE /tasks", TasksDelete, call!(tasks::delete_tasks))
+        .with_task("Delete the matching finished tasks")
+        .with_query(FILTER_PARAMETERS);
+    table.add("GET /batches", TasksGet, call!(batches::list_batches))
+        .with_summary("List the batches that contain a matching task")
+        .with_query(PAGE_PARAMETERS)
+        .with_query(FILTER_PARAMETERS);
+    table.add("GET /batches/{batchUid}", TasksGet, call!(batches::get_batch))
+        .with_summary("Get a batch");
+}
+
+#[rustfmt::skip]
+fn add_key_routes(table: &mut RouteTable) {
+    table.add("GET /keys", KeysGet, call!(keys::list_keys))
+        .with_summary("List API keys")
+        .with_query(Pagination::PARAMETERS);
+    table.add("GET /keys/{uidOrKey}", KeysGet, call!(keys::get_key))
+        .with_summary("Get an API key");
+    table.add("POST /keys", KeysCreate, call!(keys::create_key))
+        .with_summary("Create an API key")
+        .with_status(StatusCode::CREATED)
+        .with_json_body(&["description", "name", "uid", "actions", "indexes", "expiresAt"]);
+    table.add("PATCH /keys/{uidOrKey}", KeysUpdate, call!(keys::update_key))
+        .with_summary("Change the name or description of an API key")
+        .with_json_body(&["description", "name"]);
+    table.add("DELETE /keys/{uidOrKey}", KeysDelete, call!(keys::delete_key))
+        .with_summary("Revoke an API key and its tenant tokens")
+        .with_status(StatusCode::NO_CONTENT);
+}
+
+#[rustfmt::skip]
+fn add_cluster_routes(table: &mut RouteTable) {
+    table.add("GET /health", None, call!(cluster::check_health))
+        .with_summary("Check that the node can answer searches, even stale or forwarded ones");
+    table.add("GET /health/fresh", None, call!(cluster::check_freshness))
+        .with_summary("Check that the node holds a usable read lease");
+    table.add("GET /openapi.json", None, call!(openapi::get_openapi_document))
+        .with_summary("Get this document");
+    table.add("GET /version", Version, call!(cluster::get_version))
+        .with_summary("Get the Meilisearch API version and the Lockstep version");
+    table.add("GET /metrics", MetricsGet, call!(metrics::get_metrics))
+        .with_summary("Get the node's Prometheus metrics");
+    table.add("GET /cluster", ClusterGet, call!(cluster::get_status))
+        .with_summary("Get the node's view of the cluster");
+    table.add("GET /cluster/digest", ClusterGet, call!(cluster::get_digest))
+        .with_summary("Get the digest of the node's own index state");
+    table.add("POST /cluster/verify", ClusterUpdate, call!(cluster::verify_replicas))
+        .with_summary("Recompute checksums and digests on every member");
+    table.add("DELETE /cluster/members/{name}", ClusterUpdate, call!(cluster::remove_member))
+        .with_summary("Remove a member")
+        .with_status(StatusCode::NO_CONTENT);
+    table.add("POST /cluster/transfer-leader", ClusterUpdate, call!(cluster::transfer_leadership))
+        .with_summary("Move leadership to `target`, or to the most up-to-date voter")
+        .with_json_body(&["target"]);
+    table.add("POST /cluster/fail-task", ClusterUpdate, call!(cluster::fail_task))
+        .with_summary("Fail an unfinished task on every replica")
+        .with_status(StatusCode::NO_CONTENT)
+        .with_json_body(&["taskUid"]);
+}
+
+#[rustfmt::skip]
+fn add_unsupported_routes(table: &mut RouteTable) {
+    use features::*;
+    table.add("GET /experimental-features", ExperimentalGet, Constant(EXPERIMENTAL_FEATURES))
+        .with_summary("Get the fixed state of Meilisearch's experimental features");
+    table.add("PATCH /experimental-features", ExperimentalUpdate, call!(update_features))
+        .with_summary("Accept only a patch that changes no feature")
+        .with_json_body(&[]);
+    table.add("GET /network", NetworkGet, Constant(EMPTY_NETWORK))
+        .with_summary("Get the empty sharding network");
+    table.add("PATCH /network", NetworkUpdate, call!(update_network))
+        .with_summary("Accept only a patch that keeps the network empty")
+        .with_json_body(&[]);
+    table.add("GET /webhooks", WebhooksGet, Constant(r#"{"results":[]}"#))
+        .with_summary("Get the empty list of webhooks");
+    for (route, action, feature) in [
+        ("POST /webhooks", WebhooksCreate, "webhooks"),
+        ("GET /webhooks/{uuid}", WebhooksGet, "webhooks"),
+        ("PATCH /webhooks/{uuid}", WebhooksUpdate, "webhooks"),
+        ("DELETE /webhooks/{uuid}", WebhooksDelete, "webhooks"),
+        ("POST /dumps", DumpsCreate, "dumps (use `lockstep backup`)"),
+        ("POST /snapshots", SnapshotsCreate, "snapshots (use `lockstep backup`)"),
+        ("POST /export", Export, "export to another instance"),
+        ("GET /chats", ExperimentalGet, "chats"),
+        ("POST /chats/{workspace}/chat/completions", Search, "chats"),
+        ("POST /logs/stream", MetricsGet, "log streams"),
+        ("POST /dynamic-search-rules", ExperimentalGet, "dynamic search rules"),
+        ("PATCH /dynamic-search-rules/{uid}", ExperimentalUpdate, "dynamic search rules"),
+        ("GET /indexes/{indexUid}/similar", Search, "vector search"),
+        ("POST /indexes/{indexUid}/similar", Search, "vector search"),
+        ("POST /indexes/{indexUid}/documents/edit", DocumentsAdd, "editing by function"),
+        ("POST /indexes/{indexUid}/fields", FieldsPost, "field listings (use the index's stats)"),
+        ("POST /indexes/{indexUid}/compact", IndexesCompact, "manual compaction"),
+    ] {
+        table.add(route, action, Unsupported(feature))
+            .with_summary(format!("Not supported: {feature}"));
+    }
+}

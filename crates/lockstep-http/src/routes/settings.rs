@@ -1,0 +1,75 @@
+//! Index settings, as a whole and one at a time.
+
+use lockstep_index::{SETTING_NAMES, SettingsPatch};
+use lockstep_tasks::TaskOperation;
+use lockstep_types::IndexOperation;
+
+use crate::Api;
+use crate::auth::{Access, Action};
+use crate::body::parse_json;
+use crate::config::MAX_SETTINGS_BODY_BYTES;
+use crate::dispatch::Request;
+use crate::read::{ReadContext, ReadPlan};
+use crate::response::{ApiResult, serialize_json};
+use crate::write::submit_task;
+
+/// Returns the path, relative to the index, of the camelCase setting `name` or of all settings.
+pub(super) fn build_settings_path(name: Option<&str>) -> String {
+    name.map_or("/settings".to_owned(), |name| format!("/settings/{}", heck::AsKebabCase(name)))
+}
+
+pub(super) fn get_update_method(name: Option<&str>) -> &'static str {
+    const PATCHED_NAMES: &[&str] =
+        &["typoTolerance", "faceting", "pagination", "embedders", "chat", "wordPosition"];
+    if name.is_none_or(|name| PATCHED_NAMES.contains(&name)) { "PATCH" } else { "PUT" }
+}
+
+/// Returns the setting that the route names, or `None` for the route of all settings.
+fn find_setting_name(request: &Request) -> Option<&'static str> {
+    let path = &request.route.path;
+    SETTING_NAMES.iter().copied().find(|name| path.ends_with(&build_settings_path(Some(name))))
+}
+
+pub(super) fn parse_get_settings(_: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
+    ReadPlan::from_renderer(|ReadContext { version, request, .. }| {
+        let settings = version.get_index(&request.index_uid)?.settings();
+        Ok(find_setting_name(request)
+            .map_or_else(|| settings.to_json(), |name| settings.get_setting(name)))
+    })
+}
+
+async fn submit_patch(
+    api: &Api,
+    request: &mut Request,
+    access: &Access,
+    patch: SettingsPatch,
+) -> ApiResult {
+    let operation = IndexOperation::UpdateSettings {
+        index_uid: request.index_uid.clone(),
+        allow_index_creation: access.allows_action(Action::IndexesCreate),
+    };
+    let details = patch.to_json();
+    let payload = serialize_json(&details).into();
+    submit_task(api, request, TaskOperation::Index(operation), Some(payload), details).await
+}
+
+pub(super) async fn update_settings(
+    api: &Api,
+    request: &mut Request,
+    access: &Access,
+) -> ApiResult {
+    let value = parse_json(&request.body.read_json_text(MAX_SETTINGS_BODY_BYTES).await?)?;
+    let patch = match find_setting_name(request) {
+        Some(name) => SettingsPatch::from_setting(name, value)?,
+        None => SettingsPatch::from_json(value)?,
+    };
+    submit_patch(api, request, access, patch).await
+}
+
+pub(super) async fn reset_settings(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+    let patch = match find_setting_name(request) {
+        Some(name) => SettingsPatch::from_setting(name, serde_json::Value::Null)?,
+        None => SettingsPatch::reset_all(),
+    };
+    submit_patch(api, request, access, patch).await
+}

@@ -1,0 +1,113 @@
+//! Index statistics.
+
+use std::collections::BTreeSet;
+
+use lockstep_index::IndexView;
+use lockstep_types::ErrorCode;
+use serde_json::{Map, Value, json};
+
+use crate::dispatch::Request;
+use crate::parameters::{Query, parse_boolean};
+use crate::read::{ReadContext, ReadPlan};
+use crate::response::ApiResult;
+use crate::timestamp::format_timestamp;
+
+pub(super) const PARAMETERS: &[&str] = &["showInternalDatabaseSizes", "sizeFormat"];
+
+struct StatsOptions {
+    shows_internal_sizes: bool,
+    is_human_readable: bool,
+}
+
+impl StatsOptions {
+    fn parse(query: &Query) -> ApiResult<Self> {
+        let shows_internal_sizes = query.parse_with(
+            "showInternalDatabaseSizes",
+            ErrorCode::InvalidStatsShowInternalDatabaseSizes,
+            parse_boolean,
+        )?;
+        let is_human_readable = query.parse_with(
+            "sizeFormat",
+            ErrorCode::InvalidStatsSizeFormat,
+            |text| match text {
+                "raw" | "human" => Ok(text == "human"),
+                _ => Err(format!("expected `raw` or `human`, but found `{text}`")),
+            },
+        )?;
+        Ok(Self {
+            shows_internal_sizes: shows_internal_sizes.unwrap_or(false),
+            is_human_readable: is_human_readable.unwrap_or(false),
+        })
+    }
+
+    fn render_size(&self, bytes: u64) -> Value {
+        if self.is_human_readable {
+            humansize::format_size(bytes, humansize::BINARY).into()
+        } else {
+            bytes.into()
+        }
+    }
+
+    fn render_index_stats(&self, index: &IndexView, is_indexing: bool) -> Value {
+        let stats = index.get_stats();
+        let average_bytes = stats.document_bytes.checked_div(stats.document_count).unwrap_or(0);
+        let index_size = self.render_size(stats.index_bytes);
+        let mut json = json!({
+            "numberOfDocuments": stats.document_count,
+            "indexSize": index_size,
+            "usedIndexSize": index_size,
+            "rawDocumentDbSize": self.render_size(stats.document_bytes),
+            "avgDocumentSize": self.render_size(average_bytes),
+            "isIndexing": is_indexing,
+            "numberOfEmbeddings": 0,
+            "numberOfEmbeddedDocuments": 0,
+            "fieldDistribution": index.field_distribution(),
+        });
+        if self.shows_internal_sizes {
+            json["internalDatabaseSizes"] = json!({"segments": index_size});
+        }
+        json
+    }
+}
+
+/// Returns the indexes that have a registered task which the version does not include.
+fn find_pending_index_uids(context: &ReadContext) -> BTreeSet<String> {
+    let first_pending_uid = context.version.position.map_or(0, |position| position.task_uid + 1);
+    context.api.node.read_state(|state| {
+        let tasks = state.get_replay_tasks_from(first_pending_uid);
+        tasks.filter_map(|task| Some(task.operation.as_ref()?.index_uid()?.to_owned())).collect()
+    })
+}
+
+pub(super) fn parse_index_stats(request: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
+    let options = StatsOptions::parse(&request.query)?;
+    ReadPlan::from_renderer(move |context| {
+        let uid = &context.request.index_uid;
+        let is_indexing = find_pending_index_uids(context).contains(uid);
+        Ok(options.render_index_stats(context.version.get_index(uid)?, is_indexing))
+    })
+}
+
+pub(super) fn parse_global_stats(request: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
+    let options = StatsOptions::parse(&request.query)?;
+    ReadPlan::from_renderer(move |context| {
+        let pending_uids = find_pending_index_uids(context);
+        let (mut indexes, mut total_bytes, mut last_update) = (Map::new(), 0, None);
+        for (uid, index) in &context.version.indexes {
+            if context.access.allows_index(uid) {
+                indexes.insert(
+                    uid.clone(),
+                    options.render_index_stats(index, pending_uids.contains(uid)),
+                );
+                total_bytes += index.get_stats().index_bytes;
+                last_update = last_update.max(Some(index.updated_at()));
+            }
+        }
+        Ok(json!({
+            "databaseSize": options.render_size(total_bytes),
+            "usedDatabaseSize": options.render_size(total_bytes),
+            "lastUpdate": last_update.map(format_timestamp),
+            "indexes": indexes,
+        }))
+    })
+}

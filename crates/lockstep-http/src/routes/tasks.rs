@@ -1,0 +1,127 @@
+//! Task reads (I5), cancelation and deletion.
+
+use lockstep_tasks::{Page, PageRequest, Task, TaskFilter, TaskOperation, TaskStatus};
+use lockstep_types::ErrorCode;
+use serde_json::{Value, json};
+
+use super::task_filter::{
+    FILTER_PARAMETERS, build_access_filter, parse_page_request, parse_task_filter,
+};
+use crate::Api;
+use crate::auth::Access;
+use crate::dispatch::Request;
+use crate::parameters::{format_names, parse_integer};
+use crate::response::{
+    ApiResult, api_error, build_error_response, render_error, respond_ok, set_stale_header,
+};
+use crate::timestamp::{format_duration, format_timestamp};
+use crate::write::submit_task;
+
+/// Passes the read barrier, then answers with `render`'s result and the `Lockstep-Stale` header.
+pub(super) async fn respond_after_barrier(
+    api: &Api,
+    render: impl FnOnce() -> ApiResult<Value>,
+) -> ApiResult {
+    let is_current = api.pass_read_barrier().await;
+    let mut response =
+        render().and_then(|json| respond_ok(&json)).unwrap_or_else(build_error_response);
+    set_stale_header(&mut response, !is_current);
+    Ok(response)
+}
+
+pub(super) fn parse_path_uid(request: &Request, code: ErrorCode) -> ApiResult<u64> {
+    parse_integer(&request.resource_id).map_err(|cause| api_error!(code, "Invalid uid: {cause}."))
+}
+
+pub(super) fn render_page(page: Page<Value>, request: PageRequest) -> Value {
+    let from = page.results.first().map(|result| result["uid"].clone());
+    let mut json = json!({"results": [], "total": page.total, "limit": request.limit, "from": from, "next": page.next});
+    json["results"] = page.results.into();
+    json
+}
+
+pub(super) fn render_details(task: &Task) -> Value {
+    let details = task.details_json.as_deref().and_then(|json| serde_json::from_str(json).ok());
+    let mut details: Value = details.unwrap_or_else(|| json!({}));
+    // A task that was canceled or failed has no outcome counts.
+    for name in ["indexedDocuments", "deletedDocuments"] {
+        if let (true, Some(count @ Value::Null)) =
+            (task.status.is_finished(), details.get_mut(name))
+        {
+            *count = 0.into();
+        }
+    }
+    details
+}
+
+fn render_task(task: &Task) -> Value {
+    let mut json = json!({
+        "uid": task.uid,
+        "batchUid": task.batch_uid,
+        "indexUid": task.index_uid,
+        "status": <&str>::from(task.status),
+        "type": <&str>::from(task.task_type),
+        "canceledBy": task.canceled_by.filter(|_| task.status == TaskStatus::Canceled),
+        "details": render_details(task),
+        "error": task.error.as_deref().map(render_error),
+        "duration": format_duration(task.started_at, task.finished_at),
+        "enqueuedAt": format_timestamp(task.enqueued_at),
+        "startedAt": task.started_at.map(format_timestamp),
+        "finishedAt": task.finished_at.map(format_timestamp),
+    });
+    if let Some(metadata) = &task.custom_metadata {
+        json["customMetadata"] = json!(metadata);
+    }
+    json
+}
+
+pub(super) async fn list_tasks(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+    let filter = parse_task_filter(&request.query, access)?;
+    let page_request = parse_page_request(&request.query)?;
+    let render_listing = || {
+        let Page { results, total, next } =
+            api.node.read_state(|state| state.list_tasks(&filter, page_request));
+        let results = results.iter().map(render_task).collect();
+        Ok(render_page(Page { results, total, next }, page_request))
+    };
+    respond_after_barrier(api, || tokio::task::block_in_place(render_listing)).await
+}
+
+fn find_task(api: &Api, uid: u64, access: &Access) -> ApiResult<Task> {
+    let task = api.node.read_state(|state| state.get_task(uid).cloned());
+    task.filter(|task| build_access_filter(access).matches(task))
+        .ok_or_else(|| api_error!(ErrorCode::TaskNotFound, "Task `{uid}` not found."))
+}
+
+pub(super) async fn get_task(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+    let uid = parse_path_uid(request, ErrorCode::InvalidTaskUids)?;
+    respond_after_barrier(api, || Ok(render_task(&find_task(api, uid, access)?))).await
+}
+
+async fn submit_filter_task(
+    api: &Api,
+    request: &mut Request,
+    access: &Access,
+    build_operation: fn(Box<TaskFilter>) -> TaskOperation,
+    count_field: &str,
+) -> ApiResult {
+    if request.query.pairs().is_empty() {
+        return Err(api_error!(
+            ErrorCode::MissingTaskFilters,
+            "Query parameters to filter the tasks are missing. Available query parameters are: {}.",
+            format_names(FILTER_PARAMETERS)
+        ));
+    }
+    let operation = build_operation(Box::new(parse_task_filter(&request.query, access)?));
+    let original_filter = format!("?{}", request.head.uri.query().unwrap_or_default());
+    let details = json!({"matchedTasks": 0, count_field: null, "originalFilter": original_filter});
+    submit_task(api, request, operation, None, details).await
+}
+
+pub(super) async fn cancel_tasks(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+    submit_filter_task(api, request, access, TaskOperation::CancelTasks, "canceledTasks").await
+}
+
+pub(super) async fn delete_tasks(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+    submit_filter_task(api, request, access, TaskOperation::DeleteTasks, "deletedTasks").await
+}

@@ -1,0 +1,84 @@
+//! Route descriptions, and the matching of a request against them.
+
+use std::sync::LazyLock;
+
+use futures::future::BoxFuture;
+use hyper::{Method, StatusCode};
+use lockstep_types::ErrorCode;
+use percent_encoding::percent_decode_str;
+
+use crate::Api;
+use crate::auth::{Access, Action};
+use crate::dispatch::Request;
+use crate::read::ReadPlan;
+use crate::response::{ApiResult, api_error};
+use crate::routes::build_route_table;
+
+pub(crate) type ReadParser = fn(&Request, &[u8]) -> ApiResult<ReadPlan>;
+type AsyncHandler = for<'a> fn(&'a Api, &'a mut Request, &'a Access) -> BoxFuture<'a, ApiResult>;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Handler {
+    /// Parses a read of the index state, which [`crate::read`] forwards or executes.
+    Read(ReadParser),
+    Async(AsyncHandler),
+    /// Answers with constant JSON.
+    Constant(&'static str),
+    /// Refuses the named Meilisearch feature.
+    Unsupported(&'static str),
+}
+
+pub(crate) struct Route {
+    pub method: Method,
+    /// May contain `{indexUid}` and one other parameter.
+    pub path: String,
+    pub summary: String,
+    /// `None` for a route that needs no key.
+    pub action: Option<Action>,
+    pub handler: Handler,
+    pub query_parameters: Vec<&'static str>,
+    /// Empty for a route without a request body.
+    pub content_types: &'static [&'static str],
+    /// The fields of a JSON object body.
+    pub body_fields: &'static [&'static str],
+    pub success_status: StatusCode,
+}
+
+pub(crate) static ROUTES: LazyLock<Vec<Route>> = LazyLock::new(build_route_table);
+
+/// One router for each method, so that `GET .../documents/fetch` reads the document `fetch`.
+static ROUTERS: LazyLock<Vec<(Method, matchit::Router<&Route>)>> = LazyLock::new(|| {
+    let build_router = |method: Method| {
+        let mut router = matchit::Router::new();
+        for route in ROUTES.iter().filter(|route| route.method == method) {
+            router.insert(&route.path, route).expect("route paths do not conflict");
+        }
+        (method, router)
+    };
+    [Method::POST, Method::GET, Method::PUT, Method::PATCH, Method::DELETE].map(build_router).into()
+});
+
+pub(crate) struct RouteMatch {
+    pub route: &'static Route,
+    /// The `{indexUid}` path parameter, or an empty string.
+    pub index_uid: String,
+    /// The other path parameter, or an empty string.
+    pub resource_id: String,
+}
+
+pub(crate) fn match_route(method: &Method, path: &str) -> ApiResult<RouteMatch> {
+    let path = path.strip_suffix('/').filter(|trimmed| !trimmed.is_empty()).unwrap_or(path);
+    let method = if method == Method::HEAD { &Method::GET } else { method };
+    let router = ROUTERS.iter().find(|(candidate, _)| candidate == method);
+    let Some(matched) = router.and_then(|(_, router)| router.at(path).ok()) else {
+        let path_exists = ROUTERS.iter().any(|(_, router)| router.at(path).is_ok());
+        let code = if path_exists { ErrorCode::MethodNotAllowed } else { ErrorCode::RouteNotFound };
+        return Err(api_error!(code, "There is no route `{method} {path}`. See `/openapi.json`."));
+    };
+    let (mut index_uid, mut resource_id) = (String::new(), String::new());
+    for (name, value) in matched.params.iter() {
+        let parameter = if name == "indexUid" { &mut index_uid } else { &mut resource_id };
+        *parameter = percent_decode_str(value).decode_utf8_lossy().into_owned();
+    }
+    Ok(RouteMatch { route: matched.value, index_uid, resource_id })
+}

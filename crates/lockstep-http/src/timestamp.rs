@@ -1,0 +1,67 @@
+//! Conversions between microsecond timestamps and their RFC 3339 and ISO 8601 text forms.
+
+use jiff::Timestamp;
+use jiff::civil::{Date, DateTime};
+use jiff::tz::Offset;
+use lockstep_types::TimestampMicros;
+
+const MICROS_PER_DAY: u64 = 86_400_000_000;
+
+fn convert_to_micros(timestamp: Timestamp) -> TimestampMicros {
+    timestamp.as_microsecond().try_into().unwrap_or(0)
+}
+
+pub(crate) fn get_current_timestamp() -> TimestampMicros {
+    convert_to_micros(Timestamp::now())
+}
+
+pub(crate) fn format_timestamp(micros: TimestampMicros) -> String {
+    format!("{:.6}", Timestamp::from_microsecond(micros as i64).unwrap_or(Timestamp::MAX))
+}
+
+/// Formats the `duration` of a task or batch, which is `None` until it has finished.
+pub(crate) fn format_duration(
+    started_at: Option<TimestampMicros>,
+    finished_at: Option<TimestampMicros>,
+) -> Option<String> {
+    let micros = finished_at?.saturating_sub(started_at?);
+    Some(format!("PT{}.{:06}S", micros / 1_000_000, micros % 1_000_000))
+}
+
+/// Parses an RFC 3339 timestamp, or a date with an optional time in UTC. Clamps to the Unix epoch.
+pub(crate) fn parse_timestamp(text: &str) -> Option<TimestampMicros> {
+    let parse_civil = || Offset::UTC.to_timestamp(text.parse::<DateTime>().ok()?).ok();
+    text.parse().ok().or_else(parse_civil).map(convert_to_micros)
+}
+
+/// Parses an exclusive lower bound. A date without a time excludes that whole day.
+pub(crate) fn parse_lower_bound(text: &str) -> Option<TimestampMicros> {
+    let is_date = text.parse::<Date>().is_ok_and(|date| date.to_string() == text);
+    Some(parse_timestamp(text)? + if is_date { MICROS_PER_DAY - 1 } else { 0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_every_accepted_layout() {
+        for text in [
+            "1970-01-02",
+            "1970-01-02 00:00:00",
+            "1970-01-02T00:00:00Z",
+            "1970-01-02T01:00:00+01:00",
+        ] {
+            assert_eq!(parse_timestamp(text), Some(MICROS_PER_DAY), "{text}");
+        }
+        assert_eq!(parse_timestamp("tomorrow"), None);
+        assert_eq!(parse_lower_bound("1970-01-01"), Some(MICROS_PER_DAY - 1));
+        assert_eq!(parse_lower_bound("1970-01-01T00:00:01Z"), Some(1_000_000));
+    }
+
+    #[test]
+    fn formats_with_microsecond_precision() {
+        assert_eq!(format_timestamp(1_500_000), "1970-01-01T00:00:01.500000Z");
+        assert_eq!(format_duration(Some(5), Some(61_000_010)).unwrap(), "PT61.000005S");
+    }
+}

@@ -1,0 +1,216 @@
+//! Task submission (P1), with validation of document payloads while they stream to the cluster.
+
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{SinkExt, StreamExt};
+use hyper::StatusCode;
+use lockstep_cluster::TaskRequest;
+use lockstep_index::PayloadValidator;
+use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation};
+use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation};
+use serde_json::{Value, json};
+
+use crate::Api;
+use crate::body::BodyReader;
+use crate::config::MAX_SMALL_BODY_BYTES;
+use crate::dispatch::Request;
+use crate::response::{ApiResult, api_error, build_json_response};
+use crate::timestamp::format_timestamp;
+
+const MAX_CUSTOM_METADATA_BYTES: usize = 1024;
+/// Upper bound of the fixed fields of a task record.
+const TASK_RECORD_OVERHEAD_BYTES: usize = 160;
+
+fn build_task_request(request: &Request, operation: TaskOperation) -> ApiResult<TaskRequest> {
+    let custom_metadata = request.query.parse_with(
+        "customMetadata",
+        ErrorCode::InvalidIndexCustomMetadata,
+        |text| {
+            (text.len() <= MAX_CUSTOM_METADATA_BYTES)
+                .then(|| text.to_owned())
+                .ok_or(format!("the limit is {MAX_CUSTOM_METADATA_BYTES} bytes"))
+        },
+    )?;
+    let idempotency_key =
+        match request.head.headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()))
+        {
+            None => None,
+            Some(Ok(key)) if !key.is_empty() => Some(key.to_owned()),
+            Some(_) => {
+                return Err(api_error!(
+                    ErrorCode::BadRequest,
+                    "Invalid header `Idempotency-Key`: expected non-empty UTF-8 text"
+                ));
+            }
+        };
+    Ok(TaskRequest { operation, custom_metadata, idempotency_key })
+}
+
+/// Serializes `details` in at most `max_bytes` (I1). The largest fields go first: a string is
+/// truncated, and any other value is omitted.
+fn abbreviate_details(mut details: Value, max_bytes: usize) -> String {
+    const ELLIPSIS: &str = "…";
+    loop {
+        let json = details.to_string();
+        let excess_bytes = json.len().saturating_sub(max_bytes);
+        let Some(fields) = details.as_object_mut().filter(|_| excess_bytes > 0) else {
+            return json;
+        };
+        match fields.iter_mut().max_by_key(|(_, value)| value.to_string().len()) {
+            None => return json,
+            Some((_, Value::String(text))) if text.len() > 4 * ELLIPSIS.len() => {
+                // Escapes make the JSON longer than the text, so one step at most halves it.
+                let length = text.len().saturating_sub(excess_bytes + ELLIPSIS.len());
+                text.truncate(text.floor_char_boundary(length.max(text.len() / 2).min(max_bytes)));
+                text.push_str(ELLIPSIS);
+            }
+            Some((name, _)) => {
+                let name = name.clone();
+                fields.shift_remove(&name);
+            }
+        }
+    }
+}
+
+fn start_submission<D: FnOnce() -> Value + Send + 'static>(
+    api: &Api,
+    task: TaskRequest,
+    payload: Option<BoxStream<'static, ApiResult<Bytes>>>,
+    build_details: D,
+) -> impl Future<Output = ApiResult> + use<D> {
+    let used_bytes = postcard::to_stdvec(&(&task.operation, &task.custom_metadata))
+        .map_or(0, |bytes| bytes.len());
+    let max_bytes = MAX_TASK_RECORD_BYTES.saturating_sub(used_bytes + TASK_RECORD_OVERHEAD_BYTES);
+    let build_details_json = move || Some(abbreviate_details(build_details(), max_bytes));
+    let submission = api
+        .call_node(|node| async move { node.submit_task(task, payload, build_details_json).await });
+    async {
+        let task = submission.await?;
+        let summary = json!({
+            "taskUid": task.uid,
+            "indexUid": task.index_uid,
+            "status": "enqueued",
+            "type": <&str>::from(task.task_type),
+            "enqueuedAt": format_timestamp(task.enqueued_at),
+        });
+        Ok(build_json_response(StatusCode::ACCEPTED, &summary))
+    }
+}
+
+/// Registers a task whose payload, if it has one, is in memory.
+pub(crate) async fn submit_task(
+    api: &Api,
+    request: &mut Request,
+    operation: TaskOperation,
+    payload: Option<Bytes>,
+    details: Value,
+) -> ApiResult {
+    let task = build_task_request(request, operation)?;
+    let payload = payload.map(|bytes| futures::stream::iter([Ok(bytes)]).boxed());
+    start_submission(api, task, payload, || details).await
+}
+
+/// A document payload that is being received and validated.
+struct DocumentUpload<'a> {
+    body: &'a mut BodyReader,
+    max_bytes: u64,
+    /// `None` after the end of the body.
+    validator: Option<PayloadValidator>,
+    /// Set once the whole body is valid.
+    document_count: Arc<OnceLock<u64>>,
+}
+
+impl DocumentUpload<'_> {
+    async fn read_valid_chunk(&mut self) -> ApiResult<Option<Bytes>> {
+        let Some(mut validator) = self.validator.take() else { return Ok(None) };
+        let chunk = self.body.read_chunk(self.max_bytes).await?;
+        match &chunk {
+            Some(chunk) => {
+                if chunk.len() as u64 > MAX_SMALL_BODY_BYTES {
+                    tokio::task::block_in_place(|| validator.push_chunk(chunk))?;
+                } else {
+                    validator.push_chunk(chunk)?;
+                }
+                self.validator = Some(validator);
+            }
+            None => drop(self.document_count.set(validator.finish()?)),
+        }
+        Ok(chunk)
+    }
+}
+
+/// Registers a document write whose payload is the request body.
+pub(crate) async fn submit_documents(
+    api: &Api,
+    request: &mut Request,
+    operation: IndexOperation,
+    format: DocumentFormat,
+) -> ApiResult {
+    let task = build_task_request(request, TaskOperation::Index(operation))?;
+    let declared_bytes = request.body.declared_bytes();
+    let document_count = Arc::new(OnceLock::new());
+    let mut upload = DocumentUpload {
+        body: &mut request.body,
+        max_bytes: api.config.max_payload_bytes,
+        validator: Some(PayloadValidator::new(format)),
+        document_count: document_count.clone(),
+    };
+    // A small body is complete and valid before the cluster sees it.
+    let mut first_bytes = Vec::new();
+    while first_bytes.len() as u64 <= MAX_SMALL_BODY_BYTES
+        && let Some(chunk) = upload.read_valid_chunk().await?
+    {
+        first_bytes.extend_from_slice(&chunk);
+    }
+    let (mut sender, receiver) = futures::channel::mpsc::channel(2);
+    if document_count.get().is_some() {
+        sender.close_channel();
+    } else if task.idempotency_key.is_none() {
+        // A retry is exempt, because its task may already be registered.
+        api.node.replica().admit_write(declared_bytes)?;
+    }
+
+    // The channel also closes when the client disconnects, which must not register a prefix.
+    let final_count = document_count.clone();
+    let completeness_check = futures::stream::iter([()]).filter_map(move |()| {
+        let build_error =
+            || Err(api_error!(ErrorCode::MalformedPayload, "The upload was aborted."));
+        std::future::ready(final_count.get().is_none().then(build_error))
+    });
+    let chunks = futures::stream::iter([first_bytes.into()]).chain(receiver);
+    let payload = chunks.map(Ok).chain(completeness_check).boxed();
+    let build_details =
+        move || json!({"receivedDocuments": document_count.get(), "indexedDocuments": null});
+    let mut submission = pin!(start_submission(api, task, Some(payload), build_details));
+    let send_remaining_chunks = async move {
+        while let Some(chunk) = upload.read_valid_chunk().await?
+            && sender.send(chunk).await.is_ok()
+        {}
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        Err(error) = send_remaining_chunks => Err(error),
+        result = &mut submission => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn details_fit_in_their_budget() {
+        let settings = json!({"stopWords": vec!["word"; 500], "facetSearch": true});
+        assert_eq!(abbreviate_details(settings.clone(), 100), r#"{"facetSearch":true}"#);
+        assert_eq!(abbreviate_details(settings.clone(), 10_000), settings.to_string());
+        for max_bytes in 2..200 {
+            let json = abbreviate_details(json!({"originalFilter": "\"é".repeat(500)}), max_bytes);
+            assert!(json.len() <= max_bytes, "{json}");
+            assert!(max_bytes < 50 || json.ends_with("…\"}"), "{json}");
+        }
+    }
+}

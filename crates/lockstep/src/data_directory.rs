@@ -1,0 +1,82 @@
+//! The lock and the format version of a data directory.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use lockstep_types::FORMAT_VERSION;
+
+pub const INDEX_DIRECTORY_NAME: &str = "indexes";
+const STATE_DIRECTORY_NAMES: [&str; 4] = ["raft", "tasks", "payloads", INDEX_DIRECTORY_NAME];
+const VERSION_FILE_NAME: &str = "FORMAT_VERSION";
+/// A killed process holds its lock until the kernel has unmapped its memory.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Excludes other processes from a data directory until it is dropped.
+pub struct DataDirectoryLock {
+    _directory: File,
+}
+
+/// Creates `path` if needed, locks it, and checks or writes its format version. A directory that is
+/// refused is not modified.
+pub fn lock_data_directory(path: &Path) -> Result<DataDirectoryLock> {
+    let open_directory = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let directory = File::open(path)?;
+        acquire_lock(&directory)?;
+        ensure_format_version(path)?;
+        anyhow::Ok(DataDirectoryLock { _directory: directory })
+    };
+    open_directory().with_context(|| format!("cannot use the data directory {}", path.display()))
+}
+
+fn acquire_lock(directory: &File) -> Result<()> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match directory.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                ensure!(Instant::now() < deadline, "it is locked by another process");
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+fn ensure_format_version(path: &Path) -> Result<()> {
+    let content = match fs::read(path.join(VERSION_FILE_NAME)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return write_format_version(path),
+        result => result?,
+    };
+    let version = String::from_utf8_lossy(content.trim_ascii());
+    ensure!(
+        version == FORMAT_VERSION.to_string(),
+        "its file {VERSION_FILE_NAME} names format version {version}, and this release supports \
+         only format version {FORMAT_VERSION}"
+    );
+    Ok(())
+}
+
+fn write_format_version(path: &Path) -> Result<()> {
+    let has_entries =
+        |name| fs::read_dir(path.join(name)).is_ok_and(|mut entries| entries.next().is_some());
+    if let Some(name) = STATE_DIRECTORY_NAMES.into_iter().find(|name| has_entries(*name)) {
+        bail!(
+            "it contains {name}/ but no file {VERSION_FILE_NAME}, so its format version is unknown"
+        );
+    }
+    let temporary_path = path.join(VERSION_FILE_NAME).with_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    writeln!(file, "{FORMAT_VERSION}")?;
+    file.sync_all()?;
+    fs::rename(temporary_path, path.join(VERSION_FILE_NAME))?;
+    File::open(path)?.sync_all()?;
+    // An unreadable parent belongs to another user, who also created the directory.
+    if let Ok(parent) = File::open(path.join("..")) {
+        parent.sync_all()?;
+    }
+    Ok(())
+}

@@ -1,1 +1,0 @@
-//! A replicated search cluster that speaks the Meilisearch API.

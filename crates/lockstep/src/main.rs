@@ -1,0 +1,49 @@
+//! The `lockstep` command.
+
+mod data_directory;
+mod dev;
+mod logging;
+mod secret;
+mod serve;
+mod signal;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated search cluster that speaks the Meilisearch API.
+#[derive(Parser)]
+#[command(name = "lockstep", version)]
+enum Command {
+    /// Run one node
+    Serve(Box<serve::ServeOptions>),
+    /// Run a cluster on this machine, with a sample catalog
+    Dev(dev::DevOptions),
+}
+
+/// Gives every `--some-flag` the environment variable `LOCKSTEP_SOME_FLAG`.
+fn add_environment_variables(command: clap::Command) -> clap::Command {
+    command.mut_subcommands(add_environment_variables).mut_args(|argument| {
+        let Some(flag) = argument.get_long() else { return argument };
+        let variable = format!("LOCKSTEP_{}", flag.to_uppercase().replace('-', "_"));
+        argument.env(variable).hide_env_values(true)
+    })
+}
+
+fn main() -> ExitCode {
+    let matches = add_environment_variables(Command::command()).get_matches();
+    let result = match Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()) {
+        Command::Serve(options) => serve::run_node(*options),
+        Command::Dev(options) => dev::run_cluster(options),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Secrets that come from a flag or from a file.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+/// Returns the value of `--{flag}` or the content of `--{flag}-file`, without surrounding
+/// whitespace or a byte order mark.
+fn load_secret(flag: &str, value: Option<&str>, file: Option<&Path>) -> Result<Option<String>> {
+    let text = match (value, file) {
+        (Some(value), _) => value.to_owned(),
+        (None, Some(file)) => std::fs::read_to_string(file)
+            .with_context(|| format!("cannot read --{flag}-file {}", file.display()))?,
+        (None, None) => return Ok(None),
+    };
+    let secret = text.trim_start_matches('\u{feff}').trim();
+    ensure!(!secret.is_empty(), "--{flag} is empty");
+    ensure!(!secret.contains(char::is_control), "--{flag} contains a control character");
+    Ok(Some(secret.to_owned()))
+}
+
+#[derive(clap::Args)]
+pub struct MasterKeyOptions {
+    /// Key that grants every HTTP action. Must be equal on all nodes
+    #[arg(long, value_name = "KEY", allow_hyphen_values = true)]
+    master_key: Option<String>,
+    /// File that holds the master key
+    #[arg(long, value_name = "FILE", conflicts_with = "master_key")]
+    master_key_file: Option<PathBuf>,
+}
+
+impl MasterKeyOptions {
+    pub fn load_key(&self) -> Result<Option<String>> {
+        load_secret("master-key", self.master_key.as_deref(), self.master_key_file.as_deref())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ClusterSecretOptions {
+    /// Secret with which peers authenticate each other and encrypt. Must be equal on all nodes
+    #[arg(long, value_name = "SECRET", allow_hyphen_values = true)]
+    cluster_secret: Option<String>,
+    /// File that holds the cluster secret
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster_secret")]
+    cluster_secret_file: Option<PathBuf>,
+}
+
+impl ClusterSecretOptions {
+    pub fn load_secret(&self) -> Result<Option<String>> {
+        load_secret(
+            "cluster-secret",
+            self.cluster_secret.as_deref(),
+            self.cluster_secret_file.as_deref(),
+        )
+    }
+}

@@ -1,0 +1,87 @@
+//! `lockstep serve`: wires one node together, runs it and shuts it down.
+
+mod options;
+mod tunables;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lockstep_cluster::Node;
+use lockstep_http::{Api, Server, build_http_runtime};
+use lockstep_index::Engine;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use options::NodeConfig;
+pub use options::{PEER_PORT_OFFSET, ServeOptions};
+
+use crate::data_directory::{INDEX_DIRECTORY_NAME, lock_data_directory};
+use crate::signal::listen_for_termination;
+
+/// Cluster code has its own runtime, so that search load never delays Raft.
+const CLUSTER_WORKER_COUNT: usize = 2;
+
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit of open files");
+    }
+}
+
+pub fn run_node(options: ServeOptions) -> Result<()> {
+    options.log.install_logger();
+    let NodeConfig {
+        http_address,
+        peer_address,
+        cluster_secret,
+        http,
+        cluster,
+        engine,
+        shutdown_delay,
+        drain_timeout,
+    } = options.build_config()?;
+    raise_open_file_limit();
+    // Background threads can write until the process exits, so only the exit releases the lock.
+    std::mem::forget(lock_data_directory(&cluster.data_directory)?);
+
+    let http_runtime = build_http_runtime(&http)?;
+    let _context = http_runtime.enter();
+    let termination = listen_for_termination()?;
+    let server = Server::bind(http_address, &http)
+        .with_context(|| format!("cannot serve --http-addr {http_address}"))?;
+    let peer_listener = TcpListener::bind(peer_address)
+        .with_context(|| format!("cannot bind --peer-addr {peer_address}"))?;
+
+    let engine =
+        Arc::new(Engine::open(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine)?);
+    let cluster_runtime = tokio::runtime::Builder::new_multi_thread()
+        .thread_name("cluster")
+        .worker_threads(CLUSTER_WORKER_COUNT)
+        .enable_all()
+        .build()?;
+    let node = cluster_runtime.block_on(async {
+        let runtime =
+            lockstep_runtime::system::create_runtime(peer_listener, cluster_secret.as_deref())?;
+        anyhow::Ok(Node::start(cluster, runtime, engine.clone()).await?)
+    })?;
+    let api = Api::new(http, node.clone(), engine, cluster_runtime.handle().clone())?;
+    let (name, version) = (&node.config().name, env!("CARGO_PKG_VERSION"));
+    tracing::info!(name, version, %http_address, %peer_address, "node started");
+
+    let shutdown = async {
+        termination.await;
+        tracing::info!("shutting down");
+        api.begin_shutdown();
+        let node = node.clone();
+        let handover = cluster_runtime.spawn(async move { node.begin_shutdown().await });
+        let _ = tokio::join!(handover, tokio::time::sleep(shutdown_delay));
+    };
+    http_runtime.block_on(server.serve(api.clone(), shutdown, drain_timeout));
+    cluster_runtime.block_on(node.shut_down());
+    tracing::info!("node stopped");
+    // Dropping a runtime would wait for its blocking jobs, such as a large batch.
+    cluster_runtime.shutdown_background();
+    http_runtime.shutdown_background();
+    Ok(())
+}

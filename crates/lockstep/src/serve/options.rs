@@ -1,0 +1,171 @@
+//! The flags of `lockstep serve` and their validation.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lockstep_cluster::ClusterConfig;
+use lockstep_http::{HttpConfig, TlsFiles};
+use lockstep_index::EngineOptions;
+
+use super::tunables::Tunables;
+use crate::logging::LogOptions;
+use crate::secret::{ClusterSecretOptions, MasterKeyOptions};
+
+/// The default peer port is the HTTP port plus this.
+pub const PEER_PORT_OFFSET: u16 = 100;
+
+#[derive(clap::Args)]
+pub struct ServeOptions {
+    /// Name of this node, unique in the cluster
+    #[arg(long, default_value = "n1", value_parser = parse_name)]
+    name: String,
+    /// Directory of this node's log, tasks, payloads and indexes
+    #[arg(long, value_name = "DIR", default_value = "lockstep-data")]
+    data_dir: PathBuf,
+    /// Address to bind for clients
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7700", value_parser = resolve_address)]
+    http_addr: SocketAddr,
+    /// Address to bind for peers [default: this node's entry in --peers, or else 127.0.0.1 with the
+    /// HTTP port plus 100]
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+    peer_addr: Option<SocketAddr>,
+    /// The founding nodes, with the addresses at which they dial each other
+    #[arg(long, value_name = "NAME=HOST:PORT,...", value_delimiter = ',', value_parser = parse_peer)]
+    peers: Vec<(String, String)>,
+    /// Peer addresses of a running cluster to join
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
+    join: Vec<String>,
+    /// Join as a read replica that never votes
+    #[arg(long, requires_if("true", "join"))]
+    non_voting: bool,
+    #[command(flatten)]
+    master_key: MasterKeyOptions,
+    #[command(flatten)]
+    cluster_secret: ClusterSecretOptions,
+    /// PEM certificate chain. Serves HTTPS instead of HTTP
+    #[arg(long, value_name = "FILE", requires = "tls_key_file")]
+    tls_cert_file: Option<PathBuf>,
+    /// PEM private key of the certificate
+    #[arg(long, value_name = "FILE", requires = "tls_cert_file")]
+    tls_key_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub(super) log: LogOptions,
+    #[command(flatten)]
+    tunables: Tunables,
+}
+
+pub(super) struct NodeConfig {
+    pub http_address: SocketAddr,
+    pub peer_address: SocketAddr,
+    pub cluster_secret: Option<String>,
+    pub http: HttpConfig,
+    pub cluster: ClusterConfig,
+    pub engine: EngineOptions,
+    pub shutdown_delay: Duration,
+    pub drain_timeout: Duration,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            http_address: (Ipv4Addr::LOCALHOST, 0).into(),
+            peer_address: (Ipv4Addr::LOCALHOST, 0).into(),
+            cluster_secret: None,
+            http: HttpConfig::default(),
+            cluster: ClusterConfig::new(String::new(), PathBuf::new(), BTreeMap::new()),
+            engine: EngineOptions::default(),
+            shutdown_delay: Duration::ZERO,
+            drain_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+fn parse_name(name: &str) -> Result<String> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    ensure!(
+        (1..=253).contains(&name.len()) && name.bytes().all(is_allowed),
+        "a node name has 1 to 253 letters, digits, hyphens, underscores or dots"
+    );
+    Ok(name.to_owned())
+}
+
+fn parse_address(address: &str) -> Result<String> {
+    let is_valid = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok();
+    ensure!(
+        !address.contains('/') && address.rsplit_once(':').is_some_and(is_valid),
+        "expected HOST:PORT"
+    );
+    Ok(address.to_owned())
+}
+
+fn resolve_address(address: &str) -> Result<SocketAddr> {
+    parse_address(address)?.to_socket_addrs()?.next().context("the host has no address")
+}
+
+fn parse_peer(peer: &str) -> Result<(String, String)> {
+    let (name, address) = peer.trim().split_once('=').context("expected NAME=HOST:PORT")?;
+    Ok((parse_name(name)?, parse_address(address)?))
+}
+
+impl ServeOptions {
+    /// Returns the address to bind, and the peers including this node.
+    fn resolve_peers(&self) -> Result<(SocketAddr, BTreeMap<String, String>)> {
+        let name = &self.name;
+        let mut peers = BTreeMap::from_iter(self.peers.iter().cloned());
+        ensure!(peers.len() == self.peers.len(), "--peers lists a name twice");
+        let default_port = self.http_addr.port().checked_add(PEER_PORT_OFFSET);
+        let bind_address = match (self.peer_addr, peers.get(name)) {
+            (Some(address), _) => address,
+            (None, Some(address)) => resolve_address(address)
+                .with_context(|| format!("cannot resolve {address} in --peers"))?,
+            (None, None) => {
+                (Ipv4Addr::LOCALHOST, default_port.context("--peer-addr is required")?).into()
+            }
+        };
+        if !peers.contains_key(name) {
+            ensure!(
+                peers.is_empty() || !self.join.is_empty(),
+                "--peers has no entry for --name {name}"
+            );
+            ensure!(
+                !bind_address.ip().is_unspecified(),
+                "other nodes cannot dial --peer-addr {bind_address}: add --peers {name}=HOST:PORT"
+            );
+            peers.insert(name.clone(), bind_address.to_string());
+        }
+        Ok((bind_address, peers))
+    }
+
+    pub(super) fn build_config(self) -> Result<NodeConfig> {
+        let (peer_address, peers) = self.resolve_peers()?;
+        let (http_address, master_key) = (self.http_addr, self.master_key.load_key()?);
+        let cluster_secret = self.cluster_secret.load_secret()?;
+        ensure!(
+            http_address.ip().is_loopback() || master_key.is_some(),
+            "--http-addr {http_address} is not a loopback address, so --master-key is required"
+        );
+        ensure!(
+            peer_address.ip().is_loopback() || cluster_secret.is_some(),
+            "--peer-addr {peer_address} is not a loopback address, so --cluster-secret is required"
+        );
+        let tls = (self.tls_cert_file.zip(self.tls_key_file))
+            .map(|(certificate_chain, private_key)| TlsFiles { certificate_chain, private_key });
+        let mut config = NodeConfig {
+            http_address,
+            peer_address,
+            cluster_secret,
+            http: HttpConfig { master_key, tls, ..HttpConfig::default() },
+            cluster: ClusterConfig {
+                join_addresses: self.join,
+                is_voting: !self.non_voting,
+                ..ClusterConfig::new(self.name, self.data_dir, peers)
+            },
+            ..NodeConfig::default()
+        };
+        self.tunables.apply_to(&mut config);
+        Ok(config)
+    }
+}

@@ -1,0 +1,137 @@
+//! Numeric flags of `lockstep serve` that override one configuration field each.
+
+use std::time::Duration;
+
+use super::options::NodeConfig;
+
+/// A configuration field that an integer flag sets. Durations are in milliseconds.
+trait FlagValue {
+    fn set_from_flag(&mut self, value: u64);
+    fn format_as_flag(&self) -> String;
+}
+
+impl FlagValue for Duration {
+    fn set_from_flag(&mut self, value: u64) {
+        *self = Duration::from_millis(value);
+    }
+
+    fn format_as_flag(&self) -> String {
+        self.as_millis().to_string()
+    }
+}
+
+impl FlagValue for Option<u64> {
+    fn set_from_flag(&mut self, value: u64) {
+        *self = Some(value);
+    }
+
+    fn format_as_flag(&self) -> String {
+        self.map_or("automatic".to_owned(), |value| value.to_string())
+    }
+}
+
+macro_rules! implement_for_integers {
+    ($($integer:ty),*) => {$(
+        impl FlagValue for $integer {
+            fn set_from_flag(&mut self, value: u64) {
+                *self = value.try_into().unwrap_or(Self::MAX);
+            }
+
+            fn format_as_flag(&self) -> String {
+                self.to_string()
+            }
+        }
+    )*};
+}
+implement_for_integers!(u32, u64, usize);
+
+/// Each line is `flag(minimum) => configuration.field: "help";`.
+macro_rules! define_tunables {
+    ($($flag:ident($minimum:literal) => $($field:ident).+: $help:literal;)*) => {
+        #[derive(clap::Args)]
+        #[command(next_help_heading = "Limits and tuning")]
+        pub(super) struct Tunables {$(
+            #[arg(
+                long,
+                value_name = "N",
+                hide_short_help = true,
+                value_parser = clap::value_parser!(u64).range($minimum..1 << 50),
+                help = format!("{} [default: {}]", $help, NodeConfig::default().$($field).+.format_as_flag()),
+            )]
+            $flag: Option<u64>,
+        )*}
+
+        impl Tunables {
+            pub(super) fn apply_to(&self, config: &mut NodeConfig) {$(
+                if let Some(value) = self.$flag {
+                    config.$($field).+.set_from_flag(value);
+                }
+            )*}
+        }
+    };
+}
+
+define_tunables! {
+    max_payload_bytes(1) => http.max_payload_bytes:
+        "Largest document payload, after decompression";
+    max_concurrent_uploads(1) => http.max_concurrent_uploads:
+        "Most concurrent requests with a large body";
+    max_concurrent_searches(1) => http.max_concurrent_searches:
+        "Most searches that execute at once";
+    max_waiting_searches(1) => http.max_waiting_searches:
+        "Length of a standing search queue at which searches are refused";
+    max_connections(1) => http.max_connections:
+        "Most open client connections";
+    client_timeout_ms(1) => http.client_timeout:
+        "How long a client may stall while it sends a body or receives a response";
+    idle_timeout_ms(1) => http.idle_timeout:
+        "How long a connection may stay open without a complete request head";
+    shutdown_delay_ms(0) => shutdown_delay:
+        "How long after SIGTERM the node fails health checks but still accepts connections";
+    drain_timeout_ms(0) => drain_timeout:
+        "How long a shutdown waits for open requests";
+    indexing_threads(0) => engine.indexing_thread_count:
+        "Threads that index large payloads; 0 means one per core";
+
+    heartbeat_interval_ms(1) => cluster.raft.heartbeat_interval:
+        "Period of Raft heartbeats";
+    leader_lease_ms(1) => cluster.raft.leader_lease:
+        "How long a follower refuses votes after a heartbeat; must exceed the round trip";
+    election_timeout_ms(1) => cluster.raft.election_timeout:
+        "Time without a heartbeat after which a follower campaigns";
+    vote_floor_timeout_ms(1) => cluster.raft.vote_floor_timeout:
+        "How long a starting node waits for its peers before it trusts its own disk";
+    write_timeout_ms(1) => cluster.write_timeout:
+        "How long a write is retried after its upload";
+    read_barrier_timeout_ms(1) => cluster.read_barrier_timeout:
+        "How long a task read waits for the leader before it is answered as stale";
+    membership_timeout_ms(1) => cluster.membership_timeout:
+        "How long a removal or a leadership transfer may take";
+    max_task_history(1) => cluster.max_task_history:
+        "Finished tasks beyond this count are pruned";
+
+    read_lease_ms(1) => cluster.replica.lease_duration:
+        "Duration of a read lease; must be equal on all nodes and longer than an election";
+    forward_timeout_ms(1) => cluster.replica.forward_timeout:
+        "How long a forwarded search may take before the node answers from its own state";
+    preparation_timeout_ms(0) => cluster.replica.preparation_timeout:
+        "Longest delay of a registration by preparation; 0 disables preparation";
+    max_batch_attempts(1) => cluster.replica.max_batch_attempts:
+        "Number of crashes on one batch after which the applier stops";
+    checkpoint_interval_ms(1) => cluster.replica.checkpoint_interval:
+        "Period of index checkpoints";
+    pin_timeout_ms(1) => cluster.replica.pin_timeout:
+        "How long payloads are retained for a member that makes no progress";
+    retention_budget_bytes(0) => cluster.replica.retention_budget_bytes:
+        "Most payload bytes retained for members that are behind";
+    max_backlog_tasks(1) => cluster.replica.max_backlog_task_count:
+        "Writes get 429 while more tasks than this are unfinished";
+    max_backlog_bytes(1) => cluster.replica.max_backlog_bytes:
+        "Writes get 429 while retained payloads exceed the retention budget by more than this";
+    transfer_bytes_per_second(1) => cluster.replica.transfer_bytes_per_second:
+        "Rate at which this node serves snapshot files";
+    replay_progress_timeout_ms(1) => cluster.replica.replay_progress_timeout:
+        "A replica whose backlog does not shrink for this long copies a newer checkpoint";
+    scrub_interval_ms(1) => cluster.replica.scrub_interval:
+        "Period of the background verification of index files";
+}
