@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::http::request::Parts;
+use hyper::{HeaderMap, StatusCode};
 use lockstep_cluster::replica::Freshness;
 use lockstep_index::Version;
 use lockstep_types::{ErrorCode, TaskUid};
@@ -187,6 +187,10 @@ async fn read_locally(
 
     let mut response =
         result.map_or_else(build_error_response, |json| build_response(JSON_CONTENT_TYPE, json));
+    // Meilisearch answers 404 only for a missing index that the path names.
+    if response.status() == StatusCode::NOT_FOUND && request.index_uid.is_empty() {
+        *response.status_mut() = StatusCode::BAD_REQUEST;
+    }
     set_stale_header(&mut response, freshness.stale);
     let headers = response.headers_mut();
     headers.insert(&STALENESS_HEADER, freshness.staleness_ms.into());

@@ -67,7 +67,9 @@ pub(crate) struct RouteMatch {
 }
 
 pub(crate) fn match_route(method: &Method, path: &str) -> ApiResult<RouteMatch> {
-    let path = path.strip_suffix('/').filter(|trimmed| !trimmed.is_empty()).unwrap_or(path);
+    // `DELETE .../documents/{id}` with an empty id must not delete all documents.
+    let allows_trailing_slash = method != Method::DELETE && path != "/";
+    let path = path.strip_suffix('/').filter(|_| allows_trailing_slash).unwrap_or(path);
     let method = if method == Method::HEAD { &Method::GET } else { method };
     let router = ROUTERS.iter().find(|(candidate, _)| candidate == method);
     let Some(matched) = router.and_then(|(_, router)| router.at(path).ok()) else {

@@ -20,6 +20,7 @@ use keyring::Keyring;
 pub(crate) use keyring::{DerivedKey, derive_key_value};
 use tenant_token::{SearchRules, verify_tenant_token};
 
+use crate::parameters::validate_index_uid;
 use crate::response::{ApiResult, api_error};
 use crate::timestamp::get_current_timestamp;
 
@@ -52,7 +53,13 @@ impl Access {
             && self.search_rules.as_ref().is_none_or(|rules| rules.allows_index(index_uid))
     }
 
-    pub(crate) fn check_index(&self, index_uid: &str) -> ApiResult<()> {
+    /// Validates and authorizes an index uid from a request body.
+    pub(crate) fn check_body_index_uid(&self, index_uid: &str) -> ApiResult<()> {
+        validate_index_uid(index_uid)?;
+        self.check_index(index_uid)
+    }
+
+    fn check_index(&self, index_uid: &str) -> ApiResult<()> {
         if self.allows_index(index_uid) {
             return Ok(());
         }

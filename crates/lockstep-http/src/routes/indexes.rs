@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::Api;
 use crate::auth::Access;
 use crate::dispatch::Request;
-use crate::parameters::{Fields, Pagination, validate_index_uid};
+use crate::parameters::{Fields, Pagination};
 use crate::read::{ReadContext, ReadPlan};
 use crate::response::{ApiResult, api_error};
 use crate::timestamp::format_timestamp;
@@ -23,12 +23,6 @@ fn render_index(uid: &str, index: &IndexView) -> Value {
         "updatedAt": format_timestamp(index.updated_at()),
         "primaryKey": index.primary_key(),
     })
-}
-
-/// Validates and authorizes an index uid from a request body.
-fn check_body_index_uid(uid: &str, access: &Access) -> ApiResult<()> {
-    validate_index_uid(uid)?;
-    access.check_index(uid)
 }
 
 pub(super) fn parse_list_indexes(request: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
@@ -54,7 +48,7 @@ pub(super) async fn create_index(api: &Api, request: &mut Request, access: &Acce
     let mut fields = request.read_fields().await?;
     let index_uid: String =
         fields.take_required("uid", ErrorCode::InvalidIndexUid, ErrorCode::MissingIndexUid)?;
-    check_body_index_uid(&index_uid, access)?;
+    access.check_body_index_uid(&index_uid)?;
     let primary_key = fields.take_optional("primaryKey", ErrorCode::InvalidIndexPrimaryKey)?;
     let details = json!({"primaryKey": primary_key});
     let operation = IndexOperation::CreateIndex { index_uid, primary_key };
@@ -76,7 +70,7 @@ pub(super) async fn update_index(api: &Api, request: &mut Request, access: &Acce
     let new_index_uid: Option<String> = fields.take_optional("uid", ErrorCode::InvalidIndexUid)?;
     let mut details = json!({"primaryKey": primary_key});
     if let Some(new_index_uid) = &new_index_uid {
-        check_body_index_uid(new_index_uid, access)?;
+        access.check_body_index_uid(new_index_uid)?;
         details["oldIndexUid"] = json!(index_uid);
         details["newIndexUid"] = json!(new_index_uid);
     }
@@ -107,7 +101,7 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
             )
         })?;
         for uid in &pair {
-            check_body_index_uid(uid, access)?;
+            access.check_body_index_uid(uid)?;
             if !seen_uids.insert(uid.clone()) {
                 return Err(api_error!(
                     ErrorCode::InvalidSwapDuplicateIndexFound,

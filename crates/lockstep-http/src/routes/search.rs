@@ -95,8 +95,11 @@ pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
     Ok(ReadPlan {
         min_task: searches.freshness,
         execute: Box::new(move |context| {
+            searches
+                .get_facet_index_uids()
+                .try_for_each(|uid| context.access.check_body_index_uid(uid))?;
             for (position, query) in searches.queries.iter_mut().enumerate() {
-                context.access.check_index(&query.index_uid).map_err(|mut error| {
+                context.access.check_body_index_uid(&query.index_uid).map_err(|mut error| {
                     error.message.insert_str(0, &format!("Inside `.queries[{position}]`: "));
                     error
                 })?;

@@ -36,6 +36,16 @@ pub(crate) struct Federation {
 }
 
 impl MultiSearchRequest {
+    pub fn is_federated(&self) -> bool {
+        self.federation.is_some()
+    }
+
+    /// The indexes in `federation.facetsByIndex`, which need not appear in any query.
+    pub fn get_facet_index_uids(&self) -> impl Iterator<Item = &str> {
+        let facets = self.federation.iter().flat_map(|federation| &federation.facets_by_index);
+        facets.map(|(index_uid, _)| index_uid.as_str())
+    }
+
     pub fn from_json(body: &[u8]) -> Result<Self, ApiError> {
         let mut request = Self::default();
         let mut queries = None;

@@ -5,7 +5,6 @@ mod tunables;
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lockstep_cluster::Node;

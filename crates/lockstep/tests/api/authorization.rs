@@ -1,0 +1,173 @@
+//! API keys on every route.
+
+use anyhow::{Result, ensure};
+use lockstep_verify::{Method, wait_until};
+use serde_json::json;
+
+use crate::support::*;
+
+const PUBLIC_PATHS: &[&str] = &["/", "/health", "/health/fresh", "/openapi.json"];
+
+/// The paths below which an index-scoped key with all actions has access.
+const INDEX_SCOPED_PREFIXES: &[&str] =
+    &["/indexes", "/swap-indexes", "/multi-search", "/stats", "/tasks", "/batches", "/chats/"];
+
+fn is_search_path(path: &str) -> bool {
+    ["/search", "/multi-search", "}/facet-search", "/similar", "/completions"]
+        .iter()
+        .any(|suffix| path.ends_with(suffix))
+}
+
+/// The expected access is stated here, independently of the actions in the route table.
+#[tokio::test]
+async fn every_route_checks_its_credential() -> Result<()> {
+    let (mut cluster, master) = start_cluster(1, &[]).await?;
+    let anonymous = replace_credential(&master, None)?;
+    let wrong_key = replace_credential(&master, Some("wrong"))?;
+    let search_key = create_key(&master, &["search"], &["*"]).await?;
+    let search_key = replace_credential(&master, search_key["key"].as_str())?;
+    let scoped_key = create_key(&master, &["*"], &["own*"]).await?;
+    let scoped_key = replace_credential(&master, scoped_key["key"].as_str())?;
+
+    let document = anonymous.get_json("/openapi.json").await?;
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.len() > 60);
+    for (template, operations) in paths {
+        let is_public =
+            PUBLIC_PATHS.contains(&template.as_str()) || template.starts_with("/console/");
+        let is_scoped = INDEX_SCOPED_PREFIXES.iter().any(|prefix| template.starts_with(prefix));
+        let cases = [
+            (&anonymous, "own", false, 401),
+            (&wrong_key, "own", false, 403),
+            (&search_key, "own", is_search_path(template), 403),
+            (&scoped_key, "own", is_scoped, 403),
+            (&scoped_key, "other", is_scoped && !template.contains("{indexUid}"), 403),
+        ];
+        for method in operations.as_object().unwrap().keys() {
+            for (client, index_uid, is_allowed, refusal_status) in cases {
+                let path = template.replace("{indexUid}", index_uid).replace(['{', '}'], "");
+                let response =
+                    client.send_json(method.to_uppercase().parse()?, &path, &json!({})).await?;
+                let refusal =
+                    Some(response.status).filter(|status| matches!(status, 401 | 403 | 500));
+                let expected = Some(refusal_status).filter(|_| !is_public && !is_allowed);
+                assert_eq!(refusal, expected, "{method} {path}: {}", response.body);
+            }
+        }
+    }
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn scoped_key_neither_sees_nor_changes_other_indexes() -> Result<()> {
+    let (mut cluster, master) = start_cluster(1, &[]).await?;
+    let other_task_uid = load_parts(&master).await?;
+    let key = create_key(&master, &["*"], &["own"]).await?;
+    let scoped = replace_credential(&master, key["key"].as_str())?;
+    scoped.run_task(Method::POST, "/indexes", &json!({"uid": "own"})).await?;
+
+    for path in ["/indexes", "/stats", "/tasks", "/batches"] {
+        let listing = scoped.get_json(path).await?.to_string();
+        assert!(listing.contains("own") && !listing.contains("parts"), "{path}: {listing}");
+    }
+    assert_error(&scoped.get(&format!("/tasks/{other_task_uid}")).await?, 404, "task_not_found");
+    assert_error(&scoped.get("/batches/0").await?, 404, "batch_not_found");
+    for (method, path, body) in [
+        (Method::POST, "/indexes", json!({"uid": "new"})),
+        (Method::PATCH, "/indexes/own", json!({"uid": "new"})),
+        (Method::POST, "/swap-indexes", json!([{"indexes": ["own", "parts"]}])),
+        (Method::POST, "/multi-search", json!({"queries": [{"indexUid": "parts"}]})),
+    ] {
+        assert_error(&scoped.send_json(method, path, &body).await?, 403, "invalid_api_key");
+    }
+    let federated = json!({"federation": {"facetsByIndex": {"parts": ["name"]}}, "queries": [{"indexUid": "own"}]});
+    assert_error(
+        &scoped.send_json(Method::POST, "/multi-search", &federated).await?,
+        403,
+        "invalid_api_key",
+    );
+    scoped.run_task(Method::DELETE, "/tasks?uids=*", &json!({})).await?;
+    master.get_json(&format!("/tasks/{other_task_uid}")).await?;
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn key_without_index_creation_cannot_create_an_index_implicitly() -> Result<()> {
+    let (mut cluster, master) = start_cluster(1, &[]).await?;
+    let key = create_key(&master, &["documents.add"], &["*"]).await?;
+    let writer = replace_credential(&master, key["key"].as_str())?;
+    let task_uid = writer.submit_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": 1}])).await?;
+    assert_eq!(master.wait_for_task(task_uid).await?["error"]["code"], "index_not_found");
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn key_changes_hold_on_every_node_once_acknowledged() -> Result<()> {
+    let (mut cluster, master) = start_cluster(3, &[]).await?;
+    load_parts(&master).await?;
+    for _ in 0..10 {
+        let key = create_key(&master, &["search"], &["parts"]).await?;
+        let value = key["key"].as_str().unwrap();
+        for client in cluster.list_clients() {
+            replace_credential(&client, Some(value))?.get_json(SEARCH_PATH).await?;
+        }
+        master
+            .send_json(Method::DELETE, &format!("/keys/{value}"), &json!({}))
+            .await?
+            .into_success()?;
+        for client in cluster.list_clients() {
+            let response = replace_credential(&client, Some(value))?.get(SEARCH_PATH).await?;
+            assert_error(&response, 403, "invalid_api_key");
+        }
+    }
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn key_expires_and_deleted_default_keys_stay_deleted() -> Result<()> {
+    let (mut cluster, master) = start_cluster(1, &[]).await?;
+    let keys = master.get_json("/keys").await?;
+    assert_eq!(keys["results"][0]["name"], "Default Search API Key");
+    let path = format!("/keys/{}", keys["results"][0]["uid"].as_str().unwrap());
+    master.send_json(Method::DELETE, &path, &json!({})).await?.into_success()?;
+    let definition = json!({"actions": ["version"], "indexes": ["*"], "expiresAt": "2100-01-01"});
+    let key = master.send_json(Method::POST, "/keys", &definition).await?.into_success()?;
+    let client = replace_credential(&master, key["key"].as_str())?;
+    let expected_keys = master.get_json("/keys").await?;
+    assert_eq!(expected_keys["total"], keys["total"]);
+
+    cluster.restart_node(0)?;
+    cluster.wait_until_fresh(&[0]).await?;
+    assert_eq!(master.get_json("/keys").await?, expected_keys);
+    client.get_json("/version").await?;
+    cluster.skew_clock(0, 100 * 365 * 86_400)?;
+    wait_until("the key has expired", async || {
+        ensure!(client.get("/version").await?.status == 403);
+        Ok(())
+    })
+    .await?;
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn logs_are_json_and_contain_no_secret() -> Result<()> {
+    const CLUSTER_SECRET: &str = "cluster-secret-of-the-api-tests";
+    let arguments =
+        ["--log-level", "trace", "--log-format", "json", "--cluster-secret", CLUSTER_SECRET];
+    let (mut cluster, master) = start_cluster(1, &arguments).await?;
+    load_parts(&master).await?;
+    let key = create_key(&master, &["search"], &["*"]).await?;
+    let value = key["key"].as_str().unwrap();
+    master.get_json(&format!("/keys/{value}")).await?;
+    replace_credential(&master, Some(value))?.get_json(SEARCH_PATH).await?;
+
+    let log = cluster.read_log(0)?;
+    assert!(log.contains(r#""route":"/keys/{uidOrKey}""#));
+    for secret in [MASTER_KEY, CLUSTER_SECRET, value] {
+        assert!(!log.contains(secret));
+    }
+    for line in log.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
+        assert!(serde_json::from_str::<serde_json::Value>(line)?["level"].is_string());
+    }
+    cluster.verify_convergence().await
+}

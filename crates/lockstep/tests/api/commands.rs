@@ -1,0 +1,153 @@
+//! `lockstep serve` and `lockstep dev`: startup checks, TLS and secrets in files.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use lockstep_verify::{Client, DEFAULT_TIMEOUT, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::Command;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+use crate::support::*;
+
+async fn assert_start_fails(
+    directory: &Path,
+    arguments: &str,
+    expected_message: &str,
+) -> Result<()> {
+    let mut command = Command::new(BINARY);
+    command.arg("serve").args(arguments.split_whitespace()).env("LOCKSTEP_DATA_DIR", directory);
+    command.env("LOCKSTEP_HTTP_ADDR", "127.0.0.1:0").env("LOCKSTEP_PEER_ADDR", "127.0.0.1:0");
+    let output = timeout(DEFAULT_TIMEOUT, command.kill_on_drop(true).output()).await??;
+    let message = String::from_utf8(output.stderr)?;
+    assert!(
+        !output.status.success() && message.contains(expected_message),
+        "{arguments}: {message}"
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn unsafe_or_inconsistent_flags_are_refused() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    for (arguments, expected_message) in [
+        ("--http-addr 0.0.0.0:0", "--master-key is required"),
+        ("--http-addr 0.0.0.0:0 --master-key=", "--master-key is empty"),
+        ("--peer-addr 0.0.0.0:0 --peers n1=127.0.0.1:0", "--cluster-secret is required"),
+        ("--peers n2=127.0.0.1:0", "no entry for --name n1"),
+        ("--peers n1=127.0.0.1:0,n1=127.0.0.2:0", "lists a name twice"),
+        ("--peers n1=http://127.0.0.1:0", "expected HOST:PORT"),
+        ("--non-voting", "--join"),
+    ] {
+        assert_start_fails(directory.path(), arguments, expected_message).await?;
+    }
+    assert_eq!(fs::read_dir(&directory)?.count(), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn directory_of_an_unknown_format_is_left_untouched() -> Result<()> {
+    for (file_name, expected_message) in
+        [("FORMAT_VERSION", "format version 99"), ("indexes/data.mdb", "no file FORMAT_VERSION")]
+    {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join(file_name);
+        fs::create_dir_all(path.parent().unwrap())?;
+        fs::write(&path, "99\n")?;
+        assert_start_fails(directory.path(), "", expected_message).await?;
+        assert_eq!(fs::read_dir(&directory)?.count(), 1);
+        assert_eq!(fs::read_to_string(path)?, "99\n");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn directory_of_a_running_node_is_locked() -> Result<()> {
+    let (mut cluster, _) = start_cluster(1, &[]).await?;
+    assert_start_fails(cluster.get_data_directory(0), "", "locked by another process").await?;
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn serves_https_with_a_master_key_from_a_file() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let mut command = Command::new(BINARY);
+    command.args(["serve", "--http-addr", &address.to_string(), "--peer-addr", "127.0.0.1:0"]);
+    for (flag, content) in [
+        ("tls-cert-file", identity.cert.pem()),
+        ("tls-key-file", identity.signing_key.serialize_pem()),
+        ("master-key-file", format!("{MASTER_KEY}\r\n")),
+    ] {
+        fs::write(directory.path().join(flag), content)?;
+        command.arg(format!("--{flag}={flag}"));
+    }
+    let _node = command.current_dir(&directory).stderr(Stdio::null()).kill_on_drop(true).spawn()?;
+
+    let mut roots = RootCertStore::empty();
+    roots.add(identity.cert.der().clone())?;
+    #[allow(deprecated, reason = "selects the only provider that is compiled in")]
+    let connector = TlsConnector::from(Arc::new(
+        ClientConfig::builder().with_root_certificates(roots).with_no_client_auth(),
+    ));
+    for (key, expected_status_line) in [(MASTER_KEY, "HTTP/1.1 200"), ("wrong", "HTTP/1.1 403")] {
+        let stream = wait_until("the node listens", async || {
+            Ok(tokio::net::TcpStream::connect(address).await?)
+        })
+        .await?;
+        let mut stream = connector.connect("localhost".try_into()?, stream).await?;
+        let request = format!(
+            "GET /version HTTP/1.1\r\nAuthorization: Bearer {key}\r\nConnection: close\r\n\r\n"
+        );
+        stream.write_all(request.as_bytes()).await?;
+        let response = read_until_closed(&mut stream).await?;
+        assert!(response.starts_with(expected_status_line), "{response}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn dev_cluster_serves_the_sample_and_survives_a_killed_node() -> Result<()> {
+    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let base_port = (20_000 + std::process::id() as u16 % 10_000..32_000)
+        .find(|port| [0, 1, 2, 100, 101, 102].iter().all(|offset| is_free(port + offset)))
+        .context("no free port range")?;
+    let mut dev = Command::new(BINARY)
+        .args(["dev", "--nodes", "3", "--base-port", &base_port.to_string()])
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()?;
+    let mut lines = BufReader::new(dev.stdout.take().unwrap()).lines();
+    let mut find_line = async |text: &str| loop {
+        let line = timeout(DEFAULT_TIMEOUT, lines.next_line()).await??.context("dev exited")?;
+        if line.contains(text) {
+            return anyhow::Ok(line);
+        }
+    };
+    let first_pid = find_line(" pid ").await?.rsplit(' ').next().unwrap().parse()?;
+    kill_process(Pid::from_raw(first_pid).unwrap(), Signal::KILL)?;
+    let words = shlex::split(&find_line(" serve ").await?).unwrap();
+    let mut restarted_node = Command::new(&words[0])
+        .args(&words[1..])
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()?;
+
+    let client = Client::new("n1", &format!("http://127.0.0.1:{base_port}"), None)?;
+    wait_until("n1 is fresh", async || client.get_json("/health/fresh").await).await?;
+    let body = client.get_json("/indexes/parts/search?q=brake+pad&limit=3").await?;
+    assert_eq!(collect_field(&body["hits"], "id").len(), 3);
+    restarted_node.kill().await?;
+    kill_process(Pid::from_raw(dev.id().unwrap() as i32).unwrap(), Signal::INT)?;
+    assert!(timeout(DEFAULT_TIMEOUT, dev.wait()).await??.success());
+    assert!(is_free(base_port + 1));
+    Ok(())
+}

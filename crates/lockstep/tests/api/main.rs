@@ -1,0 +1,12 @@
+//! Tests of the HTTP API and the command line, against real `lockstep` processes.
+
+#![cfg(target_os = "linux")]
+
+mod authorization;
+mod commands;
+mod documents;
+mod limits;
+mod reads;
+mod support;
+mod tasks;
+mod tenant_tokens;
