@@ -1,19 +1,33 @@
 //! Payload parsing, segments, batch application, merges and checkpoints.
-#![allow(dead_code, unused_imports, unused_variables)]
+//!
+//! [`Engine`] applies batches of tasks and publishes an immutable [`Version`] after each one.
+//! Readers reach documents, text and columns through [`IndexView`] and [`SegmentView`].
+//! docs/storage.md describes the design.
 
 pub mod columns;
 mod document;
 mod engine;
 pub mod filter;
 pub mod limits;
+mod merge;
+mod parallel;
 mod payload;
+mod schema;
+mod segment;
 mod settings;
+mod storage;
 pub mod text;
+mod totals;
+mod update;
+mod version;
 
 pub use document::*;
-pub use engine::*;
+pub use engine::{Engine, EngineOptions};
+pub use merge::MergePolicy;
 pub use payload::PayloadValidator;
+pub use segment::SegmentView;
 pub use settings::*;
+pub use version::{DocumentAddress, IndexStats, IndexView, Version};
 
-/// Immutable shared bytes with a stable address. The sections of a segment are 64-byte aligned.
+/// Immutable shared bytes with a stable address and no particular alignment.
 pub type Blob = bytes::Bytes;

@@ -2,6 +2,9 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::ops::Range;
+
+use smallvec::SmallVec;
 
 use super::find_string_end;
 
@@ -95,28 +98,65 @@ pub fn iterate_elements(array: &str) -> impl Iterator<Item = &str> + Clone {
     })
 }
 
-/// Appends `base` with the top-level fields of `patch` merged in. A field of `base` keeps its
-/// position, and new fields follow in the order of `patch`.
-pub(crate) fn merge_documents(base: &str, patch: &str, output: &mut Vec<u8>) {
-    let mut patch_fields: smallvec::SmallVec<[(RawField, bool); 4]> =
-        iterate_fields(patch).map(|field| (field, false)).collect();
-    let indexes_by_key: Option<HashMap<&str, usize>> = (patch_fields.len()
+/// Merges the top-level fields of `patch` into `document`. An existing field keeps its position,
+/// and new fields follow in the order of `patch`. `on_change` receives each field that differs
+/// from the document, and whether it is new.
+pub(crate) fn apply_patch<'a>(
+    document: &mut String,
+    patch: &'a str,
+    mut on_change: impl FnMut(RawField<'a>, bool),
+) {
+    let mut unmatched: SmallVec<[Option<RawField>; 4]> = iterate_fields(patch).map(Some).collect();
+    let mut unmatched_count = unmatched.len();
+    let indexes_by_key: Option<HashMap<&str, usize>> = (unmatched_count
         > LINEAR_SEARCH_FIELD_COUNT)
-        .then(|| patch_fields.iter().map(|(field, _)| field.key).zip(0..).collect());
-    output.push(b'{');
-    for mut field in iterate_fields(base) {
-        let patch_index = match &indexes_by_key {
-            Some(indexes) => indexes.get(field.key).copied(),
-            None => patch_fields.iter().position(|(candidate, _)| candidate.key == field.key),
+        .then(|| unmatched.iter().flatten().map(|field| field.key).zip(0..).collect());
+    let mut replacements = SmallVec::<[(Range<usize>, &str); 4]>::new();
+    let mut stored_fields = iterate_fields(document);
+    let mut value_end = 0;
+    while unmatched_count > 0
+        && let Some(stored) = stored_fields.next()
+    {
+        value_end += stored.key.len() + stored.value.len() + r#","":"#.len();
+        let index = match &indexes_by_key {
+            Some(indexes) => indexes.get(stored.key).copied(),
+            None => unmatched
+                .iter()
+                .position(|field| field.is_some_and(|field| field.key == stored.key)),
         };
-        if let Some(index) = patch_index {
-            field = patch_fields[index].0;
-            patch_fields[index].1 = true;
+        if let Some(field) = index.and_then(|index| unmatched[index].take()) {
+            unmatched_count -= 1;
+            if field.value != stored.value {
+                on_change(field, false);
+                replacements.push((value_end - stored.value.len()..value_end, field.value));
+            }
         }
-        field.append_to(output);
     }
-    for (field, _) in patch_fields.iter().filter(|(_, is_merged)| !is_merged) {
-        field.append_to(output);
+    drop(stored_fields);
+    replace_ranges(document, &replacements);
+    for field in unmatched.into_iter().flatten() {
+        on_change(field, true);
+        push_field(document, field);
     }
-    output.push(b'}');
+}
+
+/// Adds a last field to a complete object that lacks it.
+pub(crate) fn push_field(object: &mut String, field: RawField) {
+    object.pop();
+    let opening = if object.len() > 1 { ",\"" } else { "\"" };
+    object.extend([opening, field.key, "\":", field.value, "}"]);
+}
+
+/// Applies replacements with ascending ranges in linear time, using the end of `text` as scratch.
+fn replace_ranges(text: &mut String, replacements: &[(Range<usize>, &str)]) {
+    let Some((first_range, _)) = replacements.first() else { return };
+    let old_length = text.len();
+    let mut copied_offset = first_range.start;
+    for (range, replacement) in replacements {
+        text.extend_from_within(copied_offset..range.start);
+        text.push_str(replacement);
+        copied_offset = range.end;
+    }
+    text.extend_from_within(copied_offset..old_length);
+    text.drain(first_range.start..old_length);
 }

@@ -9,9 +9,9 @@ mod flatten;
 mod normalize;
 mod primary_key;
 
-pub(crate) use fields::merge_documents;
 pub use fields::{RawField, iterate_elements, iterate_fields, unescape_string};
+pub(crate) use fields::{apply_patch, push_field};
 pub use flatten::{FlatDocument, FlatField, FlatValue, Flattener};
 pub(crate) use normalize::{Normalizer, SyntaxError, find_string_end, is_json_number};
 pub use primary_key::is_valid_document_id;
-pub(crate) use primary_key::{extract_document_id, infer_primary_key, parse_document_id};
+pub(crate) use primary_key::{extract_document_id, infer_primary_key};

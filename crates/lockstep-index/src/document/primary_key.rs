@@ -15,7 +15,7 @@ pub fn is_valid_document_id(id: &str) -> bool {
 }
 
 /// Returns the id that a canonical JSON value denotes. `1` and `"1"` denote the same id.
-pub(crate) fn parse_document_id(value: &str) -> Option<&str> {
+fn parse_document_id(value: &str) -> Option<&str> {
     let id = match value.strip_prefix('"') {
         Some(content) => content.strip_suffix('"')?,
         None if value.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-') => value,

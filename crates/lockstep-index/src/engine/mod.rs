@@ -1,194 +1,305 @@
-//! The index engine and its read-only views.
+//! The index engine of one replica: published versions, batch application and background work.
 
-use std::collections::BTreeMap;
+mod background;
+mod checkpoint;
+mod manifest;
+mod preparations;
+mod scrub;
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 
-use croaring::Bitmap;
-use lockstep_types::*;
+use arc_swap::ArcSwapOption;
+use lockstep_types::{
+    AppliedPosition, BatchInput, BatchResult, Checkpoint, Digest, ENGINE_VERSION, EngineError,
+    IndexEngine, IndexFile, IndexOperation, TaskInput, VerifiedPayload,
+};
+use parking_lot::Mutex;
+use rayon::ThreadPool;
 
-use crate::Settings;
-use crate::columns::{ColumnOverlay, Columns};
-use crate::text::TextReader;
+use self::background::{BackgroundThreads, MergeControl, Priority, create_pool};
+use self::checkpoint::Retention;
+use self::preparations::PreparationCache;
+use crate::storage::FileStore;
+use crate::update::{TaskApplier, prepare_task};
+use crate::{MergePolicy, Version};
 
-#[derive(Clone, Debug, Default)]
+/// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
+const MIN_PARALLEL_PAYLOAD_BYTES: usize = 32 << 10;
+
+/// Payloads of this size are prepared one at a time, which bounds memory, and at low priority.
+const MIN_BULK_PAYLOAD_BYTES: usize = 32 << 20;
+
+/// Tunables of one engine. None affects answers, task outcomes or digests.
+#[derive(Clone, Debug)]
 pub struct EngineOptions {
     /// Threads that index large payloads. 0 means one for each core.
     pub indexing_thread_count: usize,
+    pub merge_policy: MergePolicy,
+    /// If `false`, merges run only in `Engine::run_pending_merges`.
+    pub merges_in_background: bool,
+    /// Limit on the bytes of files and documents that a scrub reads.
+    pub scrub_bytes_per_second: u64,
 }
 
-pub struct Engine;
+impl Default for EngineOptions {
+    fn default() -> Self {
+        Self {
+            indexing_thread_count: 0,
+            merge_policy: MergePolicy::default(),
+            merges_in_background: true,
+            scrub_bytes_per_second: 1 << 30,
+        }
+    }
+}
+
+/// The state that the engine shares with its background threads.
+struct Shared {
+    options: EngineOptions,
+    files: FileStore,
+    version: ArcSwapOption<Version>,
+    /// Held from reading the published version until its successor is published.
+    publish_lock: Mutex<()>,
+    /// Held while the committed checkpoint changes or files are packed.
+    checkpoint_lock: Mutex<()>,
+    retention: Mutex<Retention>,
+    preparations: PreparationCache,
+    merges: MergeControl,
+    /// Corruption that a merge found in the published version. It fails every later batch.
+    corruption: Mutex<Option<String>>,
+}
+
+impl Shared {
+    fn get_published_version(&self) -> io::Result<Arc<Version>> {
+        self.version.load_full().ok_or_else(|| io::Error::other("no index version is published"))
+    }
+
+    /// Publishes a version that does not descend from the current one.
+    fn reset_version(&self, version: Option<Version>) {
+        let _guard = self.publish_lock.lock();
+        self.version.store(version.map(Arc::new));
+        *self.corruption.lock() = None;
+        self.preparations.clear();
+    }
+}
+
+/// The production implementation of `IndexEngine`.
+pub struct Engine {
+    shared: Arc<Shared>,
+    foreground_pool: ThreadPool,
+    bulk_pool: Mutex<ThreadPool>,
+    background: BackgroundThreads,
+}
 
 impl Engine {
-    /// No version is published until `load_committed_state`.
+    /// Opens or creates `directory`. No version is published until `load_committed_state`.
     pub fn open(directory: &Path, options: EngineOptions) -> Result<Self, EngineError> {
-        todo!()
+        let thread_count = options.indexing_thread_count;
+        let shared = Arc::new(Shared {
+            options,
+            files: FileStore::open(directory)?,
+            version: ArcSwapOption::empty(),
+            publish_lock: Mutex::default(),
+            checkpoint_lock: Mutex::default(),
+            retention: Mutex::default(),
+            preparations: PreparationCache::default(),
+            merges: MergeControl::default(),
+            corruption: Mutex::default(),
+        });
+        Ok(Self {
+            foreground_pool: create_pool("index-apply", thread_count, Priority::Normal)?,
+            bulk_pool: Mutex::new(create_pool("index-bulk", thread_count, Priority::Low)?),
+            background: BackgroundThreads::start(&shared)?,
+            shared,
+        })
     }
+
     /// The published version, or `None` if there is no complete one. Lock-free.
     pub fn get_version(&self) -> Option<Arc<Version>> {
-        todo!()
+        self.shared.version.load_full()
+    }
+
+    /// Returns once no merge is pending. For each merge that this call runs, `before_install` is
+    /// called between its build and its installation, so that a test can interleave batches.
+    pub fn run_pending_merges(&self, mut before_install: impl FnMut()) -> Result<(), EngineError> {
+        catch_failures(|| {
+            self.shared.run_pending_merges(&self.foreground_pool, &mut before_install)
+        })
+    }
+
+    fn apply_tasks(&self, batch: &BatchInput) -> io::Result<BatchResult> {
+        let Shared { files, options, preparations, .. } = &*self.shared;
+        let last_task = batch.tasks.last().ok_or_else(|| io::Error::other("the batch is empty"))?;
+        if batch.engine_version > ENGINE_VERSION {
+            let message =
+                format!("batch {} needs engine version {}", batch.uid, batch.engine_version);
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+        }
+        let _guard = self.shared.publish_lock.lock();
+        let mut version = Version::clone(&*self.shared.get_published_version()?);
+        if version.position.is_some_and(|position| position.batch_uid >= batch.uid) {
+            return Err(io::Error::other(format!("batch {} is already applied", batch.uid)));
+        }
+        let mut outcomes = Vec::with_capacity(batch.tasks.len());
+        for task in &batch.tasks {
+            let preparation = preparations.take_preparation(task);
+            let applier = TaskApplier {
+                files,
+                merge_policy: &options.merge_policy,
+                version: &mut version,
+                task,
+                preparation: preparation.as_deref(),
+            };
+            outcomes.push(if is_small_task(task) {
+                applier.apply_task()?
+            } else {
+                self.foreground_pool.install(|| applier.apply_task())?
+            });
+        }
+        let position = AppliedPosition {
+            batch_uid: batch.uid,
+            task_uid: last_task.uid,
+            digest: version.compute_digest(),
+        };
+        version.position = Some(position);
+        let has_pending_merges = version.has_pending_merges();
+        self.shared.version.store(Some(Arc::new(version)));
+        if has_pending_merges {
+            self.background.wake_small_merge_worker();
+        }
+        Ok(BatchResult { position, outcomes })
     }
 }
 
-/// The state of all indexes after one batch.
-pub struct Version {
-    /// `None` before the first batch.
-    pub position: Option<AppliedPosition>,
-    pub indexes: BTreeMap<String, Arc<IndexView>>,
+fn get_payload_size(payload: &VerifiedPayload) -> usize {
+    (*payload.bytes).as_ref().len()
 }
 
-impl Version {
-    /// Fails with `index_not_found`.
-    pub fn get_index(&self, uid: &str) -> Result<&Arc<IndexView>, ApiError> {
-        todo!()
-    }
+fn is_small_task(task: &TaskInput) -> bool {
+    let may_read_whole_index = matches!(
+        task.operation,
+        Some(
+            IndexOperation::UpdateSettings { .. } | IndexOperation::DeleteDocumentsByFilter { .. }
+        )
+    );
+    !may_read_whole_index
+        && task.payload.as_ref().map_or(0, get_payload_size) < MIN_PARALLEL_PAYLOAD_BYTES
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct DocumentAddress {
-    pub segment_index: usize,
-    pub ordinal: u32,
-}
-
-pub struct IndexStats {
-    pub document_count: u64,
-    /// Size of the live documents as JSON.
-    pub document_bytes: u64,
-    /// Size of the segments.
-    pub index_bytes: u64,
-    pub segment_count: usize,
-}
-
-pub struct IndexView;
-
-impl IndexView {
-    pub fn synonyms(&self) -> &crate::text::SynonymMap {
-        todo!()
-    }
-    pub fn tokenizer(&self) -> &crate::text::Tokenizer {
-        todo!()
-    }
-    pub fn settings(&self) -> &Settings {
-        todo!()
-    }
-    pub fn primary_key(&self) -> Option<&str> {
-        todo!()
-    }
-    pub fn created_at(&self) -> TimestampMicros {
-        todo!()
-    }
-    pub fn updated_at(&self) -> TimestampMicros {
-        todo!()
-    }
-    pub fn document_count(&self) -> u64 {
-        todo!()
-    }
-    pub fn get_stats(&self) -> IndexStats {
-        todo!()
-    }
-    /// The number of documents that have each top-level field.
-    pub fn field_distribution(&self) -> &BTreeMap<String, u64> {
-        todo!()
-    }
-    pub fn segments(&self) -> &[SegmentView] {
-        todo!()
-    }
-    pub fn find_document(&self, id: &str) -> Option<DocumentAddress> {
-        todo!()
-    }
-}
-
-#[derive(Clone)]
-pub struct SegmentView;
-
-impl SegmentView {
-    /// The exclusive upper bound of ordinals, deleted documents included.
-    pub fn document_count(&self) -> u32 {
-        todo!()
-    }
-    pub fn live(&self) -> &Bitmap {
-        todo!()
-    }
-    pub fn live_count(&self) -> u32 {
-        todo!()
-    }
-    pub fn text(&self) -> &TextReader {
-        todo!()
-    }
-    pub fn columns(&self) -> &Columns {
-        todo!()
-    }
-    pub fn overlay(&self) -> &ColumnOverlay {
-        todo!()
-    }
-    pub fn get_sequence(&self, ordinal: u32) -> u64 {
-        todo!()
-    }
-    /// Returns the canonical JSON of a document, overlay applied. Overwrites `buffer`.
-    #[allow(clippy::ptr_arg)]
-    pub fn read_document<'a>(&self, ordinal: u32, buffer: &'a mut Vec<u8>) -> &'a str {
-        todo!()
+/// Classifies the errors and panics of `operation`.
+fn catch_failures<T>(operation: impl FnOnce() -> io::Result<T>) -> Result<T, EngineError> {
+    // Operations change shared state only by replacing immutable values.
+    match catch_unwind(AssertUnwindSafe(operation)) {
+        Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+            Err(EngineError::Corrupt(error.to_string()))
+        }
+        Ok(result) => Ok(result?),
+        Err(panic) => {
+            let message = panic
+                .downcast_ref::<String>()
+                .map(String::as_str)
+                .or(panic.downcast_ref().copied());
+            Err(EngineError::Panicked(message.unwrap_or("unknown cause").to_owned()))
+        }
     }
 }
 
 impl IndexEngine for Engine {
     fn load_committed_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
-        todo!()
+        catch_failures(|| self.shared.load_committed_state(&self.foreground_pool))
     }
+
     fn prepare_task(
         &self,
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
-        todo!()
+        let prepare = || match self.get_version() {
+            Some(version) => prepare_task(&self.shared.files, &version, operation, &payload.bytes),
+            None => Ok(None),
+        };
+        let is_bulk = get_payload_size(payload) >= MIN_BULK_PAYLOAD_BYTES;
+        catch_failures(|| {
+            self.shared.preparations.prepare_once(operation, payload.hash, || match operation {
+                // A pool of its own keeps a trivial settings change from waiting for a bulk task.
+                IndexOperation::UpdateSettings { .. } => {
+                    let thread_count = self.shared.options.indexing_thread_count;
+                    create_pool("index-reindex", thread_count, Priority::Low)?.install(prepare)
+                }
+                _ if is_bulk => self.bulk_pool.lock().install(prepare),
+                _ => self.foreground_pool.install(prepare),
+            })
+        })
     }
+
     fn discard_preparation(&self, payload_hash: Digest) {
-        todo!()
+        self.shared.preparations.discard_payload(payload_hash);
     }
+
     fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
-        todo!()
+        if let Some(cause) = self.shared.corruption.lock().clone() {
+            return Err(EngineError::Corrupt(cause));
+        }
+        catch_failures(|| self.apply_tasks(batch))
     }
+
     fn create_checkpoint(&self) -> Result<Option<Arc<Checkpoint>>, EngineError> {
-        todo!()
+        catch_failures(|| self.shared.create_checkpoint())
     }
+
     fn commit_checkpoint(&self, checkpoint: &Arc<Checkpoint>) -> Result<(), EngineError> {
-        todo!()
+        catch_failures(|| self.shared.commit_checkpoint(Some(checkpoint.clone())))
     }
+
     fn get_committed_checkpoint(&self) -> Option<Arc<Checkpoint>> {
-        todo!()
+        self.shared.retention.lock().committed.clone()
     }
+
     fn read_file_range(
         &self,
         file: IndexFile,
         offset: u64,
         length: usize,
     ) -> Result<Vec<u8>, EngineError> {
-        todo!()
+        catch_failures(|| self.shared.files.read_range(file, offset, length))
     }
+
     fn set_transfer_target(
         &self,
         checkpoint: &Checkpoint,
     ) -> Result<Vec<(IndexFile, u64)>, EngineError> {
-        todo!()
+        catch_failures(|| {
+            self.foreground_pool.install(|| self.shared.set_transfer_target(checkpoint))
+        })
     }
+
     fn append_to_download(
         &self,
         file: IndexFile,
         offset: u64,
         bytes: &[u8],
     ) -> Result<(), EngineError> {
-        todo!()
+        catch_failures(|| self.shared.files.append_to_download(file, offset, bytes))
     }
+
     fn install_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), EngineError> {
-        todo!()
+        catch_failures(|| self.shared.install_checkpoint(checkpoint, &self.foreground_pool))
     }
+
     fn withdraw_state(&self) -> Result<(), EngineError> {
-        todo!()
+        self.shared.reset_version(None);
+        catch_failures(|| self.shared.commit_checkpoint(None))
     }
+
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
-        todo!()
+        catch_failures(|| {
+            create_pool("index-scrub", 1, Priority::Lowest)?.install(|| self.shared.scrub_state())
+        })
     }
+
     fn set_large_merges_deferred(&self, deferred: bool) {
-        todo!()
+        self.shared.merges.set_large_merges_deferred(deferred);
     }
 }

@@ -213,6 +213,8 @@ pub(crate) struct DocumentPayload {
     bytes: SharedBytes,
     records: Vec<Range<u32>>,
     csv_header: Option<Arc<CsvHeader>>,
+    /// Whether every record is known to be a canonical document, which needs no conversion.
+    pub is_canonical: bool,
 }
 
 impl DocumentPayload {
@@ -229,11 +231,16 @@ impl DocumentPayload {
             records.push(record.start as u32..record.end as u32);
         }
         let csv_header = splitter.get_csv_header().cloned();
-        Ok(Self { format, bytes: shared_bytes, records, csv_header })
+        Ok(Self { format, bytes: shared_bytes, records, csv_header, is_canonical: false })
     }
 
     pub fn document_count(&self) -> u32 {
         self.records.len() as u32
+    }
+
+    pub fn get_record(&self, position: u32) -> &[u8] {
+        let Range { start, end } = self.records[position as usize];
+        &(*self.bytes).as_ref()[start as usize..end as usize]
     }
 
     /// Returns the document at `position` in canonical form.
@@ -242,6 +249,11 @@ impl DocumentPayload {
         position: u32,
         converter: &'a mut RecordConverter,
     ) -> Result<&'a str, ApiError> {
+        if self.is_canonical
+            && let Ok(document) = str::from_utf8(self.get_record(position))
+        {
+            return Ok(document);
+        }
         let bytes = (*self.bytes).as_ref();
         let Range { start, end } = self.records[position as usize];
         converter

@@ -1,0 +1,340 @@
+//! Background threads: merge workers and the collector of unused files.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use lockstep_types::EngineError;
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use super::{Shared, catch_failures};
+use crate::merge::{MergedSegment, PendingMerge, partition_inputs};
+use crate::segment::{GroupId, SegmentBuilder};
+use crate::{IndexView, SegmentView, Version};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const FAILED_MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Longest delay of a finished large merge by the preparations that its installation would slow.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Large merges with less input have a worker of their own, and never wait for the largest ones.
+const MEDIUM_MERGE_BYTES: u64 = 128 << 20;
+
+#[derive(Clone, Copy)]
+pub(super) enum Priority {
+    Normal = 0,
+    Low = 10,
+    Lowest = 19,
+}
+
+/// A `thread_count` of 0 means one thread for each core.
+pub(super) fn create_pool(
+    name: &'static str,
+    thread_count: usize,
+    priority: Priority,
+) -> io::Result<ThreadPool> {
+    let set_priority = move |_| {
+        // Only Linux applies a nice value to one thread instead of the whole process.
+        if cfg!(target_os = "linux")
+            && let Err(error) = rustix::process::nice(priority as i32)
+        {
+            tracing::warn!(%error, name, "cannot lower the thread priority");
+        }
+    };
+    ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(move |_| name.to_owned())
+        .start_handler(set_priority)
+        .build()
+        .map_err(io::Error::other)
+}
+
+#[derive(Default)]
+pub(super) struct MergeControl {
+    is_stopping: AtomicBool,
+    defers_large_merges: AtomicBool,
+    /// The merges that are running, with their input bytes.
+    running: Mutex<Vec<(Arc<PendingMerge>, u64)>>,
+}
+
+impl MergeControl {
+    pub fn set_large_merges_deferred(&self, deferred: bool) {
+        self.defers_large_merges.store(deferred, Ordering::Relaxed);
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+}
+
+/// Stops and joins the threads when it is dropped.
+pub(super) struct BackgroundThreads {
+    shared: Arc<Shared>,
+    /// The last one runs small merges.
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl BackgroundThreads {
+    pub fn start(shared: &Arc<Shared>) -> io::Result<Self> {
+        let mut background = Self { shared: shared.clone(), threads: Vec::new() };
+        background.spawn_loop("index-collect", |shared| {
+            shared.preparations.discard_expired();
+            shared.delete_unused_files();
+            thread::park_timeout(POLL_INTERVAL * 5);
+        })?;
+        if shared.options.merges_in_background {
+            for _ in 0..2 {
+                let pool = create_pool("index-merge", 3, Priority::Lowest)?;
+                background.spawn_merge_worker(pool, Some(MEDIUM_MERGE_BYTES..u64::MAX))?;
+            }
+            let pool = create_pool("index-merge", 2, Priority::Low)?;
+            background.spawn_merge_worker(pool, Some(0..MEDIUM_MERGE_BYTES))?;
+            // Small merges make searches cheaper, so a search overload must not starve them.
+            background.spawn_merge_worker(create_pool("index-tail", 1, Priority::Normal)?, None)?;
+        }
+        Ok(background)
+    }
+
+    pub fn wake_small_merge_worker(&self) {
+        self.threads.last().inspect(|handle| handle.thread().unpark());
+    }
+
+    fn spawn_loop(
+        &mut self,
+        name: &str,
+        mut step: impl FnMut(&Shared) + Send + 'static,
+    ) -> io::Result<()> {
+        let shared = self.shared.clone();
+        self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
+            while !shared.merges.is_stopping() {
+                step(&shared);
+            }
+        })?);
+        Ok(())
+    }
+
+    /// The worker runs the large merges whose input size is in `large_input_bytes`, or else the
+    /// small merges. It builds on `pool`, and takes locks only at its own, normal priority.
+    fn spawn_merge_worker(
+        &mut self,
+        pool: ThreadPool,
+        large_input_bytes: Option<Range<u64>>,
+    ) -> io::Result<()> {
+        let mut retry_time = Instant::now();
+        self.spawn_loop("index-schedule", move |shared| {
+            let accepts = |merge: &PendingMerge, input_bytes| match &large_input_bytes {
+                _ if Instant::now() < retry_time => false,
+                Some(range) => {
+                    merge.is_large()
+                        && range.contains(&input_bytes)
+                        && !shared.merges.defers_large_merges.load(Ordering::Relaxed)
+                }
+                None => !merge.is_large(),
+            };
+            let Some(job) = MergeJob::claim(shared, accepts) else {
+                return thread::park_timeout(POLL_INTERVAL);
+            };
+            let result = catch_failures(|| job.run(&pool, &mut || job.wait_for_preparations()));
+            let _guard = result.is_err().then(|| shared.publish_lock.lock());
+            if let Err(error) = result
+                && !job.is_cancelled()
+            {
+                tracing::warn!(%error, "a merge failed");
+                retry_time = Instant::now() + FAILED_MERGE_RETRY_INTERVAL;
+                if let EngineError::Corrupt(cause) = error {
+                    *shared.corruption.lock() = Some(cause);
+                }
+            }
+        })
+    }
+}
+
+impl Drop for BackgroundThreads {
+    fn drop(&mut self) {
+        self.shared.merges.is_stopping.store(true, Ordering::Relaxed);
+        for handle in self.threads.drain(..) {
+            handle.thread().unpark();
+            if handle.join().is_err() {
+                tracing::error!("a background thread of the index engine panicked");
+            }
+        }
+    }
+}
+
+impl Shared {
+    pub(super) fn run_pending_merges(
+        &self,
+        pool: &ThreadPool,
+        before_install: &mut dyn FnMut(),
+    ) -> io::Result<()> {
+        while self.get_published_version()?.has_pending_merges() {
+            match MergeJob::claim(self, |_, _| true) {
+                Some(job) => job.run(pool, before_install)?,
+                None => thread::sleep(PREPARATION_POLL_INTERVAL),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The exclusive right to run one pending merge.
+struct MergeJob<'a> {
+    shared: &'a Shared,
+    merge: Arc<PendingMerge>,
+    group: GroupId,
+    /// The index with only the input segments.
+    input: IndexView,
+}
+
+impl<'a> MergeJob<'a> {
+    /// Claims the smallest pending merge that `accepts` and that fits on the disk.
+    fn claim(shared: &'a Shared, accepts: impl Fn(&PendingMerge, u64) -> bool) -> Option<Self> {
+        let mut running = shared.merges.running.lock();
+        let version = shared.version.load_full()?;
+        // Two small merges could have a common input, so only one runs at a time.
+        let is_available = |merge: &Arc<PendingMerge>| {
+            running.iter().all(|(other, _)| {
+                !Arc::ptr_eq(merge, other) && (merge.is_large() || other.is_large())
+            })
+        };
+        let (input_bytes, index, group, merge, segments) = version
+            .indexes
+            .values()
+            .flat_map(|index| {
+                index.pending_merges.iter().map(move |(&group, merge)| (index, group, merge))
+            })
+            .filter(|(_, _, merge)| is_available(merge))
+            .map(|(index, group, merge)| {
+                let segments =
+                    merge.pinned_inputs.clone().unwrap_or_else(|| index.get_group_segments(group));
+                (
+                    segments.iter().map(SegmentView::get_size_bytes).sum(),
+                    index,
+                    group,
+                    merge,
+                    segments,
+                )
+            })
+            .filter(|(input_bytes, _, _, merge, _)| accepts(merge, *input_bytes))
+            .min_by_key(|(input_bytes, ..)| *input_bytes)?;
+        let required_bytes =
+            running.iter().map(|(_, bytes)| bytes).sum::<u64>() + input_bytes * 5 / 4;
+        if merge.is_large()
+            && shared.files.get_available_bytes().is_ok_and(|bytes| bytes < required_bytes)
+        {
+            return None;
+        }
+        running.push((merge.clone(), input_bytes));
+        let input = IndexView {
+            metadata: index.metadata.clone(),
+            schema: index.schema.clone(),
+            segments,
+            pending_merges: Default::default(),
+        };
+        Some(Self { shared, merge: merge.clone(), group, input })
+    }
+
+    /// Finds the uid and state of the index in `version`, unless the merge has become obsolete.
+    fn find_index<'v>(&self, version: &'v Version) -> Option<(&'v String, &'v Arc<IndexView>)> {
+        let (uid, index) = version
+            .indexes
+            .iter()
+            .find(|(_, index)| index.metadata.epoch == self.input.metadata.epoch)?;
+        let is_valid = if self.merge.is_large() {
+            self.is_current_plan(index)
+        } else {
+            let segment = self.input.segments.iter().find_map(|input| index.find_segment(input))?;
+            !index.pending_merges.get(&segment.metadata.group)?.is_large()
+        };
+        is_valid.then_some((uid, index))
+    }
+
+    fn is_current_plan(&self, index: &IndexView) -> bool {
+        index.pending_merges.get(&self.group).is_some_and(|merge| Arc::ptr_eq(merge, &self.merge))
+    }
+
+    fn find_published_index(&self) -> Option<(String, Arc<IndexView>)> {
+        let version =
+            self.shared.version.load_full().filter(|_| !self.shared.merges.is_stopping())?;
+        self.find_index(&version).map(|(uid, index)| (uid.clone(), index.clone()))
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.find_published_index().is_none()
+    }
+
+    /// A merge moves documents, and a prepared write redoes the moved ones when it is applied.
+    fn wait_for_preparations(&self) {
+        let start = Instant::now();
+        while self.merge.is_large()
+            && start.elapsed() < PREPARATION_TIMEOUT
+            && let Some((uid, _)) = self.find_published_index()
+            && self
+                .shared
+                .preparations
+                .has_preparation_since(&uid, start + PREPARATION_TIMEOUT / 10)
+        {
+            thread::sleep(PREPARATION_POLL_INTERVAL);
+        }
+    }
+
+    fn run(&self, pool: &ThreadPool, before_install: &mut dyn FnMut()) -> io::Result<()> {
+        let start = Instant::now();
+        let builder = SegmentBuilder::new(&self.shared.files, &self.input);
+        let mut outputs = pool.install(|| self.build_outputs())?;
+        before_install();
+        // Catching up without the lock leaves only the changes made meanwhile for the locked pass.
+        for _ in 0..2 {
+            let Some((_, index)) = self.find_published_index() else { return Ok(()) };
+            outputs.iter_mut().try_for_each(|output| output.catch_up(builder, &index))?;
+        }
+
+        let _guard = self.shared.publish_lock.lock();
+        let Some((uid, index)) = self.find_published_index() else { return Ok(()) };
+        let mut index = IndexView::clone(&index);
+        for output in &mut outputs {
+            output.catch_up(builder, &index)?;
+            output.install(&mut index);
+        }
+        if self.is_current_plan(&index) {
+            index.pending_merges.remove(&self.group);
+        }
+        tracing::debug!(index = uid, document_count = self.input.document_count(), elapsed = ?start.elapsed(), "merged segments");
+        let mut version = Version::clone(&*self.shared.get_published_version()?);
+        version.indexes.insert(uid, Arc::new(index));
+        self.shared.version.store(Some(Arc::new(version)));
+        Ok(())
+    }
+
+    fn build_outputs(&self) -> io::Result<Vec<MergedSegment>> {
+        let files = &self.shared.files;
+        // The output would give corrupt input a valid checksum.
+        for file in self.input.segments.iter().flat_map(SegmentView::iterate_mapped_files) {
+            files.verify_file(file.id, |_| {})?;
+        }
+        let is_cancelled = || self.is_cancelled();
+        let builder = SegmentBuilder {
+            is_cancelled: &is_cancelled,
+            ..SegmentBuilder::new(files, &self.input)
+        };
+        let build_output = |inputs| {
+            let merged = MergedSegment::build(builder, inputs)?;
+            // Otherwise the next checkpoint would wait for these files.
+            merged.output.iterate_mapped_files().try_for_each(|file| files.sync_file(&file))?;
+            Ok(merged)
+        };
+        partition_inputs(&self.input.segments).map(build_output).collect()
+    }
+}
+
+impl Drop for MergeJob<'_> {
+    fn drop(&mut self) {
+        self.shared.merges.running.lock().retain(|(merge, _)| !Arc::ptr_eq(merge, &self.merge));
+    }
+}

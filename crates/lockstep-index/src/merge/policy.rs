@@ -1,0 +1,140 @@
+//! Merge planning.
+//!
+//! The policy sees *groups*, not segments. The segments of one task form a group, and a planned
+//! merge unites groups at once. The live count and garbage weight of a group depend only on the
+//! task sequence, so plans are independent of merge timing, batching and preparation.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::segment::{GroupId, MAX_SEGMENT_DOCUMENT_COUNT};
+use crate::{IndexView, SegmentView};
+
+/// Relative costs of a deleted document and of a patch, in space and search time.
+pub(crate) const DELETE_GARBAGE_WEIGHT: u64 = 3;
+pub(crate) const PATCH_GARBAGE_WEIGHT: u64 = 1;
+
+/// A group is rewritten when its garbage equals the deletion of one in this many documents.
+const GARBAGE_RATIO: u64 = 8;
+
+/// A group merges with all smaller ones unless it is this many times larger than their sum.
+const GROUP_SIZE_RATIO: u64 = 4;
+
+/// Number of groups below `tail_document_count` that triggers their merge.
+const TAIL_GROUP_COUNT: usize = 3;
+
+/// Merge thresholds. They never affect answers, but replicas share files only if theirs are equal.
+#[derive(Clone, Debug)]
+pub struct MergePolicy {
+    /// JSON in the largest merge, whose output needs about as much temporary disk space.
+    pub max_merge_bytes: u64,
+    /// Merges of at least this much JSON are *large*.
+    pub large_merge_bytes: u64,
+    /// Groups of fewer documents merge whatever their relative sizes.
+    pub tail_document_count: u64,
+}
+
+impl Default for MergePolicy {
+    fn default() -> Self {
+        Self { max_merge_bytes: 1280 << 20, large_merge_bytes: 8 << 20, tail_document_count: 1024 }
+    }
+}
+
+/// A planned merge of the segments of one group.
+pub(crate) struct PendingMerge {
+    /// For a large merge, the segments as they were when it was planned. A small merge reads
+    /// their latest state instead, and its result stays useful if its group grows meanwhile.
+    pub pinned_inputs: Option<Vec<SegmentView>>,
+}
+
+impl PendingMerge {
+    pub fn is_large(&self) -> bool {
+        self.pinned_inputs.is_some()
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct GroupSize {
+    live_count: u64,
+    garbage_weight: u64,
+}
+
+/// Plans the merges that are due after a task.
+pub(crate) fn plan_merges(index: &mut IndexView, policy: &MergePolicy) {
+    remove_empty_segments(index);
+    let mut groups = BTreeMap::<GroupId, GroupSize>::new();
+    for segment in &index.segments {
+        let size = groups.entry(segment.metadata.group).or_default();
+        size.live_count += u64::from(segment.live_count());
+        size.garbage_weight += segment.metadata.garbage_weight;
+    }
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_by_key(|(_, size)| Reverse(size.live_count));
+
+    let document_bytes =
+        (index.metadata.totals.document_bytes / index.document_count().max(1)).max(1);
+    let max_count =
+        (policy.max_merge_bytes / document_bytes).min(MAX_SEGMENT_DOCUMENT_COUNT.into());
+    let mut smaller_count = index.document_count();
+    for (position, (_, size)) in groups.iter().enumerate() {
+        smaller_count -= size.live_count;
+        let is_due = if size.live_count < policy.tail_document_count {
+            groups.len() - position >= TAIL_GROUP_COUNT
+        } else {
+            size.live_count <= smaller_count * GROUP_SIZE_RATIO
+        };
+        let has_garbage = size.garbage_weight * GARBAGE_RATIO
+            >= size.live_count.max(policy.tail_document_count) * DELETE_GARBAGE_WEIGHT;
+        let min_large_count = policy.large_merge_bytes / document_bytes;
+        if (is_due || has_garbage) && size.live_count + smaller_count <= max_count {
+            return unite_groups(index, &groups[position..], min_large_count);
+        }
+        if has_garbage {
+            unite_groups(index, &groups[position..=position], min_large_count);
+        }
+    }
+}
+
+fn unite_groups(index: &mut IndexView, groups: &[(GroupId, GroupSize)], min_large_count: u64) {
+    let is_member = |group: GroupId| groups.iter().any(|(id, _)| *id == group);
+    let united_group = groups[0].0;
+    for segment in index.segments.iter_mut().filter(|segment| is_member(segment.metadata.group)) {
+        segment.metadata.group = united_group;
+        segment.metadata.garbage_weight = 0;
+    }
+    let is_large = groups.iter().map(|(_, size)| size.live_count).sum::<u64>() >= min_large_count;
+    let pinned_inputs = is_large.then(|| index.get_group_segments(united_group));
+    index.pending_merges.retain(|&group, _| !is_member(group));
+    index.pending_merges.insert(united_group, Arc::new(PendingMerge { pinned_inputs }));
+}
+
+/// Makes the pending large merges read the current segments, after these were reindexed.
+pub(crate) fn pin_merge_inputs(index: &mut IndexView) {
+    for (group, merge) in index.pending_merges.clone() {
+        let pinned_inputs = merge.pinned_inputs.as_ref().map(|_| index.get_group_segments(group));
+        index.pending_merges.insert(group, Arc::new(PendingMerge { pinned_inputs }));
+    }
+}
+
+/// Drops segments without live documents. Their garbage weight stays in their group, where it
+/// also is on a replica that has already merged them.
+fn remove_empty_segments(index: &mut IndexView) {
+    let IndexView { segments, pending_merges, .. } = index;
+    let removed: Vec<_> = segments.extract_if(.., |segment| segment.live_count() == 0).collect();
+    for SegmentView { metadata, .. } in removed {
+        if let Some(member) =
+            segments.iter_mut().find(|segment| segment.metadata.group == metadata.group)
+        {
+            member.metadata.garbage_weight += metadata.garbage_weight;
+        }
+    }
+    pending_merges
+        .retain(|&group, _| segments.iter().any(|segment| segment.metadata.group == group));
+}
+
+impl IndexView {
+    pub(crate) fn get_group_segments(&self, group: GroupId) -> Vec<SegmentView> {
+        self.segments.iter().filter(|segment| segment.metadata.group == group).cloned().collect()
+    }
+}

@@ -1,0 +1,81 @@
+//! Settings together with everything derived from them.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use crate::storage::{Section, create_corruption_error};
+use crate::text::{SynonymMap, Tokenizer, TokenizerOptions};
+use crate::{RankingRule, Settings, is_path_within};
+
+pub(crate) struct Schema {
+    pub settings: Settings,
+    pub tokenizer: Tokenizer,
+    pub synonyms: SynonymMap,
+    /// The settings as JSON.
+    pub section: Arc<Section>,
+    pub hash: blake3::Hash,
+}
+
+impl Schema {
+    pub fn new(settings: Settings) -> Arc<Self> {
+        let json = serde_json::to_vec(&settings).expect("settings have only string keys");
+        Self::derive(settings, Section::from_heap(json))
+    }
+
+    pub fn open(section: Arc<Section>) -> io::Result<Arc<Self>> {
+        let settings = serde_json::from_slice(&section.bytes).map_err(create_corruption_error)?;
+        Ok(Self::derive(settings, section))
+    }
+
+    fn derive(settings: Settings, section: Arc<Section>) -> Arc<Self> {
+        let tokenizer = Tokenizer::new(&get_tokenizer_options(&settings));
+        let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
+        Arc::new(Self {
+            hash: blake3::hash(&section.bytes),
+            settings,
+            tokenizer,
+            synonyms,
+            section,
+        })
+    }
+
+    /// Whether a change to the top-level field `name` can change the text index.
+    pub fn affects_text(&self, name: &str) -> bool {
+        self.settings.is_searchable(name)
+            || self.settings.searchable_attributes.iter().any(|path| is_path_within(path, name))
+    }
+
+    /// Whether both schemas build the same text sections.
+    pub fn has_same_text(&self, other: &Self) -> bool {
+        let [left, right] = [&self.settings, &other.settings].map(|settings| {
+            let attributes = [&settings.searchable_attributes, &settings.part_number_attributes];
+            (attributes.map(BTreeSet::from_iter), get_tokenizer_options(settings))
+        });
+        left == right
+    }
+
+    /// Whether both schemas build the same column sections.
+    pub fn has_same_columns(&self, other: &Self) -> bool {
+        let [left, right] = [&self.settings, &other.settings].map(|settings| {
+            let rules = settings.ranking_rules.iter();
+            (
+                &settings.filterable_attributes,
+                &settings.sortable_attributes,
+                &settings.distinct_attribute,
+                rules.filter_map(RankingRule::attribute).collect::<BTreeSet<_>>(),
+            )
+        });
+        left == right
+    }
+}
+
+fn get_tokenizer_options(settings: &Settings) -> TokenizerOptions {
+    let to_vec = |tokens: &BTreeSet<String>| tokens.iter().cloned().collect();
+    TokenizerOptions {
+        stop_words: to_vec(&settings.stop_words),
+        separator_tokens: to_vec(&settings.separator_tokens),
+        non_separator_tokens: to_vec(&settings.non_separator_tokens),
+        dictionary: to_vec(&settings.dictionary),
+    }
+}

@@ -1,0 +1,115 @@
+//! Compression of single documents with an OnPair dictionary (journal/document-store.md).
+//!
+//! A compressed document is a sequence of bit-packed token codes, padded to a whole byte.
+
+use std::io;
+
+use onpair::{CompactDictionary, Dictionary, OwnedDictionaryStorage};
+use serde::{Deserialize, Serialize};
+
+use super::ascending::load_u64;
+use crate::storage::create_corruption_error;
+
+/// 16-bit codes save 2% more space, with a dictionary four times as large to keep in cache.
+const MAX_CODE_BITS: u8 = 14;
+
+/// Codes unpacked at a time.
+const CODE_BATCH_LENGTH: usize = 128;
+
+/// The stored form of a dictionary.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TokenTable {
+    bytes: Vec<u8>,
+    offsets: Vec<u32>,
+}
+
+/// At least 8, so that the padding of a document cannot hold a code.
+fn get_code_bits(dictionary: &CompactDictionary) -> usize {
+    dictionary.code_bits().max(8).into()
+}
+
+pub(super) struct Compressor(onpair::Parser);
+
+impl Compressor {
+    pub fn train(sample: &[Vec<u8>]) -> Self {
+        let config = onpair::Config {
+            max_dict_bits: MAX_CODE_BITS.try_into().expect("OnPair supports 9 to 16 bits"),
+            threshold: 1.0.try_into().expect("the whole sample is a valid fraction"),
+            seed: Some(0),
+        };
+        Self(onpair::Parser::train_rows(sample, config))
+    }
+
+    /// Returns the concatenated compressed documents, and the end offset of each.
+    pub fn compress_documents(&self, documents: &[&[u8]]) -> (Vec<u8>, Vec<usize>) {
+        let (mut codes, mut code_offsets) = (Vec::new(), Vec::<u64>::new());
+        self.0.parse_rows_into(documents, &mut codes, &mut code_offsets);
+        let code_bits = get_code_bits(&self.0.dict);
+        let mut bytes = Vec::with_capacity(codes.len() * 2);
+        let pack_document = |bounds: &[u64]| {
+            let (mut pending, mut pending_bits) = (0_u64, 0);
+            for &code in &codes[bounds[0] as usize..bounds[1] as usize] {
+                pending |= u64::from(code) << pending_bits;
+                pending_bits += code_bits;
+                if pending_bits >= 32 {
+                    bytes.extend_from_slice(&(pending as u32).to_le_bytes());
+                    (pending, pending_bits) = (pending >> 32, pending_bits - 32);
+                }
+            }
+            bytes.extend_from_slice(&pending.to_le_bytes()[..pending_bits.div_ceil(8)]);
+            bytes.len()
+        };
+        let ends = code_offsets.windows(2).map(pack_document).collect();
+        (bytes, ends)
+    }
+
+    pub fn into_token_table(self) -> TokenTable {
+        let (bytes, offsets) = self.0.dict.into_raw();
+        TokenTable { bytes, offsets }
+    }
+}
+
+pub(super) struct Decompressor {
+    dictionary: CompactDictionary,
+    code_bits: usize,
+}
+
+impl Decompressor {
+    pub fn open(table: TokenTable) -> io::Result<Self> {
+        let storage = OwnedDictionaryStorage::new(table.bytes, table.offsets);
+        let dictionary =
+            CompactDictionary::validate_safety(storage).map_err(create_corruption_error)?;
+        Ok(Self { code_bits: get_code_bits(&dictionary), dictionary })
+    }
+
+    /// Appends the document in `section[range]` to `output`.
+    pub fn decompress_document(
+        &self,
+        section: &[u8],
+        range: std::ops::Range<usize>,
+        output: &mut Vec<u8>,
+    ) {
+        let mut remaining_count = range.len() * 8 / self.code_bits;
+        let mut bit_offset = range.start * 8;
+        let mut batch = [0; CODE_BATCH_LENGTH];
+        while remaining_count > 0 {
+            let codes = &mut batch[..remaining_count.min(CODE_BATCH_LENGTH)];
+            for code in codes.iter_mut() {
+                let bits = load_u64(section, bit_offset / 8) >> (bit_offset % 8);
+                *code = (bits & ((1 << self.code_bits) - 1)) as u16;
+                bit_offset += self.code_bits;
+            }
+            remaining_count -= codes.len();
+            output.reserve(codes.len() * onpair::MAX_TOKEN_SIZE);
+            let length = onpair::decompress_into(
+                codes,
+                self.dictionary.as_view(),
+                output.spare_capacity_mut(),
+            )
+            .expect("the capacity fits the longest token for every code")
+            .len();
+            // SAFETY: `decompress_into` initialized the first `length` bytes of the spare capacity.
+            unsafe { output.set_len(output.len() + length) };
+        }
+    }
+}

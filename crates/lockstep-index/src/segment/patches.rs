@@ -1,0 +1,179 @@
+//! The document side of the overlay: partial updates of fields that are not searchable.
+//!
+//! A *patch* is a JSON object with every field that changed since the segment was built. Patches
+//! are kept in immutable layers of geometrically decreasing size, and the newest layer that has a
+//! document wins. An update therefore copies only small layers, most of the time.
+
+use std::io;
+use std::sync::Arc;
+
+use croaring::{Bitmap, Portable};
+use serde::{Deserialize, Serialize};
+
+use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
+use super::deserialize_bitmap;
+use crate::storage::{Section, SectionWriter};
+
+/// A new layer absorbs the previous one unless that one is this many times larger.
+const LAYER_SIZE_RATIO: u64 = 4;
+
+/// Layers of this size are never copied again, which bounds the cost of one update. The merge
+/// policy bounds their number.
+const MAX_ABSORBED_LAYER_LENGTH: u64 = 1 << 16;
+
+/// The patch of one document.
+#[derive(Clone, Copy)]
+pub(crate) struct Patch<'a> {
+    pub ordinal: u32,
+    pub json: &'a str,
+}
+
+/// Numbers the calls of `PatchStack::add_patches`, from 1.
+pub(crate) type Generation = u32;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Layout {
+    offsets: AscendingArray,
+    generations_offset: usize,
+    newest_generation: Generation,
+    ordinals_offset: usize,
+}
+
+#[derive(Clone)]
+struct Layer {
+    section: Arc<Section>,
+    layout: Layout,
+    ordinals: Arc<Bitmap>,
+    /// The generation of the newest entries. A rebase raises it above their stored one.
+    generation: Generation,
+}
+
+impl Layer {
+    fn build<'a>(
+        mut writer: SectionWriter,
+        entries: impl Iterator<Item = (Patch<'a>, Generation)>,
+    ) -> io::Result<Self> {
+        let (mut offsets, mut generations, mut ordinals) = (vec![0], Vec::new(), Vec::new());
+        for (Patch { ordinal, json }, generation) in entries {
+            offsets.push((writer.append_bytes(json.as_bytes())? + json.len()) as u64);
+            generations.push(generation);
+            ordinals.push(ordinal);
+        }
+        let layout = Layout {
+            offsets: AscendingArray::write(&mut writer, &offsets)?,
+            newest_generation: generations.iter().copied().max().unwrap_or(0),
+            generations_offset: append_u32_array(&mut writer, generations)?,
+            ordinals_offset: writer.append_bytes(&Bitmap::of(&ordinals).serialize::<Portable>())?,
+        };
+        Self::open(writer.finish_with_footer(&layout)?)
+    }
+
+    fn open(section: Arc<Section>) -> io::Result<Self> {
+        let layout: Layout = section.read_footer()?;
+        let ordinals = deserialize_bitmap(&section.bytes[layout.ordinals_offset..])?;
+        Ok(Self {
+            section,
+            generation: layout.newest_generation,
+            layout,
+            ordinals: Arc::new(ordinals),
+        })
+    }
+
+    fn get_json(&self, index: usize) -> &str {
+        let bytes = &self.section.bytes;
+        str::from_utf8(&bytes[self.layout.offsets.get_range(bytes, index)])
+            .expect("a stored patch is UTF-8")
+    }
+
+    /// Iterates over the entries written after `generation`, by ascending ordinal.
+    fn iterate_after(
+        &self,
+        generation: Generation,
+    ) -> impl Iterator<Item = (Patch<'_>, Generation)> {
+        let ordinals =
+            if self.generation > generation { self.ordinals.to_vec() } else { Vec::new() };
+        ordinals.into_iter().enumerate().filter_map(move |(index, ordinal)| {
+            let stored =
+                load_u32_element(&self.section.bytes, self.layout.generations_offset, index);
+            let entry_generation =
+                if stored == self.layout.newest_generation { self.generation } else { stored };
+            (entry_generation > generation)
+                .then(|| (Patch { ordinal, json: self.get_json(index) }, entry_generation))
+        })
+    }
+}
+
+/// Sorts `entries`, which are ascending runs from newest to oldest, and keeps the newest per ordinal.
+fn merge_entries<'a>(
+    entries: impl Iterator<Item = (Patch<'a>, Generation)>,
+) -> Vec<(Patch<'a>, Generation)> {
+    let mut entries: Vec<_> = entries.collect();
+    entries.sort_by_key(|(patch, _)| patch.ordinal);
+    entries.dedup_by_key(|(patch, _)| patch.ordinal);
+    entries
+}
+
+/// The patches of one segment.
+#[derive(Clone, Default)]
+pub(crate) struct PatchStack {
+    /// Oldest first.
+    layers: Vec<Layer>,
+}
+
+impl PatchStack {
+    pub fn open(sections: impl Iterator<Item = (Arc<Section>, Generation)>) -> io::Result<Self> {
+        let layers =
+            sections.map(|(section, generation)| Ok(Layer { generation, ..Layer::open(section)? }));
+        Ok(Self { layers: layers.collect::<io::Result<_>>()? })
+    }
+
+    pub fn iterate_layers(&self) -> impl Iterator<Item = (&Arc<Section>, Generation)> {
+        self.layers.iter().map(|layer| (&layer.section, layer.generation))
+    }
+
+    pub fn get_generation(&self) -> Generation {
+        self.layers.last().map_or(0, |layer| layer.generation)
+    }
+
+    /// Makes the latest patches count as newer than all those of `other`, so that readers who know
+    /// `other` find them with `list_patches_since`.
+    pub fn renumber_after(&mut self, other: &Self) {
+        if let Some(layer) = self.layers.last_mut() {
+            layer.generation = other.get_generation() + 1;
+        }
+    }
+
+    #[inline]
+    pub fn find_patch(&self, ordinal: u32) -> Option<&str> {
+        let layer = self.layers.iter().rfind(|layer| layer.ordinals.contains(ordinal))?;
+        Some(layer.get_json(layer.ordinals.rank(ordinal) as usize - 1))
+    }
+
+    /// Lists the current patches that `ancestor` lacks, by ascending ordinal.
+    pub fn list_patches_since(&self, ancestor: &Self) -> Vec<Patch<'_>> {
+        let generation = ancestor.get_generation();
+        let entries = self.layers.iter().rev().flat_map(|layer| layer.iterate_after(generation));
+        merge_entries(entries).into_iter().map(|(patch, _)| patch).collect()
+    }
+
+    /// Adds at least one patch. Ordinals must ascend.
+    pub fn add_patches(&mut self, writer: SectionWriter, patches: &[Patch]) -> io::Result<()> {
+        let mut new_length = patches.len() as u64;
+        let last_kept_index = self.layers.iter().rposition(|layer| {
+            let length = layer.ordinals.cardinality();
+            let is_kept = length >= MAX_ABSORBED_LAYER_LENGTH.min(new_length * LAYER_SIZE_RATIO);
+            new_length += length;
+            is_kept
+        });
+        let kept_count = last_kept_index.map_or(0, |index| index + 1);
+        let generation = self.get_generation() + 1;
+        let absorbed =
+            self.layers[kept_count..].iter().rev().flat_map(|layer| layer.iterate_after(0));
+        let entries =
+            merge_entries(patches.iter().map(|&patch| (patch, generation)).chain(absorbed));
+        let layer = Layer::build(writer, entries.into_iter())?;
+        self.layers.truncate(kept_count);
+        self.layers.push(layer);
+        Ok(())
+    }
+}

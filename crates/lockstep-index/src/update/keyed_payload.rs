@@ -1,0 +1,137 @@
+//! A validated payload whose documents are grouped by id.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+
+use lockstep_types::{ApiError, WriteMethod};
+
+use crate::parallel::{map_in_parallel, sort_by_unique_key, split_range};
+use crate::payload::{DocumentPayload, RecordConverter};
+use crate::segment::hash_document_id;
+use crate::{RawField, extract_document_id, iterate_fields, push_field};
+
+const CHUNK_LENGTH: u32 = 2048;
+
+/// The last document with an id is its *representative*, and stands for all of them.
+pub(super) struct KeyedPayload {
+    pub documents: DocumentPayload,
+    pub primary_key: String,
+    pub method: WriteMethod,
+    pub skip_creation: bool,
+    /// The positions of the representatives, ascending.
+    pub representatives: Vec<u32>,
+    /// The id hash and position of every document, sorted.
+    positions_by_hash: Vec<(u64, u32)>,
+    /// For partial updates, all positions of each id that repeats, by representative.
+    repeated_updates: HashMap<u32, Vec<u32>>,
+}
+
+impl KeyedPayload {
+    /// Fails with the error of the first document that is malformed or has no valid id.
+    pub fn new(
+        mut documents: DocumentPayload,
+        primary_key: String,
+        method: WriteMethod,
+        skip_creation: bool,
+    ) -> Result<Self, ApiError> {
+        let hash_ids = |positions: Range<u32>| {
+            let converter = &mut RecordConverter::default();
+            let mut entries = Vec::with_capacity(positions.len());
+            let mut is_canonical = true;
+            for position in positions {
+                let document = documents.read_document(position, converter)?;
+                is_canonical &= std::ptr::eq(document.as_bytes(), documents.get_record(position));
+                entries.push((
+                    hash_document_id(extract_document_id(document, &primary_key)?),
+                    position,
+                ));
+            }
+            Ok::<_, ApiError>((entries, is_canonical))
+        };
+        let positions = 0..documents.document_count();
+        let chunks = map_in_parallel(split_range(positions.clone(), CHUNK_LENGTH), hash_ids)?;
+        documents.is_canonical = chunks.iter().all(|(_, is_canonical)| *is_canonical);
+        let mut positions_by_hash = Vec::with_capacity(positions.len());
+        chunks.into_iter().for_each(|(entries, _)| positions_by_hash.extend(entries));
+        sort_by_unique_key(&mut positions_by_hash, |entry| *entry);
+
+        let mut is_representative = vec![true; positions.len()];
+        let mut repeated_updates = HashMap::new();
+        let converter = &mut RecordConverter::default();
+        let hash_groups = positions_by_hash.chunk_by(|left, right| left.0 == right.0);
+        for hash_group in hash_groups.filter(|group| group.len() > 1) {
+            let mut positions_by_id = BTreeMap::<String, Vec<u32>>::new();
+            for &(_, position) in hash_group {
+                let id = extract_document_id(
+                    documents.read_document(position, converter)?,
+                    &primary_key,
+                )?;
+                positions_by_id.entry(id.to_owned()).or_default().push(position);
+                is_representative[position as usize] = false;
+            }
+            for id_positions in positions_by_id.into_values() {
+                let representative = id_positions[id_positions.len() - 1];
+                is_representative[representative as usize] = true;
+                if method == WriteMethod::Update {
+                    repeated_updates.insert(representative, id_positions);
+                }
+            }
+        }
+        let representatives =
+            positions.filter(|&position| is_representative[position as usize]).collect();
+        Ok(Self {
+            documents,
+            primary_key,
+            method,
+            skip_creation,
+            representatives,
+            positions_by_hash,
+            repeated_updates,
+        })
+    }
+
+    fn read_single<'a>(&'a self, position: u32, converter: &'a mut RecordConverter) -> &'a str {
+        self.documents.read_document(position, converter).expect("`new` validated every document")
+    }
+
+    /// The id of a document of this payload, or of an index with the same primary key.
+    pub fn get_id<'a>(&self, document: &'a str) -> &'a str {
+        extract_document_id(document, &self.primary_key)
+            .expect("the id was validated when it was written")
+    }
+
+    /// Reads a representative, combined with the earlier partial updates of its id.
+    pub fn read_document<'a>(
+        &'a self,
+        representative: u32,
+        converter: &'a mut RecordConverter,
+        combined: &'a mut String,
+    ) -> &'a str {
+        let Some(positions) = self.repeated_updates.get(&representative) else {
+            return self.read_single(representative, converter);
+        };
+        let mut fields = indexmap::IndexMap::new();
+        for &position in positions {
+            let update = iterate_fields(self.read_single(position, converter));
+            fields.extend(update.map(|field| (field.key.to_owned(), field.value.to_owned())));
+        }
+        "{}".clone_into(combined);
+        fields.iter().for_each(|(key, value)| push_field(combined, RawField { key, value }));
+        combined
+    }
+
+    /// The position that determines the sequence of a new document: that of its last full write.
+    pub fn get_sequence_position(&self, representative: u32) -> u32 {
+        self.repeated_updates.get(&representative).map_or(representative, |positions| positions[0])
+    }
+
+    pub fn find_representative(&self, id: &str, converter: &mut RecordConverter) -> Option<u32> {
+        let hash = hash_document_id(id);
+        let end = self.positions_by_hash.partition_point(|entry| entry.0 <= hash);
+        let entries =
+            self.positions_by_hash[..end].iter().rev().take_while(|entry| entry.0 == hash);
+        entries
+            .map(|entry| entry.1)
+            .find(|&position| self.get_id(self.read_single(position, converter)) == id)
+    }
+}

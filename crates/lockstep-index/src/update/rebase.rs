@@ -1,0 +1,178 @@
+//! Prepared writes: a write that ran against an earlier version is rebased onto the current one.
+//!
+//! A payload document is a *conflict* if its id was written, deleted or moved by a merge between
+//! the two versions. The prepared result holds for all other documents. Conflicts are reverted to
+//! their current state and written again, so the cost follows the intervening changes and not the
+//! size of the payload.
+
+use std::io;
+
+use croaring::Bitmap;
+
+use super::TaskError;
+use super::keyed_payload::KeyedPayload;
+use super::write::{WriteRequest, finish_write, write_documents};
+use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
+use crate::parallel::map_in_parallel;
+use crate::segment::{LiveSet, ReadBuffers, SegmentBuilder};
+use crate::storage::FileStore;
+use crate::totals::TotalsDelta;
+use crate::{DocumentAddress, IndexView, SegmentView};
+
+/// Changed documents that one thread compares with the payload at a time.
+const CHUNK_LENGTH: usize = 4096;
+
+pub(crate) struct PreparedWrite {
+    payload: KeyedPayload,
+    base: IndexView,
+    /// Has the segments of `base` at the same indexes, and then the new ones.
+    result: IndexView,
+    delta: TotalsDelta,
+}
+
+impl PreparedWrite {
+    pub(super) fn new(
+        files: &FileStore,
+        mut base: IndexView,
+        request: &WriteRequest,
+    ) -> Result<Self, TaskError> {
+        base.pending_merges.clear();
+        let payload = request.parse_payload(&mut base)?;
+        let mut result = base.clone();
+        let delta = write_documents(files, &mut result, &payload, &payload.representatives)?;
+        Ok(Self { payload, base, result, delta })
+    }
+
+    /// Whether the preparation used the settings and primary key that `request` gets in `index`.
+    pub(super) fn is_valid_for(&self, index: &IndexView, request: &WriteRequest) -> bool {
+        let base = &self.base;
+        (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
+            && base.schema.has_same_text(&index.schema)
+            && base.schema.has_same_columns(&index.schema)
+            && request
+                .select_primary_key(index, &self.payload.documents)
+                .is_ok_and(|primary_key| primary_key == base.metadata.primary_key)
+    }
+
+    /// Has the effect and the result of `WriteRequest::apply_to`.
+    pub(super) fn apply_to(
+        &self,
+        files: &FileStore,
+        index: &mut IndexView,
+    ) -> Result<u64, TaskError> {
+        let Self { payload, base, result, .. } = self;
+        index.metadata.primary_key.clone_from(&base.metadata.primary_key);
+        let conflicts = self.find_conflicts(index)?;
+
+        let mut delta = self.delta.clone();
+        let mut conflict_ordinals = vec![Bitmap::new(); result.segments.len()];
+        let mut mark = |address: DocumentAddress| {
+            conflict_ordinals[address.segment_index].add(address.ordinal)
+        };
+        let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
+        for &representative in &conflicts {
+            let id = payload.get_id(payload.read_document(representative, converter, combined));
+            if let Some(address) = result.load_document(id, stored) {
+                delta.remove_document(stored);
+                mark(address);
+            }
+            if let Some(address) = base.load_document(id, stored) {
+                delta.add_document(stored);
+                mark(address);
+            }
+        }
+
+        let builder = SegmentBuilder::new(files, base);
+        for current in &mut index.segments {
+            if let Some(segment_index) =
+                base.segments.iter().position(|old| old.is_same_segment(current))
+            {
+                *current = self.rebase_segment(
+                    builder,
+                    segment_index,
+                    current,
+                    &conflict_ordinals[segment_index],
+                )?;
+            }
+        }
+        for (segment, ordinals) in
+            result.segments.iter().zip(&conflict_ordinals).skip(base.segments.len())
+        {
+            let mut segment = segment.clone();
+            segment.delete_documents(ordinals);
+            segment.metadata.group = index.metadata.next_sequence;
+            let has_insertions = segment.get_sequence(0) >= base.metadata.next_sequence;
+            if has_insertions {
+                segment.metadata.sequence_base = index.metadata.next_sequence;
+            }
+            index.segments.push(segment);
+        }
+
+        delta.add_delta(&write_documents(files, index, payload, &conflicts)?);
+        finish_write(index, payload, &delta)
+    }
+
+    /// Returns the representatives of the conflicts, ascending.
+    fn find_conflicts(&self, index: &IndexView) -> io::Result<Vec<u32>> {
+        let mut changes: Vec<(&SegmentView, Vec<u32>)> = Vec::new();
+        for old in &self.base.segments {
+            let mut ordinals = old.live().clone();
+            if let Some(current) = index.find_segment(old) {
+                ordinals.andnot_inplace(current.live());
+                let patches = current.patches.list_patches_since(&old.patches);
+                ordinals.extend(patches.iter().map(|patch| patch.ordinal));
+            }
+            changes.push((old, ordinals.to_vec()));
+        }
+        let new_segments =
+            index.segments.iter().filter(|segment| self.base.find_segment(segment).is_none());
+        changes.extend(new_segments.map(|segment| (segment, segment.live().to_vec())));
+
+        let chunks = changes.iter().flat_map(|(segment, ordinals)| {
+            ordinals.chunks(CHUNK_LENGTH).map(move |ordinals| (*segment, ordinals))
+        });
+        let find_in_chunk = |(segment, ordinals): (&SegmentView, &[u32])| {
+            let ReadBuffers { converter, stored, .. } = &mut ReadBuffers::default();
+            let find_representative = |&ordinal| {
+                segment.load_unpatched_document(ordinal, stored);
+                self.payload.find_representative(self.payload.get_id(stored), converter)
+            };
+            io::Result::Ok(Vec::from_iter(ordinals.iter().filter_map(find_representative)))
+        };
+        Ok(Bitmap::of(&map_in_parallel(chunks.collect(), find_in_chunk)?.concat()).to_vec())
+    }
+
+    /// Combines the prepared and the intervening changes to one segment. The documents at
+    /// `conflict_ordinals` get only the intervening ones.
+    fn rebase_segment(
+        &self,
+        builder: SegmentBuilder,
+        segment_index: usize,
+        current: &SegmentView,
+        conflict_ordinals: &Bitmap,
+    ) -> io::Result<SegmentView> {
+        let (old, prepared) =
+            (&self.base.segments[segment_index], &self.result.segments[segment_index]);
+        let prepared_weight = prepared.metadata.garbage_weight - old.metadata.garbage_weight;
+        if prepared_weight == 0 {
+            return Ok(current.clone());
+        }
+        let get_weight = |ordinal| {
+            let is_patched =
+                prepared.patches.find_patch(ordinal) != old.patches.find_patch(ordinal);
+            u64::from(!prepared.live().contains(ordinal)) * DELETE_GARBAGE_WEIGHT
+                + u64::from(is_patched) * PATCH_GARBAGE_WEIGHT
+        };
+        let mut segment = current.clone();
+        if prepared.patches.get_generation() != old.patches.get_generation() {
+            segment = prepared.clone();
+            segment.metadata = current.metadata;
+            segment.patches.renumber_after(&current.patches);
+            segment.add_patches(builder, &current.patches.list_patches_since(&old.patches))?;
+        }
+        segment.metadata.garbage_weight +=
+            prepared_weight - conflict_ordinals.iter().map(get_weight).sum::<u64>();
+        segment.live = LiveSet::new(prepared.live().or(conflict_ordinals).and(current.live()));
+        Ok(segment)
+    }
+}

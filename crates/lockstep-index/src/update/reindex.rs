@@ -1,0 +1,114 @@
+//! Settings changes. Reindexing rebuilds only the text or column sections that a change affects,
+//! and keeps document sections and ordinals.
+
+use std::io;
+
+use super::TaskError;
+use crate::merge::{MergeSource, pin_merge_inputs};
+use crate::parallel::map_in_parallel;
+use crate::schema::Schema;
+use crate::segment::{DocumentSource, LiveSet, ReadBuffers, SegmentBuilder};
+use crate::storage::FileStore;
+use crate::{IndexView, SegmentView, SettingsPatch, iterate_fields};
+
+/// Applies `patch` and returns whether it reindexed. `prepared` is the result of this function for
+/// an earlier version of the index.
+pub(super) fn update_settings(
+    files: &FileStore,
+    index: &mut IndexView,
+    patch: &SettingsPatch,
+    prepared: Option<&IndexView>,
+) -> Result<bool, TaskError> {
+    let schema = Schema::new(patch.apply_to(index.settings())?);
+    let rebuilds_text = !schema.has_same_text(&index.schema);
+    let rebuilds_columns = !schema.has_same_columns(&index.schema);
+    let prepared = prepared.filter(|prepared| {
+        prepared.metadata.epoch == index.metadata.epoch
+            && prepared.schema.has_same_text(&schema)
+            && prepared.schema.has_same_columns(&schema)
+    });
+    index.schema = schema;
+    if !rebuilds_text && !rebuilds_columns {
+        return Ok(false);
+    }
+
+    let builder = SegmentBuilder::new(files, index);
+    let find_prepared = |segment: &SegmentView| prepared?.find_segment(segment);
+    let mut segments = map_in_parallel(index.segments.clone(), |mut segment| {
+        if rebuilds_columns && find_prepared(&segment).is_none() {
+            segment.columns =
+                builder.build_columns(&SegmentSource { segment: &segment, is_patched: false })?;
+            segment.rebuild_overlay(index.settings());
+        }
+        io::Result::Ok(segment)
+    })?;
+    let mut rewritten_segments = Vec::new();
+    // One text build uses every thread and much memory, so they run one after the other.
+    for segment in &mut segments {
+        if let Some(prepared) = find_prepared(segment) {
+            rewritten_segments.extend(adopt_prepared_segment(builder, segment, prepared)?);
+        } else if rebuilds_text {
+            segment.text = builder.build_text(&SegmentSource { segment, is_patched: true })?;
+        }
+    }
+    segments.extend(rewritten_segments);
+    index.segments = segments;
+    pin_merge_inputs(index);
+    Ok(true)
+}
+
+/// Replaces `segment` by `prepared` plus the changes since the preparation. Returns a new segment
+/// for the documents whose patches since then are searchable under the new settings.
+fn adopt_prepared_segment(
+    builder: SegmentBuilder,
+    segment: &mut SegmentView,
+    prepared: &SegmentView,
+) -> io::Result<Option<SegmentView>> {
+    let mut current = std::mem::replace(segment, prepared.clone());
+    (segment.metadata, segment.live) = (current.metadata, current.live.clone());
+    let patches = current.patches.list_patches_since(&prepared.patches);
+    segment.advance_patches(current.patches.clone(), &builder.schema.settings);
+
+    let mut ordinals: croaring::Bitmap = patches
+        .iter()
+        .filter(|patch| {
+            iterate_fields(patch.json).any(|field| builder.schema.affects_text(&field.name()))
+        })
+        .map(|patch| patch.ordinal)
+        .collect();
+    ordinals.and_inplace(segment.live());
+    if ordinals.is_empty() {
+        return Ok(None);
+    }
+    segment.delete_documents(&ordinals);
+    current.live = LiveSet::new(ordinals);
+    let mut rewritten = builder.build_segment(&MergeSource::new(&[current]))?;
+    rewritten.metadata.group = segment.metadata.group;
+    Ok(Some(rewritten))
+}
+
+/// Every document of a segment. Deleted ones are included, so that the bytes built from them do
+/// not depend on when a replica reads them.
+struct SegmentSource<'a> {
+    segment: &'a SegmentView,
+    is_patched: bool,
+}
+
+impl DocumentSource for SegmentSource<'_> {
+    fn document_count(&self) -> u32 {
+        self.segment.document_count()
+    }
+
+    fn get_sequence(&self, ordinal: u32) -> u64 {
+        self.segment.get_sequence(ordinal)
+    }
+
+    fn read_document<'a>(&'a self, ordinal: u32, buffers: &'a mut ReadBuffers) -> &'a str {
+        if self.is_patched {
+            self.segment.load_document(ordinal, &mut buffers.stored);
+        } else {
+            self.segment.load_unpatched_document(ordinal, &mut buffers.stored);
+        }
+        &buffers.stored
+    }
+}

@@ -1,0 +1,139 @@
+//! Compares payload documents with stored ones and decides how each is written.
+
+use std::ops::Range;
+
+use lockstep_types::{ApiError, ErrorCode, WriteMethod};
+
+use super::keyed_payload::KeyedPayload;
+use crate::limits::MAX_DOCUMENT_BYTES;
+use crate::segment::ReadBuffers;
+use crate::totals::TotalsDelta;
+use crate::{DocumentAddress, IndexView, apply_patch, iterate_fields, push_field};
+
+/// A document for a new segment.
+#[derive(Clone, Copy)]
+pub(super) struct NewDocument {
+    /// Relative to the payload for an insertion, and absolute for a rewrite.
+    pub sequence: u64,
+    pub representative: u32,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct SegmentChanges {
+    pub deleted_ordinals: Vec<u32>,
+    /// Ordinals with ranges of `Resolution::patch_text`.
+    pub patches: Vec<(u32, Range<usize>)>,
+}
+
+/// The changes that some documents of a payload make.
+#[derive(Default)]
+pub(super) struct Resolution {
+    pub delta: TotalsDelta,
+    /// By segment index.
+    pub segments: Vec<SegmentChanges>,
+    pub patch_text: String,
+    /// New and replaced documents.
+    pub insertions: Vec<NewDocument>,
+    /// Partial updates that the overlay cannot hold. They keep their sequence.
+    pub rewrites: Vec<NewDocument>,
+}
+
+pub(super) struct Resolver<'a> {
+    index: &'a IndexView,
+    payload: &'a KeyedPayload,
+    has_dotted_fields: bool,
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(index: &'a IndexView, payload: &'a KeyedPayload) -> Self {
+        let has_dotted_fields = index.field_distribution().keys().any(|name| name.contains('.'));
+        Self { index, payload, has_dotted_fields }
+    }
+
+    pub fn resolve_documents(&self, representatives: &[u32]) -> Result<Resolution, ApiError> {
+        let Self { index, payload, .. } = *self;
+        let segments = vec![SegmentChanges::default(); index.segments.len()];
+        let mut resolution = Resolution { segments, ..Resolution::default() };
+        let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
+        let update_buffers = &mut Default::default();
+        for &representative in representatives {
+            let document = payload.read_document(representative, converter, combined);
+            match index.load_document(payload.get_id(document), stored) {
+                Some(address) if payload.method == WriteMethod::Update => {
+                    self.resolve_update(
+                        &mut resolution,
+                        (representative, document),
+                        (address, stored),
+                        update_buffers,
+                    )?;
+                    continue;
+                }
+                Some(DocumentAddress { segment_index, ordinal }) => {
+                    resolution.delta.remove_document(stored);
+                    resolution.segments[segment_index].deleted_ordinals.push(ordinal);
+                }
+                None if payload.skip_creation => continue,
+                None => {}
+            }
+            resolution.delta.add_document(document);
+            let sequence = payload.get_sequence_position(representative).into();
+            resolution.insertions.push(NewDocument { sequence, representative });
+        }
+        Ok(resolution)
+    }
+
+    fn resolve_update(
+        &self,
+        resolution: &mut Resolution,
+        (representative, update): (u32, &str),
+        (DocumentAddress { segment_index, ordinal }, stored): (DocumentAddress, &str),
+        [document, changed_fields]: &mut [String; 2],
+    ) -> Result<(), ApiError> {
+        stored.clone_into(document);
+        "{}".clone_into(changed_fields);
+        let mut needs_rewrite = false;
+        apply_patch(document, update, |field, is_new| {
+            needs_rewrite |=
+                field.key.contains('.') || self.index.schema.affects_text(&field.name());
+            push_field(changed_fields, field);
+            if is_new {
+                resolution.delta.count_field(field.key, 1);
+            }
+        });
+        if changed_fields == "{}" {
+            return Ok(());
+        }
+        if document.len() > MAX_DOCUMENT_BYTES {
+            let id = self.payload.get_id(update);
+            let message =
+                format!("Document `{id}` would exceed the limit of {MAX_DOCUMENT_BYTES} bytes.");
+            return Err(ApiError::new(ErrorCode::PayloadTooLarge, message));
+        }
+        resolution.delta.replace_content(stored, document);
+
+        // The keys `a` and `a.b` feed the same columns, and the overlay replaces whole columns.
+        needs_rewrite |=
+            self.has_dotted_fields && iterate_fields(stored).any(|field| field.key.contains('.'));
+        let segment = &self.index.segments[segment_index];
+        let changes = &mut resolution.segments[segment_index];
+        if needs_rewrite {
+            changes.deleted_ordinals.push(ordinal);
+            resolution
+                .rewrites
+                .push(NewDocument { sequence: segment.get_sequence(ordinal), representative });
+            return Ok(());
+        }
+        let patch = match segment.patches.find_patch(ordinal) {
+            Some(old_patch) => {
+                old_patch.clone_into(document);
+                apply_patch(document, changed_fields, |_, _| {});
+                document
+            }
+            None => changed_fields,
+        };
+        let start = resolution.patch_text.len();
+        resolution.patch_text.push_str(patch);
+        changes.patches.push((ordinal, start..resolution.patch_text.len()));
+        Ok(())
+    }
+}

@@ -1,0 +1,171 @@
+//! Immutable views of the index state. A task copies the views that it changes and shares the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lockstep_types::{ApiError, AppliedPosition, Digest, ErrorCode, TaskUid, TimestampMicros};
+use serde::{Deserialize, Serialize};
+
+use crate::merge::PendingMerge;
+use crate::schema::Schema;
+use crate::segment::{GroupId, hash_document_id};
+use crate::text::{SynonymMap, Tokenizer};
+use crate::totals::Totals;
+use crate::{SegmentView, Settings, extract_document_id};
+
+/// The state of all indexes after one batch.
+#[derive(Clone, Default)]
+pub struct Version {
+    /// `None` before the first batch.
+    pub position: Option<AppliedPosition>,
+    pub indexes: BTreeMap<String, Arc<IndexView>>,
+}
+
+impl Version {
+    /// Fails with `index_not_found`.
+    pub fn get_index(&self, uid: &str) -> Result<&Arc<IndexView>, ApiError> {
+        let create_error =
+            || ApiError::new(ErrorCode::IndexNotFound, format!("Index `{uid}` not found."));
+        self.indexes.get(uid).ok_or_else(create_error)
+    }
+
+    /// Whether a merge is planned and not yet installed.
+    pub fn has_pending_merges(&self) -> bool {
+        self.indexes.values().any(|index| !index.pending_merges.is_empty())
+    }
+
+    /// Hashes the uid, primary key, settings and documents of every index (I15).
+    pub(crate) fn compute_digest(&self) -> Digest {
+        let mut hasher = blake3::Hasher::new();
+        for (uid, index) in &self.indexes {
+            let documents = (index.document_count(), index.metadata.totals.hash_sum);
+            let summary = (uid, index.primary_key(), index.schema.hash.as_bytes(), documents);
+            hasher.update(&postcard::to_stdvec(&summary).expect("the summary has a known length"));
+        }
+        Digest(hasher.finalize().into())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DocumentAddress {
+    pub segment_index: usize,
+    pub ordinal: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexStats {
+    pub document_count: u64,
+    /// Size of the live documents as JSON.
+    pub document_bytes: u64,
+    /// Size of the segments. Like `segment_count`, it depends on the progress of local merges.
+    pub index_bytes: u64,
+    pub segment_count: usize,
+}
+
+/// The part of an index that the manifest stores as it is.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct IndexMetadata {
+    pub primary_key: Option<String>,
+    pub created_at: TimestampMicros,
+    pub updated_at: TimestampMicros,
+    /// The task that created or last reindexed the index. Background work stays valid, also across
+    /// renames and swaps, for as long as an index has the same value.
+    pub epoch: TaskUid,
+    /// The document at position `n` of the next payload gets this sequence plus `n`.
+    pub next_sequence: u64,
+    pub totals: Totals,
+}
+
+/// One index in one version.
+#[derive(Clone)]
+pub struct IndexView {
+    pub(crate) metadata: IndexMetadata,
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) segments: Vec<SegmentView>,
+    pub(crate) pending_merges: BTreeMap<GroupId, Arc<PendingMerge>>,
+}
+
+impl IndexView {
+    pub(crate) fn create_empty(epoch: TaskUid, created_at: TimestampMicros) -> Self {
+        Self {
+            metadata: IndexMetadata {
+                created_at,
+                updated_at: created_at,
+                epoch,
+                ..Default::default()
+            },
+            schema: Schema::new(Settings::default()),
+            segments: Vec::new(),
+            pending_merges: BTreeMap::new(),
+        }
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.schema.settings
+    }
+
+    pub fn tokenizer(&self) -> &Tokenizer {
+        &self.schema.tokenizer
+    }
+
+    pub fn synonyms(&self) -> &SynonymMap {
+        &self.schema.synonyms
+    }
+
+    pub fn primary_key(&self) -> Option<&str> {
+        self.metadata.primary_key.as_deref()
+    }
+
+    pub fn created_at(&self) -> TimestampMicros {
+        self.metadata.created_at
+    }
+
+    pub fn updated_at(&self) -> TimestampMicros {
+        self.metadata.updated_at
+    }
+
+    pub fn document_count(&self) -> u64 {
+        self.segments.iter().map(|segment| u64::from(segment.live_count())).sum()
+    }
+
+    pub fn get_stats(&self) -> IndexStats {
+        IndexStats {
+            document_count: self.document_count(),
+            document_bytes: self.metadata.totals.document_bytes,
+            index_bytes: self.segments.iter().map(SegmentView::get_size_bytes).sum(),
+            segment_count: self.segments.len(),
+        }
+    }
+
+    /// The number of documents that have each top-level field.
+    pub fn field_distribution(&self) -> &BTreeMap<String, u64> {
+        &self.metadata.totals.field_counts
+    }
+
+    /// The segments, roughly oldest first. None is empty. Their sequences may interleave.
+    pub fn segments(&self) -> &[SegmentView] {
+        &self.segments
+    }
+
+    pub fn find_document(&self, id: &str) -> Option<DocumentAddress> {
+        self.load_document(id, &mut String::new())
+    }
+
+    /// Finds a live document. If there is one, `document` receives its JSON.
+    pub(crate) fn load_document(&self, id: &str, document: &mut String) -> Option<DocumentAddress> {
+        let primary_key = self.primary_key()?;
+        let hash = hash_document_id(id);
+        self.segments.iter().enumerate().find_map(|(segment_index, segment)| {
+            let ordinal = segment.find_candidates(hash).find(|&ordinal| {
+                segment.load_document(ordinal, document);
+                extract_document_id(document, primary_key).is_ok_and(|stored_id| stored_id == id)
+            })?;
+            Some(DocumentAddress { segment_index, ordinal })
+        })
+    }
+
+    /// Finds the state of `segment`, which is taken from another version, in this one.
+    pub(crate) fn find_segment(&self, segment: &SegmentView) -> Option<&SegmentView> {
+        self.segments.iter().find(|candidate| candidate.is_same_segment(segment))
+    }
+}

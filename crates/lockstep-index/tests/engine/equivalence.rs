@@ -1,0 +1,187 @@
+//! Seeded property test of I4, I14 and I15: outcomes, documents, text, columns and digests equal a
+//! model, whatever the batching, merge timing, thread count, preparations and restarts.
+
+use std::collections::BTreeMap;
+
+use lockstep_index::filter::evaluate_deletion_filter;
+use lockstep_index::text::Namespace;
+use lockstep_index::{EngineOptions, IndexView, MergePolicy, SegmentView};
+use lockstep_types::{Digest, IndexEngine, TaskOutcome};
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use crate::harness::{Task, TestEngine, list_documents, select_documents};
+use crate::model::{Model, ModelIndex, PRICE_COUNT, WORDS, generate_task};
+
+const TASK_COUNT: usize = 150;
+
+/// The state after one task.
+struct Expectation {
+    model: Model,
+    outcome: TaskOutcome,
+    digest: Digest,
+}
+
+fn find_word(segment: &SegmentView, word: &str) -> Vec<u32> {
+    let (mut occurrences, mut lists) = (Vec::new(), Vec::new());
+    if let Some(terms) = segment.text().find_terms(Namespace::Words, word, false) {
+        segment.text().read_postings(terms, &mut occurrences, &mut lists);
+    }
+    lists.iter().for_each(|list| list.append_occurrences(&mut occurrences));
+    occurrences.iter().map(|occurrence| occurrence.ordinal).collect()
+}
+
+fn assert_index_equals_model(index: &IndexView, model: &ModelIndex) {
+    let select_expected = |predicate: &dyn Fn(&Value) -> bool| {
+        Vec::from_iter(
+            model.documents.iter().filter(|document| predicate(document)).map(Value::to_string),
+        )
+    };
+    let documents = select_expected(&|_| true);
+    assert_eq!(list_documents(index), documents);
+    assert_eq!(index.get_stats().document_bytes, documents.concat().len() as u64);
+    assert!(index.segments().iter().all(|segment| segment.live_count() > 0));
+    let mut field_counts = BTreeMap::new();
+    for name in model.documents.iter().flat_map(|document| document.as_object().unwrap().keys()) {
+        *field_counts.entry(name.clone()).or_insert(0) += 1;
+    }
+    assert_eq!(*index.field_distribution(), field_counts);
+
+    let assert_filter = |attribute: &str, filter: String, predicate: &dyn Fn(&Value) -> bool| {
+        if model.has_setting("filterableAttributes", attribute) {
+            let matches = evaluate_deletion_filter(index, &json!(filter)).unwrap();
+            let actual = select_documents(index, |segment_index, ordinal| {
+                matches[segment_index].contains(ordinal)
+            });
+            assert_eq!(actual, select_expected(predicate), "{filter}");
+        }
+    };
+    for value in 0..PRICE_COUNT {
+        assert_filter("price", format!("price = {value}"), &|document| document["price"] == value);
+        assert_filter("size", format!("size.width = {value}"), &|document| {
+            document["size"]["width"] == value || document["size.width"] == value
+        });
+    }
+    let searches_tags = model.settings["searchableAttributes"].is_null()
+        || model.has_setting("searchableAttributes", "tags");
+    for word in WORDS {
+        let has_tag = |document: &Value| {
+            document["tags"].as_array().is_some_and(|tags| tags.contains(&json!(word)))
+        };
+        assert_filter("tags", format!("tags = {word}"), &has_tag);
+        let matches =
+            Vec::from_iter(index.segments().iter().map(|segment| find_word(segment, word)));
+        assert_eq!(
+            select_documents(index, |segment_index, ordinal| matches[segment_index]
+                .contains(&ordinal)),
+            select_expected(
+                &|document| document["name"] == word || searches_tags && has_tag(document)
+            ),
+            "{word}"
+        );
+    }
+}
+
+/// Applies each task by itself, with no merge, preparation or restart.
+fn compute_expectations(tasks: &[Task]) -> Vec<Expectation> {
+    let (reference, mut model) = (TestEngine::new(), Model::default());
+    let apply_task = |task: &Task| {
+        let outcome = reference.apply_task(task.clone());
+        let details: BTreeMap<String, usize> =
+            serde_json::from_str(outcome.details_json.as_deref().unwrap_or("{}")).unwrap();
+        let result =
+            outcome.error.as_ref().map_or(Ok(details.values().sum()), |error| Err(error.code));
+        assert_eq!(result, model.apply_task(task), "{task:?}");
+        Expectation {
+            model: model.clone(),
+            outcome,
+            digest: reference.get_position().unwrap().digest,
+        }
+    };
+    tasks.iter().map(apply_task).collect()
+}
+
+/// Prepares some future tasks, applies one batch, and compares the result.
+fn apply_random_batch(
+    engine: &TestEngine,
+    tasks: &[Task],
+    expectations: &[Expectation],
+    random: &mut StdRng,
+) {
+    let start = engine.get_applied_count();
+    for task in tasks[start..].iter().take(10).filter(|_| random.random_bool(0.25)) {
+        engine.prepare_task(task);
+    }
+    let end = tasks.len().min(start + random.random_range(1..4));
+    if start < end {
+        let result = engine.try_apply_batch(&tasks[start..end]).unwrap();
+        assert_eq!(
+            result.outcomes,
+            Vec::from_iter(
+                expectations[start..end].iter().map(|expected| expected.outcome.clone())
+            )
+        );
+    }
+    assert_state(engine, expectations);
+}
+
+fn assert_state(engine: &TestEngine, expectations: &[Expectation]) {
+    let version = engine.engine.get_version().unwrap();
+    let Some(position) = version.position else { return assert!(version.indexes.is_empty()) };
+    let expected = &expectations[position.task_uid as usize];
+    assert!(version.indexes.keys().eq(expected.model.indexes.keys()));
+    for (uid, index) in &version.indexes {
+        assert_index_equals_model(index, &expected.model.indexes[uid]);
+    }
+    assert_eq!(position.digest, expected.digest);
+}
+
+fn run_seed(seed: u64) {
+    println!("seed {seed}");
+    let random = &mut StdRng::seed_from_u64(seed);
+    let tasks = Vec::from_iter((0..TASK_COUNT).map(|_| generate_task(random)));
+    let expectations = compute_expectations(&tasks);
+    let mut engine = TestEngine::with_options(EngineOptions {
+        indexing_thread_count: random.random_range(1..4),
+        merges_in_background: seed.is_multiple_of(4),
+        merge_policy: MergePolicy {
+            max_merge_bytes: random.random_range(500..5000),
+            large_merge_bytes: random.random_range(0..2000),
+            tail_document_count: random.random_range(1..200),
+        },
+        ..EngineOptions::default()
+    });
+    while engine.get_applied_count() < TASK_COUNT {
+        apply_random_batch(&engine, &tasks, &expectations, random);
+        match random.random_range(0..40) {
+            0..12 => {
+                let interleave_batches = || {
+                    for _ in 0..random.random_range(0..3) {
+                        apply_random_batch(&engine, &tasks, &expectations, random);
+                    }
+                };
+                engine.engine.run_pending_merges(interleave_batches).unwrap();
+            }
+            12..16 => drop(engine.commit_checkpoint()),
+            16..18 => {
+                let committed =
+                    engine.engine.get_committed_checkpoint().map(|checkpoint| checkpoint.position);
+                if random.random_bool(0.7) {
+                    engine = engine.reopen();
+                }
+                assert_eq!(engine.engine.load_committed_state().unwrap(), committed);
+            }
+            _ => continue,
+        }
+        assert_state(&engine, &expectations);
+    }
+    assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+}
+
+/// `LOCKSTEP_TEST_SEED_COUNT` selects a longer run.
+#[test]
+fn state_depends_only_on_the_task_sequence() {
+    let seed_count =
+        std::env::var("LOCKSTEP_TEST_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
+    (0..seed_count).for_each(run_seed);
+}

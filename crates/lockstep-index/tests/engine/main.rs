@@ -1,0 +1,5 @@
+//! Tests of the index engine through its public interface.
+
+mod equivalence;
+mod harness;
+mod model;
