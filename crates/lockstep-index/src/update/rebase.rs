@@ -121,6 +121,8 @@ impl PreparedWrite {
                 ordinals.andnot_inplace(current.live());
                 let patches = current.patches.list_patches_since(&old.patches);
                 ordinals.extend(patches.iter().map(|patch| patch.ordinal));
+                // An earlier rebase can leave patches on deleted documents, which change nothing.
+                ordinals.and_inplace(old.live());
             }
             changes.push((old, ordinals.to_vec()));
         }
