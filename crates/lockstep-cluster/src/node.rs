@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::ClusterConfig;
+use crate::backup::OpenBackups;
 use crate::consensus::{ClusterView, Consensus, StoreError};
 use crate::leader_call::RecentAttempts;
 use crate::replica::Replica;
@@ -37,6 +38,7 @@ pub struct Node {
     pub(crate) recent_attempts: Mutex<RecentAttempts>,
     /// Held by the leader throughout each membership change.
     pub(crate) membership_lock: tokio::sync::Mutex<()>,
+    pub(crate) open_backups: OpenBackups,
     background_tasks: Mutex<JoinSet<()>>,
     weak_self: Weak<Self>,
 }
@@ -91,6 +93,7 @@ impl Node {
             payload_ids: Mutex::default(),
             recent_attempts: Mutex::default(),
             membership_lock: Default::default(),
+            open_backups: OpenBackups::default(),
             background_tasks: Mutex::default(),
             weak_self: weak_self.clone(),
         });
@@ -104,6 +107,7 @@ impl Node {
         node.spawn_task(async |node| node.run_member_probes().await);
         node.spawn_task(async |node| node.run_voter_changes().await);
         node.spawn_task(async |node| node.run_leader_watchdog().await);
+        node.spawn_task(async |node| node.run_backup_expiry().await);
         Ok(node)
     }
 

@@ -155,7 +155,8 @@ impl TaskState {
         let first_task_uid = batch.first_task_uid;
         let finished_at = Some(self.advance_timestamp(timestamp));
         for (task_uid, outcome) in (first_task_uid..).zip(outcomes) {
-            let task = self.tasks.get_mut(&task_uid).expect("unfinished tasks are never deleted");
+            // A batch that disaster recovery has reopened may have deleted tasks.
+            let Some(task) = self.tasks.get_mut(&task_uid) else { continue };
             if let Some(patch) = &outcome.details_json {
                 task.merge_details(patch);
             }
@@ -175,8 +176,9 @@ impl TaskState {
             task.error = error.map(Box::new);
             task.finished_at = finished_at;
         }
-        self.batches.get_mut(&uid).expect("unfinished batches are never deleted").finished_at =
-            finished_at;
+        if let Some(batch) = self.batches.get_mut(&uid) {
+            batch.finished_at = finished_at;
+        }
         self.header.last_finished_position = Some(position);
         Ok(())
     }

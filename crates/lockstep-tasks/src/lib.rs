@@ -10,6 +10,7 @@ mod command;
 mod history;
 mod idempotency;
 mod query;
+mod recovery;
 mod registration;
 mod retention;
 mod state;

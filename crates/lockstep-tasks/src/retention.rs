@@ -135,20 +135,24 @@ impl TaskState {
             self.close_payload_id(id);
         }
         let floor = update.floor.min(self.compute_max_floor(&self.header.retention.members));
+        self.release_batches(floor);
+        Reply::Applied
+    }
+
+    /// Advances the floor to the finished batch `floor`.
+    pub(crate) fn release_batches(&mut self, floor: Option<BatchUid>) {
         while let Some((&uid, _)) = self.replay_batches.first_key_value()
             && Some(uid) <= floor
         {
             self.release_batch(uid);
         }
-        Reply::Applied
     }
 
     fn release_batch(&mut self, batch_uid: BatchUid) {
         let batch = self.replay_batches.remove(&batch_uid).expect("the caller found the batch");
         for uid in batch.first_task_uid..=batch.last_task_uid {
             if let Some(payload) = self.replay_tasks.remove(&uid).and_then(|task| task.payload) {
-                self.retained_payloads.remove(&payload.id);
-                self.retained_payload_bytes -= payload.size_bytes;
+                self.release_payload(payload);
             }
         }
         let digest = batch.digest.expect("the floor passes only finished batches");
@@ -160,6 +164,11 @@ impl TaskState {
     pub(crate) fn retain_payload(&mut self, payload: PayloadRef) {
         self.retained_payloads.insert(payload.id, payload);
         self.retained_payload_bytes += payload.size_bytes;
+    }
+
+    pub(crate) fn release_payload(&mut self, payload: PayloadRef) {
+        self.retained_payloads.remove(&payload.id);
+        self.retained_payload_bytes -= payload.size_bytes;
     }
 
     pub(crate) fn close_payload_id(&mut self, id: PayloadId) {

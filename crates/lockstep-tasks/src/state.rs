@@ -1,6 +1,7 @@
 //! The state container: entry dispatch, and conversion to and from storage records.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use lockstep_types::{
     AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, TaskUid, TimestampMicros,
@@ -32,6 +33,7 @@ pub(crate) struct Header {
     pub last_timestamp: TimestampMicros,
     pub next_task_uid: TaskUid,
     pub next_unbatched_task_uid: TaskUid,
+    pub skipped_task_uids: Vec<Range<TaskUid>>,
     pub next_batch_uid: BatchUid,
     pub last_finished_position: Option<AppliedPosition>,
     pub operator_failed_task_uids: Vec<TaskUid>,
@@ -92,7 +94,9 @@ impl TaskState {
 
     /// The uid of the last registered task.
     pub fn last_task_uid(&self) -> Option<TaskUid> {
-        self.header.next_task_uid.checked_sub(1)
+        let next_uid = self.header.next_task_uid;
+        let gap = self.header.skipped_task_uids.last().filter(|gap| gap.end == next_uid);
+        gap.map_or(next_uid, |gap| gap.start).checked_sub(1)
     }
 
     /// The newest timestamp in any applied entry.

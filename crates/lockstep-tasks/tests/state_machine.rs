@@ -225,3 +225,28 @@ fn fail_task_invalidates_earlier_results_and_is_refused_after_finish() {
     assert_eq!(log.get_statuses(), [TaskStatus::Failed, TaskStatus::Succeeded]);
     assert!(matches!(log.append(Command::FailTask { task_uid: 1 }), Reply::Rejected(_)));
 }
+
+#[test]
+fn recovery_fails_tasks_without_payload_and_skips_uids() {
+    use TaskStatus::*;
+    let mut log = Log::new();
+    for sequence in 0..3 {
+        log.register_task(sequence);
+        log.start_batch();
+        log.finish_batch(0, 100);
+    }
+    log.register_task(3);
+
+    log.state.reset_retention(Some(0));
+    log.state.fail_tasks_without_payload(&[1].into());
+    log.state.skip_task_uids(500, 0, 1);
+    log.state.skip_task_uids(1000, 0, 1);
+    assert_eq!(log.get_statuses(), [Succeeded, Processing, Processing, Processing]);
+    assert_eq!((log.state.last_task_uid(), log.state.retained_payload_bytes()), (Some(3), 20));
+    for _ in 0..3 {
+        assert_eq!(log.finish_batch(0, 100), Reply::Applied);
+    }
+    assert_eq!(log.get_statuses(), [Succeeded, Failed, Succeeded, Succeeded]);
+    assert!(matches!(log.register_task(4), Reply::Task(TaskSummary { uid: 1000, .. })));
+    assert_eq!(log.state.skipped_task_uids(), std::slice::from_ref(&(4..1000)));
+}

@@ -33,6 +33,7 @@ impl ApiError {
 pub enum ErrorCode {
     ApiKeyAlreadyExists,
     ApiKeyNotFound,
+    BackupNotFound,
     BadRequest,
     BatchNotFound,
     DocumentFieldsLimitReached,

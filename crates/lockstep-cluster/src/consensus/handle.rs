@@ -236,6 +236,13 @@ impl Consensus {
         }
     }
 
+    /// Returns the encoded task state, including everything applied so far. Does not block Raft.
+    pub async fn export_task_state(&self) -> std::io::Result<bytes::Bytes> {
+        let store = &self.shared.stores.state;
+        store.sync_state().await;
+        Ok(store.export_state(store.get_synced_log_id()).await?.records.0.clone())
+    }
+
     /// Waits until everything applied so far is durable in the task store. On a failing disk it
     /// waits until the disk recovers.
     pub async fn sync_state(&self) {

@@ -19,5 +19,5 @@ mod vote_floor;
 
 pub use handle::{Applied, Consensus, ConsensusError};
 pub(crate) use leadership::MembershipChange;
-pub use storage::{StoreError, found_cluster, load_task_state};
+pub use storage::{StoreError, decode_task_state, found_cluster, load_task_state};
 pub use view::{ClusterView, LogStatus, Member, Role};

@@ -11,7 +11,7 @@ use lockstep_tasks::{ReplayTask, TaskState};
 use lockstep_types::{BatchInput, BatchUid, EngineError, TaskInput, TaskUid};
 
 use super::attempts::AttemptCounter;
-use super::catch_up::{Backlog, CatchUpTracker};
+use super::catch_up::Backlog;
 use super::ledger::{BatchReport, PendingBatch};
 use super::progress::{Restore, count_batches, count_tasks, get_floor, get_revision};
 use super::{ApplierPhase, Replica};
@@ -66,7 +66,7 @@ impl Replica {
         let mut next_backlog_check_at = Duration::ZERO;
         loop {
             let Some(step) = self.consensus.read_state(|state| self.plan_step(state)) else {
-                self.activity.lock().catch_up = CatchUpTracker::default();
+                self.activity.lock().catch_up.finish_catch_up();
                 tokio::select! {
                     biased;
                     Ok(()) = applied.changed() => {}
@@ -98,6 +98,11 @@ impl Replica {
 
     /// Returns `None` when there is nothing to do.
     fn plan_step(&self, state: &TaskState) -> Option<Step> {
+        if self.read_state.load().skipped_task_uids != state.skipped_task_uids() {
+            self.update_read_state(|read| {
+                read.skipped_task_uids = state.skipped_task_uids().to_vec()
+            });
+        }
         let progress = self.progress.borrow();
         if let Some(restore) = progress.pending_restore {
             return Some(Step::Restore(restore));

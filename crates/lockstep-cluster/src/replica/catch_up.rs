@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use super::{CatchUpStage, ReplicaConfig};
 
+/// One replica throttles bulk writes for at most one part in this many of the time.
+const THROTTLE_PERIOD_FACTOR: u32 = 30;
+
 /// The work between the published version and the end of the log.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Backlog {
@@ -23,6 +26,8 @@ pub(super) struct CatchUpTracker {
     previous_download_bytes: Option<u64>,
     stage: CatchUpStage,
     throttle_ends_at: Duration,
+    /// Outlives a catch-up, so that a replica that is always too slow rarely throttles writes.
+    next_throttle_allowed_at: Duration,
 }
 
 impl CatchUpTracker {
@@ -56,6 +61,10 @@ impl CatchUpTracker {
         now < *reached_at + config.replay_progress_timeout
     }
 
+    pub fn finish_catch_up(&mut self) {
+        *self = Self { next_throttle_allowed_at: self.next_throttle_allowed_at, ..Self::default() };
+    }
+
     /// Starts a new period of replay, after an attempt to transfer.
     pub fn restart_replay(&mut self) {
         self.minimum = None;
@@ -69,7 +78,12 @@ impl CatchUpTracker {
         }
         match self.stage {
             CatchUpStage::Unassisted => self.stage = CatchUpStage::MergesDeferred,
+            CatchUpStage::MergesDeferred if now < self.next_throttle_allowed_at => {
+                self.stage = CatchUpStage::CannotKeepUp;
+            }
             CatchUpStage::MergesDeferred => {
+                self.next_throttle_allowed_at =
+                    now + config.max_throttle_duration * THROTTLE_PERIOD_FACTOR;
                 self.stage = CatchUpStage::BulkWritesThrottled;
                 self.throttle_ends_at = now + config.max_throttle_duration;
             }
@@ -106,5 +120,11 @@ mod tests {
             [Unassisted, Unassisted, MergesDeferred, MergesDeferred, BulkWritesThrottled];
         assert_eq!(stages, expected);
         assert_eq!(tracker.get_stage(config.max_throttle_duration), CannotKeepUp);
+
+        tracker.finish_catch_up();
+        for _ in 0..3 {
+            tracker.complete_round(100, &config, Duration::from_secs(1));
+        }
+        assert_eq!(tracker.get_stage(Duration::from_secs(1)), CannotKeepUp);
     }
 }

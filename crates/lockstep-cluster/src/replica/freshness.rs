@@ -1,7 +1,10 @@
 //! The holder's side of a read lease, and the staleness bound of a version (P4, P5).
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
+
+use lockstep_types::TaskUid;
 
 /// Clock rates may differ by one part in this many.
 const CLOCK_DRIFT_DIVISOR: u32 = 10;
@@ -45,6 +48,8 @@ pub(super) struct ReadState {
     /// `false` while the published version is absent, divergent, or empty and never yet fresh.
     pub can_serve: bool,
     pub lease: Option<Lease>,
+    /// A copy from the task state, whose lock a search must not wait for.
+    pub skipped_task_uids: Vec<Range<TaskUid>>,
     /// Ascending in both fields.
     observations: VecDeque<CommitObservation>,
 }

@@ -52,6 +52,7 @@ use tokio::task::JoinSet;
 
 pub use config::ReplicaConfig;
 pub use freshness::Freshness;
+pub(crate) use progress::{Verdict, verify_position};
 pub use reads::ReadHandler;
 pub use scrub::ScrubResult;
 pub use status::*;

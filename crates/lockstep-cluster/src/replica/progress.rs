@@ -78,7 +78,7 @@ pub(super) struct Activity {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Unfinished,
     Matches,
     Differs,
@@ -107,7 +107,7 @@ pub(super) fn get_revision(state: &TaskState, last_task_uid: TaskUid) -> u32 {
     state.operator_failed_task_uids().iter().filter(|uid| **uid <= last_task_uid).count() as u32
 }
 
-pub(super) fn verify_position(state: &TaskState, position: AppliedPosition) -> Verdict {
+pub(crate) fn verify_position(state: &TaskState, position: AppliedPosition) -> Verdict {
     if position.batch_uid >= state.next_unfinished_batch_uid() {
         return Verdict::Unfinished;
     }

@@ -82,10 +82,13 @@ impl Replica {
         task_uid: TaskUid,
         timeout: Duration,
     ) -> Result<(), ApiError> {
+        self.refuse_skipped_uid(task_uid)?;
         if count_tasks(self.get_position()) <= task_uid && !timeout.is_zero() {
             let mut progress = self.progress.subscribe();
             let applied = progress.wait_for(|progress| count_tasks(progress.position) > task_uid);
             tokio::time::timeout(timeout, applied).await.ok();
+            // A joining node learns of a gap only with the task state.
+            self.refuse_skipped_uid(task_uid)?;
         }
         let applied_description = match self.get_position() {
             Some(position) if position.task_uid >= task_uid => return Ok(()),
@@ -99,6 +102,21 @@ impl Replica {
             self.name
         );
         Err(ApiError::new(ErrorCode::MinTaskNotApplied, message))
+    }
+
+    fn refuse_skipped_uid(&self, task_uid: TaskUid) -> Result<(), ApiError> {
+        if let Some(gap) =
+            self.read_state.load().skipped_task_uids.iter().find(|gap| gap.contains(&task_uid))
+        {
+            let message = format!(
+                "Task {task_uid} (`minTaskUid`) may have been lost: disaster recovery skipped the \
+                 task uids {} to {}.",
+                gap.start,
+                gap.end - 1
+            );
+            return Err(ApiError::new(ErrorCode::MinTaskNotApplied, message));
+        }
+        Ok(())
     }
 
     /// Registers the handler of reads that other nodes forward to this one.

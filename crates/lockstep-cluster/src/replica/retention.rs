@@ -8,7 +8,7 @@ use lockstep_types::{ApiError, BatchUid, ErrorCode, NodeId};
 
 use super::Replica;
 use super::inspection::join_member_names;
-use super::progress::{count_registered_tasks, count_tasks, get_floor};
+use super::progress::{count_tasks, get_floor};
 use super::retention_policy::{RetentionInput, RetentionPlan, RetentionReport, plan_retention};
 use crate::consensus::ClusterView;
 
@@ -19,10 +19,11 @@ impl Replica {
     /// Applies backpressure (`too_many_requests`) to a write of `payload_bytes` (0 if unknown).
     pub fn admit_write(&self, payload_bytes: u64) -> Result<(), ApiError> {
         let (unfinished_task_count, retained_bytes) = self.consensus.read_state(|state| {
-            let mut unfinished =
-                state.get_replay_tasks_from(count_tasks(state.last_finished_position()));
-            let count =
-                unfinished.next().map_or(0, |task| count_registered_tasks(state) - task.uid);
+            let first_uid = count_tasks(state.last_finished_position());
+            let gaps = state.skipped_task_uids().iter().filter(|gap| gap.start >= first_uid);
+            let count = state.next_task_uid()
+                - first_uid
+                - gaps.map(|gap| gap.end - gap.start).sum::<u64>();
             (count, state.retained_payload_bytes())
         });
         // Pins yield to the budget, so only a lagging majority retains more than that.

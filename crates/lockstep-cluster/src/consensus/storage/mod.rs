@@ -180,6 +180,11 @@ fn align_log(log: &mut Log, applied: Option<LogId>) {
     log.header.committed = log.header.committed.filter(|log_id| log.contains_log_id(*log_id));
 }
 
+/// Decodes the result of [`Consensus::export_task_state`](super::Consensus::export_task_state).
+pub fn decode_task_state(bytes: &[u8]) -> Result<TaskState, StoreError> {
+    Ok(AppliedState::from_records(&Records(bytes.to_vec().into()))?.tasks)
+}
+
 /// Returns the task state of a stopped node after its whole log, for disaster recovery. That
 /// includes entries which the node does not know to be committed: they may have been acknowledged.
 pub async fn load_task_state(
