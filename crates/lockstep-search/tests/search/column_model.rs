@@ -214,9 +214,10 @@ pub fn count_facet(documents: &[&Value], path: &str) -> Vec<(String, u64)> {
     let mut counts = BTreeMap::new();
     for document in documents {
         let values = find_scalars(document, path).into_iter();
-        let keys: BTreeSet<_> =
-            values.map(|value| (value.hundredths.unwrap_or(i128::MAX), value.text)).collect();
+        let keys: BTreeSet<_> = values
+            .map(|value| (value.hundredths.unwrap_or(i128::MAX), value.is_string, value.text))
+            .collect();
         keys.into_iter().for_each(|key| *counts.entry(key).or_default() += 1);
     }
-    counts.into_iter().map(|((_, text), count)| (text, count)).collect()
+    counts.into_iter().map(|((.., text), count)| (text, count)).collect()
 }
