@@ -1,0 +1,80 @@
+//! What a search on a node would return (P5, I3, I13 to I15).
+//!
+//! A paused node is checked too, as if it resumed and answered before handling anything else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_cluster::Node;
+
+use super::Checker;
+use crate::engine::{ModelEngine, Version};
+use crate::host::STEP_DURATION;
+
+#[derive(Default)]
+pub struct ReadObservation {
+    version: Arc<Version>,
+    started_at: Option<Duration>,
+}
+
+impl Checker {
+    pub(super) fn check_search(
+        &mut self,
+        node: &Node,
+        engine: &ModelEngine,
+        observation: &mut ReadObservation,
+    ) {
+        let started_at = *observation.started_at.get_or_insert(self.now);
+        let Some(version) = engine.get_version() else { return };
+        let Some(freshness) = node.replica().get_freshness(version.position.as_ref()) else {
+            return;
+        };
+        let (task_count, finished_count) = (version.records.len(), self.history.finished_count);
+        assert!(
+            freshness.stale || task_count >= finished_count,
+            "I13: a fresh search lacks finished task {task_count}"
+        );
+        // Only the wall clock can measure the age of a task from before the process started.
+        if let Some(time) = self.writes.find_acknowledgement_time(task_count as u64)
+            && (time > started_at || !self.has_wall_clock_errors)
+        {
+            let (age, bound) = (self.now - time, Duration::from_millis(freshness.staleness_ms));
+            assert!(
+                age <= bound + STEP_DURATION,
+                "P4: a search with staleness {bound:?} lacks a task acknowledged {age:?} ago"
+            );
+        }
+        // The expected records of finished tasks are final, so one check of them is enough.
+        if !Arc::ptr_eq(&version, &observation.version)
+            && self.check_records(node, &version, freshness.stale)
+            && task_count <= finished_count
+        {
+            observation.version = version;
+        }
+    }
+
+    /// Returns whether every record is the expected one. An injected divergence, or a task that an
+    /// operator has failed since, may be visible until the node can know about it.
+    fn check_records(&self, node: &Node, version: &Version, is_stale: bool) -> bool {
+        let tasks = &self.history.tasks;
+        assert!(version.records.len() <= tasks.len(), "I3: a search shows an uncommitted task");
+        let mut records = version.records.iter().zip(tasks).enumerate();
+        let Some((uid, (record, task))) =
+            records.find(|(_, (record, task))| **record != task.get_record())
+        else {
+            return true;
+        };
+        let is_injected = record.content.is_some_and(|hash| self.injected_contents.contains(&hash));
+        if !is_injected {
+            assert!(task.is_superseded_record(*record), "I14: task {uid} has the wrong effect");
+            let is_allowed = is_stale || uid >= self.history.finished_count;
+            assert!(is_allowed, "P5: a fresh search shows task {uid}, which finished as failed");
+        }
+        let finished = node.read_state(|state| state.last_finished_position());
+        assert!(
+            finished.is_none_or(|position| position.task_uid < uid as u64),
+            "I15: a replica answers although it disagrees with the logged digest of task {uid}"
+        );
+        false
+    }
+}

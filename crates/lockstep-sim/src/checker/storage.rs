@@ -1,0 +1,176 @@
+//! What the disks hold (I1, I6 to I9). Only synced content under a synced name counts as stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_cluster::Node;
+use lockstep_tasks::TaskState;
+use lockstep_types::{AppliedPosition, Digest, FORMAT_VERSION, NodeId, PayloadRef, TaskUid};
+
+use super::Checker;
+use crate::config::{PAYLOAD_DIRECTORY, RAFT_DIRECTORY, TASK_DIRECTORY};
+use crate::engine::{compute_hash, find_durable_checkpoint};
+use crate::host::Host;
+
+/// Every request body contains this text.
+pub const PAYLOAD_MARKER: &str = "<document>";
+
+#[derive(Default)]
+pub struct StorageHistory {
+    /// The committed Raft configuration.
+    pub voter_sets: BTreeSet<BTreeSet<NodeId>>,
+    floor: Option<AppliedPosition>,
+    /// By file path.
+    registrations: BTreeMap<String, Registration>,
+    /// The path and the hash of each file that was deleted while it was not registered.
+    deleted_orphans: BTreeSet<(String, Digest)>,
+    checked_task_count: u64,
+    checked_log_index: u64,
+}
+
+struct Registration {
+    task_uid: TaskUid,
+    payload: PayloadRef,
+    /// A lower bound of the log index of the `RegisterTask` entry.
+    min_log_index: u64,
+}
+
+impl StorageHistory {
+    fn is_retained(&self, registration: &Registration) -> bool {
+        self.floor.is_none_or(|floor| floor.task_uid < registration.task_uid)
+    }
+
+    fn list_retained_payloads(&self) -> impl Iterator<Item = PayloadRef> {
+        let retained = self.registrations.values().filter(|entry| self.is_retained(entry));
+        retained.map(|registration| registration.payload)
+    }
+}
+
+impl Checker {
+    /// Checks the newest task state against the disks of all hosts.
+    pub(super) fn check_durability(&mut self, state: &TaskState, hosts: &[Host]) {
+        let mut voter_sets = state.get_required_voter_sets();
+        if let Some(intended) = state.intended_voters()
+            && voter_sets.len() > 1
+            && !self.newest_view.voter_sets.contains(intended)
+        {
+            voter_sets.remove(intended);
+        }
+        let floor = state.retention().floor;
+        let has_new_voters = self.storage.voter_sets != voter_sets;
+        let has_new_floor = self.storage.floor != floor;
+        (self.storage.voter_sets, self.storage.floor) = (voter_sets, floor);
+
+        self.check_registrations(state, hosts);
+        if let Some(floor) = floor
+            && (has_new_floor || has_new_voters)
+        {
+            assert!(
+                self.holds_on_majority(hosts, |host| holds_checkpoint(host, floor)),
+                "{}: no majority has a durable checkpoint at the floor, batch {}",
+                if has_new_voters { "I9" } else { "I8" },
+                floor.batch_uid
+            );
+        }
+        if has_new_voters {
+            for payload in self.storage.list_retained_payloads() {
+                let is_stored = self.holds_on_majority(hosts, |host| holds_payload(host, payload));
+                assert!(is_stored, "I9: no majority of the new voters has payload {}", payload.id);
+            }
+        }
+    }
+
+    fn check_registrations(&mut self, state: &TaskState, hosts: &[Host]) {
+        for task in state.get_replay_tasks_from(self.storage.checked_task_count) {
+            let (task_uid, min_log_index) = (task.uid, self.storage.checked_log_index + 1);
+            let hash = task.payload.map(|payload| payload.hash);
+            let expected_hash = self.history.tasks[task_uid as usize].body_hash;
+            assert_eq!(hash, expected_hash, "F3: task {task_uid} has another write's payload");
+            let Some(payload) = task.payload else { continue };
+            let (id, path) = (payload.id, format_payload_path(payload));
+            let was_deleted = self.storage.deleted_orphans.contains(&(path.clone(), payload.hash));
+            assert!(!was_deleted, "I7: payload {id} is registered after its deletion as an orphan");
+            let is_stored = self.holds_on_majority(hosts, |host| holds_payload(host, payload));
+            assert!(is_stored, "I6: payload {id} is registered before a majority has synced it");
+            let registration = Registration { task_uid, payload, min_log_index };
+            let previous = self.storage.registrations.insert(path, registration);
+            assert!(previous.is_none(), "I6: payload id {id} is registered twice");
+        }
+        self.storage.checked_task_count = self.get_task_count();
+        self.storage.checked_log_index = self.get_committed_index();
+    }
+
+    pub(super) fn check_deletions(&mut self, host: &Host, node: &Node) {
+        for (path, content) in host.disk.take_removed_files() {
+            let hash = compute_hash(&content);
+            let Some(registration) = self.storage.registrations.get(&path) else {
+                if path.starts_with(PAYLOAD_DIRECTORY) {
+                    self.storage.deleted_orphans.insert((path, hash));
+                    self.count_event("orphan files deleted");
+                }
+                continue;
+            };
+            if hash != registration.payload.hash {
+                continue;
+            }
+            let id = registration.payload.id;
+            let is_retained = self.storage.is_retained(registration);
+            assert!(!is_retained, "I8: payload {id} is deleted above the retention floor");
+            let log = node.consensus().get_log_status();
+            assert!(
+                host.was_damaged
+                    || log.purged_index.min(log.synced_index) >= Some(registration.min_log_index),
+                "I8: payload {id} is deleted before the state sync and the log truncation: {log:?}"
+            );
+        }
+    }
+
+    /// Whether a damaged host again holds everything that it may have been counted for.
+    pub fn has_recovered(&self, host: &Host) -> bool {
+        let Some(node) = host.get_node() else { return false };
+        let node_id = node.consensus().get_view().node_id;
+        let is_voter = self.storage.voter_sets.iter().all(|voters| voters.contains(&node_id));
+        is_voter == host.config.is_voting
+            && node.replica().is_fresh()
+            && Some(node.consensus().get_applied().index) > host.damaged_at_index
+            && self.storage.list_retained_payloads().all(|payload| holds_payload(host, payload))
+            && node.read_state(|state| {
+                let reported = state.retention().members.get(&node_id).and_then(|m| m.checkpoint);
+                let required = reported.max(self.storage.floor.map(|floor| floor.batch_uid));
+                let durable = find_durable_checkpoint(&host.disk.lock_image());
+                durable.map(|position| position.batch_uid) >= required
+            })
+    }
+
+    fn holds_on_majority(&self, hosts: &[Host], condition: impl Fn(&Host) -> bool) -> bool {
+        let is_holder = |id: &&NodeId| {
+            let host = self.hosts_by_node_id.get(id).map(|index| &hosts[*index]);
+            host.is_some_and(|host| host.was_damaged || condition(host))
+        };
+        let is_majority =
+            |voters: &BTreeSet<_>| voters.iter().filter(is_holder).count() > voters.len() / 2;
+        self.storage.voter_sets.iter().all(is_majority)
+    }
+}
+
+pub fn check_log_has_no_payload(host: &Host) {
+    let image = host.disk.lock_image();
+    for (path, content) in image.list_files(RAFT_DIRECTORY).chain(image.list_files(TASK_DIRECTORY))
+    {
+        let offset = memchr::memmem::find(content, PAYLOAD_MARKER.as_bytes());
+        assert!(offset.is_none(), "I1: {path} contains document bytes");
+    }
+}
+
+fn holds_payload(host: &Host, payload: PayloadRef) -> bool {
+    let image = host.disk.lock_image();
+    image.get_durable_content(&format_payload_path(payload)).map(compute_hash) == Some(payload.hash)
+}
+
+fn holds_checkpoint(host: &Host, floor: AppliedPosition) -> bool {
+    find_durable_checkpoint(&host.disk.lock_image())
+        .is_some_and(|position| position.batch_uid >= floor.batch_uid)
+}
+
+fn format_payload_path(payload: PayloadRef) -> String {
+    format!("{PAYLOAD_DIRECTORY}/{}.v{FORMAT_VERSION}", payload.id)
+}

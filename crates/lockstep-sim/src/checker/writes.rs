@@ -1,0 +1,135 @@
+//! What clients sent and were told (P1, P4). A task names its write in `customMetadata`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lockstep_cluster::TaskRequest;
+use lockstep_tasks::{Task, TaskSummary};
+use lockstep_types::{ApiError, Digest, ErrorCode, TaskUid};
+
+use super::Checker;
+use super::tasks::ExpectedTask;
+use crate::engine::compute_hash;
+use crate::environment::SeededRandom;
+
+/// One logical write. With an idempotency key it may be attempted several times.
+pub struct Write {
+    request: TaskRequest,
+    body: Option<Bytes>,
+    /// One more than the highest uid that was acknowledged before the first attempt.
+    min_uid: TaskUid,
+    /// Attempts that were not refused with 4xx or 503.
+    unrefused_attempt_count: u32,
+    acknowledgement: Option<TaskSummary>,
+    registered_uid: Option<TaskUid>,
+}
+
+impl Write {
+    pub fn new(request: TaskRequest, body: Option<Bytes>) -> Self {
+        Self {
+            request,
+            body,
+            min_uid: 0,
+            unrefused_attempt_count: 0,
+            acknowledgement: None,
+            registered_uid: None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct WriteHistory {
+    writes: Vec<Write>,
+    /// Each time at which the highest acknowledged uid grew, with that uid.
+    acknowledgements: Vec<(Duration, TaskUid)>,
+}
+
+impl WriteHistory {
+    /// Returns the write's id, which `create_write` receives too.
+    pub fn add_write(&mut self, create_write: impl FnOnce(usize) -> Write) -> usize {
+        let write_id = self.writes.len();
+        let min_uid = self.acknowledgements.last().map_or(0, |(_, uid)| uid + 1);
+        self.writes.push(Write { min_uid, ..create_write(write_id) });
+        write_id
+    }
+
+    pub fn begin_attempt(&mut self, write_id: usize) -> (TaskRequest, Option<Bytes>) {
+        let write = &mut self.writes[write_id];
+        write.unrefused_attempt_count += 1;
+        (write.request.clone(), write.body.clone())
+    }
+
+    /// Chooses a write that is safe to repeat, often the newest, which may still be in progress.
+    pub fn choose_keyed_write(&self, random: &SeededRandom) -> Option<usize> {
+        let count = self.writes.len();
+        let end = if random.sample_bool(0.5) { count } else { random.sample_index(count + 1) };
+        self.writes[..end].iter().rposition(|write| write.request.idempotency_key.is_some())
+    }
+
+    pub fn has_new_acknowledgement_since(&self, time: Duration) -> bool {
+        self.acknowledgements.last().is_some_and(|(acknowledged_at, _)| *acknowledged_at > time)
+    }
+
+    /// Returns when a task with at least this uid was first acknowledged.
+    pub(super) fn find_acknowledgement_time(&self, min_uid: TaskUid) -> Option<Duration> {
+        let index = self.acknowledgements.partition_point(|(_, uid)| *uid < min_uid);
+        Some(self.acknowledgements.get(index)?.0)
+    }
+
+    /// Attributes a new task to its write, and returns the hash of the body that was sent.
+    pub(super) fn record_registration(&mut self, task: &Task) -> Option<Digest> {
+        let metadata = task.custom_metadata.as_deref().unwrap_or_default();
+        let write_id: usize = metadata.parse().expect("P1: no client sent this task");
+        let (write, uid) = (&mut self.writes[write_id], task.uid);
+        if let Some(first_uid) = write.registered_uid.replace(uid) {
+            panic!("P1: write {write_id} is registered twice, as tasks {first_uid} and {uid}");
+        }
+        assert!(uid >= write.min_uid, "P1: task {uid} precedes a task acknowledged before it");
+        write.body.as_deref().map(compute_hash)
+    }
+
+    pub(super) fn check_responses(&self, tasks: &[ExpectedTask]) {
+        for (write_id, write) in self.writes.iter().enumerate() {
+            let registered = write.registered_uid.map(|uid| (uid, tasks[uid as usize].enqueued_at));
+            if let Some(summary) = &write.acknowledgement {
+                let expected = Some((summary.uid, summary.enqueued_at));
+                assert_eq!(registered, expected, "P1: acknowledged write {write_id} is lost");
+            }
+            if write.unrefused_attempt_count == 0 {
+                assert_eq!(registered, None, "P4: refused write {write_id} is registered");
+            }
+        }
+    }
+}
+
+impl Checker {
+    pub fn record_response(&mut self, write_id: usize, response: Result<TaskSummary, ApiError>) {
+        let write = &mut self.writes.writes[write_id];
+        let counter = match response {
+            Ok(summary) => {
+                let first = write.acknowledgement.get_or_insert(summary.clone());
+                assert_eq!(*first, summary, "P1: a repeat of write {write_id} got another task");
+                if self.writes.find_acknowledgement_time(summary.uid).is_none() {
+                    self.writes.acknowledgements.push((self.now, summary.uid));
+                }
+                "writes acknowledged"
+            }
+            Err(error) if error.code == ErrorCode::WriteOutcomeUnknown => {
+                "writes of unknown outcome"
+            }
+            Err(error) => {
+                let is_expected = matches!(
+                    error.code,
+                    ErrorCode::NoQuorum
+                        | ErrorCode::TooManyRequests
+                        | ErrorCode::NoSpaceLeftOnDevice
+                        | ErrorCode::MalformedPayload
+                );
+                assert!(is_expected, "P4: write {write_id} failed with {error:?}");
+                write.unrefused_attempt_count -= 1;
+                "writes refused"
+            }
+        };
+        self.count_event(counter);
+    }
+}

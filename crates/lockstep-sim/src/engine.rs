@@ -1,0 +1,338 @@
+//! A model of the index engine on the simulated disk.
+//!
+//! Its state is one [`Record`] for each applied task, so the loss, repetition or reordering of a
+//! task, or a wrong payload or timestamp, changes both the state and its digest. Records are
+//! stored in content-addressed files, which makes snapshot transfers incremental.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use lockstep_runtime::{Disk, OpenMode};
+use lockstep_types::{
+    ApiError, AppliedPosition, BatchInput, BatchResult, Checkpoint, Digest, EngineError, ErrorCode,
+    IndexEngine, IndexFile, IndexOperation, TaskOutcome, TimestampMicros, VerifiedPayload,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::config::INDEX_DIRECTORY;
+use crate::environment::{DiskImage, SimulatedDisk};
+
+/// A task for this index panics on every replica, until an operator fails it.
+pub const PANICKING_INDEX: &str = "panicking";
+/// A task for this index fails with an error that its input causes.
+pub const INVALID_INDEX: &str = "invalid";
+const RECORDS_PER_FILE: usize = 16;
+const MANIFEST_PATH: &str = "/data/indexes/manifest";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub enqueued_at: TimestampMicros,
+    /// The hash of the payload bytes. `None` if the task has no payload or had no effect.
+    pub content: Option<Digest>,
+}
+
+impl Record {
+    pub fn extend_digest(&self, digest: Digest) -> Digest {
+        compute_hash(&encode_value(&(digest, self)))
+    }
+}
+
+/// A published index state. The index of a record is its task uid.
+#[derive(Clone, Default)]
+pub struct Version {
+    pub position: Option<AppliedPosition>,
+    pub records: Vec<Record>,
+}
+
+pub struct ModelEngine {
+    disk: SimulatedDisk,
+    state: Mutex<EngineState>,
+}
+
+#[derive(Default)]
+struct EngineState {
+    version: Option<Arc<Version>>,
+    max_published_task_count: u64,
+    committed: Option<Arc<Checkpoint>>,
+    live_checkpoints: Vec<Weak<Checkpoint>>,
+    transfer_target: Vec<IndexFile>,
+    has_installed_snapshot: bool,
+    /// Replaces the content of the next record, as a memory error would.
+    wrong_content: Option<Digest>,
+}
+
+impl ModelEngine {
+    pub fn new(disk: SimulatedDisk) -> Self {
+        disk.create_directory(Path::new(INDEX_DIRECTORY)).expect("directories need no space");
+        Self { disk, state: Mutex::default() }
+    }
+
+    pub fn get_version(&self) -> Option<Arc<Version>> {
+        self.state.lock().version.clone()
+    }
+
+    /// A restore may since have replaced that version with an older one.
+    pub fn get_max_published_task_count(&self) -> u64 {
+        self.state.lock().max_published_task_count
+    }
+
+    /// Returns whether a snapshot was installed since the last call.
+    pub fn take_installation_flag(&self) -> bool {
+        std::mem::take(&mut self.state.lock().has_installed_snapshot)
+    }
+
+    pub fn inject_divergence(&self, wrong_content: Digest) {
+        self.state.lock().wrong_content = Some(wrong_content);
+    }
+
+    fn unload_state(&self) {
+        let state = &mut *self.state.lock();
+        (state.version, state.committed) = (None, None);
+    }
+
+    fn publish_version(&self, version: Version) {
+        let state = &mut *self.state.lock();
+        state.max_published_task_count =
+            state.max_published_task_count.max(version.records.len() as u64);
+        state.version = Some(Arc::new(version));
+    }
+
+    /// Returns the records of `file`, or deletes it if it is corrupt.
+    fn read_records(&self, file: IndexFile) -> Result<Vec<Record>, EngineError> {
+        let path = get_file_path(file);
+        match self.disk.read_file(&path) {
+            Ok(content) if compute_hash(&content) == file.hash => {
+                Ok(postcard::from_bytes(&content).expect("the hash matches"))
+            }
+            _ => {
+                self.disk.remove_file_if_present(&path)?;
+                Err(EngineError::Corrupt(format!("file {} is missing or corrupt", file.hash)))
+            }
+        }
+    }
+
+    fn read_version(&self, checkpoint: &Checkpoint) -> Result<Version, EngineError> {
+        // Every file is read before the first error returns, to delete all corrupt ones.
+        let files: Vec<_> = checkpoint.files.iter().map(|file| self.read_records(*file)).collect();
+        let records = files.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
+        Ok(Version { position: Some(checkpoint.position), records })
+    }
+
+    fn get_size(&self, path: &Path) -> io::Result<u64> {
+        self.disk.open_file(path, OpenMode::Read)?.get_size()
+    }
+
+    fn track_checkpoint(&self, checkpoint: Checkpoint) -> Arc<Checkpoint> {
+        let checkpoint = Arc::new(checkpoint);
+        self.state.lock().live_checkpoints.push(Arc::downgrade(&checkpoint));
+        checkpoint
+    }
+
+    fn delete_unreferenced_files(&self) -> Result<(), EngineError> {
+        let mut state = self.state.lock();
+        state.live_checkpoints.retain(|checkpoint| checkpoint.strong_count() > 0);
+        let live = state.live_checkpoints.iter().filter_map(Weak::upgrade);
+        let files = live.flat_map(|live| live.files.clone()).chain(state.transfer_target.clone());
+        let referenced: BTreeSet<_> = files.map(get_file_path).collect();
+        for name in self.disk.list_directory(Path::new(INDEX_DIRECTORY))? {
+            let path = Path::new(INDEX_DIRECTORY).join(name);
+            if path != Path::new(MANIFEST_PATH) && !referenced.contains(&path.with_extension("")) {
+                self.disk.remove_file(&path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl IndexEngine for ModelEngine {
+    fn load_committed_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
+        self.unload_state();
+        let Ok(manifest) = self.disk.read_file(Path::new(MANIFEST_PATH)) else {
+            self.publish_version(Version::default());
+            return Ok(None);
+        };
+        // The previous process may have crashed between renaming the manifest and syncing that.
+        self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
+        let checkpoint = decode_manifest(&manifest)?;
+        self.publish_version(self.read_version(&checkpoint)?);
+        let checkpoint = self.track_checkpoint(checkpoint);
+        Ok(Some(self.state.lock().committed.insert(checkpoint).position))
+    }
+
+    fn prepare_task(&self, _: &IndexOperation, _: &VerifiedPayload) -> Result<(), EngineError> {
+        Ok(())
+    }
+
+    fn discard_preparation(&self, _payload_hash: Digest) {}
+
+    fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
+        let version = self.get_version().expect("I3: a batch is applied without a version");
+        let Version { position, mut records } = Version::clone(&version);
+        let expected_uid = position.map_or(0, |position| position.batch_uid + 1);
+        assert_eq!(batch.uid, expected_uid, "I3: a batch is applied out of order");
+        let mut digest = position.map(|position| position.digest).unwrap_or_default();
+        let mut outcomes = Vec::new();
+        for task in &batch.tasks {
+            assert_eq!(task.uid, records.len() as u64, "I3: a task is applied out of order");
+            let mut record = Record { enqueued_at: task.enqueued_at, content: None };
+            let mut outcome = TaskOutcome::default();
+            match (task.operation.as_ref().and_then(IndexOperation::index_uid), &task.payload) {
+                (Some(PANICKING_INDEX), _) => return Err(EngineError::Panicked("model".into())),
+                (Some(INVALID_INDEX), _) => {
+                    outcome.error = Some(ApiError::new(ErrorCode::MissingDocumentId, "model"));
+                }
+                (Some(_), Some(payload)) => {
+                    record.content = Some(compute_hash((*payload.bytes).as_ref()));
+                }
+                _ => {}
+            }
+            record.content = self.state.lock().wrong_content.take().or(record.content);
+            digest = record.extend_digest(digest);
+            records.push(record);
+            outcomes.push(outcome);
+        }
+        let task_uid = records.len() as u64 - 1;
+        let position = AppliedPosition { batch_uid: batch.uid, task_uid, digest };
+        self.publish_version(Version { position: Some(position), records });
+        Ok(BatchResult { position, outcomes })
+    }
+
+    fn create_checkpoint(&self) -> Result<Option<Arc<Checkpoint>>, EngineError> {
+        let version = self.get_version().unwrap_or_default();
+        let Some(position) = version.position else { return Ok(None) };
+        let mut files = Vec::new();
+        for content in version.records.chunks(RECORDS_PER_FILE).map(encode_value) {
+            let file = IndexFile { hash: compute_hash(&content), size_bytes: content.len() as u64 };
+            if self.get_size(&get_file_path(file)).is_err() {
+                self.disk.write_file_atomically(&get_file_path(file), &content)?;
+            }
+            files.push(file);
+        }
+        self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
+        Ok(Some(self.track_checkpoint(Checkpoint { position, files, manifest: Vec::new() })))
+    }
+
+    fn commit_checkpoint(&self, checkpoint: &Arc<Checkpoint>) -> Result<(), EngineError> {
+        let body = encode_value(checkpoint);
+        let manifest = [&compute_hash(&body).0[..], &body].concat();
+        self.disk.write_file_atomically(Path::new(MANIFEST_PATH), &manifest)?;
+        self.state.lock().committed = Some(checkpoint.clone());
+        self.delete_unreferenced_files()
+    }
+
+    fn get_committed_checkpoint(&self) -> Option<Arc<Checkpoint>> {
+        self.state.lock().committed.clone()
+    }
+
+    fn read_file_range(
+        &self,
+        file: IndexFile,
+        offset: u64,
+        length: usize,
+    ) -> Result<Vec<u8>, EngineError> {
+        let content = self.disk.read_file(&get_file_path(file))?;
+        Ok(content.into_iter().skip(offset as usize).take(length).collect())
+    }
+
+    fn set_transfer_target(
+        &self,
+        checkpoint: &Checkpoint,
+    ) -> Result<Vec<(IndexFile, u64)>, EngineError> {
+        self.state.lock().transfer_target = checkpoint.files.clone();
+        self.delete_unreferenced_files()?;
+        let missing = checkpoint.files.iter().filter(|file| self.read_records(**file).is_err());
+        let get_stored_bytes = |file| self.get_size(&get_download_path(file)).unwrap_or(0);
+        // A download of the full size was interrupted before its verification, and starts again.
+        Ok(missing.map(|file| (*file, get_stored_bytes(*file) % file.size_bytes)).collect())
+    }
+
+    fn append_to_download(
+        &self,
+        file: IndexFile,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), EngineError> {
+        let path = get_download_path(file);
+        let download = self.disk.open_file(&path, OpenMode::OpenOrCreate)?;
+        if offset != download.get_size()? % file.size_bytes {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "wrong download offset").into());
+        }
+        download.set_size(offset)?;
+        download.write_all_at(offset, bytes)?;
+        if download.get_size()? < file.size_bytes {
+            return Ok(());
+        }
+        if compute_hash(&self.disk.read_file(&path)?) != file.hash {
+            self.disk.remove_file(&path)?;
+            return Err(EngineError::Corrupt(format!("download {} has another hash", file.hash)));
+        }
+        download.sync_data()?;
+        self.disk.rename_file(&path, &get_file_path(file))?;
+        Ok(self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?)
+    }
+
+    fn install_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), EngineError> {
+        let version = self.read_version(checkpoint)?;
+        self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
+        self.commit_checkpoint(&self.track_checkpoint(checkpoint.clone()))?;
+        self.publish_version(version);
+        self.state.lock().transfer_target.clear();
+        self.state.lock().has_installed_snapshot = true;
+        Ok(())
+    }
+
+    fn withdraw_state(&self) -> Result<(), EngineError> {
+        self.disk.remove_file_if_present(Path::new(MANIFEST_PATH))?;
+        self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
+        self.unload_state();
+        self.state.lock().live_checkpoints.clear();
+        self.delete_unreferenced_files()
+    }
+
+    fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
+        if let Some(checkpoint) = self.get_committed_checkpoint() {
+            decode_manifest(&self.disk.read_file(Path::new(MANIFEST_PATH))?)?;
+            self.read_version(&checkpoint)?;
+        }
+        Ok(self.get_version().and_then(|version| version.position))
+    }
+
+    fn set_large_merges_deferred(&self, _deferred: bool) {}
+}
+
+/// Returns the position of the intact checkpoint that `image` keeps through any power loss.
+pub fn find_durable_checkpoint(image: &DiskImage) -> Option<AppliedPosition> {
+    let checkpoint = decode_manifest(image.get_durable_content(MANIFEST_PATH)?).ok()?;
+    let is_intact = |file: &IndexFile| {
+        let content = image.get_durable_content(&get_file_path(*file).to_string_lossy());
+        content.map(compute_hash) == Some(file.hash)
+    };
+    checkpoint.files.iter().all(is_intact).then_some(checkpoint.position)
+}
+
+pub fn compute_hash(content: &[u8]) -> Digest {
+    Digest(blake3::hash(content).into())
+}
+
+fn decode_manifest(manifest: &[u8]) -> Result<Checkpoint, EngineError> {
+    manifest
+        .split_first_chunk()
+        .filter(|(hash, body)| compute_hash(body).0 == **hash)
+        .and_then(|(_, body)| postcard::from_bytes(body).ok())
+        .ok_or_else(|| EngineError::Corrupt("the manifest is corrupt".into()))
+}
+
+fn encode_value(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("postcard supports the model's types")
+}
+
+fn get_file_path(file: IndexFile) -> PathBuf {
+    Path::new(INDEX_DIRECTORY).join(&blake3::Hash::from(file.hash.0).to_hex()[..16])
+}
+
+fn get_download_path(file: IndexFile) -> PathBuf {
+    get_file_path(file).with_extension("download")
+}

@@ -1,0 +1,399 @@
+//! An in-memory file system that keeps exactly what the [`Disk`] contract guarantees.
+//!
+//! Each file and the name table exist twice: as the process sees them, and as of their last sync.
+//! A power loss applies a random subset of the operations in between, and tears writes at sector
+//! boundaries. A crash can be scheduled for any operation, so it also interrupts blocking jobs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+
+use lockstep_runtime::{Disk, DiskFile, DiskSpace, OpenMode};
+use lockstep_types::SharedBytes;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+
+use super::SeededRandom;
+
+const SECTOR_BYTES: usize = 512;
+const CAPACITY_BYTES: u64 = 1 << 30;
+
+type Inode = u64;
+/// Name changes that persist together or not at all. `None` removes a name.
+type NameChange = Vec<(String, Option<Inode>)>;
+
+#[derive(Clone)]
+enum FileChange {
+    Write { offset: usize, bytes: Vec<u8> },
+    Resize(usize),
+}
+
+impl FileChange {
+    fn apply_to(&self, content: &mut Vec<u8>) {
+        content.resize(self.get_resulting_size(content.len()), 0);
+        if let Self::Write { offset, bytes } = self {
+            content[*offset..][..bytes.len()].copy_from_slice(bytes);
+        }
+    }
+
+    fn get_resulting_size(&self, size: usize) -> usize {
+        match self {
+            Self::Write { offset, bytes } => size.max(offset + bytes.len()),
+            Self::Resize(size) => *size,
+        }
+    }
+
+    fn split_into_sectors(self) -> Vec<Self> {
+        let Self::Write { offset, bytes } = self else { return vec![self] };
+        let end = offset + bytes.len();
+        let sectors = (offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES)).map(|sector| {
+            let start = offset.max(sector * SECTOR_BYTES);
+            let end = end.min((sector + 1) * SECTOR_BYTES);
+            Self::Write { offset: start, bytes: bytes[start - offset..end - offset].to_vec() }
+        });
+        sectors.collect()
+    }
+}
+
+#[derive(Clone, Default)]
+struct FileData {
+    content: Vec<u8>,
+    durable_content: Vec<u8>,
+    unsynced_changes: Vec<FileChange>,
+}
+
+/// The content of a disk and of its page cache.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    directories: BTreeSet<String>,
+    files: BTreeMap<Inode, FileData>,
+    names: BTreeMap<String, Inode>,
+    durable_names: BTreeMap<String, Inode>,
+    unsynced_name_changes: Vec<NameChange>,
+}
+
+impl DiskImage {
+    pub fn lose_power(&mut self, random: &SeededRandom) {
+        let keep_probability = random.choose_item(&[0.0, 0.0, 0.5, 0.9]);
+        for change in std::mem::take(&mut self.unsynced_name_changes) {
+            if random.sample_bool(keep_probability) {
+                apply_name_change(&mut self.durable_names, &change);
+            }
+        }
+        self.names = self.durable_names.clone();
+        let linked_inodes: BTreeSet<_> = self.names.values().collect();
+        self.files.retain(|inode, _| linked_inodes.contains(inode));
+        for file in self.files.values_mut() {
+            for change in file.unsynced_changes.drain(..).flat_map(FileChange::split_into_sectors) {
+                if random.sample_bool(keep_probability) {
+                    change.apply_to(&mut file.durable_content);
+                }
+            }
+            file.content.clone_from(&file.durable_content);
+        }
+    }
+
+    /// Flips a bit of a nonzero byte, since most of a database file is unused, in a file under
+    /// `directory`. Returns the file's path.
+    pub fn flip_bit(&mut self, directory: &str, random: &SeededRandom) -> Option<String> {
+        let paths: Vec<_> = self.list_files(directory).map(|(path, _)| path.to_owned()).collect();
+        let path = (!paths.is_empty()).then(|| random.choose_item(&paths))?;
+        let file = self.files.get_mut(&self.names[&path])?;
+        let offsets: Vec<_> = (0..file.content.len()).filter(|i| file.content[*i] != 0).collect();
+        let offset = (!offsets.is_empty()).then(|| random.choose_item(&offsets))?;
+        let mask = 1 << random.sample_range(0..8);
+        for content in [&mut file.content, &mut file.durable_content] {
+            if let Some(byte) = content.get_mut(offset) {
+                *byte ^= mask;
+            }
+        }
+        Some(path)
+    }
+
+    /// Returns the path and the content of each file under `directory`, at any depth.
+    pub fn list_files(&self, directory: &str) -> impl Iterator<Item = (&str, &[u8])> {
+        let names = self.names.iter().filter(move |(path, _)| path.starts_with(directory));
+        names.map(|(path, inode)| (path.as_str(), self.files[inode].content.as_slice()))
+    }
+
+    /// Returns what `path` holds after a power loss that keeps no unsynced operation.
+    pub fn get_durable_content(&self, path: &str) -> Option<&[u8]> {
+        Some(&self.files[self.durable_names.get(path)?].durable_content)
+    }
+
+    fn get_inode(&self, path: &Path) -> io::Result<Inode> {
+        self.names.get(&convert_path(path)).copied().ok_or(ErrorKind::NotFound.into())
+    }
+
+    fn change_names(&mut self, change: NameChange) {
+        apply_name_change(&mut self.names, &change);
+        self.unsynced_name_changes.push(change);
+    }
+
+    fn add_name(&mut self, path: &Path, inode: Inode) -> io::Result<()> {
+        let path = convert_path(path);
+        self.check_directory(get_parent(&path))?;
+        if self.names.contains_key(&path) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        self.change_names(vec![(path, Some(inode))]);
+        Ok(())
+    }
+
+    fn check_directory(&self, path: &str) -> io::Result<()> {
+        if self.directories.contains(path) { Ok(()) } else { Err(ErrorKind::NotFound.into()) }
+    }
+
+    fn compute_used_bytes(&self) -> u64 {
+        let inodes: BTreeSet<_> = self.names.values().collect();
+        inodes.into_iter().map(|inode| self.files[inode].content.len() as u64).sum()
+    }
+}
+
+#[derive(Default)]
+struct DiskState {
+    image: DiskImage,
+    /// The part of the capacity that other programs leave to this one, during a full disk fault.
+    quota_bytes: Option<u64>,
+    operations_until_crash: Option<u64>,
+    /// The image at the scheduled crash. The process runs on until the end of its step, but its
+    /// writes, messages and responses are discarded.
+    crash_image: Option<DiskImage>,
+    removed_files: Vec<(String, Vec<u8>)>,
+}
+
+impl DiskState {
+    fn get_available_bytes(&self) -> u64 {
+        self.quota_bytes.map_or(CAPACITY_BYTES, |quota_bytes| {
+            quota_bytes.saturating_sub(self.image.compute_used_bytes())
+        })
+    }
+}
+
+/// A host's disk, as one process sees it.
+#[derive(Clone, Default)]
+pub struct SimulatedDisk(Arc<Mutex<DiskState>>);
+
+impl SimulatedDisk {
+    pub fn lock_image(&self) -> MappedMutexGuard<'_, DiskImage> {
+        MutexGuard::map(self.0.lock(), |state| &mut state.image)
+    }
+
+    /// Returns the disk of the next process. It is unaffected by this process's destructors.
+    pub fn detach_process(&self) -> Self {
+        let state = &mut *self.0.lock();
+        let image = state.crash_image.replace(DiskImage::default());
+        let image = image.unwrap_or_else(|| state.image.clone());
+        let next = DiskState { image, quota_bytes: state.quota_bytes, ..DiskState::default() };
+        Self(Arc::new(Mutex::new(next)))
+    }
+
+    pub fn schedule_crash(&self, operation_count: Option<u64>) {
+        self.0.lock().operations_until_crash = operation_count;
+    }
+
+    pub fn has_crashed(&self) -> bool {
+        self.0.lock().crash_image.is_some()
+    }
+
+    /// `None` restores the whole capacity.
+    pub fn set_available_bytes(&self, available_bytes: Option<u64>) {
+        let state = &mut *self.0.lock();
+        state.quota_bytes = available_bytes.map(|bytes| bytes + state.image.compute_used_bytes());
+    }
+
+    /// Returns the path and the content of each durable file that was removed since the last call.
+    pub fn take_removed_files(&self) -> Vec<(String, Vec<u8>)> {
+        std::mem::take(&mut self.0.lock().removed_files)
+    }
+
+    /// Counts one modifying operation, which a scheduled crash precedes.
+    fn begin_operation(&self) -> MutexGuard<'_, DiskState> {
+        let mut state = self.0.lock();
+        if state.operations_until_crash == Some(0) && state.crash_image.is_none() {
+            state.crash_image = Some(state.image.clone());
+        }
+        state.operations_until_crash =
+            state.operations_until_crash.and_then(|count| count.checked_sub(1));
+        state
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>> {
+        let existing = self.lock_image().get_inode(path);
+        let inode = if mode == OpenMode::Read || mode == OpenMode::OpenOrCreate && existing.is_ok()
+        {
+            existing?
+        } else {
+            let image = &mut self.begin_operation().image;
+            let inode = image.files.last_key_value().map_or(0, |(inode, _)| inode + 1);
+            image.add_name(path, inode)?;
+            image.files.insert(inode, FileData::default());
+            inode
+        };
+        Ok(Arc::new(SimulatedFile { disk: self.clone(), inode }))
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.begin_operation().image.directories.extend(path.ancestors().map(convert_path));
+        Ok(())
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let (image, directory) = (self.lock_image(), convert_path(path));
+        image.check_directory(&directory)?;
+        let paths = image.names.keys().chain(&image.directories);
+        let children: BTreeSet<_> = paths.filter(|path| get_parent(path) == directory).collect();
+        Ok(children.into_iter().map(|path| path[directory.len() + 1..].to_owned()).collect())
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        let directory = convert_path(path);
+        let image = &mut self.begin_operation().image;
+        image.check_directory(&directory)?;
+        let is_in_directory =
+            |change: &mut NameChange| change.iter().any(|(path, _)| get_parent(path) == directory);
+        for change in image.unsynced_name_changes.extract_if(.., is_in_directory) {
+            apply_name_change(&mut image.durable_names, &change);
+        }
+        Ok(())
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        let image = &mut self.begin_operation().image;
+        let inode = Some(image.get_inode(source)?);
+        image.change_names(vec![(convert_path(source), None), (convert_path(destination), inode)]);
+        Ok(())
+    }
+
+    fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        let image = &mut self.begin_operation().image;
+        image.add_name(destination, image.get_inode(source)?)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        let state = &mut *self.begin_operation();
+        state.image.get_inode(path)?;
+        let path = convert_path(path);
+        if let Some(content) = state.image.get_durable_content(&path) {
+            state.removed_files.push((path.clone(), content.to_vec()));
+        }
+        state.image.change_names(vec![(path, None)]);
+        Ok(())
+    }
+
+    fn get_space(&self, _path: &Path) -> io::Result<DiskSpace> {
+        let available_bytes = self.0.lock().get_available_bytes();
+        Ok(DiskSpace { total_bytes: CAPACITY_BYTES, available_bytes })
+    }
+}
+
+struct SimulatedFile {
+    disk: SimulatedDisk,
+    inode: Inode,
+}
+
+impl SimulatedFile {
+    fn apply_change(&self, change: FileChange) -> io::Result<()> {
+        let mut state = self.disk.begin_operation();
+        let size = state.image.files[&self.inode].content.len();
+        let growth_bytes = change.get_resulting_size(size).saturating_sub(size) as u64;
+        if growth_bytes > 0 && growth_bytes > state.get_available_bytes() {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let file = state.image.files.entry(self.inode).or_default();
+        change.apply_to(&mut file.content);
+        file.unsynced_changes.push(change);
+        Ok(())
+    }
+}
+
+impl DiskFile for SimulatedFile {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.disk.lock_image().files[&self.inode].content.len() as u64)
+    }
+
+    fn set_size(&self, size_bytes: u64) -> io::Result<()> {
+        self.apply_change(FileChange::Resize(size_bytes as usize))
+    }
+
+    fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let image = self.disk.lock_image();
+        let range = offset as usize..offset as usize + buffer.len();
+        let bytes = image.files[&self.inode].content.get(range).ok_or(ErrorKind::UnexpectedEof)?;
+        buffer.copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn write_all_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.apply_change(FileChange::Write { offset: offset as usize, bytes: bytes.to_vec() })
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        let mut state = self.disk.begin_operation();
+        let file = state.image.files.entry(self.inode).or_default();
+        for change in file.unsynced_changes.drain(..) {
+            change.apply_to(&mut file.durable_content);
+        }
+        Ok(())
+    }
+
+    fn write_back_range(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn map_bytes(&self) -> io::Result<SharedBytes> {
+        Ok(Arc::new(self.disk.lock_image().files[&self.inode].content.clone()))
+    }
+}
+
+fn apply_name_change(names: &mut BTreeMap<String, Inode>, change: &NameChange) {
+    for (path, inode) in change {
+        match inode {
+            Some(inode) => names.insert(path.clone(), *inode),
+            None => names.remove(path),
+        };
+    }
+}
+
+fn convert_path(path: &Path) -> String {
+    path.to_string_lossy().into_owned()
+}
+
+fn get_parent(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(parent, _)| parent)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the distinct contents that a file of three sectors can have after a power loss.
+    fn collect_outcomes(syncs_file: bool, syncs_directory: bool) -> BTreeSet<Option<Vec<u8>>> {
+        let (directory, path) = (Path::new("/data"), Path::new("/data/file"));
+        let outcomes = (0..300).map(|seed| {
+            let disk = SimulatedDisk::default();
+            disk.create_directory(directory).unwrap();
+            let file = disk.open_file(path, OpenMode::CreateNew).unwrap();
+            file.write_all_at(0, &[1; 3 * SECTOR_BYTES]).unwrap();
+            if syncs_file {
+                file.sync_data().unwrap();
+            }
+            if syncs_directory {
+                disk.sync_directory(directory).unwrap();
+            }
+            disk.lock_image().lose_power(&SeededRandom::new(seed));
+            disk.read_file(path).ok()
+        });
+        outcomes.collect()
+    }
+
+    #[test]
+    fn power_loss_keeps_only_synced_state_for_certain() {
+        let complete = Some(vec![1; 3 * SECTOR_BYTES]);
+        assert_eq!(collect_outcomes(true, true), [complete.clone()].into());
+        assert_eq!(collect_outcomes(true, false), [None, complete].into());
+        assert_eq!(collect_outcomes(false, true).len(), 8, "every subset of the sectors");
+    }
+}

@@ -1,0 +1,184 @@
+//! A network that loses, delays, duplicates and reorders requests and responses.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use lockstep_runtime::{Lane, Network, NetworkError, Refusal, RequestHandler};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::{SeededRandom, SimulatedDisk};
+use crate::config::parse_host_index;
+
+/// The longest delay of a message, and of the error that reports its loss.
+const MAX_DELAY_MILLIS: u64 = 2500;
+
+type Responder = oneshot::Sender<Result<Bytes, NetworkError>>;
+
+/// The probabilities of the faults of one message.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkConditions {
+    pub loss: f64,
+    pub long_delay: f64,
+    pub duplication: f64,
+}
+
+enum Message {
+    /// A duplicate has no responder.
+    Request {
+        source: usize,
+        body: Bytes,
+        responder: Option<Responder>,
+    },
+    Response {
+        result: Result<Bytes, NetworkError>,
+        responder: Responder,
+    },
+}
+
+/// The messages in flight between all hosts.
+pub struct Router {
+    pub now: Duration,
+    pub conditions: LinkConditions,
+    /// Pairs of source and destination between which every message is lost.
+    pub blocked_links: BTreeSet<(usize, usize)>,
+    pub message_count: u64,
+    random: SeededRandom,
+    max_latency_millis: u64,
+    /// Keyed by destination, arrival time and send order.
+    messages: BTreeMap<(usize, Duration, u64), Message>,
+    hasher: DefaultHasher,
+}
+
+impl Router {
+    pub fn new(random: SeededRandom) -> Self {
+        Self {
+            now: Duration::ZERO,
+            conditions: LinkConditions::default(),
+            blocked_links: BTreeSet::new(),
+            message_count: 0,
+            max_latency_millis: random.choose_item(&[1, 6, 15]),
+            random,
+            messages: BTreeMap::new(),
+            hasher: DefaultHasher::new(),
+        }
+    }
+
+    pub fn get_fingerprint(&self) -> u64 {
+        self.hasher.finish()
+    }
+
+    /// Answers the requests that reach a host on which no process listens.
+    pub fn refuse_requests(&mut self, host_index: usize) {
+        while let Some(message) = self.take_arrived_message(host_index) {
+            if let Message::Request { source, responder: Some(responder), .. } = message {
+                let result = Err(NetworkError::ConnectionRefused);
+                self.send_message(host_index, source, Message::Response { result, responder });
+            }
+        }
+    }
+
+    fn send_message(&mut self, source: usize, destination: usize, message: Message) {
+        if let Message::Request { body, .. } | Message::Response { result: Ok(body), .. } = &message
+        {
+            (self.now, source, destination, body).hash(&mut self.hasher);
+        }
+        if !self.blocked_links.contains(&(source, destination))
+            && !self.random.sample_bool(self.conditions.loss)
+        {
+            let is_delayed = self.random.sample_bool(self.conditions.long_delay);
+            return self.enqueue_message(destination, is_delayed, message);
+        }
+        let (caller, responder) = match message {
+            Message::Request { responder: None, .. } => return,
+            Message::Request { responder: Some(responder), .. } => (source, responder),
+            Message::Response { responder, .. } => (destination, responder),
+        };
+        let result = Err(NetworkError::ConnectionLost("simulated message loss".into()));
+        self.enqueue_message(caller, true, Message::Response { result, responder });
+    }
+
+    fn enqueue_message(&mut self, destination: usize, is_delayed: bool, message: Message) {
+        let max_millis = if is_delayed { MAX_DELAY_MILLIS } else { self.max_latency_millis };
+        let arrival_time = self.now + self.random.sample_millis(0..max_millis + 1);
+        self.message_count += 1;
+        self.messages.insert((destination, arrival_time, self.message_count), message);
+    }
+
+    fn take_arrived_message(&mut self, destination: usize) -> Option<Message> {
+        let arrived = (destination, Duration::ZERO, 0)..=(destination, self.now, u64::MAX);
+        let key = *self.messages.range(arrived).next()?.0;
+        self.messages.remove(&key)
+    }
+}
+
+/// The network as one process sees it.
+pub struct HostNetwork {
+    pub host_index: usize,
+    pub router: Arc<Mutex<Router>>,
+    /// Tells whether the process has crashed.
+    pub disk: SimulatedDisk,
+    pub handler: Mutex<Option<Arc<dyn RequestHandler>>>,
+}
+
+impl HostNetwork {
+    /// Must run inside the host's tokio runtime.
+    pub fn deliver_messages(self: &Arc<Self>) {
+        let mut router = self.router.lock();
+        let Some(handler) = &*self.handler.lock() else {
+            return router.refuse_requests(self.host_index);
+        };
+        while let Some(message) = router.take_arrived_message(self.host_index) {
+            match message {
+                Message::Response { result, responder } => drop(responder.send(result)),
+                Message::Request { source, body, responder } => {
+                    let (network, handler) = (self.clone(), handler.clone());
+                    tokio::spawn(async move {
+                        let response = handler.handle_request(body.clone()).await;
+                        if let Some(responder) = responder {
+                            network.send_response(source, body, response, responder);
+                        }
+                    });
+                }
+            }
+        }
+    }
+
+    fn send_response(&self, caller: usize, request: Bytes, response: Bytes, responder: Responder) {
+        if self.disk.has_crashed() {
+            return;
+        }
+        let router = &mut *self.router.lock();
+        // A refusal promises the caller that no handler runs, so it is never duplicated.
+        if router.random.sample_bool(router.conditions.duplication)
+            && postcard::from_bytes::<Result<(), Refusal>>(&response) == Ok(Ok(()))
+        {
+            let duplicate = Message::Request { source: caller, body: request, responder: None };
+            let is_delayed = router.random.sample_bool(0.5);
+            router.enqueue_message(self.host_index, is_delayed, duplicate);
+        }
+        let message = Message::Response { result: Ok(response), responder };
+        router.send_message(self.host_index, caller, message);
+    }
+}
+
+#[async_trait]
+impl Network for HostNetwork {
+    async fn call(&self, address: &str, _lane: Lane, body: Bytes) -> Result<Bytes, NetworkError> {
+        let (responder, response) = oneshot::channel();
+        if !self.disk.has_crashed() {
+            let source = self.host_index;
+            let message = Message::Request { source, body, responder: Some(responder) };
+            self.router.lock().send_message(source, parse_host_index(address), message);
+        }
+        response.await.map_err(|_| NetworkError::ConnectionLost("the peer crashed".into()))?
+    }
+
+    fn set_handler(&self, handler: Arc<dyn RequestHandler>) {
+        *self.handler.lock() = Some(handler);
+    }
+}

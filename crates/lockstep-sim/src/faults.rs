@@ -1,0 +1,320 @@
+//! The fault model.
+//!
+//! Each seed enables a random subset of the faults. Faults that lose no synced data are unlimited:
+//! they may stop or isolate every node at once. Faults that lose synced data (*damage*) affect at
+//! most a minority of the voters until those have recovered, which is what the cluster tolerates.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_cluster::ClusterConfig;
+use lockstep_runtime::Random;
+use strum::VariantArray;
+
+use crate::config::{
+    INDEX_DIRECTORY, PAYLOAD_DIRECTORY, RAFT_DIRECTORY, TASK_DIRECTORY, create_peers,
+    format_host_name,
+};
+use crate::engine::compute_hash;
+use crate::environment::{DiskImage, LinkConditions, SeededRandom};
+use crate::host::{Host, NORMAL_JOB_MILLIS, Outage};
+use crate::simulation::Simulation;
+
+const MAX_HOST_COUNT: usize = 7;
+const MIN_VOTER_COUNT: usize = 3;
+/// Two clocks then differ by at most 8.3%. Leases allow for 10%.
+const MAX_CLOCK_DRIFT: f64 = 0.04;
+const DAY_MICROS: i64 = 86_400_000_000;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case", prefix = "fault: ")]
+enum Fault {
+    Crash,
+    CrashDuringDiskOperation,
+    CrashAllHosts,
+    GracefulRestart,
+    Pause,
+    Partition,
+    UnreliableNetwork,
+    SlowDisk,
+    FullDisk,
+    ClockError,
+    WipedDisk,
+    RolledBackDisk,
+    CorruptFile,
+    DivergentReplica,
+    AddMember,
+    RemoveMember,
+    TransferLeadership,
+}
+
+pub struct FaultInjector {
+    enabled_faults: Vec<Fault>,
+    max_interval_millis: u64,
+    next_fault_at: Duration,
+    /// The end time of each lasting fault, by kind and host index.
+    active_faults: BTreeMap<(Fault, usize), Duration>,
+    /// An earlier disk image of each host.
+    old_images: BTreeMap<usize, DiskImage>,
+}
+
+impl FaultInjector {
+    pub fn new(random: &SeededRandom) -> Self {
+        let probability = random.choose_item(&[0.2, 0.4, 0.8]);
+        let mut enabled_faults = Fault::VARIANTS.to_vec();
+        enabled_faults.retain(|_| random.sample_bool(probability));
+        enabled_faults.push(random.choose_item(&[Fault::Crash, Fault::Partition]));
+        Self {
+            enabled_faults,
+            max_interval_millis: random.choose_item(&[1000, 2500, 5000]),
+            next_fault_at: random.sample_millis(0..4000),
+            active_faults: BTreeMap::new(),
+            old_images: BTreeMap::new(),
+        }
+    }
+
+    pub fn inject_due_faults(&mut self, simulation: &mut Simulation) {
+        let (now, random) = (simulation.now, simulation.random.clone());
+        for ((fault, index), _) in self.active_faults.extract_if(.., |_, end| *end <= now) {
+            end_fault(simulation, fault, index);
+        }
+        if now < self.next_fault_at {
+            return;
+        }
+        self.next_fault_at = now + random.sample_millis(0..self.max_interval_millis);
+        self.update_damage_records(simulation);
+        let fault = random.choose_item(&self.enabled_faults);
+        let index = choose_target(simulation);
+        let duration = random.sample_millis(0..random.choose_item(&[300, 2500, 7000]));
+        if self.start_fault(simulation, fault, index, duration).is_some() {
+            tracing::info!(?fault, host = format_host_name(index), ?duration, "fault starts");
+            simulation.checker.lock().count_event(fault.into());
+            self.active_faults.insert((fault, index), now + duration);
+        }
+    }
+
+    pub fn heal_faults(&mut self, simulation: &mut Simulation) {
+        tracing::info!("all faults heal");
+        for (fault, index) in std::mem::take(&mut self.active_faults).into_keys() {
+            end_fault(simulation, fault, index);
+        }
+        for host in simulation.hosts.iter_mut().filter(|host| host.resume_at != Duration::MAX) {
+            host.disk.schedule_crash(None);
+            host.resume_at = simulation.now;
+        }
+    }
+
+    /// Returns `None` if the fault is impossible in the current state.
+    fn start_fault(
+        &self,
+        simulation: &mut Simulation,
+        fault: Fault,
+        index: usize,
+        duration: Duration,
+    ) -> Option<()> {
+        let (now, random) = (simulation.now, &simulation.random.clone());
+        let outage = Outage { loses_power: random.sample_bool(0.7), duration };
+        let host = &mut simulation.hosts[index];
+        match fault {
+            Fault::Crash => host.stop_process(now, outage, random),
+            Fault::CrashDuringDiskOperation => {
+                host.next_outage = outage;
+                host.disk.schedule_crash(Some(random.sample_range(0..150)));
+            }
+            Fault::CrashAllHosts => {
+                for host in simulation.hosts.iter_mut().filter(|host| !host.is_leaving) {
+                    let duration = random.sample_millis(0..1000);
+                    host.stop_process(now, Outage { duration, ..outage }, random);
+                }
+            }
+            Fault::GracefulRestart => {
+                host.next_outage = outage;
+                host.request_shutdown();
+            }
+            Fault::Pause => {
+                // Timers advance during SIGSTOP, but not while the machine is suspended.
+                host.process.as_mut()?.skipped_time =
+                    random.choose_item(&[duration, Duration::ZERO]);
+                host.resume_at = now + duration;
+            }
+            Fault::Partition => create_partition(simulation, index),
+            Fault::UnreliableNetwork => {
+                let [loss, long_delay, duplication] =
+                    [(); 3].map(|()| random.choose_item(&[0.0, 0.02, 0.2]));
+                simulation.router.lock().conditions =
+                    LinkConditions { loss, long_delay, duplication };
+            }
+            Fault::SlowDisk => {
+                *host.process.as_ref()?.executor.max_job_millis.lock() =
+                    random.choose_item(&[50, 300, 1000]);
+            }
+            Fault::FullDisk => {
+                host.disk.set_available_bytes(Some(random.choose_item(&[0, 2_000, 30_000])));
+            }
+            Fault::ClockError => host.clock.set_error(
+                random.choose_item(&[-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT]),
+                random.choose_item(&[-2 * DAY_MICROS, -5_000_000, 0, 5_000_000, 2 * DAY_MICROS]),
+            ),
+            Fault::WipedDisk
+            | Fault::RolledBackDisk
+            | Fault::CorruptFile
+            | Fault::DivergentReplica => {
+                self.damage_host(simulation, fault, index, outage)?;
+            }
+            Fault::AddMember => add_host(simulation)?,
+            Fault::RemoveMember => {
+                let voters = simulation.checker.lock().list_voter_hosts();
+                let is_remaining =
+                    |voter: &&usize| **voter != index && !simulation.hosts[**voter].is_leaving;
+                let is_allowed = voters.contains(&index)
+                    && voters.iter().filter(is_remaining).count() >= MIN_VOTER_COUNT;
+                is_allowed.then(|| simulation.hosts[index].is_leaving = true)?;
+            }
+            Fault::TransferLeadership => {
+                host.spawn_operation(|node| async move { node.transfer_leadership(None).await });
+            }
+        }
+        simulation.checker.lock().has_wall_clock_errors |= fault == Fault::ClockError;
+        Some(())
+    }
+
+    fn damage_host(
+        &self,
+        simulation: &mut Simulation,
+        fault: Fault,
+        index: usize,
+        outage: Outage,
+    ) -> Option<()> {
+        let is_damaged = |host: &&Host| host.index == index || host.damaged_at_index.is_some();
+        if simulation.hosts.iter().filter(is_damaged).count() > self.get_damage_limit(simulation) {
+            return None;
+        }
+        let Simulation { now, random, hosts, checker, .. } = simulation;
+        let host = &mut hosts[index];
+        match fault {
+            Fault::WipedDisk => {
+                host.stop_process(*now, outage, random);
+                *host.disk.lock_image() = DiskImage::default();
+                checker.lock().record_wipe(index);
+            }
+            Fault::RolledBackDisk => {
+                let image = self.old_images.get(&index)?.clone();
+                host.stop_process(*now, outage, random);
+                *host.disk.lock_image() = image;
+                checker.lock().record_rollback(index);
+                // A node that trusts its disk after this timeout exceeds the fault model (I12).
+                host.config.raft.vote_floor_timeout = Duration::from_secs(3600);
+            }
+            Fault::CorruptFile => {
+                let directories =
+                    [RAFT_DIRECTORY, TASK_DIRECTORY, PAYLOAD_DIRECTORY, INDEX_DIRECTORY];
+                let directory = random.choose_item(&directories);
+                let path = host.disk.lock_image().flip_bit(directory, random)?;
+                tracing::info!(path, "bit flipped");
+                // The databases are verified only at startup.
+                if directories[..2].contains(&directory) || random.sample_bool(0.5) {
+                    host.stop_process(*now, outage, random);
+                }
+            }
+            _ => {
+                let wrong_content = compute_hash(&random.generate_u64().to_le_bytes());
+                host.process.as_ref()?.engine.inject_divergence(wrong_content);
+                checker.lock().injected_contents.insert(wrong_content);
+            }
+        }
+        host.damaged_at_index = Some(checker.lock().get_committed_index());
+        host.was_damaged = true;
+        Some(())
+    }
+
+    /// Returns the largest minority of the smallest voter set that the cluster may reach.
+    fn get_damage_limit(&self, simulation: &Simulation) -> usize {
+        let mut voter_count = match simulation.checker.lock().list_voter_hosts().len() {
+            0 => simulation.hosts[0].config.peers.len(),
+            count => count,
+        };
+        if self.enabled_faults.contains(&Fault::RemoveMember) {
+            voter_count = voter_count.min(MIN_VOTER_COUNT);
+        }
+        (voter_count - 1) / 2
+    }
+
+    fn update_damage_records(&mut self, simulation: &mut Simulation) {
+        for host in &mut simulation.hosts {
+            if host.damaged_at_index.is_some() && simulation.checker.lock().has_recovered(host) {
+                tracing::info!(host = host.config.name, "host has recovered");
+                host.damaged_at_index = None;
+                host.config.raft = simulation.base_config.raft.clone();
+            }
+            if self.enabled_faults.contains(&Fault::RolledBackDisk)
+                && simulation.random.sample_bool(0.3)
+            {
+                let mut image = host.disk.lock_image().clone();
+                image.lose_power(&simulation.random);
+                self.old_images.insert(host.index, image);
+            }
+        }
+    }
+}
+
+fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {
+    let host = &simulation.hosts[index];
+    match (fault, &host.process) {
+        (Fault::Partition, _) => simulation.router.lock().blocked_links.clear(),
+        (Fault::UnreliableNetwork, _) => simulation.router.lock().conditions = Default::default(),
+        (Fault::SlowDisk, Some(process)) => {
+            *process.executor.max_job_millis.lock() = NORMAL_JOB_MILLIS;
+        }
+        (Fault::FullDisk, _) => host.disk.set_available_bytes(None),
+        _ => return,
+    }
+    tracing::info!(?fault, host = host.config.name, "fault ends");
+}
+
+/// Prefers the leader, whose failures exercise the most code.
+fn choose_target(simulation: &Simulation) -> usize {
+    let get_term = |host: &&Host| host.get_node()?.consensus().get_view().get_leading_term();
+    let leader = simulation.list_members().max_by_key(get_term);
+    let leader = leader.filter(|_| simulation.random.sample_bool(0.3));
+    leader.unwrap_or_else(|| simulation.choose_member()).index
+}
+
+/// Replaces the partition with a two-way, a one-way or a partial one.
+fn create_partition(simulation: &Simulation, target_index: usize) {
+    let (random, indexes) = (&simulation.random, 0..simulation.hosts.len());
+    let (side, other_side): (Vec<_>, Vec<_>) =
+        indexes.partition(|index| *index == target_index || random.sample_bool(0.2));
+    let (blocks_outgoing, blocks_incoming) =
+        random.choose_item(&[(true, true), (true, true), (true, false), (false, true)]);
+    let link_probability = random.choose_item(&[1.0, 1.0, 0.6]);
+    let links = &mut simulation.router.lock().blocked_links;
+    links.clear();
+    for &inner in &side {
+        for &outer in other_side.iter().filter(|_| random.sample_bool(link_probability)) {
+            links.extend(blocks_outgoing.then_some((inner, outer)));
+            links.extend(blocks_incoming.then_some((outer, inner)));
+        }
+    }
+    tracing::info!(?links, "links blocked");
+}
+
+fn add_host(simulation: &mut Simulation) -> Option<()> {
+    let index = Some(simulation.hosts.len()).filter(|index| *index < MAX_HOST_COUNT)?;
+    let config = ClusterConfig {
+        name: format_host_name(index),
+        peers: create_peers([index]),
+        is_voting: simulation.random.sample_bool(0.8),
+        ..simulation.base_config.clone()
+    };
+    // Growth requires `--join` on the founders (I10), from their next start on.
+    (!simulation.checker.lock().list_voter_hosts().is_empty()).then_some(())?;
+    simulation.hosts.push(Host::new(index, config, simulation.now));
+    simulation.hosts[index].clock.advance_time(simulation.now);
+    for host in &mut simulation.hosts {
+        let others = (0..=index).filter(|other| *other != host.index);
+        host.config.join_addresses = others.map(format_host_name).collect();
+    }
+    Some(())
+}

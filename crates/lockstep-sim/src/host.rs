@@ -1,0 +1,214 @@
+//! A simulated machine and the node process on it.
+//!
+//! Each process has its own single-threaded tokio runtime with a paused clock. A step runs it for
+//! [`STEP_DURATION`] of that clock. A pause omits steps, and a crash drops the runtime.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use lockstep_cluster::{ClusterConfig, Node};
+use lockstep_runtime::{Random, Runtime};
+use parking_lot::Mutex;
+
+use crate::engine::ModelEngine;
+use crate::environment::{
+    HostNetwork, Router, SeededRandom, SimulatedClock, SimulatedDisk, SimulatedExecutor,
+};
+
+pub const STEP_DURATION: Duration = Duration::from_millis(5);
+pub const NORMAL_JOB_MILLIS: u64 = 3;
+
+pub struct Host {
+    pub index: usize,
+    pub config: ClusterConfig,
+    pub clock: Arc<SimulatedClock>,
+    pub disk: SimulatedDisk,
+    pub process: Option<Process>,
+    /// Until this time a stopped process stays stopped, and a started one is paused.
+    pub resume_at: Duration,
+    /// What happens when the process next stops by itself or at a scheduled disk operation.
+    pub next_outage: Outage,
+    /// Whether the operator has asked to remove this member.
+    pub is_leaving: bool,
+    /// The newest committed log index when the host last lost data, until it has recovered.
+    pub damaged_at_index: Option<u64>,
+    /// Whether the host ever lost data. It then counts toward every durability majority.
+    pub was_damaged: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Outage {
+    pub loses_power: bool,
+    pub duration: Duration,
+}
+
+impl Default for Outage {
+    fn default() -> Self {
+        Self { loses_power: false, duration: Duration::from_millis(300) }
+    }
+}
+
+pub struct Process {
+    pub engine: Arc<ModelEngine>,
+    pub executor: Arc<SimulatedExecutor>,
+    /// Time that passed during a pause and that the next step adds to the tokio clock.
+    pub skipped_time: Duration,
+    network: Arc<HostNetwork>,
+    node: Arc<OnceLock<Arc<Node>>>,
+    has_exited: Arc<AtomicBool>,
+    tokio: tokio::runtime::Runtime,
+}
+
+impl Host {
+    pub fn new(index: usize, config: ClusterConfig, resume_at: Duration) -> Self {
+        Self {
+            index,
+            config,
+            clock: Arc::default(),
+            disk: SimulatedDisk::default(),
+            process: None,
+            resume_at,
+            next_outage: Outage::default(),
+            is_leaving: false,
+            damaged_at_index: None,
+            was_damaged: false,
+        }
+    }
+
+    pub fn get_node(&self) -> Option<&Arc<Node>> {
+        self.process.as_ref()?.node.get()
+    }
+
+    /// Runs `operation` inside the process, if its node has started.
+    pub fn spawn_operation<F>(&self, operation: impl FnOnce(Arc<Node>) -> F)
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        if let Some((process, node)) = self.process.as_ref().zip(self.get_node()) {
+            process.tokio.spawn(operation(node.clone()));
+        }
+    }
+
+    pub fn run_step(&mut self, now: Duration, router: &Arc<Mutex<Router>>, random: &SeededRandom) {
+        if now < self.resume_at {
+            if self.process.is_none() {
+                router.lock().refuse_requests(self.index);
+            }
+            return;
+        }
+        if self.process.is_none() {
+            self.process = Some(self.start_process(router, random));
+        }
+        let Some(process) = &mut self.process else { return };
+        let skipped_time = std::mem::take(&mut process.skipped_time);
+        process.tokio.block_on(async {
+            process.network.deliver_messages();
+            if !skipped_time.is_zero() {
+                tokio::time::advance(skipped_time).await;
+            }
+            tokio::time::sleep(STEP_DURATION).await;
+        });
+        if self.disk.has_crashed() || process.has_exited.load(Ordering::Relaxed) {
+            self.stop_process(now, self.next_outage, random);
+        }
+    }
+
+    pub fn stop_process(&mut self, now: Duration, outage: Outage, random: &SeededRandom) {
+        tracing::info!(host = self.config.name, ?outage, "process stops");
+        self.disk = self.disk.detach_process();
+        self.drop_process();
+        if outage.loses_power {
+            self.disk.lock_image().lose_power(random);
+            self.clock.reset_boot_time();
+        }
+        self.resume_at = now + outage.duration;
+        self.next_outage = Outage::default();
+    }
+
+    /// Sends the equivalent of SIGTERM.
+    pub fn request_shutdown(&self) {
+        let Some(process) = &self.process else { return };
+        let has_exited = process.has_exited.clone();
+        self.spawn_operation(|node| async move {
+            node.begin_shutdown().await;
+            node.shut_down().await;
+            has_exited.store(true, Ordering::Relaxed);
+        });
+    }
+
+    fn start_process(&self, router: &Arc<Mutex<Router>>, random: &SeededRandom) -> Process {
+        tracing::info!("process starts");
+        let tokio = build_tokio_runtime(random.generate_u64());
+        let process = Process {
+            engine: Arc::new(ModelEngine::new(self.disk.clone())),
+            executor: Arc::new(SimulatedExecutor {
+                runtime: tokio.handle().clone(),
+                random: random.clone(),
+                max_job_millis: Mutex::new(NORMAL_JOB_MILLIS),
+            }),
+            skipped_time: Duration::ZERO,
+            network: Arc::new(HostNetwork {
+                host_index: self.index,
+                router: router.clone(),
+                disk: self.disk.clone(),
+                handler: Mutex::default(),
+            }),
+            node: Arc::default(),
+            has_exited: Arc::default(),
+            tokio,
+        };
+        let runtime = Runtime {
+            clock: self.clock.clone(),
+            random: Arc::new(random.clone()),
+            disk: Arc::new(self.disk.clone()),
+            network: process.network.clone(),
+            executor: process.executor.clone(),
+        };
+        let start = Node::start(self.config.clone(), runtime, process.engine.clone());
+        let (node, has_exited) = (process.node.clone(), process.has_exited.clone());
+        process.tokio.spawn(async move {
+            match start.await {
+                Ok(started) => drop(node.set(started)),
+                Err(error) => {
+                    tracing::warn!(%error, "the node did not start");
+                    has_exited.store(true, Ordering::Relaxed);
+                }
+            }
+        });
+        process
+    }
+
+    /// Breaks the node's reference cycles, so that thousands of runs fit in memory.
+    fn drop_process(&mut self) {
+        let Some(process) = self.process.take() else { return };
+        let handle = process.tokio.handle().clone();
+        let _context = handle.enter();
+        let handler = process.network.handler.lock().take();
+        drop(process);
+        if let Some(handler) = handler {
+            handler.close();
+        }
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.drop_process();
+    }
+}
+
+#[cfg(tokio_unstable)]
+fn build_tokio_runtime(seed: u64) -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()))
+        .build()
+        .expect("a runtime without I/O needs no system resources")
+}
+
+#[cfg(not(tokio_unstable))]
+fn build_tokio_runtime(_seed: u64) -> tokio::runtime::Runtime {
+    panic!("RUSTFLAGS overrides .cargo/config.toml: add `--cfg tokio_unstable` to it")
+}

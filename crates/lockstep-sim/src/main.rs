@@ -1,0 +1,47 @@
+//! Runs a range of simulator seeds in parallel, or one seed with its log.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::process::ExitCode;
+
+use clap::Parser;
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use tracing_subscriber::fmt::format::Writer;
+
+/// Simulates a Lockstep cluster under faults. RAYON_NUM_THREADS limits the parallelism.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Prints the log with this filter, such as `info,openraft=off`.
+    #[arg(long)]
+    log: Option<String>,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, log } = Arguments::parse();
+    if let Some(filter) = log {
+        let timer: fn(&mut Writer<'_>) -> fmt::Result =
+            |writer| writer.write_str(&lockstep_sim::format_position());
+        tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer).with_ansi(false).init();
+    }
+    let summaries: Vec<_> = (seed..seed.saturating_add(count))
+        .par_bridge()
+        .filter_map(|seed| {
+            lockstep_sim::run_seed(seed).inspect_err(|error| println!("seed {seed}: {error}")).ok()
+        })
+        .collect();
+    let mut totals = BTreeMap::<_, u64>::new();
+    for (name, value) in summaries.iter().flat_map(|summary| &summary.counters) {
+        *totals.entry(name).or_default() += value;
+    }
+    for (name, total) in totals {
+        println!("{total:>12} {name}");
+    }
+    println!("{} of {count} seeds passed", summaries.len());
+    if summaries.len() as u64 == count { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

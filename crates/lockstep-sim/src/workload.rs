@@ -1,0 +1,201 @@
+//! Clients and the operator. They call a node's public API from inside its process, as the HTTP
+//! layer does. Searches are not sampled: the checker evaluates one on every node at every step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use lockstep_cluster::TaskRequest;
+use lockstep_tasks::{TaskFilter, TaskOperation};
+use lockstep_types::{ApiError, DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
+
+use crate::checker::{PAYLOAD_MARKER, Write};
+use crate::engine::{INVALID_INDEX, PANICKING_INDEX};
+use crate::environment::SeededRandom;
+use crate::host::{Host, Outage, STEP_DURATION};
+use crate::simulation::Simulation;
+
+const VALID_INDEX: &str = "parts";
+const BODY_CHUNK_BYTES: usize = 1500;
+
+pub struct Workload {
+    operations_per_second: f64,
+    /// Whether some tasks panic the engine and the operator uses `FailTask`.
+    uses_fail_task: bool,
+}
+
+impl Workload {
+    pub fn new(random: &SeededRandom) -> Self {
+        Self {
+            operations_per_second: random.choose_item(&[2.0, 6.0, 15.0]),
+            uses_fail_task: random.sample_bool(0.15),
+        }
+    }
+
+    pub fn start_due_operations(&self, simulation: &Simulation) {
+        let random = &simulation.random;
+        if !random.sample_bool(self.operations_per_second * STEP_DURATION.as_secs_f64()) {
+            return;
+        }
+        let host = &simulation.hosts[random.sample_index(simulation.hosts.len())];
+        if host.get_node().is_none() {
+            return;
+        }
+        match random.sample_range(0..100) {
+            0..8 => start_task_read(simulation, host),
+            8..16 => start_min_task_read(simulation, host),
+            16..28 => {
+                let write_id = simulation.checker.lock().writes.choose_keyed_write(random);
+                write_id.inspect(|write_id| start_attempt(simulation, host, *write_id));
+            }
+            28..32 if self.uses_fail_task => {
+                let uid = simulation.checker.lock().get_task_count().saturating_sub(1);
+                host.spawn_operation(|node| async move { node.fail_task(uid).await });
+            }
+            _ => start_write(simulation, host, self.generate_operation(simulation)),
+        }
+    }
+
+    pub fn start_probe_write(&self, simulation: &Simulation) {
+        start_write(simulation, simulation.choose_member(), create_document_write(VALID_INDEX));
+    }
+
+    /// Does what the runbook asks of an operator.
+    pub fn run_operator(&self, simulation: &mut Simulation) {
+        let (now, random) = (simulation.now, simulation.random.clone());
+        let uids = simulation.checker.lock().list_unfinished_tasks(PANICKING_INDEX);
+        for uid in uids.into_iter().filter(|_| random.sample_bool(0.3)) {
+            let host = simulation.choose_member();
+            host.spawn_operation(|node| async move { node.fail_task(uid).await });
+        }
+        for index in 0..simulation.hosts.len() {
+            let host = &mut simulation.hosts[index];
+            let has_outdated_flags = host
+                .get_node()
+                .is_some_and(|node| node.config().join_addresses != host.config.join_addresses);
+            if has_outdated_flags && random.sample_bool(0.1) {
+                host.request_shutdown();
+            }
+            if host.is_leaving && simulation.checker.lock().is_member(index) {
+                let name = host.config.name.clone();
+                let host = simulation.choose_member();
+                host.spawn_operation(|node| async move { node.remove_member(&name).await });
+            } else if host.is_leaving && host.resume_at != Duration::MAX && random.sample_bool(0.2)
+            {
+                host.stop_process(now, Outage::default(), &random);
+                host.resume_at = Duration::MAX;
+            }
+        }
+    }
+
+    fn generate_operation(&self, simulation: &Simulation) -> TaskOperation {
+        let task_count = simulation.checker.lock().get_task_count();
+        let create_filter = |uids: std::ops::Range<u64>| {
+            Box::new(TaskFilter { uids: Some(uids.collect()), ..TaskFilter::default() })
+        };
+        match simulation.random.sample_range(0..100) {
+            0..3 => TaskOperation::CancelTasks(create_filter(task_count..task_count + 10)),
+            3..6 => {
+                TaskOperation::DeleteTasks(create_filter(task_count.saturating_sub(10)..task_count))
+            }
+            6..12 => TaskOperation::Index(IndexOperation::DeleteAllDocuments {
+                index_uid: VALID_INDEX.into(),
+            }),
+            12..17 => create_document_write(INVALID_INDEX),
+            17..19 if self.uses_fail_task => create_document_write(PANICKING_INDEX),
+            _ => create_document_write(VALID_INDEX),
+        }
+    }
+}
+
+fn create_document_write(index_uid: &str) -> TaskOperation {
+    TaskOperation::Index(IndexOperation::WriteDocuments {
+        index_uid: index_uid.into(),
+        method: WriteMethod::Replace,
+        format: DocumentFormat::Json,
+        primary_key: None,
+        skip_creation: false,
+        allow_index_creation: true,
+    })
+}
+
+fn start_write(simulation: &Simulation, host: &Host, operation: TaskOperation) {
+    let random = &simulation.random;
+    let write_id = simulation.checker.lock().writes.add_write(|write_id| {
+        let has_body =
+            matches!(operation, TaskOperation::Index(IndexOperation::WriteDocuments { .. }));
+        let repeat_count = 1 + random.sample_index(random.choose_item(&[3, 3, 3, 30, 200, 1200]));
+        let body = format!("{PAYLOAD_MARKER}{write_id}").repeat(repeat_count);
+        let request = TaskRequest {
+            operation,
+            custom_metadata: Some(write_id.to_string()),
+            idempotency_key: random.sample_bool(0.5).then(|| format!("key-{write_id}")),
+        };
+        Write::new(request, has_body.then(|| body.into()))
+    });
+    start_attempt(simulation, host, write_id);
+}
+
+fn start_attempt(simulation: &Simulation, host: &Host, write_id: usize) {
+    let (random, checker) = (&simulation.random, Arc::clone(&simulation.checker));
+    let (request, body) = checker.lock().writes.begin_attempt(write_id);
+    let body = body.map(|body| create_body_stream(&body, random));
+    // Some clients disconnect, which drops the request's future.
+    let timeout =
+        random.sample_millis(if random.sample_bool(0.05) { 0..100 } else { 60_000..60_001 });
+    let disk = host.disk.clone();
+    host.spawn_operation(|node| async move {
+        let result = tokio::time::timeout(timeout, node.submit_task(request, body, || None)).await;
+        if let Ok(result) = result
+            && !disk.has_crashed()
+        {
+            tracing::debug!(write_id, ?result, "write returns");
+            checker.lock().record_response(write_id, result);
+        }
+    });
+}
+
+/// Sends `body` in chunks with delays between them, and sometimes fails at the end.
+fn create_body_stream(
+    body: &Bytes,
+    random: &SeededRandom,
+) -> BoxStream<'static, Result<Bytes, ApiError>> {
+    let mut chunks: Vec<_> =
+        body.chunks(BODY_CHUNK_BYTES).map(|chunk| Ok(body.slice_ref(chunk))).collect();
+    if random.sample_bool(0.03) {
+        chunks.push(Err(ApiError::new(ErrorCode::MalformedPayload, "simulated syntax error")));
+    }
+    let delay = Duration::from_millis(random.choose_item(&[0, 0, 10, 100]));
+    let chunks = futures::stream::iter(chunks).then(move |chunk| async move {
+        tokio::time::sleep(delay).await;
+        chunk
+    });
+    chunks.boxed()
+}
+
+fn start_task_read(simulation: &Simulation, host: &Host) {
+    let committed_index = simulation.checker.lock().get_committed_index();
+    host.spawn_operation(|node| async move {
+        if node.pass_read_barrier().await {
+            let applied_index = node.consensus().get_applied().index;
+            assert!(
+                applied_index >= committed_index,
+                "I5: a read barrier passed at log index {applied_index}, before {committed_index}"
+            );
+        }
+    });
+}
+
+fn start_min_task_read(simulation: &Simulation, host: &Host) {
+    let Some(process) = &host.process else { return };
+    let engine = process.engine.clone();
+    let uid = simulation.checker.lock().get_task_count().saturating_sub(1);
+    host.spawn_operation(|node| async move {
+        if node.replica().wait_for_task(uid, Duration::from_secs(1)).await.is_ok() {
+            let task_count = engine.get_max_published_task_count();
+            assert!(task_count > uid, "P3: the wait for task {uid} ended after {task_count} tasks");
+        }
+    });
+}

@@ -1,0 +1,41 @@
+//! Fixed simulator seeds, and exhaustive models of the protocols that Lockstep adds to Raft.
+
+mod models;
+
+use lockstep_sim::{RunSummary, run_seed};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+fn run_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<RunSummary> {
+    let results = Vec::from_iter(seeds).into_par_iter().map(|seed| {
+        run_seed(seed).unwrap_or_else(|error| {
+            panic!("{error}\nreproduce: cargo run -p lockstep-sim -- --seed {seed} --log info")
+        })
+    });
+    results.collect()
+}
+
+#[test]
+fn fixed_seeds_pass_and_exercise_recovery() {
+    let summaries = run_seeds(0..40);
+    for counter in
+        ["index snapshots installed", "orphan files deleted", "writes of unknown outcome"]
+    {
+        assert!(
+            summaries.iter().any(|summary| summary.counters.contains_key(counter)),
+            "{counter}"
+        );
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    run_seeds(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
+}
+
+#[test]
+fn seed_reproduces_every_message() {
+    let summaries = run_seeds(100..106);
+    assert_eq!(summaries, run_seeds(100..106));
+    assert_ne!(summaries[0].fingerprint, summaries[1].fingerprint);
+}
