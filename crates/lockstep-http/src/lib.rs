@@ -7,6 +7,7 @@ mod admission;
 mod auth;
 mod body;
 pub mod config;
+mod console;
 mod dispatch;
 mod metrics;
 mod openapi;

@@ -1,5 +1,6 @@
 //! The `lockstep` command.
 
+mod client;
 mod data_directory;
 mod dev;
 mod logging;
@@ -22,6 +23,11 @@ enum Command {
     Serve(Box<serve::ServeOptions>),
     /// Run a cluster on this machine, with a sample catalog
     Dev(dev::DevOptions),
+    /// Inspect and administer a cluster
+    #[command(subcommand)]
+    Cluster(client::cluster::ClusterCommand),
+    /// Upload a JSON, NDJSON or CSV file to an index
+    Import(client::import::ImportOptions),
 }
 
 /// Gives every `--some-flag` the environment variable `LOCKSTEP_SOME_FLAG`.
@@ -38,6 +44,8 @@ fn main() -> ExitCode {
     let result = match Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()) {
         Command::Serve(options) => serve::run_node(*options),
         Command::Dev(options) => dev::run_cluster(options),
+        Command::Cluster(command) => client::cluster::run_cluster_command(command),
+        Command::Import(options) => client::import::import_file(options),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

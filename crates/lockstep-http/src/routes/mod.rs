@@ -251,6 +251,10 @@ fn add_cluster_routes(table: &mut RouteTable) {
         .with_summary("Check that the node can answer searches, even stale or forwarded ones");
     table.add("GET /health/fresh", None, call!(cluster::check_freshness))
         .with_summary("Check that the node holds a usable read lease");
+    table.add("GET /", None, call!(crate::console::get_console_file))
+        .with_summary("Get the web console");
+    table.add("GET /console/{file}", None, call!(crate::console::get_console_file))
+        .with_summary("Get a script or style sheet of the web console");
     table.add("GET /openapi.json", None, call!(openapi::get_openapi_document))
         .with_summary("Get this document");
     table.add("GET /version", Version, call!(cluster::get_version))

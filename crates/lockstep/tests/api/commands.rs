@@ -96,7 +96,13 @@ async fn serves_https_with_a_master_key_from_a_file() -> Result<()> {
     roots.add(identity.cert.der().clone())?;
     #[allow(deprecated, reason = "selects the only provider that is compiled in")]
     let connector = TlsConnector::from(Arc::new(
-        ClientConfig::builder().with_root_certificates(roots).with_no_client_auth(),
+        ClientConfig::builder_with_provider(
+            tokio_rustls::rustls::crypto::ring::default_provider().into(),
+        )
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth(),
     ));
     for (key, expected_status_line) in [(MASTER_KEY, "HTTP/1.1 200"), ("wrong", "HTTP/1.1 403")] {
         let stream = wait_until("the node listens", async || {

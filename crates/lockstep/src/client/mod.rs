@@ -1,0 +1,98 @@
+//! Commands that call a running cluster over HTTP.
+
+pub mod cluster;
+pub mod import;
+mod status;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use serde_json::Value;
+
+use crate::secret::MasterKeyOptions;
+
+#[derive(clap::Args)]
+pub struct ConnectionOptions {
+    /// Node URLs, separated by commas. The next is tried when one is unreachable.
+    #[arg(long = "url", value_delimiter = ',', default_value = "http://127.0.0.1:7700")]
+    urls: Vec<reqwest::Url>,
+    #[command(flatten)]
+    master_key: MasterKeyOptions,
+}
+
+/// An error response of the cluster.
+#[derive(Debug, thiserror::Error)]
+#[error("{message} ({status})")]
+pub struct ResponseError {
+    pub status: StatusCode,
+    message: String,
+}
+
+pub struct Client {
+    http: reqwest::Client,
+    urls: Vec<reqwest::Url>,
+    key: Option<String>,
+}
+
+impl Client {
+    pub fn new(options: ConnectionOptions) -> Result<Self> {
+        let key = options.master_key.load_key()?;
+        let http = reqwest::Client::builder().connect_timeout(Duration::from_secs(3)).build()?;
+        Ok(Self { http, urls: options.urls, key })
+    }
+
+    /// Successive values of `attempt` select successive nodes.
+    pub fn build_request(&self, attempt: usize, method: Method, path: &str) -> RequestBuilder {
+        let base_url = self.urls[attempt % self.urls.len()].as_str().trim_end_matches('/');
+        let request = self.http.request(method, format!("{base_url}{path}"));
+        match &self.key {
+            Some(key) => request.bearer_auth(key),
+            None => request,
+        }
+    }
+
+    /// Fails with a [`ResponseError`] unless the status is a success.
+    pub async fn send_request(request: RequestBuilder) -> Result<Response> {
+        let response = request.send().await?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = response.text().await?;
+        let message = serde_json::from_str::<Value>(&body)
+            .ok()
+            .and_then(|error| error["message"].as_str().map(Into::into));
+        Err(ResponseError { status, message: message.unwrap_or(body) }.into())
+    }
+
+    /// Calls the first node that accepts a connection. An empty response becomes `null`.
+    pub async fn call_route(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<Value> {
+        let mut attempt = 0;
+        let response = loop {
+            let mut request = self.build_request(attempt, method.clone(), path);
+            if let Some(body) = &body {
+                request = request.json(body);
+            }
+            attempt += 1;
+            match Self::send_request(request).await {
+                Err(error)
+                    if attempt < self.urls.len()
+                        && error.downcast_ref().is_some_and(reqwest::Error::is_connect) => {}
+                result => break result?,
+            }
+        };
+        if response.status() == StatusCode::NO_CONTENT {
+            return Ok(Value::Null);
+        }
+        response
+            .json()
+            .await
+            .with_context(|| format!("the response to {method} {path} is not JSON"))
+    }
+}

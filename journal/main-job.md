@@ -1,0 +1,31 @@
+# The main job and its benchmark
+
+## Problem
+
+The figure that matters is correct searches per second per core at p99 <= 20 ms with the update
+stream running. The starting figures were closed loop on one node with 8 cores: Meilisearch 1.60.1
+never met the limit with updates (155 without), OpenSearch 3.5 reached 310, and an engine prototype
+took 205 µs a search without HTTP.
+
+## Checking every answer
+
+- **A second search engine in the driver** would be exact, but slower than the server and too large
+  at 60 million documents. Exact ranking is left to the property tests on small indexes.
+- **Regenerating each hit (chosen).** A document is a pure function of seed, index, id and revision,
+  and the model stores only acknowledged updates. Every hit is compared field by field with the
+  model at the answer's `lastAppliedTaskUid`. That cannot see documents that should have been
+  returned, so each query names a source part that must appear in a short result, and a sample of
+  answers is audited against a scan of the whole index.
+- An answer can reflect a task before the driver has its acknowledgement, so a failed check is
+  repeated after the run with the complete model.
+- Several drivers would need each other's task uids. Giving each a disjoint set of indexes needs no
+  coordination.
+
+## Workload choices
+
+- A plain Zipf law over parts gives the first part 5% of all searches. Grouping ranks by 16 keeps the
+  skew, and 83% of the first 100,000 searches are distinct. Documents average 398 bytes.
+- A 20 s capacity step contains a 300 MB task, 15 times the reference density, because the window
+  must contain a bulk task, a merge and a checkpoint.
+- Timers fire on 1 ms ticks and latency runs from the scheduled time, so every figure includes about
+  1 ms of the driver's own delay.
