@@ -8,3 +8,6 @@ mod federation;
 mod formatting;
 mod harness;
 mod parameters;
+mod text_cases;
+mod text_model;
+mod text_properties;

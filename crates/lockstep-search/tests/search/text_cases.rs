@@ -1,0 +1,176 @@
+//! Matching and scoring of the text that catalogs contain. The expectations are model-labelled.
+
+use serde_json::{Value, json};
+
+use crate::harness::TestEngine;
+
+/// Document `n` has the `n`th value as its `text`.
+fn index_texts(settings: Value, texts: &[&str]) -> TestEngine {
+    let documents = texts.iter().enumerate().map(|(id, text)| json!({"id": id, "text": text}));
+    let engine = TestEngine::with_index(settings, documents.collect());
+    engine.update_settings(crate::client::INDEX_UID, &json!({"searchableAttributes": ["text"]}));
+    engine
+}
+
+fn index_part_numbers(values: &[&str]) -> TestEngine {
+    index_texts(
+        json!({"partNumberAttributes": ["text"], "typoTolerance": {"disableOnNumbers": true}}),
+        values,
+    )
+}
+
+fn assert_hits(engine: &TestEngine, cases: &[(&str, &[u64])]) {
+    for (query, expected) in cases {
+        assert_eq!(engine.search_ids(json!({"q": query})), *expected, "{query}");
+    }
+}
+
+#[test]
+fn part_numbers_match_with_any_separators() {
+    let engine = index_part_numbers(&["KLT.0412-31", "KLT.0412-30", "KLT.0519-30"]);
+    for query in [
+        "KLT.0412-30",
+        "klt 0412 30",
+        "0412-30",
+        "KLT041230",
+        "K-LT/04 12, 3.0",
+        "klt41230",
+        "041230",
+    ] {
+        assert_eq!(
+            engine.search_ids(json!({"q": query, "matchingStrategy": "all"})),
+            [1],
+            "{query}"
+        );
+        assert_eq!(engine.search_ids(json!({"q": query}))[0], 1, "{query}");
+    }
+}
+
+#[test]
+fn part_numbers_match_from_letter_and_digit_boundaries() {
+    let engine = index_part_numbers(&["284D7000", "284F6130"]);
+    assert_hits(
+        &engine,
+        &[("F6130", &[1]), ("F61", &[1]), ("f-613", &[1]), ("7000", &[0]), ("84F", &[])],
+    );
+}
+
+#[test]
+fn part_numbers_match_with_or_without_leading_zeros() {
+    let engine = index_part_numbers(&["008888888", "004627745", "5550"]);
+    assert_hits(
+        &engine,
+        &[("4627745", &[1]), ("46277", &[1]), ("04627745", &[1]), ("005550", &[2])],
+    );
+}
+
+#[test]
+fn exact_spelling_of_a_part_number_ranks_first() {
+    let spellings = ["AB1234X", "AB-1234", "AB1234", "A-B12-34", "AB 01234", "AB12.34"];
+    let engine = index_part_numbers(&spellings);
+    for (id, query) in (0..).zip(spellings).skip(1) {
+        let ids = engine.search_ids(json!({"q": query}));
+        assert_eq!((ids[0], ids[spellings.len() - 1]), (id, 0), "{query}");
+    }
+}
+
+#[test]
+fn part_number_matches_are_highlighted() {
+    let engine = index_part_numbers(&["KLT.0412-30", "284F6130"]);
+    for (query, expected) in [("klt04123", "<em>KLT.0412-3</em>0"), ("f61", "284<em>F61</em>30")] {
+        let response =
+            engine.run_search(json!({"q": query, "attributesToHighlight": ["text"]})).unwrap();
+        assert_eq!(response["hits"][0]["_formatted"]["text"], expected);
+    }
+}
+
+#[test]
+fn typo_settings_limit_matches() {
+    let texts = ["W71248", "W71258", "gasket"];
+    assert_hits(
+        &index_texts(json!({}), &texts),
+        &[("W71258", &[1, 0]), ("gaskit", &[2]), ("gsak", &[])],
+    );
+    let index_with_tolerance = |tolerance| index_texts(json!({"typoTolerance": tolerance}), &texts);
+    assert_hits(
+        &index_with_tolerance(json!({"disableOnNumbers": true})),
+        &[("W71258", &[1]), ("gaskit", &[2])],
+    );
+    assert_hits(
+        &index_with_tolerance(json!({"disableOnWords": ["Gaskit"]})),
+        &[("gaskit", &[]), ("gaskot", &[2])],
+    );
+    assert_hits(&index_with_tolerance(json!({"enabled": false})), &[("gaskit", &[])]);
+    assert_hits(
+        &index_with_tolerance(json!({"minWordSizeForTypos": {"oneTypo": 4}})),
+        &[("gsak", &[2])],
+    );
+}
+
+#[test]
+fn inch_marks_do_not_start_phrases() {
+    let engine =
+        index_texts(json!({}), &["3/8\" drive torque wrench", "1/4\" drive torque wrench"]);
+    assert_hits(
+        &engine,
+        &[("1/4\" drive wrench", &[1]), ("1/4\" torq", &[1]), ("\"drive wrench", &[])],
+    );
+}
+
+#[test]
+fn stop_words_keep_their_positions() {
+    let engine = index_texts(json!({"stopWords": ["of"]}), &["set pads", "Set Of pads", "offset"]);
+    assert_hits(
+        &engine,
+        &[("\"set of pads\"", &[1]), ("\"set pads\"", &[0]), ("of", &[2]), ("of ", &[0, 1, 2])],
+    );
+}
+
+#[test]
+fn prefix_search_can_be_disabled() {
+    let engine = index_texts(json!({"prefixSearch": "disabled"}), &["pads", "pad"]);
+    assert_hits(&engine, &[("pad", &[1]), ("pa", &[]), ("-pad", &[0])]);
+}
+
+#[test]
+fn score_threshold_limits_hits_total_and_facets() {
+    let engine = index_texts(
+        json!({"filterableAttributes": ["id"]}),
+        &["brake hose", "brake pad set", "brake pad", "barke pad"],
+    );
+    let response = engine
+        .run_search(
+            json!({"q": "brake pad", "showRankingScore": true, "showRankingScoreDetails": true}),
+        )
+        .unwrap();
+    let scores: Vec<f64> =
+        (0..4).map(|rank| response["hits"][rank]["_rankingScore"].as_f64().unwrap()).collect();
+    assert!(scores[0] == 1.0 && scores.is_sorted_by(|left, right| left > right), "{scores:?}");
+    let details = &response["hits"][3]["_rankingScoreDetails"];
+    assert_eq!(
+        details["words"],
+        json!({"order": 0, "matchingWords": 1, "maxMatchingWords": 2, "score": 0.5})
+    );
+
+    let response = engine.run_search(json!({"q": "brake pad", "rankingScoreThreshold": scores[1], "limit": 1, "facets": ["id"]})).unwrap();
+    assert_eq!(response["estimatedTotalHits"], 2);
+    assert_eq!(response["facetDistribution"]["id"], json!({"1": 1, "2": 1}));
+}
+
+#[test]
+fn a_query_over_the_work_budget_is_degraded_but_filtered() {
+    let engine =
+        index_texts(json!({"searchCutoffMs": 0, "filterableAttributes": ["id"]}), &["pad", "pad"]);
+    let search = |negation_count| {
+        engine
+            .run_search(
+                json!({"q": format!("pad{}", " -x".repeat(negation_count)), "filter": "id = 1"}),
+            )
+            .unwrap()
+    };
+    assert_eq!(search(32)["degraded"], Value::Null);
+    assert_eq!(
+        (&search(33)["degraded"], &search(33)["estimatedTotalHits"]),
+        (&json!(true), &json!(1))
+    );
+}
