@@ -56,8 +56,16 @@ pub struct Process {
     pub skipped_time: Duration,
     network: Arc<HostNetwork>,
     node: Arc<OnceLock<Arc<Node>>>,
+    has_stopped_serving: Arc<AtomicBool>,
     has_exited: Arc<AtomicBool>,
     tokio: tokio::runtime::Runtime,
+}
+
+impl Process {
+    /// `false` once a graceful shutdown has drained the clients.
+    pub fn is_serving(&self) -> bool {
+        !self.has_stopped_serving.load(Ordering::Relaxed)
+    }
 }
 
 impl Host {
@@ -130,8 +138,10 @@ impl Host {
     pub fn request_shutdown(&self) {
         let Some(process) = &self.process else { return };
         let has_exited = process.has_exited.clone();
+        let has_stopped_serving = process.has_stopped_serving.clone();
         self.spawn_operation(|node| async move {
             node.begin_shutdown().await;
+            has_stopped_serving.store(true, Ordering::Relaxed);
             node.shut_down().await;
             has_exited.store(true, Ordering::Relaxed);
         });
@@ -139,6 +149,8 @@ impl Host {
 
     fn start_process(&self, router: &Arc<Mutex<Router>>, random: &SeededRandom) -> Process {
         tracing::info!("process starts");
+        // Destructors run in no fixed order, so they must not draw from the run's generator.
+        let random = SeededRandom::new(random.generate_u64());
         let tokio = build_tokio_runtime(random.generate_u64());
         let process = Process {
             engine: Arc::new(ModelEngine::new(self.disk.clone())),
@@ -148,13 +160,9 @@ impl Host {
                 max_job_millis: Mutex::new(NORMAL_JOB_MILLIS),
             }),
             skipped_time: Duration::ZERO,
-            network: Arc::new(HostNetwork {
-                host_index: self.index,
-                router: router.clone(),
-                disk: self.disk.clone(),
-                handler: Mutex::default(),
-            }),
+            network: Arc::new(HostNetwork::new(self.index, router.clone(), self.disk.clone())),
             node: Arc::default(),
+            has_stopped_serving: Arc::default(),
             has_exited: Arc::default(),
             tokio,
         };
@@ -184,11 +192,8 @@ impl Host {
         let Some(process) = self.process.take() else { return };
         let handle = process.tokio.handle().clone();
         let _context = handle.enter();
-        let handler = process.network.handler.lock().take();
+        process.network.close();
         drop(process);
-        if let Some(handler) = handler {
-            handler.close();
-        }
     }
 }
 

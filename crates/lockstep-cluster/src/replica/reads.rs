@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::freshness::add_drift_margin;
 use super::progress::{count_batches, count_tasks};
 use super::{Freshness, Replica};
 
@@ -60,7 +61,7 @@ impl Replica {
             self.consensus.read_state(|state| Some(state.get_task(task_uid)?.enqueued_at));
         let wall_time = self.runtime.clock.get_wall_time_micros();
         let age = Duration::from_micros(wall_time.saturating_sub(enqueued_at.unwrap_or(0)));
-        age.max(self.get_time() - self.started_at)
+        age.max(add_drift_margin(self.get_time() - self.started_at))
     }
 
     /// Whether the node holds a usable read lease (`/health/fresh`).

@@ -86,7 +86,10 @@ impl Checker {
             });
         }
         self.check_deletions(host, node);
-        self.check_search(node, &process.engine, &mut observation.read);
+        if process.is_serving() {
+            observation.read.running_step_count += u64::from(host.resume_at <= self.now);
+            self.check_search(node, &process.engine, &mut observation.read);
+        }
         if process.engine.take_installation_flag() {
             self.count_event("index snapshots installed");
         }

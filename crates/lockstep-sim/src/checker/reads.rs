@@ -15,6 +15,9 @@ use crate::host::STEP_DURATION;
 pub struct ReadObservation {
     version: Arc<Version>,
     started_at: Option<Duration>,
+    pub running_step_count: u64,
+    /// The step at which the node had applied a digest that contradicts its version.
+    contradiction_step: Option<u64>,
 }
 
 impl Checker {
@@ -46,7 +49,7 @@ impl Checker {
         }
         // The expected records of finished tasks are final, so one check of them is enough.
         if !Arc::ptr_eq(&version, &observation.version)
-            && self.check_records(node, &version, freshness.stale)
+            && self.check_records(node, &version, freshness.stale, observation)
             && task_count <= finished_count
         {
             observation.version = version;
@@ -55,13 +58,20 @@ impl Checker {
 
     /// Returns whether every record is the expected one. An injected divergence, or a task that an
     /// operator has failed since, may be visible until the node can know about it.
-    fn check_records(&self, node: &Node, version: &Version, is_stale: bool) -> bool {
+    fn check_records(
+        &self,
+        node: &Node,
+        version: &Version,
+        is_stale: bool,
+        observation: &mut ReadObservation,
+    ) -> bool {
         let tasks = &self.history.tasks;
         assert!(version.records.len() <= tasks.len(), "I3: a search shows an uncommitted task");
         let mut records = version.records.iter().zip(tasks).enumerate();
         let Some((uid, (record, task))) =
             records.find(|(_, (record, task))| **record != task.get_record())
         else {
+            observation.contradiction_step = None;
             return true;
         };
         let is_injected = record.content.is_some_and(|hash| self.injected_contents.contains(&hash));
@@ -71,8 +81,15 @@ impl Checker {
             assert!(is_allowed, "P5: a fresh search shows task {uid}, which finished as failed");
         }
         let finished = node.read_state(|state| state.last_finished_position());
+        let (step, is_known) = (
+            observation.running_step_count,
+            finished.is_some_and(|last| last.task_uid >= uid as u64),
+        );
+        observation.contradiction_step =
+            is_known.then(|| observation.contradiction_step.unwrap_or(step));
+        // A step can end between applying the entry and running the task that compares digests.
         assert!(
-            finished.is_none_or(|position| position.task_uid < uid as u64),
+            observation.contradiction_step.is_none_or(|first_step| first_step == step),
             "I15: a replica answers although it disagrees with the logged digest of task {uid}"
         );
         false

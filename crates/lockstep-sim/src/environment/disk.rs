@@ -107,6 +107,8 @@ impl DiskImage {
                 *byte ^= mask;
             }
         }
+        // An unsynced write of this byte must not undo the flip.
+        file.unsynced_changes.push(FileChange::Write { offset, bytes: vec![file.content[offset]] });
         Some(path)
     }
 

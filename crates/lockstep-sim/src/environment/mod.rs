@@ -17,7 +17,7 @@ use rand::{RngExt, SeedableRng};
 
 const WALL_TIME_ORIGIN_MICROS: u64 = 1_800_000_000_000_000;
 
-/// The one source of randomness of a run.
+/// A generator that its clones share.
 #[derive(Clone)]
 pub struct SeededRandom(Arc<Mutex<Xoshiro256PlusPlus>>);
 

@@ -118,14 +118,36 @@ impl Router {
 
 /// The network as one process sees it.
 pub struct HostNetwork {
-    pub host_index: usize,
-    pub router: Arc<Mutex<Router>>,
+    host_index: usize,
+    router: Arc<Mutex<Router>>,
     /// Tells whether the process has crashed.
-    pub disk: SimulatedDisk,
-    pub handler: Mutex<Option<Arc<dyn RequestHandler>>>,
+    disk: SimulatedDisk,
+    handler: Mutex<Option<Arc<dyn RequestHandler>>>,
+    /// The responders of running handlers. They are not kept in the handlers' tasks, which tokio
+    /// drops in an order that depends on process-wide task ids.
+    responders: Mutex<BTreeMap<u64, Responder>>,
 }
 
 impl HostNetwork {
+    pub fn new(host_index: usize, router: Arc<Mutex<Router>>, disk: SimulatedDisk) -> Self {
+        Self { host_index, router, disk, handler: Mutex::default(), responders: Mutex::default() }
+    }
+
+    /// Fails the calls that the process was handling, and drops its services.
+    pub fn close(&self) {
+        self.responders.lock().clear();
+        if let Some(handler) = self.handler.lock().take() {
+            handler.close();
+        }
+    }
+
+    fn store_responder(&self, responder: Responder) -> u64 {
+        let mut responders = self.responders.lock();
+        let key = responders.last_key_value().map_or(0, |(key, _)| key + 1);
+        responders.insert(key, responder);
+        key
+    }
+
     /// Must run inside the host's tokio runtime.
     pub fn deliver_messages(self: &Arc<Self>) {
         let mut router = self.router.lock();
@@ -137,8 +159,10 @@ impl HostNetwork {
                 Message::Response { result, responder } => drop(responder.send(result)),
                 Message::Request { source, body, responder } => {
                     let (network, handler) = (self.clone(), handler.clone());
+                    let key = responder.map(|responder| self.store_responder(responder));
                     tokio::spawn(async move {
                         let response = handler.handle_request(body.clone()).await;
+                        let responder = key.and_then(|key| network.responders.lock().remove(&key));
                         if let Some(responder) = responder {
                             network.send_response(source, body, response, responder);
                         }
