@@ -7,10 +7,15 @@ use std::path::PathBuf;
 
 use lockstep_types::IndexFile;
 
-use super::files::{compute_file_id, parse_file_name, remove_file_if_present};
+use super::files::{
+    finish_file_id, hash_file, parse_file_name, remove_file_if_present, write_back_range,
+};
 use super::{FileStore, create_corruption_error};
 
 const DOWNLOAD_EXTENSION: &str = "download";
+
+/// A download reaches the disk in steps of this size, and not all at once when it completes.
+const WRITE_BACK_BYTES: u64 = 4 << 20;
 
 impl FileStore {
     fn get_download_path(&self, id: IndexFile) -> PathBuf {
@@ -31,6 +36,7 @@ impl FileStore {
             if let Some(hash) = parse_file_name(&path, DOWNLOAD_EXTENSION)
                 && retained.iter().all(|id| id.hash != hash)
             {
+                self.download_hashers.lock().remove(&hash);
                 remove_file_if_present(&path)?;
             }
         }
@@ -58,14 +64,22 @@ impl FileStore {
                 format!("cannot append {offset}..{end} to {stored_bytes} bytes of {id:?}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        if let Err(error) = file.write_all(bytes) {
+        let hasher = self.download_hashers.lock().remove(&id.hash);
+        let hasher = hasher.filter(|hasher| hasher.count() == offset);
+        let mut hasher = hasher.map_or_else(|| hash_file(&path, |_| {}), Ok)?;
+        hasher.update(bytes);
+        let completed_steps = offset - offset % WRITE_BACK_BYTES..end - end % WRITE_BACK_BYTES;
+        if let Err(error) =
+            file.write_all(bytes).and_then(|()| write_back_range(&file, completed_steps))
+        {
             file.set_len(offset)?;
             return Err(error);
         }
         if end < id.size_bytes {
+            self.download_hashers.lock().insert(id.hash, hasher);
             return Ok(());
         }
-        let result = if compute_file_id(&path, |_| {})? == id {
+        let result = if finish_file_id(&hasher) == id {
             self.register_file(id, &path).and_then(|file| self.sync_file(&file))
         } else {
             Err(create_corruption_error(format!(

@@ -30,6 +30,8 @@ pub(crate) struct FileStore {
     pub directory: PathBuf,
     /// Every complete file. `None` marks one from an earlier process that is not yet verified.
     files: Mutex<BTreeMap<Digest, Option<Arc<StoredFile>>>>,
+    /// The hash state of each download, so that its last append does not read the whole file.
+    pub(super) download_hashers: Mutex<BTreeMap<Digest, blake3::Hasher>>,
 }
 
 impl FileStore {
@@ -45,7 +47,11 @@ impl FileStore {
                 fs::remove_file(path)?;
             }
         }
-        Ok(Self { directory: directory.to_owned(), files: Mutex::new(files) })
+        Ok(Self {
+            directory: directory.to_owned(),
+            files: Mutex::new(files),
+            download_hashers: Mutex::default(),
+        })
     }
 
     pub fn get_path(&self, hash: Digest) -> PathBuf {
@@ -100,8 +106,8 @@ impl FileStore {
     /// Compares a file with its hash, and calls `on_read` with the size of each read. A missing or
     /// different file is a corruption error, and is removed from the store.
     pub fn verify_file(&self, id: IndexFile, on_read: impl FnMut(usize)) -> io::Result<()> {
-        let problem = match compute_file_id(&self.get_path(id.hash), on_read) {
-            Ok(actual) if actual == id => return Ok(()),
+        let problem = match hash_file(&self.get_path(id.hash), on_read) {
+            Ok(actual) if finish_file_id(&actual) == id => return Ok(()),
             Ok(_) => "does not match its checksum",
             Err(error) if error.kind() == io::ErrorKind::NotFound => "is missing",
             Err(error) if error.raw_os_error() == Some(libc::EIO) => "cannot be read",
@@ -199,21 +205,18 @@ impl FileWriter<'_> {
     }
 }
 
-fn finish_file_id(hasher: &blake3::Hasher) -> IndexFile {
+pub(super) fn finish_file_id(hasher: &blake3::Hasher) -> IndexFile {
     IndexFile { hash: Digest(hasher.finalize().into()), size_bytes: hasher.count() }
 }
 
-pub(super) fn compute_file_id(
-    path: &Path,
-    mut on_read: impl FnMut(usize),
-) -> io::Result<IndexFile> {
+pub(super) fn hash_file(path: &Path, mut on_read: impl FnMut(usize)) -> io::Result<blake3::Hasher> {
     let mut file = File::open(path)?;
     let mut hasher = blake3::Hasher::new();
     let mut buffer = vec![0; IO_BUFFER_BYTES];
     loop {
         let length = file.read(&mut buffer)?;
         if length == 0 {
-            return Ok(finish_file_id(&hasher));
+            return Ok(hasher);
         }
         hasher.update(&buffer[..length]);
         on_read(length);
@@ -244,7 +247,7 @@ fn populate_page_tables(map: &memmap2::Mmap) {
 /// Writes dirty pages in short steps. One fsync of a large file would fill the device queue, and
 /// the fsyncs of the Raft log would wait behind it.
 #[cfg(target_os = "linux")]
-fn write_back_range(file: &File, range: std::ops::Range<u64>) -> io::Result<()> {
+pub(super) fn write_back_range(file: &File, range: std::ops::Range<u64>) -> io::Result<()> {
     use std::os::fd::AsRawFd;
 
     const STEP_BYTES: usize = 1 << 20;
@@ -262,6 +265,6 @@ fn write_back_range(file: &File, range: std::ops::Range<u64>) -> io::Result<()> 
 }
 
 #[cfg(not(target_os = "linux"))]
-fn write_back_range(_file: &File, _range: std::ops::Range<u64>) -> io::Result<()> {
+pub(super) fn write_back_range(_file: &File, _range: std::ops::Range<u64>) -> io::Result<()> {
     Ok(())
 }

@@ -2,4 +2,8 @@
 
 mod equivalence;
 mod harness;
+mod ingestion;
 mod model;
+mod operations;
+mod recovery;
+mod settings;

@@ -1,0 +1,78 @@
+//! Parsing, validation and merging of settings.
+
+use lockstep_index::{Settings, SettingsPatch};
+use lockstep_types::ApiError;
+use serde_json::{Value, json};
+
+fn apply_patch(settings: &Settings, patch: Value) -> Result<Settings, ApiError> {
+    SettingsPatch::parse(patch.to_string().as_bytes())?.apply_to(settings)
+}
+
+#[test]
+fn nested_settings_merge_and_null_resets() {
+    let first = json!({
+        "typoTolerance": { "enabled": false, "minWordSizeForTypos": { "oneTypo": 2, "twoTypos": 12 } },
+        "faceting": { "sortFacetValuesBy": { "brand": "count" } },
+        "synonyms": { "rotor": ["disc"] },
+        "searchableAttributes": ["name", "sku", "name"],
+        "displayedAttributes": ["name", "*"],
+    });
+    let second = json!({
+        "typoTolerance": { "enabled": null, "minWordSizeForTypos": { "oneTypo": 10 } },
+        "synonyms": { "tyre": ["tire"] },
+    });
+    let settings = apply_patch(&apply_patch(&Settings::default(), first).unwrap(), second).unwrap();
+    let json = settings.to_json();
+    assert_eq!(json["typoTolerance"]["enabled"], true);
+    assert_eq!(
+        json["typoTolerance"]["minWordSizeForTypos"],
+        json!({ "oneTypo": 10, "twoTypos": 12 })
+    );
+    assert_eq!(json["faceting"]["sortFacetValuesBy"], json!({ "*": "alpha", "brand": "count" }));
+    assert_eq!(json["synonyms"], json!({ "tyre": ["tire"] }));
+    assert_eq!(json["searchableAttributes"], json!(["name", "sku"]));
+    assert_eq!(json["displayedAttributes"], json!(["*"]));
+    assert_eq!(json.get("partNumberAttributes"), None);
+
+    assert_eq!(apply_patch(&Settings::default(), json).unwrap(), settings);
+    assert_eq!(SettingsPatch::reset_all().apply_to(&settings).unwrap(), Settings::default());
+    assert!(
+        apply_patch(
+            &settings,
+            json!({ "typoTolerance": { "minWordSizeForTypos": { "twoTypos": 9 } } })
+        )
+        .is_err()
+    );
+}
+
+#[test]
+fn invalid_and_unsupported_settings_are_refused() {
+    for (patch, expected_code) in [
+        (json!([]), "bad_request"),
+        (json!({ "stopwords": [] }), "bad_request"),
+        (json!({ "stopWords": "the" }), "invalid_settings_stop_words"),
+        (json!({ "rankingRules": ["price"] }), "invalid_settings_ranking_rules"),
+        (
+            json!({ "rankingRules": ["attribute", "wordPosition"] }),
+            "invalid_settings_ranking_rules",
+        ),
+        (json!({ "typoTolerance": { "enable": true } }), "invalid_settings_typo_tolerance"),
+        (json!({ "typoTolerance": [false] }), "invalid_settings_typo_tolerance"),
+        (json!({ "pagination": { "maxTotalHits": 0 } }), "invalid_settings_pagination"),
+        (
+            json!({ "filterableAttributes": [{ "features": {} }] }),
+            "invalid_settings_filterable_attributes",
+        ),
+        (json!({ "sortableAttributes": ["_geo"] }), "feature_not_supported"),
+        (
+            json!({ "embedders": { "default": { "source": "userProvided" } } }),
+            "feature_not_supported",
+        ),
+    ] {
+        assert_eq!(
+            SettingsPatch::from_json(patch.clone()).unwrap_err().code.as_str(),
+            expected_code,
+            "{patch}"
+        );
+    }
+}
