@@ -1,4 +1,4 @@
-//! Times read requests in process on one thread, from request bytes to response bytes.
+//! Measures the CPU time of read requests on one thread, from request bytes to response bytes.
 //!
 //! `cargo run --release -p lockstep-search --example time_searches -- --data-dir DIR`
 
@@ -7,7 +7,7 @@ mod harness;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::Duration;
 
 use clap::Parser;
 use harness::TestEngine;
@@ -68,6 +68,7 @@ fn load_catalog(engine: &TestEngine, catalog: &Catalog, update_count: u64) {
             }
         }
     }
+    engine.engine.run_pending_merges(|| {}).unwrap();
     engine.engine.commit_checkpoint(&engine.engine.create_checkpoint().unwrap().unwrap()).unwrap();
 }
 
@@ -143,6 +144,10 @@ fn execute_request(
     }
 }
 
+fn get_thread_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
 fn main() {
     let options = Options::parse();
     let catalog = &options.catalog;
@@ -182,9 +187,9 @@ fn main() {
     let mut samples: Vec<_> = (requests.iter())
         .map(|(kind, body)| {
             output.clear();
-            let start_time = Instant::now();
+            let start_time = get_thread_cpu_time();
             execute_request(&version, &uid, kind, body.as_bytes(), &mut output).unwrap();
-            (start_time.elapsed(), *kind, body)
+            (get_thread_cpu_time() - start_time, *kind, body)
         })
         .collect();
     let samples = &mut samples[warmup_count..];
