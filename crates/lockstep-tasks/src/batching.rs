@@ -92,11 +92,13 @@ impl TaskState {
         self.header.next_unbatched_task_uid = last_task_uid + 1;
         let started_at = self.advance_timestamp(timestamp);
         for task_uid in first_task_uid..=last_task_uid {
-            let task = self.tasks.get_mut(&task_uid).expect("unfinished tasks are never deleted");
-            task.batch_uid = Some(uid);
-            task.status = TaskStatus::Processing;
-            task.started_at = Some(started_at);
+            self.tasks.update(task_uid, |task| {
+                task.batch_uid = Some(uid);
+                task.status = TaskStatus::Processing;
+                task.started_at = Some(started_at);
+            });
         }
+        self.batch_first_task_uids.insert(first_task_uid);
         self.batches.insert(
             uid,
             Batch { uid, first_task_uid, last_task_uid, started_at, finished_at: None },
@@ -156,25 +158,26 @@ impl TaskState {
         let finished_at = Some(self.advance_timestamp(timestamp));
         for (task_uid, outcome) in (first_task_uid..).zip(outcomes) {
             // A batch that disaster recovery has reopened may have deleted tasks.
-            let Some(task) = self.tasks.get_mut(&task_uid) else { continue };
-            if let Some(patch) = &outcome.details_json {
-                task.merge_details(patch);
-            }
-            let error = if self.replay_tasks[&task_uid].is_failed_by_operator {
-                Some(ApiError::new(
-                    ErrorCode::TaskFailedByOperator,
-                    format!("An operator failed task {task_uid}."),
-                ))
-            } else {
-                outcome.error
-            };
-            task.status = match (&error, task.canceled_by) {
-                (Some(_), _) => TaskStatus::Failed,
-                (None, Some(_)) => TaskStatus::Canceled,
-                (None, None) => TaskStatus::Succeeded,
-            };
-            task.error = error.map(Box::new);
-            task.finished_at = finished_at;
+            self.tasks.update(task_uid, |task| {
+                if let Some(patch) = &outcome.details_json {
+                    task.merge_details(patch);
+                }
+                let error = if self.replay_tasks[&task_uid].is_failed_by_operator {
+                    Some(ApiError::new(
+                        ErrorCode::TaskFailedByOperator,
+                        format!("An operator failed task {task_uid}."),
+                    ))
+                } else {
+                    outcome.error
+                };
+                task.status = match (&error, task.canceled_by) {
+                    (Some(_), _) => TaskStatus::Failed,
+                    (None, Some(_)) => TaskStatus::Canceled,
+                    (None, None) => TaskStatus::Succeeded,
+                };
+                task.error = error.map(Box::new);
+                task.finished_at = finished_at;
+            });
         }
         if let Some(batch) = self.batches.get_mut(&uid) {
             batch.finished_at = finished_at;

@@ -146,10 +146,10 @@ impl TaskState {
     /// Removes a task from the history, and its batch with the last task. Replay records stay (I8).
     pub(crate) fn delete_task(&mut self, uid: TaskUid) {
         if let Some(batch_uid) = self.tasks.remove(&uid).and_then(|task| task.batch_uid)
-            && self
-                .get_batch(batch_uid)
-                .is_some_and(|batch| self.get_batch_tasks(batch).next().is_none())
+            && let Some(batch) = self.batches.get(&batch_uid)
+            && self.get_batch_tasks(batch).next().is_none()
         {
+            self.batch_first_task_uids.remove(batch.first_task_uid);
             self.batches.remove(&batch_uid);
         }
     }

@@ -15,6 +15,7 @@ mod registration;
 mod retention;
 mod state;
 mod table;
+mod task_table;
 
 pub use api_keys::{ApiKey, ApiKeyChange};
 pub use batching::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};

@@ -1,8 +1,10 @@
 //! Filtered, paginated task and batch listings.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::iter::successors;
 
 use lockstep_types::{BatchUid, TaskUid, TimestampMicros};
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Task, TaskState, TaskStatus, TaskType};
@@ -48,7 +50,6 @@ pub fn matches_index_pattern(pattern: &str, index_uid: &str) -> bool {
 
 impl TaskFilter {
     pub fn matches(&self, task: &Task) -> bool {
-        let index_uid = task.index_uid.as_deref();
         matches_set(&self.statuses, Some(task.status))
             && matches_set(&self.types, Some(task.task_type))
             && matches_set(&self.uids, Some(task.uid))
@@ -57,10 +58,11 @@ impl TaskFilter {
             && self.enqueued_at.contains(Some(task.enqueued_at))
             && self.started_at.contains(task.started_at)
             && self.finished_at.contains(task.finished_at)
-            && self
-                .index_uids
-                .as_ref()
-                .is_none_or(|uids| index_uid.is_some_and(|uid| uids.contains(uid)))
+            && self.matches_index(task.index_uid.as_deref())
+    }
+
+    pub(crate) fn matches_index(&self, index_uid: Option<&str>) -> bool {
+        self.index_uids.as_ref().is_none_or(|uids| index_uid.is_some_and(|uid| uids.contains(uid)))
             && self.authorized_index_patterns.as_ref().is_none_or(|patterns| {
                 index_uid.is_some_and(|uid| {
                     patterns.iter().any(|pattern| matches_index_pattern(pattern, uid))
@@ -86,59 +88,85 @@ pub struct Page<T> {
     pub next: Option<u64>,
 }
 
-type Rows<'a, T> = Box<dyn DoubleEndedIterator<Item = (&'a u64, &'a T)> + 'a>;
-
-/// Iterates over the rows in `first..=last`, restricted to `uids` when given.
-fn select_rows<'a, T>(
-    rows: &'a BTreeMap<u64, T>,
-    uids: Option<&'a BTreeSet<u64>>,
-    first: u64,
-    last: u64,
-) -> Rows<'a, T> {
-    match uids {
-        Some(uids) => Box::new(uids.range(first..=last).filter_map(|uid| rows.get_key_value(uid))),
-        None => Box::new(rows.range(first..=last)),
-    }
+fn build_page<'a, T: Clone + 'a>(
+    mut rows: impl Iterator<Item = &'a T>,
+    total: u64,
+    limit: usize,
+    get_uid: fn(&T) -> u64,
+) -> Page<T> {
+    let results = rows.by_ref().take(limit).cloned().collect();
+    Page { results, total, next: rows.next().map(get_uid) }
 }
 
-fn build_page<T: Clone>(
-    rows: &BTreeMap<u64, T>,
-    uids: Option<&BTreeSet<u64>>,
-    filter: &TaskFilter,
-    request: PageRequest,
-    matches: impl Fn(&T) -> bool,
-) -> Page<T> {
-    let total = if *filter == TaskFilter::default() {
-        rows.len()
-    } else {
-        select_rows(rows, uids, 0, u64::MAX).filter(|(_, row)| matches(row)).count()
-    };
-    let ordered: Rows<T> = if request.reverse {
-        select_rows(rows, uids, request.from.unwrap_or(0), u64::MAX)
-    } else {
-        Box::new(select_rows(rows, uids, 0, request.from.unwrap_or(u64::MAX)).rev())
-    };
-    let mut matching = ordered.filter(|(_, row)| matches(row)).take(total);
-    let results = matching.by_ref().take(request.limit).map(|(_, row)| row.clone()).collect();
-    Page { results, total: total as u64, next: matching.next().map(|(uid, _)| *uid) }
+/// Returns the nearest of `uids` at or above `uid` if `is_ascending`, or else at or below it.
+fn find_nearest_uid(uids: &RoaringTreemap, uid: TaskUid, is_ascending: bool) -> Option<TaskUid> {
+    if uids.contains(uid) {
+        return Some(uid);
+    }
+    uids.select(uids.rank(uid).checked_sub(u64::from(!is_ascending))?)
 }
 
 impl TaskState {
     pub fn list_tasks(&self, filter: &TaskFilter, request: PageRequest) -> Page<Task> {
-        build_page(&self.tasks, filter.uids.as_ref(), filter, request, |task| filter.matches(task))
+        let PageRequest { from, limit, reverse } = request;
+        let uids = self.find_task_uids(filter);
+        let find_task = |uid| Some(&self.tasks[&find_nearest_uid(&uids, uid, reverse)?]);
+        let first_task = find_task(from.unwrap_or(if reverse { 0 } else { u64::MAX }));
+        let tasks = successors(first_task, |task| {
+            find_task(if reverse { task.uid + 1 } else { task.uid.checked_sub(1)? })
+        });
+        build_page(tasks, uids.len(), limit, |task| task.uid)
     }
 
     /// Lists the batches that contain a matching task.
     pub fn list_batches(&self, filter: &TaskFilter, request: PageRequest) -> Page<Batch> {
-        build_page(&self.batches, filter.batch_uids.as_ref(), filter, request, |batch| {
-            self.get_batch_tasks(batch).any(|task| filter.matches(task))
-        })
+        let PageRequest { from, limit, reverse } = request;
+        let mut task_uids = self.find_task_uids(filter);
+        task_uids.remove_range(self.header.next_unbatched_task_uid..);
+        let find_batch = |task_uid| {
+            self.get_batch(self.tasks[&find_nearest_uid(&task_uids, task_uid, reverse)?].batch_uid?)
+        };
+        let first_task_uid = if reverse {
+            self.batches.range(from.unwrap_or(0)..).next().map(|(_, batch)| batch.first_task_uid)
+        } else {
+            self.batches
+                .range(..=from.unwrap_or(u64::MAX))
+                .next_back()
+                .map(|(_, batch)| batch.last_task_uid)
+        };
+        let batches = successors(first_task_uid.and_then(find_batch), |batch| {
+            find_batch(if reverse {
+                batch.last_task_uid + 1
+            } else {
+                batch.first_task_uid.checked_sub(1)?
+            })
+        });
+        let total = if *filter == TaskFilter::default() {
+            self.batches.len() as u64
+        } else {
+            self.count_batches(&task_uids)
+        };
+        build_page(batches, total, limit, |batch| batch.uid)
     }
 
-    pub(crate) fn find_task_uids(&self, filter: &TaskFilter) -> Vec<TaskUid> {
-        select_rows(&self.tasks, filter.uids.as_ref(), 0, u64::MAX)
-            .filter(|(_, task)| filter.matches(task))
-            .map(|(uid, _)| *uid)
-            .collect()
+    /// Counts the batches that contain one of `task_uids`, which are all batched.
+    fn count_batches(&self, task_uids: &RoaringTreemap) -> u64 {
+        let mut first_uids = self.batch_first_task_uids.iter().peekable();
+        let enters_new_batch = |task_uid: &TaskUid| {
+            std::iter::from_fn(|| first_uids.next_if(|first_uid| first_uid <= task_uid)).count() > 0
+        };
+        task_uids.iter().filter(enters_new_batch).count() as u64
+    }
+
+    pub(crate) fn find_task_uids(&self, filter: &TaskFilter) -> RoaringTreemap {
+        let mut uids = self.tasks.find_uids(filter);
+        if let Some(batch_uids) = &filter.batch_uids {
+            let mut batched_uids = RoaringTreemap::new();
+            for batch in batch_uids.iter().filter_map(|uid| self.get_batch(*uid)) {
+                batched_uids.insert_range(batch.first_task_uid..=batch.last_task_uid);
+            }
+            uids &= batched_uids;
+        }
+        uids
     }
 }

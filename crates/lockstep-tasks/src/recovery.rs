@@ -68,9 +68,9 @@ impl TaskState {
         let batch = self.replay_batches.get_mut(&uid).expect("the batch has a retained task");
         batch.digest = None;
         for task_uid in batch.first_task_uid..=batch.last_task_uid {
-            if let Some(task) = self.tasks.get_mut(&task_uid) {
+            self.tasks.update(task_uid, |task| {
                 (task.status, task.error, task.finished_at) = (TaskStatus::Processing, None, None);
-            }
+            });
         }
         if let Some(batch) = self.batches.get_mut(&uid) {
             batch.finished_at = None;

@@ -55,7 +55,7 @@ impl TaskState {
         if let Some(patch) = details_patch {
             task.merge_details(&patch);
         }
-        self.tasks.insert(uid, task);
+        self.tasks.insert(task);
         if let Some(payload) = record.payload {
             self.retain_payload(payload);
         }
@@ -78,15 +78,14 @@ impl TaskState {
         let matched_uids = self.find_task_uids(filter);
         let mut canceled_count = 0;
         for uid in &matched_uids {
-            if *uid >= self.header.next_unbatched_task_uid
+            if uid >= self.header.next_unbatched_task_uid
                 && self
                     .replay_tasks
-                    .get_mut(uid)
+                    .get_mut(&uid)
                     .and_then(|replay| replay.operation.take())
                     .is_some()
-                && let Some(task) = self.tasks.get_mut(uid)
             {
-                task.canceled_by = Some(canceled_by);
+                self.tasks.update(uid, |task| task.canceled_by = Some(canceled_by));
                 canceled_count += 1;
             }
         }
@@ -95,7 +94,7 @@ impl TaskState {
 
     /// Deletes the matching finished tasks. Returns a details patch.
     fn delete_tasks(&mut self, filter: &TaskFilter) -> String {
-        let mut uids = self.find_task_uids(filter);
+        let mut uids = Vec::from_iter(self.find_task_uids(filter));
         let matched_count = uids.len();
         uids.retain(|uid| self.tasks[uid].status.is_finished());
         for uid in &uids {

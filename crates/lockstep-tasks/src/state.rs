@@ -7,13 +7,15 @@ use lockstep_types::{
     AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, TaskUid, TimestampMicros,
 };
 use rangemap::RangeInclusiveSet;
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::idempotency::IdempotencyTable;
 use crate::table::{Table, encode_value};
+use crate::task_table::TaskTable;
 use crate::{
     ApiKey, Batch, Command, DecodeError, LogPosition, RecordChange, ReplayBatch, ReplayTask, Reply,
-    Retention, Task,
+    Retention,
 };
 
 // The first byte of a record key names its table.
@@ -51,8 +53,10 @@ pub(crate) struct Header {
 #[derive(Clone, Debug, Default)]
 pub struct TaskState {
     pub(crate) header: Header,
-    pub(crate) tasks: Table<TaskUid, Task>,
+    pub(crate) tasks: TaskTable,
     pub(crate) batches: Table<BatchUid, Batch>,
+    /// Derived from `batches`.
+    pub(crate) batch_first_task_uids: RoaringTreemap,
     pub(crate) replay_tasks: Table<TaskUid, ReplayTask>,
     pub(crate) replay_batches: Table<BatchUid, ReplayBatch>,
     pub(crate) idempotency: IdempotencyTable,
@@ -151,11 +155,12 @@ impl TaskState {
         records: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
     ) -> Result<Self, DecodeError> {
         let mut state = Self::default();
+        let mut tasks = Table::default();
         for (key, value) in records {
             let value = value.as_ref();
             match key.as_ref() {
                 [HEADER_TAG] => state.header = postcard::from_bytes(value)?,
-                [TASK_TAG, key @ ..] => state.tasks.load_record(key, value)?,
+                [TASK_TAG, key @ ..] => tasks.load_record(key, value)?,
                 [BATCH_TAG, key @ ..] => state.batches.load_record(key, value)?,
                 [REPLAY_TASK_TAG, key @ ..] => state.replay_tasks.load_record(key, value)?,
                 [REPLAY_BATCH_TAG, key @ ..] => state.replay_batches.load_record(key, value)?,
@@ -164,6 +169,9 @@ impl TaskState {
                 key => return Err(DecodeError::Key(key.to_vec())),
             }
         }
+        state.tasks = TaskTable::from_rows(tasks);
+        state.batch_first_task_uids =
+            state.batches.values().map(|batch| batch.first_task_uid).collect();
         state.idempotency.rebuild_expiry_queues();
         let payloads: Vec<_> =
             state.replay_tasks.values().filter_map(|task| task.payload).collect();
