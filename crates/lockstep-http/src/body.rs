@@ -121,7 +121,7 @@ impl BodyReader {
         self.is_finished
     }
 
-    /// Returns the next chunk of a body that may hold at most `max_bytes`.
+    /// Returns the next chunk of a body that must hold 1 to `max_bytes` bytes.
     pub(crate) async fn read_chunk(&mut self, max_bytes: u64) -> ApiResult<Option<Bytes>> {
         self.check_limits(self.declared_bytes, max_bytes)?;
         let rate_allowance = Duration::from_secs(self.received_bytes / MIN_UPLOAD_BYTES_PER_SECOND);
@@ -133,6 +133,9 @@ impl BodyReader {
         let chunk = result.map_err(|_| self.build_timeout_error())?.map_err(convert_read_error)?;
         self.is_finished = chunk.is_none();
         self.received_bytes += chunk.as_ref().map_or(0, Bytes::len) as u64;
+        if self.is_finished && self.received_bytes == 0 {
+            return Err(api_error!(ErrorCode::MissingPayload, "The request body is empty."));
+        }
         self.check_limits(self.received_bytes, max_bytes)?;
         Ok(chunk)
     }
@@ -140,13 +143,8 @@ impl BodyReader {
     /// Reads a whole JSON body, without its byte order mark.
     pub(crate) async fn read_json_text(&mut self, max_bytes: u64) -> ApiResult<Bytes> {
         let mut buffer = Vec::new();
-        while !self.is_finished
-            && let Some(chunk) = self.read_chunk(max_bytes).await?
-        {
+        while let Some(chunk) = self.read_chunk(max_bytes).await? {
             buffer.extend_from_slice(&chunk);
-        }
-        if buffer.is_empty() {
-            return Err(api_error!(ErrorCode::MissingPayload, "A json payload is missing."));
         }
         let start = if buffer.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
         Ok(Bytes::from(buffer).slice(start..))

@@ -86,7 +86,8 @@ async fn scoped_key_neither_sees_nor_changes_other_indexes() -> Result<()> {
         403,
         "invalid_api_key",
     );
-    scoped.run_task(Method::DELETE, "/tasks?uids=*", &json!({})).await?;
+    let deletion_uid = scoped.submit_task(Method::DELETE, "/tasks?uids=*", &json!({})).await?;
+    assert_eq!(master.wait_for_task(deletion_uid).await?["details"]["deletedTasks"], 1);
     master.get_json(&format!("/tasks/{other_task_uid}")).await?;
     cluster.verify_convergence().await
 }

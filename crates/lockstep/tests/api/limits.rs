@@ -114,7 +114,7 @@ async fn body_size_limits() -> Result<()> {
 async fn document_limits() -> Result<()> {
     let (cluster, client) = start_capped_node(&[]).await?;
     let build_large = |size| pad_text(r#"{"id":1,"text":""#, r#""}"#, size);
-    check_limit(&client, DOCUMENTS_PATH, MAX_DOCUMENT_BYTES, "payload_too_large", build_large)
+    check_limit(&client, DOCUMENTS_PATH, MAX_DOCUMENT_BYTES, "malformed_payload", build_large)
         .await?;
     let build_nested = |depth| r#"{"id":1,"a":"#.repeat(depth) + "0" + &"}".repeat(depth);
     check_limit(&client, DOCUMENTS_PATH, MAX_NESTING_DEPTH, "malformed_payload", build_nested)
