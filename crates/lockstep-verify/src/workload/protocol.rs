@@ -154,9 +154,11 @@ fn parse_answer(query: &Query, body: &Value) -> Result<Answer> {
 }
 
 pub fn parse_read(query: &Query, response: &Response) -> Result<Option<ReadResponse>> {
+    // Meilisearch reports a missing index in a multi-search as a bad request.
+    let missing_index_status = if matches!(query, Query::MultiSearch(_)) { 400 } else { 404 };
     let answer = match (response.status, response.get_error_code()) {
         (200, _) => parse_answer(query, &response.body)?,
-        (404, "index_not_found") => Answer::IndexNotFound,
+        (status, "index_not_found") if status == missing_index_status => Answer::IndexNotFound,
         (404, "document_not_found") => Answer::Document(None),
         (400, "invalid_search_filter" | "invalid_search_facets" | "invalid_search_sort") => {
             Answer::IndexNotConfigured
