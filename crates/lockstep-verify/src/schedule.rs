@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
+use serde_json::{Value, json};
 use strum::VariantArray;
 
 use crate::checker::Report;
 use crate::history::Availability;
-use crate::{Cluster, DiskImage, Workload, WorkloadOptions};
+use crate::{Cluster, DiskImage, Method, Workload, WorkloadOptions};
 
 const DATA_SUBDIRECTORIES: [&str; 4] = ["raft", "tasks", "payloads", "indexes"];
 /// Two nodes differ by less than the 24 hours for which idempotency keys are retained.
@@ -52,6 +53,9 @@ pub enum Round {
     KillAll,
     /// Short overlapping crashes, pauses and link failures on any number of nodes.
     RapidFaults,
+    /// A node joins during a node fault, and then a node is removed.
+    Membership,
+    TransferLeader,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -149,11 +153,7 @@ impl Schedule<'_> {
         match round {
             Round::NodeFaults => {
                 for &node in minority {
-                    let fault = match self.options.node_faults.as_slice() {
-                        [] => self.choose_item(NodeFault::VARIANTS),
-                        faults => self.choose_item(faults),
-                    };
-                    self.inject_fault(node, fault).await?;
+                    self.inject_random_fault(node).await?;
                     self.sleep_up_to(500).await;
                 }
                 self.sleep_up_to(3000).await;
@@ -189,7 +189,44 @@ impl Schedule<'_> {
                 self.expect_availability(Availability::Majority, majority).await?;
             }
             Round::RapidFaults => self.inject_rapid_faults(&nodes).await?,
+            Round::Membership => self.change_membership(nodes[0]).await?,
+            Round::TransferLeader => {
+                for &node in &nodes {
+                    let body = json!({"target": self.cluster.get_name(node)});
+                    self.send_admin_request(Method::POST, "/cluster/transfer-leader", body).await?;
+                    self.sleep_up_to(500).await;
+                }
+            }
         }
+        Ok(())
+    }
+
+    async fn send_admin_request(&self, method: Method, path: &str, body: Value) -> Result<()> {
+        self.workload.get_recorder().record_fault(format!("{method} {path} {body}"));
+        let response = self.cluster.get_client(0).send_json(method, path, &body).await?;
+        response.into_success().with_context(|| format!("{path} {body}"))?;
+        Ok(())
+    }
+
+    async fn change_membership(&mut self, faulty_node: usize) -> Result<()> {
+        let node_count = self.cluster.list_nodes().len();
+        self.cluster.join_node(0, &[])?;
+        self.sleep_up_to(1500).await;
+        self.inject_random_fault(faulty_node).await?;
+        self.sleep_up_to(3000).await;
+        self.cluster.recover_all()?;
+        self.wait_for_redundancy().await?;
+
+        // Growth requires that the founders stay a majority, and joiners depend on node 0.
+        let nodes = self.shuffle_nodes().await?;
+        let founder_count = nodes.iter().filter(|&&node| node < node_count).count();
+        let first_removable = if founder_count - 1 > nodes.len() / 2 { 1 } else { node_count };
+        let node = nodes.into_iter().find(|&node| node >= first_removable);
+        let node = node.expect("the node that joined is removable");
+        let path = format!("/cluster/members/{}", self.cluster.get_name(node));
+        self.send_admin_request(Method::DELETE, &path, Value::Null).await?;
+        self.sleep_up_to(1000).await;
+        self.cluster.retire_node(node);
         Ok(())
     }
 
@@ -206,6 +243,14 @@ impl Schedule<'_> {
             self.sleep_up_to(700).await;
         }
         Ok(())
+    }
+
+    async fn inject_random_fault(&mut self, node: usize) -> Result<()> {
+        let fault = match self.options.node_faults.as_slice() {
+            [] => self.choose_item(NodeFault::VARIANTS),
+            faults => self.choose_item(faults),
+        };
+        self.inject_fault(node, fault).await
     }
 
     async fn inject_fault(&mut self, node: usize, fault: NodeFault) -> Result<()> {
