@@ -59,6 +59,8 @@ pub(super) fn create_pool(
 pub(super) struct MergeControl {
     is_stopping: AtomicBool,
     defers_large_merges: AtomicBool,
+    /// Held by a caller that waits for all merges, which then do not wait for preparations.
+    drain_lock: Mutex<()>,
     /// The merges that are running, with their input bytes.
     running: Mutex<Vec<(Arc<PendingMerge>, u64)>>,
 }
@@ -173,6 +175,7 @@ impl Shared {
         pool: &ThreadPool,
         before_install: &mut dyn FnMut(),
     ) -> io::Result<()> {
+        let _guard = self.merges.drain_lock.lock();
         while self.get_published_version()?.has_pending_merges() {
             match MergeJob::claim(self, |_, _| true) {
                 Some(job) => job.run(pool, before_install)?,
@@ -273,6 +276,7 @@ impl<'a> MergeJob<'a> {
     fn wait_for_preparations(&self) {
         let start = Instant::now();
         while self.merge.is_large()
+            && !self.shared.merges.drain_lock.is_locked()
             && start.elapsed() < PREPARATION_TIMEOUT
             && let Some((uid, _)) = self.find_published_index()
             && self
