@@ -22,6 +22,13 @@ use super::{ClusterView, Role};
 /// Limits the doubling of the delay between campaigns, which lets slow disks finish an election.
 const MAX_BACKOFF_EXPONENT: u64 = 4;
 
+/// When this node last supported another candidate.
+#[derive(Default)]
+pub(super) struct LastGrants {
+    pub pre_vote: Option<RaftInstant>,
+    pub vote: Option<RaftInstant>,
+}
+
 impl Shared {
     /// Whether this node may become the leader.
     pub fn may_campaign(&self) -> bool {
@@ -62,6 +69,11 @@ impl Shared {
                     RaftTypes::sleep_until(silent_since + config.election_timeout).await;
                 }
                 sleep(compute_stagger(&view, leader_id, config.heartbeat_interval)).await;
+                // Waiting only once keeps a candidate that cannot win from blocking this node.
+                let last_pre_vote = self.last_grants.lock().pre_vote;
+                if let Some(granted_at) = last_pre_vote {
+                    RaftTypes::sleep_until(granted_at + config.leader_lease * backoff_factor).await;
+                }
                 if self.get_last_activity(raft) != activity {
                     continue;
                 }
@@ -79,7 +91,7 @@ impl Shared {
     /// Returns when this node last heard from a leader or granted a vote.
     fn get_last_activity(&self, raft: &Raft) -> Option<RaftInstant> {
         let contact = raft.metrics().borrow_watched().last_leader_contact;
-        contact.map(|time| time.into_inner()).max(*self.last_vote_granted_at.lock())
+        contact.map(|time| time.into_inner()).max(self.last_grants.lock().vote)
     }
 
     /// Whether there is evidence, beyond silence, that `leader_id` no longer leads.

@@ -16,9 +16,10 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::discovery::DiscoveryState;
+use super::election::LastGrants;
 use super::snapshot_transfer::SnapshotTransfers;
 use super::storage::Stores;
-use super::types::{CommittedLeaderId, LogId, Raft, RaftInstant};
+use super::types::{CommittedLeaderId, LogId, Raft};
 use super::{ClusterView, LogStatus};
 use crate::{ClusterConfig, StartError};
 
@@ -56,7 +57,7 @@ pub(super) struct Shared {
     /// The log that this node must reach before it campaigns, and that a candidate must reach to
     /// get its vote (I12). `None` once this node has caught up.
     pub vote_floor: Mutex<Option<LogId>>,
-    pub last_vote_granted_at: Mutex<Option<RaftInstant>>,
+    pub last_grants: Mutex<LastGrants>,
     /// An id that this node must stop using (I12).
     pub retired_id: watch::Sender<Option<NodeId>>,
     pub is_shutting_down: AtomicBool,
@@ -99,7 +100,7 @@ impl Consensus {
             view: watch::Sender::default(),
             leaderless_since: Mutex::new(Some(Instant::now())),
             vote_floor: Mutex::default(),
-            last_vote_granted_at: Mutex::default(),
+            last_grants: Mutex::default(),
             retired_id: watch::Sender::default(),
             is_shutting_down: AtomicBool::new(false),
             discovery: Mutex::default(),

@@ -12,8 +12,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::type_config::TypeConfigExt;
-use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{Instant, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,17 +20,19 @@ use serde::{Deserialize, Serialize};
 use super::Member;
 use super::handle::Shared;
 use super::storage::{Snapshot, SnapshotData};
-use super::types::{LogId, Raft, RaftTypes, Vote};
+use super::types::{LogId, Raft, RaftInstant, RaftTypes, Vote};
 
 /// Why a node did not pass a message to its Raft instance.
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub(super) enum Rejection {
     #[error("the node does not run Raft under the addressed id")]
     NotRunning,
-    #[error("the node is below its vote floor, has a failing disk or is shutting down")]
+    #[error("the node is below its vote floor, has just voted, has a failing disk or is stopping")]
     Abstaining,
     #[error("the node has lost entries that it had acknowledged")]
     LogReverted,
+    #[error("the node is still installing an earlier snapshot")]
+    InstallingSnapshot,
     #[error("the message is inconsistent or out of order")]
     InvalidMessage,
 }
@@ -117,12 +118,21 @@ impl RaftMessage for RequestVote {
         if self.request.last_log_id < *shared.vote_floor.lock() {
             return Err(Rejection::Abstaining);
         }
-        if self.is_pre_vote {
-            return raft.pre_vote(self.request).await.map_err(|_| Rejection::NotRunning);
+        // The candidate that has this node's vote may have won, and not yet sent a heartbeat.
+        let lease = shared.config.raft.leader_lease;
+        if self.is_pre_vote && shared.last_grants.lock().vote.is_some_and(|at| at.elapsed() < lease)
+        {
+            return Err(Rejection::Abstaining);
         }
-        let response = raft.vote(self.request).await.map_err(|_| Rejection::NotRunning)?;
+        let response = match self.is_pre_vote {
+            true => raft.pre_vote(self.request).await,
+            false => raft.vote(self.request).await,
+        };
+        let response = response.map_err(|_| Rejection::NotRunning)?;
         if response.vote_granted {
-            *shared.last_vote_granted_at.lock() = Some(RaftTypes::now());
+            let mut grants = shared.last_grants.lock();
+            let grant = if self.is_pre_vote { &mut grants.pre_vote } else { &mut grants.vote };
+            *grant = Some(RaftInstant::now());
         }
         Ok(response)
     }

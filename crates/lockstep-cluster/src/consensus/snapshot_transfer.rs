@@ -4,13 +4,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use lockstep_runtime::{Lane, Priority};
 use openraft::LogIdOptionExt;
 use openraft::errors::RPCError;
 use openraft::raft::SnapshotResponse;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use super::handle::Shared;
 use super::network::{PeerClient, RaftMessage, Rejection, build_rpc_error};
@@ -18,30 +19,44 @@ use super::storage::{Records, Snapshot, SnapshotData};
 use super::types::{LogId, Raft, RaftTypes, SnapshotMeta, Vote};
 
 const CONCURRENT_CHUNK_COUNT: usize = 4;
-/// The slowest link and the slowest installation that the timeouts allow for.
+/// The slowest link that the timeout of a chunk allows for.
 const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 100e3;
-const MIN_INSTALLATION_BYTES_PER_SECOND: f64 = 1e6;
+/// How many consecutive polls of an installation may fail before the transfer starts again.
+const MAX_FAILED_POLL_COUNT: u32 = 3;
+/// Holding the log also holds payloads, so a longer transfer relies on the follower's pin, which
+/// the retention budget limits.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(45);
+
+/// Keeps the entries after an outgoing snapshot. openraft would purge them during the transfer, and
+/// the follower would then need another snapshot.
+struct LogHold {
+    first_index: u64,
+    expires_at: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct SnapshotTransfers {
-    /// For each outgoing snapshot, the first log index after it. openraft would purge those entries
-    /// during the transfer, and the follower would then need another snapshot.
-    needed_indexes: Mutex<Vec<Weak<u64>>>,
+    holds: Mutex<Vec<Weak<LogHold>>>,
     incoming: Mutex<Option<IncomingSnapshot>>,
+    /// The transfer id and the result of the last installation. Locked during an installation.
+    last_installation: tokio::sync::Mutex<Option<(u64, Vote)>>,
 }
 
 impl SnapshotTransfers {
     /// Whether purging through `log_index` would remove an entry that follows an outgoing snapshot.
     pub fn needs_entry(&self, log_index: u64) -> bool {
-        self.needed_indexes.lock().iter().filter_map(Weak::upgrade).any(|first| *first <= log_index)
+        let holds = self.holds.lock();
+        let mut holds = holds.iter().filter_map(Weak::upgrade);
+        holds.any(|hold| hold.first_index <= log_index && Instant::now() < hold.expires_at)
     }
 
-    fn retain_entries_from(&self, log_index: u64) -> Arc<u64> {
-        let guard = Arc::new(log_index);
-        let mut needed_indexes = self.needed_indexes.lock();
-        needed_indexes.retain(|index| index.strong_count() > 0);
-        needed_indexes.push(Arc::downgrade(&guard));
-        guard
+    fn hold_entries_from(&self, first_index: u64) -> Arc<LogHold> {
+        let hold =
+            Arc::new(LogHold { first_index, expires_at: Instant::now() + MAX_HOLD_DURATION });
+        let mut holds = self.holds.lock();
+        holds.retain(|hold| hold.strong_count() > 0);
+        holds.push(Arc::downgrade(&hold));
+        hold
     }
 }
 
@@ -62,6 +77,9 @@ impl RaftMessage for BeginSnapshot {
 
     async fn handle_message(self, shared: &Shared, _raft: Raft) -> Result<(), Rejection> {
         let Self { transfer_id } = self;
+        if shared.snapshot_transfers.last_installation.try_lock().is_err() {
+            return Err(Rejection::InstallingSnapshot);
+        }
         let mut incoming = shared.snapshot_transfers.incoming.lock();
         if incoming.as_ref().is_none_or(|incoming| incoming.transfer_id != transfer_id) {
             *incoming =
@@ -92,7 +110,7 @@ impl RaftMessage for SnapshotChunk {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct InstallSnapshot {
     transfer_id: u64,
     vote: Vote,
@@ -101,11 +119,19 @@ struct InstallSnapshot {
 }
 
 impl RaftMessage for InstallSnapshot {
-    type Reply = Vote;
+    /// `None` while an installation is in progress.
+    type Reply = Option<Vote>;
     const SERVICE: &'static str = "raft.snapshot.install";
 
-    async fn handle_message(self, shared: &Shared, raft: Raft) -> Result<Vote, Rejection> {
+    async fn handle_message(self, shared: &Shared, raft: Raft) -> Result<Self::Reply, Rejection> {
         let Self { transfer_id, vote, meta, hash } = self;
+        let Ok(mut last_installation) = shared.snapshot_transfers.last_installation.try_lock()
+        else {
+            return Ok(None);
+        };
+        if let Some((_, vote)) = last_installation.filter(|(id, _)| *id == transfer_id) {
+            return Ok(Some(vote));
+        }
         let incoming = shared
             .snapshot_transfers
             .incoming
@@ -124,7 +150,9 @@ impl RaftMessage for InstallSnapshot {
         tracing::info!(log_index, size_bytes, "installing a Raft snapshot");
         let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(records) };
         let response = raft.install_full_snapshot(vote, snapshot).await;
-        Ok(response.map_err(|_| Rejection::NotRunning)?.vote)
+        let vote = response.map_err(|_| Rejection::NotRunning)?.vote;
+        *last_installation = Some((transfer_id, vote));
+        Ok(Some(vote))
     }
 }
 
@@ -146,23 +174,18 @@ impl PeerClient {
     ) -> Result<SnapshotResponse<RaftTypes>, RPCError<RaftTypes>> {
         let shared = &self.shared;
         let config = &shared.config.raft;
-        let compute_timeout = |size_bytes: usize, bytes_per_second: f64| {
-            config.call_timeout + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second)
-        };
         let transfer_id = shared.runtime.random.generate_u64();
         self.send_message(BeginSnapshot { transfer_id }, config.call_timeout).await?;
-        let _retention_guard =
-            shared.snapshot_transfers.retain_entries_from(min_log_id.next_index());
+        let hold = shared.snapshot_transfers.hold_entries_from(min_log_id.next_index());
         let export = shared.stores.state.export_state(min_log_id).await.map_err(build_rpc_error)?;
         let content = export.records.0.clone();
 
         let send_chunk = |offset: usize| {
             let bytes =
                 content.slice(offset..content.len().min(offset + config.snapshot_chunk_bytes));
-            let timeout = compute_timeout(
-                bytes.len() * CONCURRENT_CHUNK_COUNT,
-                MIN_TRANSFER_BYTES_PER_SECOND,
-            );
+            let window_bytes = (bytes.len() * CONCURRENT_CHUNK_COUNT) as f64;
+            let timeout = config.call_timeout
+                + Duration::from_secs_f64(window_bytes / MIN_TRANSFER_BYTES_PER_SECOND);
             self.send_message(SnapshotChunk { transfer_id, offset: offset as u64, bytes }, timeout)
         };
         futures::stream::iter((0..content.len()).step_by(config.snapshot_chunk_bytes))
@@ -171,10 +194,32 @@ impl PeerClient {
             .try_collect::<()>()
             .await?;
 
-        let timeout = compute_timeout(content.len(), MIN_INSTALLATION_BYTES_PER_SECOND);
         let compute_hash = move || *blake3::hash(&content).as_bytes();
         let hash = shared.runtime.run_blocking(Priority::Foreground, compute_hash).await;
         let message = InstallSnapshot { transfer_id, vote, meta: export.meta.clone(), hash };
-        Ok(SnapshotResponse::new(self.send_message(message, timeout).await?))
+        drop(export);
+        let follower_vote = self.wait_for_installation(message).await?;
+        // The follower has yet to receive the entries after the snapshot.
+        let grace_period = sleep(config.call_timeout);
+        tokio::spawn(grace_period.map(move |()| drop(hold)));
+        Ok(SnapshotResponse::new(follower_vote))
+    }
+
+    /// Has no overall timeout, which would make a slow disk install one snapshot after another.
+    async fn wait_for_installation(
+        &self,
+        message: InstallSnapshot,
+    ) -> Result<Vote, RPCError<RaftTypes>> {
+        let config = &self.shared.config.raft;
+        let mut failed_poll_count = 0;
+        loop {
+            match self.send_message(message.clone(), config.call_timeout).await {
+                Ok(Some(vote)) => return Ok(vote),
+                Ok(None) => failed_poll_count = 0,
+                Err(error) if failed_poll_count == MAX_FAILED_POLL_COUNT => return Err(error),
+                Err(_) => failed_poll_count += 1,
+            }
+            sleep(config.heartbeat_interval).await;
+        }
     }
 }
