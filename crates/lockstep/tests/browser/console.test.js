@@ -14,7 +14,7 @@ import { chromium } from "playwright-core";
 
 const BINARY = process.env.LOCKSTEP_BINARY ?? "target/debug/lockstep";
 const MASTER_KEY = "console-test-master-key";
-const MARKUP = "<img src=data:, onerror=document.title=1>";
+const MARKUP = "<img src=x onerror=document.title=1>";
 const env = { ...process.env, LOCKSTEP_MASTER_KEY: MASTER_KEY };
 
 async function allocateAddresses(count) {
