@@ -87,6 +87,9 @@ impl BackgroundThreads {
         let mut background = Self { shared: shared.clone(), threads: Vec::new() };
         background.spawn_loop("index-collect", |shared| {
             shared.preparations.discard_expired();
+            if let Err(error) = shared.refresh_checkpoint() {
+                tracing::debug!(%error, "cannot refresh the checkpoint");
+            }
             shared.delete_unused_files();
             thread::park_timeout(POLL_INTERVAL * 5);
         })?;

@@ -11,7 +11,7 @@ use super::Shared;
 use super::manifest::{encode_manifest, list_sections, open_version};
 use crate::Version;
 use crate::parallel::map_in_parallel;
-use crate::storage::{create_corruption_error, pack_sections};
+use crate::storage::{Section, create_corruption_error, pack_sections};
 
 /// Holds the BLAKE3 hash of the rest of the file, `FORMAT_VERSION`, and the committed checkpoint.
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
@@ -89,6 +89,32 @@ impl Shared {
         let checkpoint = Arc::new(Checkpoint { position, files, manifest });
         self.retention.lock().issued.push(Arc::downgrade(&checkpoint));
         Ok(Some(checkpoint))
+    }
+
+    /// Commits a new checkpoint if merges have changed the files of the committed batch. Without
+    /// it, an idle replica would keep the inputs of its last merges on disk.
+    pub(super) fn refresh_checkpoint(&self) -> io::Result<()> {
+        let Some(_guard) = self.checkpoint_lock.try_lock() else { return Ok(()) };
+        let committed = self.retention.lock().committed.clone();
+        let Some((committed, version)) = committed.zip(self.version.load_full()) else {
+            return Ok(());
+        };
+        let is_committed = |section: &Arc<Section>| {
+            section
+                .get_location()
+                .is_some_and(|location| committed.files.binary_search(&location.file.id).is_ok())
+        };
+        if version.position != Some(committed.position)
+            || list_sections(&version).iter().all(is_committed)
+        {
+            return Ok(());
+        }
+        match self.create_checkpoint()? {
+            Some(checkpoint) if checkpoint.position == committed.position => {
+                self.commit_checkpoint(Some(checkpoint))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Durably replaces or drops the committed checkpoint.

@@ -16,7 +16,7 @@ use lockstep_types::{
     AppliedPosition, BatchInput, BatchResult, Checkpoint, Digest, ENGINE_VERSION, EngineError,
     IndexEngine, IndexFile, IndexOperation, TaskInput, VerifiedPayload,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, ReentrantMutex};
 use rayon::ThreadPool;
 
 use self::background::{BackgroundThreads, MergeControl, Priority, create_pool};
@@ -63,7 +63,7 @@ struct Shared {
     /// Held from reading the published version until its successor is published.
     publish_lock: Mutex<()>,
     /// Held while the committed checkpoint changes or files are packed.
-    checkpoint_lock: Mutex<()>,
+    checkpoint_lock: ReentrantMutex<()>,
     retention: Mutex<Retention>,
     preparations: PreparationCache,
     merges: MergeControl,
@@ -102,7 +102,7 @@ impl Engine {
             files: FileStore::open(directory)?,
             version: ArcSwapOption::empty(),
             publish_lock: Mutex::default(),
-            checkpoint_lock: Mutex::default(),
+            checkpoint_lock: ReentrantMutex::default(),
             retention: Mutex::default(),
             preparations: PreparationCache::default(),
             merges: MergeControl::default(),

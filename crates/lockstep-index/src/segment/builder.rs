@@ -18,9 +18,9 @@ pub(crate) const MAX_SEGMENT_DOCUMENT_COUNT: u32 = 4_000_000;
 /// JSON whose text index is built in memory at once, which takes about twice as many bytes.
 pub(crate) const MAX_TEXT_BUILD_BYTES: usize = 384 << 20;
 
-/// Bounds on the JSON that one thread tokenizes at a time.
+/// Bounds on the JSON that one thread tokenizes at a time. Its terms should fit in the L2 cache.
 const MIN_TEXT_CHUNK_BYTES: usize = 256 << 10;
-const MAX_TEXT_CHUNK_BYTES: usize = 8 << 20;
+const MAX_TEXT_CHUNK_BYTES: usize = 2 << 20;
 
 /// Builds sections under the settings of one index.
 #[derive(Clone, Copy)]

@@ -5,6 +5,7 @@ mod ascending;
 mod builder;
 mod compression;
 mod keys;
+mod ordinal_set;
 mod patches;
 mod source;
 mod store;
@@ -44,11 +45,6 @@ impl<Reader> OpenSection<Reader> {
     }
 }
 
-fn deserialize_bitmap(bytes: &[u8]) -> io::Result<Bitmap> {
-    Bitmap::try_deserialize::<Portable>(bytes)
-        .ok_or_else(|| create_corruption_error("invalid bitmap"))
-}
-
 /// The ordinals that are not deleted.
 pub(crate) struct LiveSet {
     bitmap: Bitmap,
@@ -63,7 +59,8 @@ impl LiveSet {
     }
 
     pub fn open(section: Arc<Section>) -> io::Result<Arc<Self>> {
-        let live = Self::new(deserialize_bitmap(&section.bytes)?);
+        let bitmap = Bitmap::try_deserialize::<Portable>(&section.bytes);
+        let live = Self::new(bitmap.ok_or_else(|| create_corruption_error("invalid bitmap"))?);
         live.section.get_or_init(|| section);
         Ok(live)
     }
@@ -142,6 +139,13 @@ impl SegmentView {
     #[inline]
     pub fn get_sequence(&self, ordinal: u32) -> u64 {
         self.metadata.sequence_base + self.documents.get_sequence(ordinal)
+    }
+
+    /// Starts to load a document into the CPU cache. Calling this for every hit before reading any
+    /// overlaps their cache misses.
+    #[inline]
+    pub fn prefetch_document(&self, ordinal: u32) {
+        self.documents.prefetch_document(ordinal);
     }
 
     /// Returns the canonical JSON of a document, overlay applied. Overwrites `buffer`.

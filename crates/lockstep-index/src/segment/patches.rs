@@ -7,19 +7,18 @@
 use std::io;
 use std::sync::Arc;
 
-use croaring::{Bitmap, Portable};
 use serde::{Deserialize, Serialize};
 
 use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
-use super::deserialize_bitmap;
+use super::ordinal_set::OrdinalSet;
 use crate::storage::{Section, SectionWriter};
 
 /// A new layer absorbs the previous one unless that one is this many times larger.
-const LAYER_SIZE_RATIO: u64 = 4;
+const LAYER_SIZE_RATIO: usize = 4;
 
 /// Layers of this size are never copied again, which bounds the cost of one update. The merge
 /// policy bounds their number.
-const MAX_ABSORBED_LAYER_LENGTH: u64 = 1 << 16;
+const MAX_ABSORBED_LAYER_LENGTH: usize = 1 << 16;
 
 /// The patch of one document.
 #[derive(Clone, Copy)]
@@ -36,14 +35,13 @@ struct Layout {
     offsets: AscendingArray,
     generations_offset: usize,
     newest_generation: Generation,
-    ordinals_offset: usize,
+    ordinals: OrdinalSet,
 }
 
 #[derive(Clone)]
 struct Layer {
     section: Arc<Section>,
     layout: Layout,
-    ordinals: Arc<Bitmap>,
     /// The generation of the newest entries. A rebase raises it above their stored one.
     generation: Generation,
 }
@@ -63,20 +61,14 @@ impl Layer {
             offsets: AscendingArray::write(&mut writer, &offsets)?,
             newest_generation: generations.iter().copied().max().unwrap_or(0),
             generations_offset: append_u32_array(&mut writer, generations)?,
-            ordinals_offset: writer.append_bytes(&Bitmap::of(&ordinals).serialize::<Portable>())?,
+            ordinals: OrdinalSet::write(&mut writer, ordinals)?,
         };
         Self::open(writer.finish_with_footer(&layout)?)
     }
 
     fn open(section: Arc<Section>) -> io::Result<Self> {
         let layout: Layout = section.read_footer()?;
-        let ordinals = deserialize_bitmap(&section.bytes[layout.ordinals_offset..])?;
-        Ok(Self {
-            section,
-            generation: layout.newest_generation,
-            layout,
-            ordinals: Arc::new(ordinals),
-        })
+        Ok(Self { section, generation: layout.newest_generation, layout })
     }
 
     fn get_json(&self, index: usize) -> &str {
@@ -90,15 +82,17 @@ impl Layer {
         &self,
         generation: Generation,
     ) -> impl Iterator<Item = (Patch<'_>, Generation)> {
-        let ordinals =
-            if self.generation > generation { self.ordinals.to_vec() } else { Vec::new() };
-        ordinals.into_iter().enumerate().filter_map(move |(index, ordinal)| {
-            let stored =
-                load_u32_element(&self.section.bytes, self.layout.generations_offset, index);
+        let (bytes, layout) = (&self.section.bytes, &self.layout);
+        let length = if self.generation > generation { layout.ordinals.length } else { 0 };
+        (0..length).filter_map(move |index| {
+            let stored = load_u32_element(bytes, layout.generations_offset, index);
             let entry_generation =
-                if stored == self.layout.newest_generation { self.generation } else { stored };
-            (entry_generation > generation)
-                .then(|| (Patch { ordinal, json: self.get_json(index) }, entry_generation))
+                if stored == layout.newest_generation { self.generation } else { stored };
+            let get_patch = || Patch {
+                ordinal: layout.ordinals.get_ordinal(bytes, index),
+                json: self.get_json(index),
+            };
+            (entry_generation > generation).then(|| (get_patch(), entry_generation))
         })
     }
 }
@@ -145,8 +139,9 @@ impl PatchStack {
 
     #[inline]
     pub fn find_patch(&self, ordinal: u32) -> Option<&str> {
-        let layer = self.layers.iter().rfind(|layer| layer.ordinals.contains(ordinal))?;
-        Some(layer.get_json(layer.ordinals.rank(ordinal) as usize - 1))
+        self.layers.iter().rev().find_map(|layer| {
+            Some(layer.get_json(layer.layout.ordinals.find_index(&layer.section.bytes, ordinal)?))
+        })
     }
 
     /// Lists the current patches that `ancestor` lacks, by ascending ordinal.
@@ -158,9 +153,9 @@ impl PatchStack {
 
     /// Adds at least one patch. Ordinals must ascend.
     pub fn add_patches(&mut self, writer: SectionWriter, patches: &[Patch]) -> io::Result<()> {
-        let mut new_length = patches.len() as u64;
+        let mut new_length = patches.len();
         let last_kept_index = self.layers.iter().rposition(|layer| {
-            let length = layer.ordinals.cardinality();
+            let length = layer.layout.ordinals.length;
             let is_kept = length >= MAX_ABSORBED_LAYER_LENGTH.min(new_length * LAYER_SIZE_RATIO);
             new_length += length;
             is_kept

@@ -17,9 +17,9 @@ use crate::storage::{Section, SectionWriter, create_corruption_error};
 /// Smaller segments are stored uncompressed: they are short-lived, and training is slow.
 const MIN_COMPRESSED_BYTES: usize = 1 << 20;
 
-/// The dictionary is trained on at most this many bytes and one in this many documents.
-const MAX_SAMPLE_BYTES: usize = 3 << 20;
-const MIN_SAMPLE_STRIDE: u32 = 24;
+/// The dictionary is trained on at most this many bytes, and one in this many documents.
+const MAX_SAMPLE_BYTES: usize = 12 << 20;
+const MIN_SAMPLE_STRIDE: u32 = 31;
 
 /// JSON that one thread compresses at a time.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -90,6 +90,16 @@ impl DocumentStore {
     #[inline]
     pub fn find_candidates(&self, id_hash: u64) -> impl Iterator<Item = u32> {
         self.layout.keys.find_candidates(&self.section.bytes, id_hash)
+    }
+
+    #[inline]
+    pub fn prefetch_document(&self, ordinal: u32) {
+        let bytes = &self.section.bytes;
+        let document = &bytes[self.layout.offsets.get_range(bytes, ordinal as usize)];
+        // No later instruction depends on these loads, so the processor runs ahead of them.
+        std::hint::black_box(
+            [0, document.len() / 2, document.len() - 1].map(|offset| document[offset]),
+        );
     }
 
     pub fn append_document(&self, ordinal: u32, output: &mut Vec<u8>) {
