@@ -14,7 +14,7 @@ use strum::VariantArray;
 
 use crate::checker::Report;
 use crate::history::Availability;
-use crate::{Cluster, DiskImage, Method, Workload, WorkloadOptions};
+use crate::{Cluster, DiskImage, Method, Workload, WorkloadOptions, wait_until};
 
 const DATA_SUBDIRECTORIES: [&str; 4] = ["raft", "tasks", "payloads", "indexes"];
 /// Two nodes differ by less than the 24 hours for which idempotency keys are retained.
@@ -203,7 +203,13 @@ impl Schedule<'_> {
 
     async fn send_admin_request(&self, method: Method, path: &str, body: Value) -> Result<()> {
         self.workload.get_recorder().record_fault(format!("{method} {path} {body}"));
-        let response = self.cluster.get_client(0).send_json(method, path, &body).await?;
+        let response = wait_until(&format!("{path} is not refused with 503"), async || {
+            let response =
+                self.cluster.get_client(0).send_json(method.clone(), path, &body).await?;
+            ensure!(response.status != 503, "{}", response.body);
+            Ok(response)
+        })
+        .await?;
         response.into_success().with_context(|| format!("{path} {body}"))?;
         Ok(())
     }
