@@ -1,12 +1,15 @@
 //! Builds the column section of a segment from flattened documents.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 
+use compact_str::CompactString;
 use foldhash::HashMap;
 
-use super::column::{EMPTY_CODE, FIRST_VALUE_CODE, NULL_CODE, OTHER_CODE, append_directory};
-use super::encode::{Entry, encode_column};
+use super::column::{EMPTY_CODE, FIRST_VALUE_CODE, NULL_CODE, OTHER_CODE, assemble_section};
+use super::encode::{EncodedColumn, Entry, encode_column};
 use super::{ColumnValue, Number, normalize_facet_text};
+use crate::parallel::map_in_parallel;
 use crate::{FlatDocument, FlatValue, Settings};
 
 /// Accumulates the values of filterable, sortable and distinct fields.
@@ -26,11 +29,11 @@ struct PathTargets {
     ancestor_indexes: Vec<usize>,
 }
 
-/// Codes are provisional: they number the distinct values in order of appearance.
+/// Codes are provisional: they number the distinct values in no particular order.
 #[derive(Default)]
 struct ColumnBuilder {
     number_codes: HashMap<Number, u32>,
-    string_codes: HashMap<Box<str>, u32>,
+    string_codes: HashMap<CompactString, u32>,
     entries: Vec<Entry>,
 }
 
@@ -87,35 +90,78 @@ impl<'a> ColumnsBuilder<'a> {
         }
     }
 
+    /// Adds the documents of `other` after those of `self`. The builders may use different flatteners.
+    pub fn append(&mut self, other: Self) {
+        self.append_at(self.document_count, other);
+    }
+
+    pub(super) fn append_at(&mut self, ordinal_offset: u32, mut other: Self) {
+        self.document_count = self.document_count.max(ordinal_offset + other.document_count);
+        let mut sources: Vec<_> = self.columns.iter().map(|_| ColumnBuilder::default()).collect();
+        for (path, other_index) in other.column_indexes {
+            let index = *self.column_indexes.entry(path).or_insert(sources.len());
+            sources.resize_with(self.column_indexes.len(), ColumnBuilder::default);
+            sources[index] = std::mem::take(&mut other.columns[other_index]);
+        }
+        self.columns.resize_with(sources.len(), ColumnBuilder::default);
+        let pairs = self.columns.iter_mut().zip(sources).collect();
+        let Ok(_) = map_in_parallel(pairs, |(column, source)| {
+            column.append(ordinal_offset, source);
+            Ok::<_, Infallible>(())
+        });
+    }
+
     /// Returns the section that [`super::Columns::open`] reads.
     pub fn finish(mut self) -> Vec<u8> {
-        let mut section = Vec::new();
-        let mut layouts = Vec::with_capacity(self.columns.len());
-        for (path, &index) in &self.column_indexes {
-            let column = std::mem::take(&mut self.columns[index]);
-            let strings: Vec<_> = (column.string_codes.iter())
-                .map(|(original, &code)| (code, normalize_facet_text(original), original))
-                .collect();
-            let value_count = strings.len() + column.number_codes.len();
-            let mut values = vec![ColumnValue::from_text("", ""); value_count];
-            for (code, normalized, original) in &strings {
-                values[(code - FIRST_VALUE_CODE) as usize] =
-                    ColumnValue::from_text(normalized, original);
-            }
-            for (number, code) in column.number_codes {
-                values[(code - FIRST_VALUE_CODE) as usize] = ColumnValue::from_number(number);
-            }
-            let layout = encode_column(&mut section, &values, column.entries, self.document_count);
-            layouts.push((path.as_str(), layout));
-        }
-        append_directory(section, &layouts)
+        let columns = (self.column_indexes.iter())
+            .map(|(path, &index)| (path.as_str(), std::mem::take(&mut self.columns[index])))
+            .collect();
+        let Ok(encoded) = map_in_parallel(columns, |(path, column)| {
+            Ok::<_, Infallible>((path, column.encode(self.document_count)))
+        });
+        assemble_section(encoded)
     }
 }
 
 impl ColumnBuilder {
+    fn get_code_count(&self) -> u32 {
+        FIRST_VALUE_CODE + (self.number_codes.len() + self.string_codes.len()) as u32
+    }
+
+    fn append(&mut self, ordinal_offset: u32, other: Self) {
+        let mut codes: Vec<_> = (0..other.get_code_count()).collect();
+        for (number, code) in other.number_codes {
+            let next_code = self.get_code_count();
+            codes[code as usize] = *self.number_codes.entry(number).or_insert(next_code);
+        }
+        for (text, code) in other.string_codes {
+            let next_code = self.get_code_count();
+            codes[code as usize] = *self.string_codes.entry(text).or_insert(next_code);
+        }
+        self.entries.extend(other.entries.into_iter().map(|entry| Entry {
+            ordinal: entry.ordinal + ordinal_offset,
+            code: codes[entry.code as usize],
+        }));
+    }
+
+    fn encode(self, document_count: u32) -> EncodedColumn {
+        let strings: Vec<_> = (self.string_codes.iter())
+            .map(|(original, &code)| (code, normalize_facet_text(original), original))
+            .collect();
+        let value_count = strings.len() + self.number_codes.len();
+        let mut values = vec![ColumnValue::from_text("", ""); value_count];
+        for (code, normalized, original) in &strings {
+            values[(code - FIRST_VALUE_CODE) as usize] =
+                ColumnValue::from_text(normalized, original);
+        }
+        for (number, code) in self.number_codes {
+            values[(code - FIRST_VALUE_CODE) as usize] = ColumnValue::from_number(number);
+        }
+        encode_column(&values, self.entries, document_count)
+    }
+
     fn intern_value(&mut self, value: FlatValue<'_>, in_array: bool) -> u32 {
-        let next_code =
-            FIRST_VALUE_CODE + (self.number_codes.len() + self.string_codes.len()) as u32;
+        let next_code = self.get_code_count();
         let text = match value {
             FlatValue::Number(digits) => {
                 return Number::parse(digits).map_or(OTHER_CODE, |number| {

@@ -12,7 +12,9 @@ use croaring::{BitmapView, Portable};
 use serde::{Deserialize, Serialize};
 
 use super::count::CountTables;
-use super::packed::{PackedArray, PackedLayout, find_partition_point, read_u64};
+use super::encode::EncodedColumn;
+use super::forward::{ForwardArray, ForwardLayout};
+use super::packed::{PackedLayout, find_partition_point, read_u64};
 use super::{ColumnValue, Number, ValueKey};
 use crate::Blob;
 
@@ -39,15 +41,6 @@ pub(super) struct DictionaryLayout {
     pub text_ranges: PackedLayout,
     /// The codes of numeric strings in lexicographic order.
     pub numeric_strings: PackedLayout,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct ForwardLayout {
-    /// The ordinal of each row of a sparse column. In a dense column, rows are ordinals.
-    pub row_ordinals: Option<PackedLayout>,
-    /// Each row's range of `codes` in a multi-valued column. Otherwise a row has one code.
-    pub row_ranges: Option<PackedLayout>,
-    pub codes: PackedLayout,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -86,24 +79,40 @@ pub struct Columns {
 impl Columns {
     /// Opens a section whose checksum the caller has verified.
     pub fn open(section: Blob) -> io::Result<Self> {
-        let layouts: Vec<(String, ColumnLayout)> = section
+        let layouts: Vec<(String, usize, ColumnLayout)> = section
             .split_last_chunk()
             .and_then(|(body, offset)| body.get(u64::from_le_bytes(*offset) as usize..))
             .and_then(|directory| postcard::from_bytes(directory).ok())
             .ok_or_else(|| {
                 io::Error::new(io::ErrorKind::InvalidData, "invalid column directory")
             })?;
-        let open_column = |(path, layout)| {
-            (path, Column { section: section.clone(), layout, count_tables: Default::default() })
+        let open_column = |(path, offset, layout)| {
+            (
+                path,
+                Column {
+                    section: section.slice(offset..),
+                    layout,
+                    count_tables: Default::default(),
+                },
+            )
         };
         Ok(Self { columns: layouts.into_iter().map(open_column).collect() })
     }
 }
 
-/// Completes `section` with the directory that [`Columns::open`] reads.
-pub(super) fn append_directory(section: Vec<u8>, layouts: &[(&str, ColumnLayout)]) -> Vec<u8> {
+/// Returns the section that [`Columns::open`] reads.
+pub(super) fn assemble_section(columns: Vec<(&str, EncodedColumn)>) -> Vec<u8> {
+    let capacity = columns
+        .iter()
+        .map(|(path, column)| path.len() + column.bytes.len() + size_of::<ColumnLayout>());
+    let mut section = Vec::with_capacity(capacity.sum());
+    let mut layouts = Vec::with_capacity(columns.len());
+    for (path, EncodedColumn { bytes, layout }) in columns {
+        layouts.push((path, section.len(), layout));
+        section.extend_from_slice(&bytes);
+    }
     let offset = section.len() as u64;
-    let mut section = postcard::to_extend(layouts, section).expect("a Vec accepts every write");
+    let mut section = postcard::to_extend(&layouts, section).expect("a Vec accepts every write");
     section.extend_from_slice(&offset.to_le_bytes());
     section
 }
@@ -256,63 +265,6 @@ impl Column {
 
     #[inline]
     pub(super) fn open_forward(&self) -> ForwardArray<'_> {
-        let (layout, section) = (&self.layout.forward, &self.section[..]);
-        ForwardArray {
-            row_ordinals: layout.row_ordinals.map(|rows| (rows.open(section), rows.length as u32)),
-            row_ranges: layout.row_ranges.map(|ranges| ranges.open(section)),
-            codes: layout.codes.open(section),
-        }
-    }
-}
-
-/// Maps an ordinal to its codes.
-#[derive(Clone, Copy)]
-pub(super) struct ForwardArray<'a> {
-    row_ordinals: Option<(PackedArray<'a>, u32)>,
-    row_ranges: Option<PackedArray<'a>>,
-    codes: PackedArray<'a>,
-}
-
-impl<'a> ForwardArray<'a> {
-    /// Returns the array of one code per ordinal, if the column is dense and single-valued.
-    #[inline]
-    pub fn as_scalar(self) -> Option<PackedArray<'a>> {
-        (self.row_ordinals.is_none() && self.row_ranges.is_none()).then_some(self.codes)
-    }
-
-    /// Iterates over the codes of `ordinal` in ascending order. May yield [`MISSING_CODE`].
-    #[inline]
-    pub fn iterate_codes(self, ordinal: u32) -> impl DoubleEndedIterator<Item = u32> + Clone + 'a {
-        let row = match self.row_ordinals {
-            None => Some(ordinal as usize),
-            Some((ordinals, row_count)) => {
-                let get_ordinal = |row: u32| ordinals.get(row as usize) as u32;
-                let row = find_partition_point(0..row_count, |row| get_ordinal(row) < ordinal);
-                (row < row_count && get_ordinal(row) == ordinal).then_some(row as usize)
-            }
-        };
-        self.iterate_row(row)
-    }
-
-    /// Iterates over the ordinal and the codes of every row.
-    pub fn iterate_rows(
-        self,
-        document_count: u32,
-    ) -> impl Iterator<Item = (u32, impl Iterator<Item = u32>)> {
-        let row_count = self.row_ordinals.map_or(document_count, |(_, row_count)| row_count);
-        (0..row_count as usize).map(move |row| {
-            let ordinal = self.row_ordinals.map_or(row, |(ordinals, _)| ordinals.get(row));
-            (ordinal as u32, self.iterate_row(Some(row)))
-        })
-    }
-
-    #[inline]
-    fn iterate_row(self, row: Option<usize>) -> impl DoubleEndedIterator<Item = u32> + Clone + 'a {
-        let indexes = match (row, self.row_ranges) {
-            (None, _) => 0..0,
-            (Some(row), None) => row..row + 1,
-            (Some(row), Some(ranges)) => ranges.get_range(row),
-        };
-        indexes.map(move |index| self.codes.get(index) as u32)
+        self.layout.forward.open(&self.section)
     }
 }

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 
 use super::column::FIRST_VALUE_CODE;
-use super::select::visit_batches;
+use super::select::{BATCH_SIZE, visit_batches};
 use super::{Column, ColumnValue, FieldView, Number};
 
 /// Codes are sorted instead of tallied when there are this many more codes than candidates.
@@ -43,15 +43,14 @@ impl Column {
     #[inline]
     fn visit_codes(&self, documents: &Bitmap, mut visit: impl FnMut(u32)) {
         let forward = self.open_forward();
-        visit_batches(documents, |batch| match forward.as_scalar() {
-            Some(codes) => {
-                // Two passes keep the loads of the first one independent of the counter updates.
-                batch.iter_mut().for_each(|ordinal| *ordinal = codes.get(*ordinal as usize) as u32);
-                batch.iter().copied().for_each(&mut visit);
+        let mut buffer = [0; BATCH_SIZE];
+        visit_batches(documents, |batch| {
+            let slots = forward.read_slots(batch, &mut buffer).iter();
+            if self.layout.forward.is_multi_valued() {
+                slots.for_each(|&slot| forward.decode_slot(slot).for_each(&mut visit));
+            } else {
+                slots.for_each(|&code| visit(code as u32));
             }
-            None => batch
-                .iter()
-                .for_each(|&ordinal| forward.iterate_codes(ordinal).for_each(&mut visit)),
         });
     }
 
@@ -76,7 +75,7 @@ impl Column {
     fn tally_codes(&self, candidates: &Bitmap, anchors: &[CountAnchor<'_>]) -> Vec<u32> {
         let code_count = self.get_code_count();
         let document_count = self.layout.document_count;
-        if self.layout.forward.row_ordinals.is_none()
+        if !self.layout.forward.is_sparse()
             && candidates.cardinality() > u64::from(document_count) / 2
         {
             // The posting lengths are the table of the whole segment.

@@ -3,14 +3,12 @@
 use croaring::{Bitmap, Portable};
 
 use super::column::{
-    ColumnLayout, DictionaryLayout, FIRST_VALUE_CODE, ForwardLayout, MISSING_CODE, PostingsLayout,
-    QuantileLayout,
+    ColumnLayout, DictionaryLayout, FIRST_VALUE_CODE, MISSING_CODE, PostingsLayout, QuantileLayout,
 };
+use super::forward::ForwardLayout;
 use super::packed::PackedLayout;
 use super::{ColumnValue, ValueKey};
 
-/// A column is sparse when fewer than one in this many documents have the field.
-const SPARSE_RATIO: usize = 8;
 /// A posting is a bitmap from one in this many documents, where it becomes smaller than a list.
 const BITMAP_RATIO: u32 = 4096;
 const MIN_BITMAP_LENGTH: u32 = 64;
@@ -28,21 +26,26 @@ pub(super) struct Entry {
     pub code: u32,
 }
 
-/// Appends a column to `section`.
-///
+pub(super) struct EncodedColumn {
+    pub bytes: Vec<u8>,
+    /// Its offsets are relative to `bytes`.
+    pub layout: ColumnLayout,
+}
+
 /// `entries` ascend by ordinal. Their codes are markers, or `FIRST_VALUE_CODE` plus an index into
 /// `values`, which may be unsorted and may contain duplicates and unused values.
 pub(super) fn encode_column(
-    section: &mut Vec<u8>,
     values: &[ColumnValue<'_>],
     mut entries: Vec<Entry>,
     document_count: u32,
-) -> ColumnLayout {
+) -> EncodedColumn {
+    let mut bytes = Vec::new();
+    let section = &mut bytes;
     let dictionary = encode_dictionary(section, &assign_codes(values, &mut entries));
-    let forward = encode_forward(section, &entries, document_count, dictionary.value_count);
+    let code_count = FIRST_VALUE_CODE + dictionary.value_count;
+    let forward = ForwardLayout::write(section, &entries, document_count, code_count);
 
-    let mut cumulative_counts =
-        vec![0u32; (FIRST_VALUE_CODE + dictionary.value_count) as usize + 1];
+    let mut cumulative_counts = vec![0u32; code_count as usize + 1];
     for entry in &entries {
         cumulative_counts[entry.code as usize + 1] += 1;
     }
@@ -51,8 +54,8 @@ pub(super) fn encode_column(
     }
     let postings = encode_postings(section, &entries, &cumulative_counts, document_count);
 
-    let has_quantiles = forward.row_ordinals.is_none()
-        && forward.row_ranges.is_none()
+    let has_quantiles = !forward.is_sparse()
+        && !forward.is_multi_valued()
         && document_count >= MIN_QUANTILE_DOCUMENTS
         && (dictionary.numeric_count >= MIN_QUANTILE_NUMBERS
             || dictionary.value_count >= MIN_QUANTILE_STRINGS);
@@ -61,7 +64,10 @@ pub(super) fn encode_column(
     } else {
         Vec::new()
     };
-    ColumnLayout { document_count, dictionary, forward, postings, quantiles }
+    EncodedColumn {
+        bytes,
+        layout: ColumnLayout { document_count, dictionary, forward, postings, quantiles },
+    }
 }
 
 /// Returns the sorted dictionary, and rewrites `entries` with final codes that ascend within a
@@ -132,51 +138,6 @@ fn encode_dictionary(section: &mut Vec<u8>, values: &[&ColumnValue<'_>]) -> Dict
         texts_offset,
         text_ranges: PackedLayout::write_slice(section, &text_ranges),
         numeric_strings: PackedLayout::write_slice(section, &numeric_strings),
-    }
-}
-
-fn encode_forward(
-    section: &mut Vec<u8>,
-    entries: &[Entry],
-    document_count: u32,
-    value_count: u32,
-) -> ForwardLayout {
-    let mut ordinals: Vec<u32> = entries
-        .chunk_by(|left, right| left.ordinal == right.ordinal)
-        .map(|row| row[0].ordinal)
-        .collect();
-    let is_multi_valued = ordinals.len() < entries.len();
-    let is_sparse = ordinals.len() * SPARSE_RATIO < document_count as usize;
-    let row_ordinals = is_sparse.then(|| PackedLayout::write_slice(section, &ordinals));
-    if !is_sparse {
-        ordinals.clear();
-        ordinals.extend(0..document_count);
-    }
-
-    let mut end = 0;
-    let ranges = ordinals.iter().map(|&ordinal| {
-        let start = end;
-        end += entries[start..].iter().take_while(|entry| entry.ordinal == ordinal).count();
-        start..end
-    });
-    let max_code = u64::from(FIRST_VALUE_CODE + value_count - 1);
-    if is_multi_valued {
-        let offsets = std::iter::once(0).chain(ranges.map(|range| range.end as u64));
-        let row_ranges = Some(PackedLayout::write(section, entries.len() as u64, offsets));
-        let codes = entries.iter().map(|entry| entry.code.into());
-        ForwardLayout {
-            row_ordinals,
-            row_ranges,
-            codes: PackedLayout::write(section, max_code, codes),
-        }
-    } else {
-        let codes = ranges
-            .map(|range| entries[range].first().map_or(MISSING_CODE, |entry| entry.code).into());
-        ForwardLayout {
-            row_ordinals,
-            row_ranges: None,
-            codes: PackedLayout::write(section, max_code, codes),
-        }
     }
 }
 

@@ -89,8 +89,9 @@ impl<'a> FieldView<'a> {
         }
         compact_ordinals(ordinals, |ordinal| {
             let run = self.find_run(ordinal);
-            self.get_column(run)
-                .is_some_and(|column| column.retain_matches(&codes[run], &mut [ordinal]) == 1)
+            self.get_column(run).is_some_and(|column| {
+                column.open_forward().iterate_codes(ordinal).any(|code| codes[run].contains(code))
+            })
         })
     }
 

@@ -14,6 +14,7 @@ mod column;
 mod count;
 mod encode;
 mod field;
+mod forward;
 mod overlay;
 mod packed;
 mod select;

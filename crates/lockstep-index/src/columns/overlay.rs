@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::column::{FIRST_VALUE_CODE, MISSING_CODE, append_directory};
+use super::column::{FIRST_VALUE_CODE, MISSING_CODE, assemble_section};
 use super::encode::{Entry, encode_column};
 use super::{Columns, ColumnsBuilder};
 use crate::{FlatDocument, Settings};
@@ -53,6 +53,14 @@ impl<'a> OverlayPatch<'a> {
                 Some(ordinals) => ordinals.push(ordinal),
                 None => drop(self.ordinals.insert(name.to_owned(), vec![ordinal])),
             }
+        }
+    }
+
+    /// Adds the updates of `other`, whose ordinals must follow those of `self`.
+    pub fn append(&mut self, other: Self) {
+        self.builder.append_at(0, other.builder);
+        for (name, ordinals) in other.ordinals {
+            self.ordinals.entry(name).or_default().extend(ordinals);
         }
     }
 }
@@ -101,8 +109,7 @@ fn merge_layers(layers: &[Arc<Layer>]) -> Layer {
     let document_count = documents.maximum().map_or(0, |ordinal| ordinal + 1);
 
     let paths: BTreeSet<_> = inputs.iter().flat_map(|(columns, _)| columns.keys()).collect();
-    let mut section = Vec::new();
-    let mut layouts = Vec::with_capacity(paths.len());
+    let mut encoded = Vec::with_capacity(paths.len());
     for path in paths {
         let (mut values, mut entries) = (Vec::new(), Vec::new());
         for (columns, superseded) in &inputs {
@@ -112,8 +119,7 @@ fn merge_layers(layers: &[Arc<Layer>]) -> Layer {
                 (FIRST_VALUE_CODE..column.get_code_count()).map(|code| column.get_value(code)),
             );
             let mut superseded = superseded.iter().copied().peekable();
-            for (ordinal, codes) in column.open_forward().iterate_rows(column.layout.document_count)
-            {
+            for (ordinal, codes) in column.open_forward().iterate_rows() {
                 while superseded.next_if(|&other| other < ordinal).is_some() {}
                 if superseded.peek() != Some(&ordinal) {
                     entries.extend(codes.filter(|&code| code != MISSING_CODE).map(|code| {
@@ -125,8 +131,7 @@ fn merge_layers(layers: &[Arc<Layer>]) -> Layer {
         }
         // The stable sort merges the ascending runs in linear time.
         entries.sort_by_key(|entry| entry.ordinal);
-        layouts
-            .push((path.as_str(), encode_column(&mut section, &values, entries, document_count)));
+        encoded.push((path.as_str(), encode_column(&values, entries, document_count)));
     }
-    Layer { documents, columns: open_section(append_directory(section, &layouts)) }
+    Layer { documents, columns: open_section(assemble_section(encoded)) }
 }

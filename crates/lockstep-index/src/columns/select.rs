@@ -52,13 +52,18 @@ impl Column {
     /// Moves the ordinals that have one of `codes` to the front and returns their count.
     pub(super) fn retain_matches(&self, codes: &CodeSet, ordinals: &mut [u32]) -> usize {
         let forward = self.open_forward();
-        match forward.as_scalar() {
-            Some(array) => compact_ordinals(ordinals, |ordinal| {
-                codes.contains(array.get(ordinal as usize) as u32)
-            }),
-            None => compact_ordinals(ordinals, |ordinal| {
-                forward.iterate_codes(ordinal).any(|code| codes.contains(code))
-            }),
+        let mut buffer = vec![0; ordinals.len()];
+        let mut slots = forward.read_slots(ordinals, &mut buffer).iter();
+        if self.layout.forward.is_multi_valued() {
+            compact_ordinals(ordinals, |_| {
+                slots
+                    .next()
+                    .is_some_and(|&slot| forward.decode_slot(slot).any(|code| codes.contains(code)))
+            })
+        } else {
+            compact_ordinals(ordinals, |_| {
+                slots.next().is_some_and(|&code| codes.contains(code as u32))
+            })
         }
     }
 

@@ -6,8 +6,9 @@ use std::ops::Range;
 use croaring::Bitmap;
 
 use super::column::FIRST_VALUE_CODE;
+use super::forward::CodeIterator;
 use super::packed::find_partition_point;
-use super::select::visit_batches;
+use super::select::{BATCH_SIZE, visit_batches};
 use super::{Column, FieldView, Number, ValueKey, compact_ordinals};
 
 /// The number of postings that the first step of a traversal visits. Each step doubles it.
@@ -72,15 +73,13 @@ pub struct TopRequest {
 }
 
 impl Column {
-    /// Returns the code by which `ordinal` sorts.
+    /// Returns the rank by which a document with `codes` sorts.
     #[inline]
-    fn get_sort_code(&self, ordinal: u32, direction: SortDirection) -> Option<u32> {
-        let codes = self.open_forward().iterate_codes(ordinal);
-        let mut codes = codes.filter(|&code| code >= FIRST_VALUE_CODE);
-        match direction {
-            SortDirection::Ascending => codes.next(),
-            SortDirection::Descending => codes.min_by_key(|&code| self.get_rank(code, direction)),
-        }
+    fn get_first_rank(&self, codes: CodeIterator<'_>, direction: SortDirection) -> Option<u32> {
+        codes
+            .filter(|&code| code >= FIRST_VALUE_CODE)
+            .map(|code| self.get_rank(code, direction))
+            .min()
     }
 
     /// Maps a value code to its position in sort order. The function is its own inverse.
@@ -138,7 +137,7 @@ impl Column {
         let mut batch = Vec::new();
         for mut codes in [self.get_numeric_codes(), self.get_string_codes()] {
             // A document with several values may sort by one that lies outside `bounds`.
-            if self.layout.forward.row_ranges.is_none() {
+            if !self.layout.forward.is_multi_valued() {
                 codes = codes.start.max(bounds.start)..codes.end.min(bounds.end);
             }
             while !codes.is_empty() && (top.cardinality() as usize) < request.count {
@@ -176,15 +175,10 @@ impl Column {
         };
         let mut ranked = Vec::new();
         let (mut max_rank, mut retained_count) = (u32::MAX, count);
-        let scalar_codes = self.open_forward().as_scalar();
+        let (forward, mut buffer) = (self.open_forward(), [0; BATCH_SIZE]);
         visit_batches(candidates, |batch| {
-            for &mut ordinal in batch {
-                let code = match scalar_codes {
-                    Some(codes) => Some(codes.get(ordinal as usize) as u32)
-                        .filter(|&code| code >= FIRST_VALUE_CODE),
-                    None => self.get_sort_code(ordinal, direction),
-                };
-                if let Some(rank) = code.map(|code| self.get_rank(code, direction))
+            for (&slot, &ordinal) in forward.read_slots(batch, &mut buffer).iter().zip(&*batch) {
+                if let Some(rank) = self.get_first_rank(forward.decode_slot(slot), direction)
                     && rank <= max_rank
                 {
                     ranked.push((rank, ordinal));
@@ -195,6 +189,9 @@ impl Column {
                 retained_count = ranked.len();
             }
         });
+        if ranked.len() > count {
+            truncate(&mut ranked);
+        }
         ranked.into_iter().map(|(_, ordinal)| ordinal).collect()
     }
 }
@@ -203,8 +200,11 @@ impl<'a> FieldView<'a> {
     #[inline]
     pub fn get_sort_key(&self, ordinal: u32, direction: SortDirection) -> SortKey<'a> {
         let column = self.get_column(self.find_run(ordinal));
-        let key = column
-            .and_then(|column| Some(column.get_key(column.get_sort_code(ordinal, direction)?)));
+        let key = column.and_then(|column| {
+            let rank =
+                column.get_first_rank(column.open_forward().iterate_codes(ordinal), direction)?;
+            Some(column.get_key(column.get_rank(rank, direction)))
+        });
         key.map_or(SortKey::Missing, |key| SortKey::new(key, direction))
     }
 

@@ -1,0 +1,220 @@
+//! The forward array of a column, which maps an ordinal to its codes.
+//!
+//! Each row has one fixed-width *slot*. In a single-valued column the slot is the code. A
+//! multi-valued column stores *spans* of consecutive codes, because arrays such as model years or
+//! sizes are often consecutive in sort order. A row's only span is in its slot. Otherwise the slot
+//! has its lowest bit set and points into an overflow array, where that bit marks every span but
+//! the row's last.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::column::MISSING_CODE;
+use super::encode::Entry;
+use super::packed::{PackedArray, PackedLayout, find_partition_point};
+
+/// A column is sparse when fewer than one in this many documents have the field.
+const SPARSE_RATIO: usize = 8;
+/// The largest bit width of a span's length. Each column uses the width that makes it smallest.
+const MAX_LENGTH_BITS: usize = 5;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ForwardLayout {
+    /// The ordinal of each row of a sparse column. In a dense column, rows are ordinals.
+    row_ordinals: Option<PackedLayout>,
+    slots: PackedLayout,
+    /// The overflow array and the bit width of span lengths of a multi-valued column.
+    spans: Option<(PackedLayout, usize)>,
+}
+
+fn is_same_row(left: &Entry, right: &Entry) -> bool {
+    left.ordinal == right.ordinal
+}
+
+fn is_same_span(left: &Entry, right: &Entry) -> bool {
+    is_same_row(left, right) && left.code + 1 == right.code
+}
+
+fn choose_length_bits(entries: &[Entry], code_count: u32) -> usize {
+    let entry_bits = code_count.ilog2() as usize + 2;
+    let mut sizes = [0; MAX_LENGTH_BITS + 1];
+    for span in entries.chunk_by(is_same_span) {
+        for (length_bits, size) in sizes.iter_mut().enumerate() {
+            *size += span.len().div_ceil(1 << length_bits) * (entry_bits + length_bits);
+        }
+    }
+    (0..sizes.len()).min_by_key(|&length_bits| sizes[length_bits]).unwrap_or(0)
+}
+
+/// Returns the slot of a multi-valued row.
+fn encode_spans(row: &[Entry], length_bits: usize, overflow: &mut Vec<u64>) -> u64 {
+    let start = overflow.len();
+    for span in row.chunk_by(is_same_span).flat_map(|span| span.chunks(1 << length_bits)) {
+        overflow.push((u64::from(span[0].code) << length_bits | (span.len() as u64 - 1)) << 1 | 1);
+    }
+    match &mut overflow[start..] {
+        [] => MISSING_CODE.into(),
+        &mut [span] => {
+            overflow.pop();
+            span & !1
+        }
+        [.., last] => {
+            *last &= !1;
+            (start as u64) << 1 | 1
+        }
+    }
+}
+
+impl ForwardLayout {
+    /// `entries` ascend by ordinal, then by code.
+    pub fn write(
+        section: &mut Vec<u8>,
+        entries: &[Entry],
+        document_count: u32,
+        code_count: u32,
+    ) -> Self {
+        let mut ordinals: Vec<u32> =
+            entries.chunk_by(is_same_row).map(|row| row[0].ordinal).collect();
+        let is_multi_valued = ordinals.len() < entries.len();
+        let is_sparse = ordinals.len() * SPARSE_RATIO < document_count as usize;
+        let row_ordinals = is_sparse.then(|| PackedLayout::write_slice(section, &ordinals));
+        if !is_sparse {
+            ordinals.clear();
+            ordinals.extend(0..document_count);
+        }
+
+        let mut end = 0;
+        let rows = ordinals.into_iter().map(|ordinal| {
+            let start = end;
+            end += entries[start..].iter().take_while(|entry| entry.ordinal == ordinal).count();
+            &entries[start..end]
+        });
+        if !is_multi_valued {
+            let codes = rows.map(|row| row.first().map_or(MISSING_CODE, |entry| entry.code).into());
+            let slots = PackedLayout::write(section, u64::from(code_count - 1), codes);
+            return Self { row_ordinals, slots, spans: None };
+        }
+        let length_bits = choose_length_bits(entries, code_count);
+        let mut overflow = Vec::new();
+        let slots: Vec<_> = rows.map(|row| encode_spans(row, length_bits, &mut overflow)).collect();
+        Self {
+            row_ordinals,
+            slots: PackedLayout::write_slice(section, &slots),
+            spans: Some((PackedLayout::write_slice(section, &overflow), length_bits)),
+        }
+    }
+
+    pub fn is_sparse(&self) -> bool {
+        self.row_ordinals.is_some()
+    }
+
+    pub fn is_multi_valued(&self) -> bool {
+        self.spans.is_some()
+    }
+
+    #[inline]
+    pub fn open<'a>(&self, section: &'a [u8]) -> ForwardArray<'a> {
+        ForwardArray {
+            row_count: self.slots.length as u32,
+            row_ordinals: self.row_ordinals.map(|ordinals| ordinals.open(section)),
+            slots: self.slots.open(section),
+            spans: self.spans.map(|(overflow, length_bits)| (overflow.open(section), length_bits)),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct ForwardArray<'a> {
+    row_count: u32,
+    row_ordinals: Option<PackedArray<'a>>,
+    slots: PackedArray<'a>,
+    spans: Option<(PackedArray<'a>, usize)>,
+}
+
+impl<'a> ForwardArray<'a> {
+    /// Iterates over the codes of `ordinal` in ascending order, or yields [`MISSING_CODE`].
+    #[inline]
+    pub fn iterate_codes(self, ordinal: u32) -> CodeIterator<'a> {
+        let mut slot = [0];
+        self.read_slots(&[ordinal], &mut slot);
+        self.decode_slot(slot[0])
+    }
+
+    /// Iterates over the ordinal and the codes of every row.
+    pub fn iterate_rows(self) -> impl Iterator<Item = (u32, CodeIterator<'a>)> {
+        (0..self.row_count as usize).map(move |row| {
+            let ordinal = self.row_ordinals.map_or(row, |ordinals| ordinals.get(row));
+            (ordinal as u32, self.decode_slot(self.slots.get(row)))
+        })
+    }
+
+    /// Reads the slot of each ordinal. A loop that does nothing else overlaps its cache misses.
+    #[inline]
+    pub fn read_slots<'b>(self, ordinals: &[u32], buffer: &'b mut [usize]) -> &'b [usize] {
+        let slots = &mut buffer[..ordinals.len()];
+        let Some(row_ordinals) = self.row_ordinals else {
+            for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
+                *slot = self.slots.get(ordinal as usize);
+            }
+            return slots;
+        };
+        let get_ordinal = |row: u32| row_ordinals.get(row as usize) as u32;
+        let (mut row, mut previous_ordinal) = (0, u32::MAX);
+        for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
+            let mut rows = 0..self.row_count;
+            if std::mem::replace(&mut previous_ordinal, ordinal) < ordinal {
+                // Exponential search from the previous row.
+                rows = row..row + 4;
+                while rows.end < self.row_count && get_ordinal(rows.end) < ordinal {
+                    rows = rows.end..rows.end + 4 * rows.len() as u32;
+                }
+                rows.end = rows.end.min(self.row_count);
+            }
+            row = find_partition_point(rows, |row| get_ordinal(row) < ordinal);
+            let has_row = row < self.row_count && get_ordinal(row) == ordinal;
+            *slot = if has_row { self.slots.get(row as usize) } else { MISSING_CODE as usize };
+        }
+        slots
+    }
+
+    #[inline]
+    pub fn decode_slot(self, slot: usize) -> CodeIterator<'a> {
+        match self.spans {
+            None => CodeIterator { codes: slot as u32..slot as u32 + 1, next_span: None },
+            Some((_, length_bits)) if slot & 1 == 0 => {
+                CodeIterator { codes: decode_span(slot, length_bits), next_span: None }
+            }
+            Some((overflow, length_bits)) => {
+                CodeIterator { codes: 0..0, next_span: Some((overflow, length_bits, slot >> 1)) }
+            }
+        }
+    }
+}
+
+#[inline]
+fn decode_span(span: usize, length_bits: usize) -> Range<u32> {
+    let start = (span >> (length_bits + 1)) as u32;
+    start..start + 1 + ((span >> 1) & ((1 << length_bits) - 1)) as u32
+}
+
+pub(super) struct CodeIterator<'a> {
+    codes: Range<u32>,
+    /// The overflow array, the bit width of span lengths, and the index of the next span.
+    next_span: Option<(PackedArray<'a>, usize, usize)>,
+}
+
+impl Iterator for CodeIterator<'_> {
+    type Item = u32;
+
+    #[inline]
+    fn next(&mut self) -> Option<u32> {
+        if self.codes.is_empty() {
+            let (overflow, length_bits, index) = self.next_span?;
+            let span = overflow.get(index);
+            self.codes = decode_span(span, length_bits);
+            self.next_span = (span & 1 == 1).then_some((overflow, length_bits, index + 1));
+        }
+        self.codes.next()
+    }
+}
