@@ -86,6 +86,7 @@ fn classify_error(code: ErrorCode) -> (StatusCode, &'static str) {
         | ErrorCode::DocumentNotFound
         | ErrorCode::IndexNotFound
         | ErrorCode::RouteNotFound
+        | ErrorCode::TaskFileNotFound
         | ErrorCode::TaskNotFound => (StatusCode::NOT_FOUND, INVALID_REQUEST),
         ErrorCode::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, INVALID_REQUEST),
         ErrorCode::RequestTimeout => (StatusCode::REQUEST_TIMEOUT, INVALID_REQUEST),

@@ -24,7 +24,7 @@ mod version;
 pub use document::*;
 pub use engine::{Engine, EngineOptions};
 pub use merge::MergePolicy;
-pub use payload::PayloadValidator;
+pub use payload::{PayloadValidator, convert_payload_to_ndjson};
 pub use segment::SegmentView;
 pub use settings::*;
 pub use version::{DocumentAddress, IndexStats, IndexView, Version};

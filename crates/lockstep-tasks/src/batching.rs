@@ -178,6 +178,9 @@ impl TaskState {
                 task.error = error.map(Box::new);
                 task.finished_at = finished_at;
             });
+            if self.get_task(task_uid).is_some_and(|task| task.is_deletion_pending) {
+                self.delete_task(task_uid);
+            }
         }
         if let Some(batch) = self.batches.get_mut(&uid) {
             batch.finished_at = finished_at;

@@ -101,6 +101,8 @@ pub struct Task {
     pub task_type: TaskType,
     pub status: TaskStatus,
     pub canceled_by: Option<TaskUid>,
+    /// A task deletion matched this task while it was processing. It is deleted when it finishes.
+    pub is_deletion_pending: bool,
     pub details_json: Option<Box<str>>,
     pub error: Option<Box<ApiError>>,
     pub custom_metadata: Option<Box<str>>,

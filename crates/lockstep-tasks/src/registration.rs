@@ -45,6 +45,7 @@ impl TaskState {
             task_type,
             status: TaskStatus::Enqueued,
             canceled_by: None,
+            is_deletion_pending: false,
             details_json: record.details_json.as_deref().map(Into::into),
             error: None,
             custom_metadata: record.custom_metadata.map(Into::into),
@@ -92,13 +93,17 @@ impl TaskState {
         json!({"matchedTasks": matched_uids.len(), "canceledTasks": canceled_count}).to_string()
     }
 
-    /// Deletes the matching finished tasks. Returns a details patch.
+    /// Deletes the matching tasks, except those that are in no batch yet. Returns a details patch.
     fn delete_tasks(&mut self, filter: &TaskFilter) -> String {
-        let mut uids = Vec::from_iter(self.find_task_uids(filter));
+        let mut uids = self.find_task_uids(filter);
         let matched_count = uids.len();
-        uids.retain(|uid| self.tasks[uid].status.is_finished());
+        uids.remove_range(self.header.next_unbatched_task_uid..);
         for uid in &uids {
-            self.delete_task(*uid);
+            if self.tasks[&uid].status.is_finished() {
+                self.delete_task(uid);
+            } else {
+                self.tasks.update(uid, |task| task.is_deletion_pending = true);
+            }
         }
         json!({"matchedTasks": matched_count, "deletedTasks": uids.len()}).to_string()
     }

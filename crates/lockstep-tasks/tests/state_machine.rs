@@ -250,3 +250,19 @@ fn recovery_fails_tasks_without_payload_and_skips_uids() {
     assert!(matches!(log.register_task(4), Reply::Task(TaskSummary { uid: 1000, .. })));
     assert_eq!(log.state.skipped_task_uids(), std::slice::from_ref(&(4..1000)));
 }
+
+#[test]
+fn deletion_removes_a_processing_task_once_it_finishes_and_keeps_an_enqueued_one() {
+    let mut log = Log::new();
+    log.register_task(0);
+    log.start_batch();
+    log.register_task(1);
+    let operation = TaskOperation::DeleteTasks(Box::default());
+    log.register_record(RegisterTask { operation, payload: None, ..log.build_record(2) });
+    assert_eq!(log.get_statuses()[0], TaskStatus::Processing);
+
+    log.finish_batch(0, 100);
+    assert_eq!(log.get_statuses(), [TaskStatus::Enqueued; 2]);
+    assert_eq!(log.state.get_batch(0), None);
+    assert!(log.state.get_replay_batch(0).is_some());
+}

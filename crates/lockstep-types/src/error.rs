@@ -179,6 +179,7 @@ pub enum ErrorCode {
     RequestTimeout,
     RouteNotFound,
     TaskFailedByOperator,
+    TaskFileNotFound,
     TaskNotFound,
     TooManyRequests,
     TooManySearchRequests,

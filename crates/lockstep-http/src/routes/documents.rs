@@ -19,7 +19,7 @@ use crate::read::{ReadContext, ReadPlan};
 use crate::response::{ApiResult, api_error, serialize_json};
 use crate::write::{submit_documents, submit_task};
 
-const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
+pub(super) const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
 const CSV_CONTENT_TYPE: &str = "text/csv";
 pub(super) const DOCUMENT_CONTENT_TYPES: &[&str] =
     &[JSON_CONTENT_TYPE, NDJSON_CONTENT_TYPE, CSV_CONTENT_TYPE];

@@ -212,11 +212,13 @@ fn add_task_routes(table: &mut RouteTable) {
         .with_query(FILTER_PARAMETERS);
     table.add("GET /tasks/{taskUid}", TasksGet, call!(tasks::get_task))
         .with_summary("Get a task");
+    table.add("GET /tasks/{taskUid}/documents", TasksGet, call!(tasks::get_task_documents))
+        .with_summary("Get the documents of an unfinished task; also requires `documents.get`");
     table.add("POST /tasks/cancel", TasksCancel, call!(tasks::cancel_tasks))
         .with_task("Cancel the matching tasks that are in no batch yet")
         .with_query(FILTER_PARAMETERS);
     table.add("DELETE /tasks", TasksDelete, call!(tasks::delete_tasks))
-        .with_task("Delete the matching finished tasks")
+        .with_task("Delete the matching tasks, except enqueued ones")
         .with_query(FILTER_PARAMETERS);
     table.add("GET /batches", TasksGet, call!(batches::list_batches))
         .with_summary("List the batches that contain a matching task")

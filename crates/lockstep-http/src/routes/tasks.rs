@@ -1,18 +1,21 @@
 //! Task reads (I5), cancelation and deletion.
 
-use lockstep_tasks::{Page, PageRequest, Task, TaskFilter, TaskOperation, TaskStatus};
-use lockstep_types::ErrorCode;
+use lockstep_index::convert_payload_to_ndjson;
+use lockstep_tasks::{Page, PageRequest, ReplayTask, Task, TaskFilter, TaskOperation, TaskStatus};
+use lockstep_types::{ErrorCode, IndexOperation};
 use serde_json::{Value, json};
 
+use super::documents::NDJSON_CONTENT_TYPE;
 use super::task_filter::{
     FILTER_PARAMETERS, build_access_filter, parse_page_request, parse_task_filter,
 };
 use crate::Api;
-use crate::auth::Access;
+use crate::auth::{Access, Action};
 use crate::dispatch::Request;
 use crate::parameters::{format_names, parse_integer};
 use crate::response::{
-    ApiResult, api_error, build_error_response, render_error, respond_ok, set_stale_header,
+    ApiResult, api_error, build_error_response, build_response, render_error, respond_ok,
+    set_stale_header,
 };
 use crate::timestamp::{format_duration, format_timestamp};
 use crate::write::submit_task;
@@ -96,6 +99,40 @@ fn find_task(api: &Api, uid: u64, access: &Access) -> ApiResult<Task> {
 pub(super) async fn get_task(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let uid = parse_path_uid(request, ErrorCode::InvalidTaskUids)?;
     respond_after_barrier(api, || Ok(render_task(&find_task(api, uid, access)?))).await
+}
+
+/// Returns the documents of a task whose payload is still retained.
+pub(super) async fn get_task_documents(
+    api: &Api,
+    request: &mut Request,
+    access: &Access,
+) -> ApiResult {
+    const MAX_RESPONSE_BYTES: usize = 32 << 20;
+    let uid = parse_path_uid(request, ErrorCode::InvalidTaskUids)?;
+    api.authenticator.authorize(&request.head.headers, Action::DocumentsGet, None)?;
+    api.pass_read_barrier().await;
+    find_task(api, uid, access)?;
+    let replay_task = api.node.read_state(|state| state.get_replay_tasks_from(uid).next().cloned());
+    let build_missing_error =
+        || api_error!(ErrorCode::TaskFileNotFound, "Task `{uid}` has no retained documents.");
+    let Some(ReplayTask {
+        operation: Some(IndexOperation::WriteDocuments { format, .. }),
+        payload: Some(payload),
+        ..
+    }) = replay_task.filter(|task| task.uid == uid)
+    else {
+        return Err(build_missing_error());
+    };
+    let payload = api.call_node(|node| async move { node.payloads().read_payload(payload).await });
+    let bytes = payload.await.map_err(|_| build_missing_error())?.bytes;
+    let _permit = api.search_admission.acquire_permit().await?;
+    let lines = convert_payload_to_ndjson(format, bytes, MAX_RESPONSE_BYTES)?.ok_or_else(|| {
+        api_error!(
+            ErrorCode::BadRequest,
+            "Task `{uid}` has more than {MAX_RESPONSE_BYTES} bytes of documents."
+        )
+    })?;
+    Ok(build_response(NDJSON_CONTENT_TYPE, lines))
 }
 
 async fn submit_filter_task(

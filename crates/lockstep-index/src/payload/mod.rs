@@ -207,6 +207,23 @@ impl RecordConverter {
     }
 }
 
+/// Returns the documents of a payload as NDJSON, or `None` if that exceeds `max_bytes`.
+pub fn convert_payload_to_ndjson(
+    format: DocumentFormat,
+    bytes: SharedBytes,
+    max_bytes: usize,
+) -> Result<Option<String>, ApiError> {
+    let payload = DocumentPayload::split(format, bytes)?;
+    let (mut converter, mut lines) = (RecordConverter::default(), String::new());
+    for position in 0..payload.document_count() {
+        lines.extend([payload.read_document(position, &mut converter)?, "\n"]);
+        if lines.len() > max_bytes {
+            return Ok(None);
+        }
+    }
+    Ok(Some(lines))
+}
+
 /// A complete payload with random access to its documents.
 pub(crate) struct DocumentPayload {
     format: DocumentFormat,

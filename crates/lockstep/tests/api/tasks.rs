@@ -92,3 +92,24 @@ async fn listings_filter_and_paginate() -> Result<()> {
     }
     cluster.verify_convergence().await
 }
+
+#[tokio::test]
+async fn documents_of_a_retained_task_require_document_access() -> Result<()> {
+    let (mut cluster, _) = start_cluster(3, &[]).await?;
+    let client = cluster.get_client(0);
+    load_parts(&client).await?;
+    // The pin of the stopped node retains the payload.
+    cluster.kill_node(2);
+    let task_uid =
+        client.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": 4}, {"id": 5}])).await?;
+    let path = format!("/tasks/{task_uid}/documents");
+    assert_eq!(client.get_json(&path).await?, "{\"id\":4}\n{\"id\":5}\n");
+    assert_error(&client.get("/tasks/0/documents").await?, 404, "task_file_not_found");
+    let key = create_key(&client, &["tasks.get"], &["*"]).await?;
+    assert_error(
+        &replace_credential(&client, key["key"].as_str())?.get(&path).await?,
+        403,
+        "invalid_api_key",
+    );
+    cluster.verify_convergence().await
+}
