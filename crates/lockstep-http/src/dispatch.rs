@@ -4,10 +4,10 @@ use std::panic::AssertUnwindSafe;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use hyper::Method;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use lockstep_types::{ApiError, ErrorCode};
 
 use crate::Api;
@@ -83,7 +83,7 @@ pub(crate) async fn handle_request(api: &Api, request: hyper::Request<Incoming>)
                 is_body_finished = request.body.is_finished();
                 response
             }
-            Err(error) => build_error_response(error),
+            Err(status) => build_empty_response(status),
         }
     };
     let headers = response.headers_mut();
@@ -96,7 +96,7 @@ pub(crate) async fn handle_request(api: &Api, request: hyper::Request<Incoming>)
 }
 
 fn build_preflight_response(head: &Parts) -> Response {
-    let mut response = build_empty_response();
+    let mut response = build_empty_response(StatusCode::NO_CONTENT);
     let headers = response.headers_mut();
     let methods = HeaderValue::from_static("GET, POST, PUT, PATCH, DELETE");
     headers.insert(header::ACCESS_CONTROL_ALLOW_METHODS, methods);

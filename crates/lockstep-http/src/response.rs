@@ -42,9 +42,9 @@ pub(crate) fn respond_ok(value: &impl Serialize) -> ApiResult {
     Ok(build_json_response(StatusCode::OK, value))
 }
 
-pub(crate) fn build_empty_response() -> Response {
+pub(crate) fn build_empty_response(status: StatusCode) -> Response {
     let mut response = Response::default();
-    *response.status_mut() = StatusCode::NO_CONTENT;
+    *response.status_mut() = status;
     response
 }
 
@@ -85,10 +85,8 @@ fn classify_error(code: ErrorCode) -> (StatusCode, &'static str) {
         | ErrorCode::BatchNotFound
         | ErrorCode::DocumentNotFound
         | ErrorCode::IndexNotFound
-        | ErrorCode::RouteNotFound
         | ErrorCode::TaskFileNotFound
         | ErrorCode::TaskNotFound => (StatusCode::NOT_FOUND, INVALID_REQUEST),
-        ErrorCode::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, INVALID_REQUEST),
         ErrorCode::RequestTimeout => (StatusCode::REQUEST_TIMEOUT, INVALID_REQUEST),
         ErrorCode::ApiKeyAlreadyExists | ErrorCode::IndexAlreadyExists => {
             (StatusCode::CONFLICT, INVALID_REQUEST)

@@ -4,14 +4,13 @@ use std::sync::LazyLock;
 
 use futures::future::BoxFuture;
 use hyper::{Method, StatusCode};
-use lockstep_types::ErrorCode;
 use percent_encoding::percent_decode_str;
 
 use crate::Api;
 use crate::auth::{Access, Action};
 use crate::dispatch::Request;
 use crate::read::ReadPlan;
-use crate::response::{ApiResult, api_error};
+use crate::response::ApiResult;
 use crate::routes::build_route_table;
 
 pub(crate) type ReadParser = fn(&Request, &[u8]) -> ApiResult<ReadPlan>;
@@ -66,7 +65,8 @@ pub(crate) struct RouteMatch {
     pub resource_id: String,
 }
 
-pub(crate) fn match_route(method: &Method, path: &str) -> ApiResult<RouteMatch> {
+/// Fails with a status alone: SDKs recognize a missing route by its empty body.
+pub(crate) fn match_route(method: &Method, path: &str) -> Result<RouteMatch, StatusCode> {
     // `DELETE .../documents/{id}` with an empty id must not delete all documents.
     let allows_trailing_slash = method != Method::DELETE && path != "/";
     let path = path.strip_suffix('/').filter(|_| allows_trailing_slash).unwrap_or(path);
@@ -74,8 +74,11 @@ pub(crate) fn match_route(method: &Method, path: &str) -> ApiResult<RouteMatch> 
     let router = ROUTERS.iter().find(|(candidate, _)| candidate == method);
     let Some(matched) = router.and_then(|(_, router)| router.at(path).ok()) else {
         let path_exists = ROUTERS.iter().any(|(_, router)| router.at(path).is_ok());
-        let code = if path_exists { ErrorCode::MethodNotAllowed } else { ErrorCode::RouteNotFound };
-        return Err(api_error!(code, "There is no route `{method} {path}`. See `/openapi.json`."));
+        return Err(if path_exists {
+            StatusCode::METHOD_NOT_ALLOWED
+        } else {
+            StatusCode::NOT_FOUND
+        });
     };
     let (mut index_uid, mut resource_id) = (String::new(), String::new());
     for (name, value) in matched.params.iter() {

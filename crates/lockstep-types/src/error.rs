@@ -157,7 +157,6 @@ pub enum ErrorCode {
     InvalidTaskTypes,
     InvalidTaskUids,
     MalformedPayload,
-    MethodNotAllowed,
     MinTaskNotApplied,
     MissingApiKeyActions,
     MissingApiKeyExpiresAt,

@@ -55,6 +55,8 @@ fn render_batch(api: &Api, uid: BatchUid, access_filter: &TaskFilter) -> Option<
                 "status": count_names(tasks.iter().map(|task| task.status.into())),
                 "types": count_names(tasks.iter().map(|task| task.task_type.into())),
                 "indexUids": count_names(tasks.iter().filter_map(|task| task.index_uid.as_deref())),
+                // Step timings differ between replicas, so a batch has none (I5).
+                "progressTrace": {},
             },
             "duration": format_duration(Some(batch.started_at), batch.finished_at),
             "startedAt": format_timestamp(batch.started_at),

@@ -1,5 +1,6 @@
 //! Health checks, cluster status and administration.
 
+use hyper::StatusCode;
 use lockstep_types::ErrorCode;
 use serde_json::json;
 
@@ -85,7 +86,7 @@ pub(super) async fn verify_replicas(api: &Api, _: &mut Request, _: &Access) -> A
 pub(super) async fn remove_member(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let name = request.resource_id.clone();
     api.call_node(|node| async move { node.remove_member(&name).await }).await?;
-    Ok(build_empty_response())
+    Ok(build_empty_response(StatusCode::NO_CONTENT))
 }
 
 pub(super) async fn transfer_leadership(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
@@ -102,5 +103,5 @@ pub(super) async fn fail_task(api: &Api, request: &mut Request, _: &Access) -> A
     let task_uid =
         fields.take_required("taskUid", ErrorCode::InvalidTaskUids, ErrorCode::BadRequest)?;
     api.call_node(|node| async move { node.fail_task(task_uid).await }).await?;
-    Ok(build_empty_response())
+    Ok(build_empty_response(StatusCode::NO_CONTENT))
 }

@@ -26,7 +26,12 @@ const DEFAULT_KEYS: [(&str, &str, &[&str]); 3] = [
         "Reads everything except keys. Keep it secret.",
         &["*.get"],
     ),
-    ("Default Admin API Key", "Performs every action. Keep it secret.", &["*"]),
+    (
+        "Default Admin API Key",
+        "Use it for anything that is not a search operation. Caution! Do not expose it on a public \
+         frontend",
+        &["*"],
+    ),
     ("Default Search API Key", "Use it to search from the frontend", &["search"]),
 ];
 
@@ -48,7 +53,7 @@ fn render_key(master_key: &str, key: &ApiKey) -> Value {
         "uid": key.uid,
         "actions": key.actions,
         "indexes": key.indexes,
-        "expiresAt": key.expires_at.map(format_timestamp),
+        "expiresAt": key.expires_at.map(|expiry| format_timestamp(expiry).replace(".000000", "")),
         "createdAt": format_timestamp(key.created_at),
         "updatedAt": format_timestamp(key.updated_at),
     })
@@ -58,7 +63,7 @@ fn render_key(master_key: &str, key: &ApiKey) -> Value {
 async fn commit_change(api: &Api, change: ApiKeyChange, status: StatusCode) -> ApiResult {
     let master_key = api.authenticator.get_master_key()?;
     let key = api.call_node(|node| async move { node.update_api_key(change).await }).await?;
-    Ok(key.map_or_else(build_empty_response, |key| {
+    Ok(key.map_or(build_empty_response(status), |key| {
         build_json_response(status, &render_key(master_key, &key))
     }))
 }

@@ -71,7 +71,6 @@ impl Settings {
     /// The body of `GET /indexes/{uid}/settings`, with the empty defaults of unsupported settings.
     pub fn to_json(&self) -> Value {
         let mut json = serde_json::json!(self);
-        json["foreignKeys"] = serde_json::json!([]);
         json["embedders"] = serde_json::json!({});
         json["localizedAttributes"] = Value::Null;
         json
@@ -81,6 +80,7 @@ impl Settings {
     pub fn get_setting(&self, name: &str) -> Value {
         match name {
             "partNumberAttributes" => serde_json::json!(self.part_number_attributes),
+            "foreignKeys" => serde_json::json!([]),
             "chat" => serde_json::json!({}),
             _ => self.to_json()[name].take(),
         }
@@ -178,6 +178,8 @@ impl Default for WordPosition {
 pub enum FacetOrder {
     Alpha,
     Count,
+    /// Permits an approximate count order. The exact order is used.
+    SampledCount,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
