@@ -16,6 +16,7 @@ mod read;
 mod response;
 mod routes;
 mod routing;
+mod self_wake;
 mod server;
 mod timestamp;
 mod write;

@@ -27,6 +27,7 @@ use tokio_util::task::TaskTracker;
 use crate::config::MAX_HEADER_BYTES;
 use crate::dispatch::handle_request;
 use crate::response::{api_error, build_error_response};
+use crate::self_wake::coalesce_self_wakes;
 use crate::{Api, HttpConfig, TlsFiles};
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -99,7 +100,8 @@ impl Server {
                 // A child token keeps connections from contending on one lock.
                 close_signal: close_signal.child_token(),
             };
-            connections.spawn(connection.serve(stream, self.tls_acceptor.clone()));
+            let serving = connection.serve(stream, self.tls_acceptor.clone()).boxed();
+            connections.spawn(coalesce_self_wakes(serving));
         };
         loop {
             tokio::select! {
