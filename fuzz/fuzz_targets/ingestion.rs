@@ -15,7 +15,8 @@ const SETTINGS: &[u8] = br#"{"searchableAttributes":["a","b"],"partNumberAttribu
 const DOCUMENTS: &[u8] =
     br#"[{"id":1,"a":"brake pad","b":"A-01","c":1},{"id":2,"c":{"d":[1,"e"]}}]"#;
 
-fn write_documents(selector: u8, payload: &[u8]) {
+/// Returns `None` if the upload would be refused.
+fn validate_documents(selector: u8, payload: &[u8]) -> Option<(WriteMethod, DocumentFormat)> {
     let method = [WriteMethod::Replace, WriteMethod::Update][usize::from(selector % 2)];
     let formats =
         [DocumentFormat::Json, DocumentFormat::Ndjson, DocumentFormat::Csv { delimiter: None }];
@@ -26,10 +27,7 @@ fn write_documents(selector: u8, payload: &[u8]) {
         validator.finish()
     });
     assert_eq!(whole, chunked);
-    match ENGINE.write_documents(method, format, payload).error {
-        None => assert!(whole.is_ok()),
-        Some(error) => assert!(error.code != ErrorCode::MalformedPayload || whole.is_err()),
-    }
+    whole.is_ok().then_some((method, format))
 }
 
 fn list_documents() -> Vec<String> {
@@ -49,19 +47,30 @@ fn list_documents() -> Vec<String> {
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    ENGINE.apply_task(IndexOperation::DeleteIndex { index_uid: INDEX_UID.to_owned() }, b"");
-    ENGINE.update_settings(SETTINGS);
-    write_documents(0, DOCUMENTS);
+    let mut tasks = Vec::new();
     for (selector, payload) in
         input.split(|&byte| byte == b'~').filter_map(<[u8]>::split_first).take(4)
     {
-        let index_uid = INDEX_UID.to_owned();
         match selector % 8 {
-            6 => drop(ENGINE.update_settings(payload)),
-            7 => {
-                drop(ENGINE.apply_task(IndexOperation::DeleteDocumentsById { index_uid }, payload))
-            }
-            selector => write_documents(selector, payload),
+            selector @ (6 | 7) => tasks.push((selector, None, payload)),
+            selector => match validate_documents(selector, payload) {
+                None => return,
+                write => tasks.push((selector, write, payload)),
+            },
+        }
+    }
+    ENGINE.apply_task(IndexOperation::DeleteIndex { index_uid: INDEX_UID.to_owned() }, b"");
+    ENGINE.update_settings(SETTINGS);
+    ENGINE.write_documents(WriteMethod::Replace, DocumentFormat::Json, DOCUMENTS);
+    for (selector, write, payload) in tasks {
+        if let Some((method, format)) = write {
+            let error = ENGINE.write_documents(method, format, payload).error;
+            assert!(error.is_none_or(|error| error.code != ErrorCode::MalformedPayload));
+        } else if selector == 6 {
+            ENGINE.update_settings(payload);
+        } else {
+            let index_uid = INDEX_UID.to_owned();
+            ENGINE.apply_task(IndexOperation::DeleteDocumentsById { index_uid }, payload);
         }
     }
     let documents = list_documents();

@@ -18,6 +18,9 @@ fn reject<T>(message: impl Into<String>) -> Result<T, SyntaxError> {
 /// Parses one row at a time into reused buffers.
 struct RowParser {
     delimiter: u8,
+    /// Whether a space after a delimiter belongs to the delimiter, as in `id, name`.
+    skips_space: bool,
+    skipped_space_count: usize,
     reader: Box<Reader>,
     content: Vec<u8>,
     cell_ends: Vec<usize>,
@@ -26,7 +29,14 @@ struct RowParser {
 impl RowParser {
     fn new(delimiter: u8) -> Self {
         let reader = Box::new(ReaderBuilder::new().delimiter(delimiter).build());
-        Self { delimiter, reader, content: vec![0; 1024], cell_ends: Vec::new() }
+        Self {
+            delimiter,
+            skips_space: true,
+            skipped_space_count: 0,
+            reader,
+            content: vec![0; 1024],
+            cell_ends: Vec::new(),
+        }
     }
 
     /// Parses the row that begins `input`, and returns its length with its line terminator, or
@@ -36,6 +46,7 @@ impl RowParser {
         // A reader that has read nothing yet would drop a byte order mark.
         self.reader.read_field(b"\n", &mut self.content);
         self.cell_ends.clear();
+        self.skipped_space_count = 0;
         let (mut cell_start, mut offset, mut content_length) = (0, 0, 0);
         loop {
             if offset == input.len() && !is_last {
@@ -54,7 +65,6 @@ impl RowParser {
                     // The last byte read is the delimiter or terminator, except at the end of input.
                     let cell = &input[cell_start..offset - usize::from(read_bytes > 0)];
                     check_quotes(cell).map_err(|error| error.add_offset(cell_start))?;
-                    cell_start = offset;
                     self.cell_ends.push(content_length);
                     if self.cell_ends.len() > MAX_FIELD_COUNT {
                         return reject(format!(
@@ -64,6 +74,14 @@ impl RowParser {
                     if record_end {
                         return Ok(Some(offset));
                     }
+                    if self.skips_space
+                        && self.delimiter != b' '
+                        && input.get(offset) == Some(&b' ')
+                    {
+                        offset += 1;
+                        self.skipped_space_count += 1;
+                    }
+                    cell_start = offset;
                 }
             }
         }
@@ -133,6 +151,7 @@ struct Column {
 
 pub(super) struct CsvHeader {
     delimiter: u8,
+    skips_space: bool,
     columns: Vec<Column>,
 }
 
@@ -142,9 +161,15 @@ impl CsvHeader {
         let mut columns = Vec::new();
         for label in parser.iterate_cells()?.map(str::trim) {
             let (name, column_type) = match label.rsplit_once(':') {
-                Some((name, "string")) => (name, ColumnType::String),
-                Some((name, "number")) => (name, ColumnType::Number),
-                Some((name, "boolean")) => (name, ColumnType::Boolean),
+                Some((name, suffix)) if suffix.eq_ignore_ascii_case("string") => {
+                    (name, ColumnType::String)
+                }
+                Some((name, suffix)) if suffix.eq_ignore_ascii_case("number") => {
+                    (name, ColumnType::Number)
+                }
+                Some((name, suffix)) if suffix.eq_ignore_ascii_case("boolean") => {
+                    (name, ColumnType::Boolean)
+                }
                 // Data frame libraries write their row index as an unnamed first column.
                 _ if label.is_empty() && !columns.is_empty() => (label, ColumnType::Unnamed),
                 _ => (label, ColumnType::String),
@@ -161,7 +186,7 @@ impl CsvHeader {
             }
             columns.push(Column { label: label.to_owned(), key, column_type });
         }
-        Ok(Self { delimiter: parser.delimiter, columns })
+        Ok(Self { delimiter: parser.delimiter, skips_space: parser.skips_space, columns })
     }
 }
 
@@ -210,6 +235,8 @@ impl CsvSplitter {
             return Ok(Token::Record(length));
         }
         decode_utf8(&input[..length])?;
+        self.parser.skips_space =
+            self.parser.skipped_space_count + 1 == self.parser.cell_ends.len();
         self.header = Some(Arc::new(CsvHeader::parse(&self.parser)?));
         Ok(Token::Separator(length))
     }
@@ -261,14 +288,17 @@ pub(super) struct CsvConverter {
 
 impl CsvConverter {
     pub fn convert_row(&mut self, header: &CsvHeader, row: &str) -> Result<&str, SyntaxError> {
-        let parser = self.parser.get_or_insert_with(|| RowParser::new(header.delimiter));
+        let parser = self.parser.get_or_insert_with(|| RowParser {
+            skips_space: header.skips_space,
+            ..RowParser::new(header.delimiter)
+        });
         parser.parse_row(row.as_bytes(), true)?;
         let cells = parser.iterate_cells()?;
         let (cell_count, column_count) = (parser.cell_ends.len(), header.columns.len());
         if cell_count != column_count {
             let hint = if column_count == 1 { " (remove any title above the header)" } else { "" };
             return reject(format!(
-                "the header has {column_count} fields{hint}, but a row has {cell_count}"
+                "the header has {column_count} column(s){hint}, but a row has {cell_count}"
             ));
         }
         let pairs = header.columns.iter().zip(cells);

@@ -69,11 +69,17 @@ impl SettingsPatch {
     }
 
     pub fn from_json(json: Value) -> Result<Self, ApiError> {
-        let Value::Object(fields) = json else {
+        let Value::Object(mut fields) = json else {
             let message = "Invalid value type: expected an object of settings";
             return Err(ApiError::new(ErrorCode::BadRequest, message));
         };
-        fields.iter().try_for_each(|(name, value)| validate_setting(name, value))?;
+        for (name, value) in &mut fields {
+            let parsed = json!(parse_setting(name, value)?);
+            if value.is_null() && parsed[name] == json!(["*"]) {
+                *value = json!(["*"]);
+            }
+            copy_arrays(&parsed[name], value);
+        }
         Ok(Self(fields))
     }
 
@@ -87,7 +93,7 @@ impl SettingsPatch {
         Self(SETTING_NAMES.iter().map(|name| (name.to_string(), Value::Null)).collect())
     }
 
-    /// The task's payload and its `details`.
+    /// The task's payload and its `details`: an equivalent patch in normal form.
     pub fn to_json(&self) -> Value {
         Value::Object(self.0.clone())
     }
@@ -147,7 +153,19 @@ fn validate_word_sizes(sizes: MinWordSizeForTypos) -> Result<(), ApiError> {
     Err(ApiError::new(ErrorCode::InvalidSettingsTypoTolerance, message))
 }
 
-fn validate_setting(name: &str, value: &Value) -> Result<(), ApiError> {
+/// Replaces each array in `target` by its counterpart in `source`.
+fn copy_arrays(source: &Value, target: &mut Value) {
+    match target {
+        Value::Array(_) if source.is_array() => target.clone_from(source),
+        Value::Object(fields) => {
+            fields.iter_mut().for_each(|(name, value)| copy_arrays(&source[name], value))
+        }
+        _ => {}
+    }
+}
+
+/// Validates one setting, and returns the default settings with it applied.
+fn parse_setting(name: &str, value: &Value) -> Result<Settings, ApiError> {
     let code = get_error_code(name).ok_or_else(|| {
         let names = SETTING_NAMES.join("`, `");
         let message = format!("Unknown field `{name}`: expected one of `{names}`");
@@ -155,7 +173,7 @@ fn validate_setting(name: &str, value: &Value) -> Result<(), ApiError> {
     })?;
     if code == ErrorCode::FeatureNotSupported {
         if [json!(null), json!([]), json!({})].contains(value) {
-            return Ok(());
+            return Ok(Settings::default());
         }
         return Err(ApiError::new(code, format!("The `{name}` setting is not supported.")));
     }
@@ -195,6 +213,6 @@ fn validate_setting(name: &str, value: &Value) -> Result<(), ApiError> {
             ErrorCode::FeatureNotSupported,
             format!("Geo search is not supported: remove `{attribute}` from `{name}`."),
         )),
-        None => Ok(()),
+        None => Ok(settings),
     }
 }

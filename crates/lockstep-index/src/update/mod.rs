@@ -184,8 +184,10 @@ impl TaskApplier<'_> {
             indexes::create_index(self.version, self.task, uid, None)?;
         }
         let mut index = IndexView::clone(self.version.get_index(uid)?);
-        let count =
-            split_error(change(&mut index))?.map_err(|error| add_index_context(error, uid))?;
+        // Meilisearch names the index in every error except those of document writes.
+        let is_write = matches!(self.task.operation, Some(IndexOperation::WriteDocuments { .. }));
+        let count = split_error(change(&mut index))?
+            .map_err(|error| if is_write { error } else { add_index_context(error, uid) })?;
         index.metadata.updated_at = self.task.enqueued_at;
         plan_merges(&mut index, self.merge_policy);
         self.version.indexes.insert(uid.to_owned(), Arc::new(index));

@@ -52,6 +52,8 @@ fn files_as_users_save_them_equal_clean_ones() {
         (CSV, with_delimiter(";")),
         (CSV, with_delimiter("\t")),
         (CSV, with_delimiter("|")),
+        (CSV, with_delimiter(", ")),
+        (CSV, csv.replace("number", "NUMBER")),
         (CSV, format!("sep=^\n{}", with_delimiter("^"))),
         (DocumentFormat::Csv { delimiter: Some(b'^') }, with_delimiter("^")),
         (CSV, format!(",,\n{csv},,\n  \n")),
