@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::{Shared, catch_failures};
-use crate::merge::{MergedSegment, PendingMerge, partition_inputs};
+use crate::merge::{MergedSegment, PendingMerge, partition_inputs, pin_merge_inputs};
 use crate::segment::{GroupId, SegmentBuilder};
 use crate::{IndexView, SegmentView, Version};
 
@@ -21,7 +21,10 @@ const FAILED_MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Longest delay of a finished large merge by the preparations that its installation would slow.
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// A finished merge also waits for the preparations that begin within this time.
+const PREPARATION_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// Large merges with less input have a worker of their own, and never wait for the largest ones.
 const MEDIUM_MERGE_BYTES: u64 = 128 << 20;
@@ -193,7 +196,6 @@ impl Shared {
 struct MergeJob<'a> {
     shared: &'a Shared,
     merge: Arc<PendingMerge>,
-    group: GroupId,
     /// The index with only the input segments.
     input: IndexView,
 }
@@ -209,7 +211,7 @@ impl<'a> MergeJob<'a> {
                 !Arc::ptr_eq(merge, other) && (merge.is_large() || other.is_large())
             })
         };
-        let (input_bytes, index, group, merge, segments) = version
+        let (input_bytes, index, merge, segments) = version
             .indexes
             .values()
             .flat_map(|index| {
@@ -219,15 +221,9 @@ impl<'a> MergeJob<'a> {
             .map(|(index, group, merge)| {
                 let segments =
                     merge.pinned_inputs.clone().unwrap_or_else(|| index.get_group_segments(group));
-                (
-                    segments.iter().map(SegmentView::get_size_bytes).sum(),
-                    index,
-                    group,
-                    merge,
-                    segments,
-                )
+                (segments.iter().map(SegmentView::get_size_bytes).sum(), index, merge, segments)
             })
-            .filter(|(input_bytes, _, _, merge, _)| accepts(merge, *input_bytes))
+            .filter(|(input_bytes, _, merge, _)| accepts(merge, *input_bytes))
             .min_by_key(|(input_bytes, ..)| *input_bytes)?;
         let required_bytes =
             running.iter().map(|(_, bytes)| bytes).sum::<u64>() + input_bytes * 5 / 4;
@@ -243,7 +239,7 @@ impl<'a> MergeJob<'a> {
             segments,
             pending_merges: Default::default(),
         };
-        Some(Self { shared, merge: merge.clone(), group, input })
+        Some(Self { shared, merge: merge.clone(), input })
     }
 
     /// Finds the uid and state of the index in `version`, unless the merge has become obsolete.
@@ -252,17 +248,17 @@ impl<'a> MergeJob<'a> {
             .indexes
             .iter()
             .find(|(_, index)| index.metadata.epoch == self.input.metadata.epoch)?;
-        let is_valid = if self.merge.is_large() {
-            self.is_current_plan(index)
-        } else {
-            let segment = self.input.segments.iter().find_map(|input| index.find_segment(input))?;
-            !index.pending_merges.get(&segment.metadata.group)?.is_large()
-        };
+        let current = index.pending_merges.get(&self.find_group(index)?)?;
+        let largest_input = self.input.segments.iter().max_by_key(|input| input.live_count())?;
+        let is_valid = Arc::ptr_eq(current, &self.merge)
+            || self.merge.is_overdue() && index.find_segment(largest_input).is_some()
+            || !self.merge.is_large() && !current.is_large();
         is_valid.then_some((uid, index))
     }
 
-    fn is_current_plan(&self, index: &IndexView) -> bool {
-        index.pending_merges.get(&self.group).is_some_and(|merge| Arc::ptr_eq(merge, &self.merge))
+    /// The group that the inputs belong to now, unless they are all deleted or merged.
+    fn find_group(&self, index: &IndexView) -> Option<GroupId> {
+        self.input.segments.iter().find_map(|input| Some(index.find_segment(input)?.metadata.group))
     }
 
     fn find_published_index(&self) -> Option<(String, Arc<IndexView>)> {
@@ -285,7 +281,7 @@ impl<'a> MergeJob<'a> {
             && self
                 .shared
                 .preparations
-                .has_preparation_since(&uid, start + PREPARATION_TIMEOUT / 10)
+                .has_preparation_since(&uid, start + PREPARATION_GRACE_PERIOD)
         {
             thread::sleep(PREPARATION_POLL_INTERVAL);
         }
@@ -305,13 +301,13 @@ impl<'a> MergeJob<'a> {
         let _guard = self.shared.publish_lock.lock();
         let Some((uid, index)) = self.find_published_index() else { return Ok(()) };
         let mut index = IndexView::clone(&index);
+        let group = self.find_group(&index).expect("a valid merge has an input");
         for output in &mut outputs {
             output.catch_up(builder, &index)?;
             output.install(&mut index);
         }
-        if self.is_current_plan(&index) {
-            index.pending_merges.remove(&self.group);
-        }
+        index.pending_merges.retain(|_, merge| !Arc::ptr_eq(merge, &self.merge));
+        pin_merge_inputs(&mut index, group);
         tracing::debug!(index = uid, document_count = self.input.document_count(), elapsed = ?start.elapsed(), "merged segments");
         let mut version = Version::clone(&*self.shared.get_published_version()?);
         version.indexes.insert(uid, Arc::new(index));

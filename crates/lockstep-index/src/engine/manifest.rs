@@ -158,8 +158,13 @@ fn open_index(
         // A merge reads no column overlay.
         let pinned_inputs = records
             .map(|records| records.iter().map(|record| open_segment(record, sections)).collect());
-        pending_merges
-            .insert(group, Arc::new(PendingMerge { pinned_inputs: pinned_inputs.transpose()? }));
+        pending_merges.insert(
+            group,
+            Arc::new(PendingMerge {
+                pinned_inputs: pinned_inputs.transpose()?,
+                superseded_count: 0,
+            }),
+        );
     }
     Ok((
         record.uid,

@@ -89,7 +89,7 @@ impl Shared {
 pub struct Engine {
     shared: Arc<Shared>,
     foreground_pool: ThreadPool,
-    bulk_pool: Mutex<ThreadPool>,
+    bulk_preparation_lock: Mutex<()>,
     background: BackgroundThreads,
 }
 
@@ -110,7 +110,7 @@ impl Engine {
         });
         Ok(Self {
             foreground_pool: create_pool("index-apply", thread_count, Priority::Normal)?,
-            bulk_pool: Mutex::new(create_pool("index-bulk", thread_count, Priority::Low)?),
+            bulk_preparation_lock: Mutex::default(),
             background: BackgroundThreads::start(&shared)?,
             shared,
         })
@@ -222,14 +222,13 @@ impl IndexEngine for Engine {
         };
         let is_bulk = get_payload_size(payload) >= MIN_BULK_PAYLOAD_BYTES;
         catch_failures(|| {
-            self.shared.preparations.prepare_once(operation, payload.hash, || match operation {
-                // A pool of its own keeps a trivial settings change from waiting for a bulk task.
-                IndexOperation::UpdateSettings { .. } => {
-                    let thread_count = self.shared.options.indexing_thread_count;
-                    create_pool("index-reindex", thread_count, Priority::Low)?.install(prepare)
+            self.shared.preparations.prepare_once(operation, payload.hash, || {
+                if !is_bulk && !matches!(operation, IndexOperation::UpdateSettings { .. }) {
+                    return self.foreground_pool.install(prepare);
                 }
-                _ if is_bulk => self.bulk_pool.lock().install(prepare),
-                _ => self.foreground_pool.install(prepare),
+                let _guard = is_bulk.then(|| self.bulk_preparation_lock.lock());
+                let thread_count = self.shared.options.indexing_thread_count;
+                create_pool("index-bulk", thread_count, Priority::Low)?.install(prepare)
             })
         })
     }

@@ -99,7 +99,7 @@ impl MergedSegment {
     }
 
     /// Applies the deletes and patches that the inputs have received in `index`. An input that
-    /// `index` lacks counts as deleted.
+    /// `index` lacks is deleted or part of another merge, so the output drops its documents.
     pub fn catch_up(&mut self, builder: SegmentBuilder, index: &IndexView) -> io::Result<()> {
         let mut deleted = Bitmap::new();
         let mut patches = Vec::new();

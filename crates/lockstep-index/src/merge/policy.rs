@@ -24,6 +24,8 @@ const GROUP_SIZE_RATIO: u64 = 4;
 /// Number of groups below `tail_document_count` that triggers their merge.
 const TAIL_GROUP_COUNT: usize = 3;
 
+const MAX_SUPERSEDED_COUNT: u32 = 3;
+
 /// Merge thresholds. They never affect answers, but replicas share files only if theirs are equal.
 #[derive(Clone, Debug)]
 pub struct MergePolicy {
@@ -46,11 +48,20 @@ pub(crate) struct PendingMerge {
     /// For a large merge, the segments as they were when it was planned. A small merge reads
     /// their latest state instead, and its result stays useful if its group grows meanwhile.
     pub pinned_inputs: Option<Vec<SegmentView>>,
+    /// How many large merges in a row this replica did not finish before a later plan replaced them.
+    pub superseded_count: u32,
 }
 
 impl PendingMerge {
     pub fn is_large(&self) -> bool {
         self.pinned_inputs.is_some()
+    }
+
+    /// Whether the merge completes even if a later plan replaces it. Without this, updates that
+    /// arrive faster than a large merge runs would cancel every attempt, and garbage would grow
+    /// without bound.
+    pub fn is_overdue(&self) -> bool {
+        self.superseded_count >= MAX_SUPERSEDED_COUNT
     }
 }
 
@@ -105,15 +116,23 @@ fn unite_groups(index: &mut IndexView, groups: &[(GroupId, GroupSize)], min_larg
     }
     let is_large = groups.iter().map(|(_, size)| size.live_count).sum::<u64>() >= min_large_count;
     let pinned_inputs = is_large.then(|| index.get_group_segments(united_group));
-    index.pending_merges.retain(|&group, _| !is_member(group));
-    index.pending_merges.insert(united_group, Arc::new(PendingMerge { pinned_inputs }));
+    let superseded = index.pending_merges.extract_if(.., |&group, _| is_member(group));
+    let superseded_count = superseded
+        .map(|(_, merge)| merge.superseded_count + u32::from(merge.is_large()))
+        .max()
+        .unwrap_or(0);
+    index
+        .pending_merges
+        .insert(united_group, Arc::new(PendingMerge { pinned_inputs, superseded_count }));
 }
 
-/// Makes the pending large merges read the current segments, after these were reindexed.
-pub(crate) fn pin_merge_inputs(index: &mut IndexView) {
-    for (group, merge) in index.pending_merges.clone() {
+/// Makes a pending large merge of `group` read its current segments, after these were replaced.
+pub(crate) fn pin_merge_inputs(index: &mut IndexView, group: GroupId) {
+    if let Some(merge) = index.pending_merges.remove(&group) {
         let pinned_inputs = merge.pinned_inputs.as_ref().map(|_| index.get_group_segments(group));
-        index.pending_merges.insert(group, Arc::new(PendingMerge { pinned_inputs }));
+        index
+            .pending_merges
+            .insert(group, Arc::new(PendingMerge { pinned_inputs, superseded_count: 0 }));
     }
 }
 

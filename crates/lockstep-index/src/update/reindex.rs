@@ -53,7 +53,9 @@ pub(super) fn update_settings(
     }
     segments.extend(rewritten_segments);
     index.segments = segments;
-    pin_merge_inputs(index);
+    for group in index.pending_merges.clone().into_keys() {
+        pin_merge_inputs(index, group);
+    }
     Ok(true)
 }
 

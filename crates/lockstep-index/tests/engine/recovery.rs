@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use lockstep_index::{EngineOptions, MergePolicy};
 use lockstep_types::{Checkpoint, EngineError, IndexEngine, IndexFile};
@@ -192,4 +193,44 @@ fn large_files_do_not_depend_on_merge_timing_threads_preparation_or_restarts() {
     assert_eq!(expected_files.len(), 2);
     assert_eq!(list_large_files(&lazy.commit_checkpoint()), expected_files);
     assert!(list_documents(&lazy.get_index()) == list_documents(&eager.get_index()));
+}
+
+#[test]
+fn a_merge_completes_although_updates_keep_superseding_it() {
+    let engine = TestEngine::with_options(EngineOptions {
+        indexing_thread_count: 1,
+        merges_in_background: false,
+        merge_policy: MergePolicy { large_merge_bytes: 0, ..MergePolicy::default() },
+        ..EngineOptions::default()
+    });
+    let deletion = Task::delete_documents(json!([0]));
+    engine
+        .try_apply_batch(&[create_settings_task(), create_price_task(0..1000, 0), deletion])
+        .unwrap();
+    let mut ordinal_bounds = Vec::new();
+    let mut update_prices = || {
+        if ordinal_bounds.len() < 8 {
+            ordinal_bounds.push(engine.get_index().segments()[0].document_count());
+            engine.apply_task(create_price_task(1..1000, ordinal_bounds.len() as u32));
+        }
+    };
+    update_prices();
+    engine.engine.run_pending_merges(update_prices).unwrap();
+    assert_eq!(ordinal_bounds, [1000, 1000, 1000, 1000, 1000, 999, 999, 999]);
+    assert_eq!(list_documents(&engine.get_index())[0], r#"{"id":1,"price":8}"#);
+}
+
+#[test]
+fn an_idle_engine_frees_the_inputs_of_a_merge() {
+    let engine = create_loaded_engine();
+    engine.apply_task(Task::delete_documents(Value::from_iter(0..3990)));
+    let path = get_path(&engine, list_large_files(&engine.commit_checkpoint())[0]);
+    engine.engine.run_pending_merges(|| {}).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while path.exists() {
+        assert!(Instant::now() < deadline, "{path:?} was not deleted");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    let position = engine.get_position();
+    assert_eq!(engine.reopen().engine.load_committed_state().unwrap(), position);
 }
