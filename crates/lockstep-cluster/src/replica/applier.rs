@@ -257,7 +257,7 @@ impl Replica {
                 payload_bytes: payloads.map(|payload| payload.size_bytes).sum(),
             }
         });
-        if backlog.batch_count > 0 {
+        if backlog.batch_count > 0 && self.progress.borrow().pending_restore.is_none() {
             if self.activity.lock().catch_up.observe_backlog(backlog, &self.config, self.get_time())
             {
                 return;

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use lockstep_types::TaskUid;
+use lockstep_types::{AppliedPosition, TaskUid};
+
+use super::progress::{count_batches, count_tasks};
 
 /// Clock rates may differ by one part in this many.
 const CLOCK_DRIFT_DIVISOR: u32 = 10;
@@ -55,8 +57,13 @@ pub(super) struct ReadState {
 }
 
 impl ReadState {
-    pub fn has_usable_lease(&self, batch_count: u64, now: Duration) -> bool {
-        self.lease.is_some_and(|lease| lease.is_usable(batch_count, now))
+    /// A fresh answer also needs an observed staleness bound, so that it never carries an estimate.
+    pub fn has_usable_lease(&self, position: Option<AppliedPosition>, now: Duration) -> bool {
+        self.lease.is_some_and(|lease| lease.is_usable(count_batches(position), now))
+            && self
+                .observations
+                .front()
+                .is_some_and(|oldest| oldest.task_count <= count_tasks(position))
     }
 
     /// Dropping an observation only loosens a bound. The newest one that is applied always stays.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::freshness::add_drift_margin;
-use super::progress::{count_batches, count_tasks};
+use super::progress::count_tasks;
 use super::{Freshness, Replica};
 
 /// Answers a forwarded read from local state, without forwarding it again.
@@ -48,7 +48,7 @@ impl Replica {
             let staleness = state.get_staleness(count_tasks(position), now);
             let staleness = staleness.unwrap_or_else(|| self.estimate_staleness(position));
             Freshness {
-                stale: !state.has_usable_lease(count_batches(position), now),
+                stale: !state.has_usable_lease(position, now),
                 staleness_ms: staleness.as_micros().div_ceil(1000) as u64,
             }
         })
@@ -66,8 +66,8 @@ impl Replica {
 
     /// Whether the node holds a usable read lease (`/health/fresh`).
     pub fn is_fresh(&self) -> bool {
-        let batch_count = count_batches(self.get_position());
-        self.read_state.load().has_usable_lease(batch_count, self.get_time())
+        let position = self.get_position();
+        self.read_state.load().has_usable_lease(position, self.get_time())
     }
 
     /// Whether the node can answer reads, even stale or forwarded ones (`/health`).
