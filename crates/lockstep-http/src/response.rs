@@ -82,6 +82,7 @@ fn classify_error(code: ErrorCode) -> (StatusCode, &'static str) {
         }
         ErrorCode::InvalidApiKey => (StatusCode::FORBIDDEN, "auth"),
         ErrorCode::ApiKeyNotFound
+        | ErrorCode::BackupNotFound
         | ErrorCode::BatchNotFound
         | ErrorCode::DocumentNotFound
         | ErrorCode::IndexNotFound

@@ -60,10 +60,15 @@ fn ensure_format_version(path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn write_format_version(path: &Path) -> Result<()> {
+/// Returns the name of a subdirectory of `path` that holds a node's state.
+pub fn find_state_directory(path: &Path) -> Option<&'static str> {
     let has_entries =
         |name| fs::read_dir(path.join(name)).is_ok_and(|mut entries| entries.next().is_some());
-    if let Some(name) = STATE_DIRECTORY_NAMES.into_iter().find(|name| has_entries(*name)) {
+    STATE_DIRECTORY_NAMES.into_iter().find(|name| has_entries(*name))
+}
+
+fn write_format_version(path: &Path) -> Result<()> {
+    if let Some(name) = find_state_directory(path) {
         bail!(
             "it contains {name}/ but no file {VERSION_FILE_NAME}, so its format version is unknown"
         );

@@ -23,6 +23,10 @@ enum Command {
     Serve(Box<serve::ServeOptions>),
     /// Run a cluster on this machine, with a sample catalog
     Dev(dev::DevOptions),
+    /// Copy a backup of a running cluster to a directory
+    Backup(client::backup::BackupOptions),
+    /// Found a new cluster from a backup, in an empty data directory
+    Restore(Box<serve::recovery::RestoreOptions>),
     /// Inspect and administer a cluster
     #[command(subcommand)]
     Cluster(client::cluster::ClusterCommand),
@@ -43,6 +47,8 @@ fn main() -> ExitCode {
     let matches = add_environment_variables(Command::command()).get_matches();
     let result = match Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()) {
         Command::Serve(options) => serve::run_node(*options),
+        Command::Backup(options) => client::backup::create_backup(options),
+        Command::Restore(options) => serve::recovery::restore_backup(*options),
         Command::Dev(options) => dev::run_cluster(options),
         Command::Cluster(command) => client::cluster::run_cluster_command(command),
         Command::Import(options) => client::import::import_file(options),

@@ -43,6 +43,20 @@ impl BackupDirectory {
         Self { disk, path }
     }
 
+    /// Refuses a directory that holds anything but a backup, such as a node's data.
+    pub fn check_entries(&self) -> Result<(), BackupError> {
+        let names = access_path(&self.path, |path| self.disk.list_directory(path))?;
+        let is_known = |name: &str| {
+            [MANIFEST_NAME, FILES_NAME, "lost+found"].contains(&name.trim_end_matches(".tmp"))
+        };
+        match names.iter().find(|name| !is_known(name)) {
+            Some(name) => {
+                Err(BackupError::Unusable(format!("`{name}` in it is not part of a backup")))
+            }
+            None => Ok(()),
+        }
+    }
+
     pub fn read_manifest(&self) -> Result<BackupManifest, BackupError> {
         let bytes = access_path(&self.path.join(MANIFEST_NAME), |path| self.disk.read_file(path))?;
         BackupManifest::from_bytes(&bytes)

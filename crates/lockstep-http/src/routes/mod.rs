@@ -1,5 +1,6 @@
 //! The route table. It drives dispatch, authorization, metrics labels and the OpenAPI document.
 
+mod backups;
 mod batches;
 mod cluster;
 mod documents;
@@ -267,6 +268,14 @@ fn add_cluster_routes(table: &mut RouteTable) {
         .with_summary("Get the node's view of the cluster");
     table.add("GET /cluster/digest", ClusterGet, call!(cluster::get_digest))
         .with_summary("Get the digest of the node's own index state");
+    table.add("POST /cluster/backups", ClusterUpdate, call!(backups::open_backup))
+        .with_summary("Hold a backup open, and get its binary manifest");
+    table.add("GET /cluster/backups/{id}", ClusterUpdate, call!(backups::read_file))
+        .with_summary("Read part of a file of an open backup")
+        .with_query(&["file", "offset"]);
+    table.add("DELETE /cluster/backups/{id}", ClusterUpdate, call!(backups::close_backup))
+        .with_summary("Release an open backup")
+        .with_status(StatusCode::NO_CONTENT);
     table.add("POST /cluster/verify", ClusterUpdate, call!(cluster::verify_replicas))
         .with_summary("Recompute checksums and digests on every member");
     table.add("DELETE /cluster/members/{name}", ClusterUpdate, call!(cluster::remove_member))

@@ -6,6 +6,7 @@ use serde_json::json;
 
 use super::status::print_status;
 use super::{Client, ConnectionOptions};
+use crate::serve::recovery::{RecoveryOptions, recover_cluster};
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -34,6 +35,8 @@ pub enum ClusterCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
+    /// Found a new cluster from a stopped node, after a majority is lost for good.
+    Recover(Box<RecoveryOptions>),
     /// Fail an unfinished task on every replica, so that later tasks can be applied.
     FailTask {
         task_uid: u64,
@@ -83,6 +86,7 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
                 .await?;
             println!("The leader is {}.", result["leader"].as_str().unwrap_or_default());
         }
+        ClusterCommand::Recover(options) => recover_cluster(*options).await?,
         ClusterCommand::FailTask { task_uid, connection } => {
             Client::new(connection)?
                 .call_route(Method::POST, "/cluster/fail-task", Some(json!({"taskUid": task_uid})))

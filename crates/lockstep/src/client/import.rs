@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use futures::TryStreamExt;
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::ProgressBar;
 use reqwest::{Body, Method, StatusCode, header};
 use serde_json::Value;
 use tokio_util::io::ReaderStream;
@@ -118,10 +118,8 @@ pub async fn import_file(options: ImportOptions) -> Result<()> {
         .unwrap_or_else(|| format!("import-{:032x}", rand::random::<u128>()));
     let client = Client::new(options.connection)?;
     let retry_timeout = Duration::from_secs(options.retry_seconds);
-    let style = ProgressStyle::with_template(
-        "{bar:40} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} {msg}",
-    )?;
-    let progress = ProgressBar::new(metadata.len()).with_style(style);
+
+    let progress = super::create_progress_bar(metadata.len())?;
 
     let upload = retry_request(retry_timeout, &progress, async |attempt| {
         progress.set_position(0);

@@ -1,5 +1,6 @@
 //! Commands that call a running cluster over HTTP.
 
+pub mod backup;
 pub mod cluster;
 pub mod import;
 mod status;
@@ -7,6 +8,7 @@ mod status;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressStyle};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde_json::Value;
 
@@ -27,6 +29,11 @@ pub struct ConnectionOptions {
 pub struct ResponseError {
     pub status: StatusCode,
     message: String,
+}
+
+pub fn create_progress_bar(total_bytes: u64) -> Result<ProgressBar> {
+    let template = "{bar:40} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} {msg}";
+    Ok(ProgressBar::new(total_bytes).with_style(ProgressStyle::with_template(template)?))
 }
 
 pub struct Client {

@@ -1,6 +1,7 @@
 //! `lockstep serve`: wires one node together, runs it and shuts it down.
 
 mod options;
+pub mod recovery;
 mod tunables;
 
 use std::net::TcpListener;

@@ -1,0 +1,97 @@
+//! `lockstep restore` and `lockstep cluster recover`: prepare a data directory from which
+//! `lockstep serve`, with the same flags, founds a new cluster.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use lockstep_cluster::backup::{BackupDirectory, RecoveryReport, StoppedNode};
+use lockstep_index::Engine;
+use lockstep_runtime::system::{SystemDisk, create_runtime};
+
+use super::ServeOptions;
+use super::options::NodeConfig;
+use crate::client::create_progress_bar;
+use crate::data_directory::{INDEX_DIRECTORY_NAME, find_state_directory, lock_data_directory};
+
+#[derive(clap::Args)]
+pub struct RecoveryOptions {
+    /// First task uid of the new cluster [default: skips 1,000,000 uids, plus 100 for each second
+    /// since the last recovered task]
+    #[arg(long, value_name = "UID", value_parser = clap::value_parser!(u64).range(..1 << 52))]
+    next_task_uid: Option<u64>,
+    #[command(flatten)]
+    node: ServeOptions,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreOptions {
+    /// Directory that `lockstep backup` wrote
+    #[arg(value_name = "DIR")]
+    backup_directory: PathBuf,
+    #[command(flatten)]
+    recovery: RecoveryOptions,
+}
+
+fn open_stopped_node(config: NodeConfig, next_task_uid: Option<u64>) -> Result<StoppedNode> {
+    let NodeConfig { cluster, engine, .. } = config;
+    ensure!(cluster.is_voting, "a node with --non-voting cannot found a cluster");
+    // Background threads can write until the process exits, so only the exit releases the lock.
+    std::mem::forget(lock_data_directory(&cluster.data_directory)?);
+    let engine = Engine::open(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine)?;
+    // No service is offered on this listener.
+    let runtime = create_runtime(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, None)?;
+    Ok(StoppedNode { config: cluster, runtime, engine: Arc::new(engine), next_task_uid })
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
+    let RestoreOptions { backup_directory, recovery } = options;
+    let config = recovery.node.build_config()?;
+    let data_directory = &config.cluster.data_directory;
+    if let Some(name) = find_state_directory(data_directory) {
+        bail!("--data-dir {} is not empty: it contains {name}/", data_directory.display());
+    }
+    let lock = File::open(&backup_directory)
+        .with_context(|| format!("cannot open {}", backup_directory.display()))?;
+    lock.try_lock_shared().context("a backup is writing to the backup directory")?;
+    let backup = BackupDirectory::new(Arc::new(SystemDisk), backup_directory);
+    let files = backup.read_manifest()?.list_files();
+    let progress = create_progress_bar(files.iter().map(|file| file.size_bytes).sum())?;
+    let node = open_stopped_node(config, recovery.next_task_uid)?;
+    let result = node.restore_backup(&backup, |bytes| progress.inc(bytes)).await;
+    progress.finish_and_clear();
+    print_report(&result.context("the restore failed; empty the data directory before a retry")?);
+    Ok(())
+}
+
+pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
+    let config = options.node.build_config()?;
+    let data_directory = &config.cluster.data_directory;
+    ensure!(
+        find_state_directory(data_directory).is_some(),
+        "--data-dir {} holds no data",
+        data_directory.display()
+    );
+    print_report(&open_stopped_node(config, options.next_task_uid)?.recover_cluster().await?);
+    Ok(())
+}
+
+fn print_report(report: &RecoveryReport) {
+    let RecoveryReport { last_task_uid, skipped_task_uids: gap, failed_task_uids } = report;
+    match last_task_uid {
+        Some(uid) => println!("Recovered tasks up to {uid}."),
+        None => println!("Recovered no task."),
+    }
+    if !failed_task_uids.is_empty() {
+        let uids = Vec::from_iter(failed_task_uids.iter().map(u64::to_string)).join(", ");
+        println!("These tasks are lost with their payloads, and will be listed as failed: {uids}.");
+    }
+    println!("Tasks from {} on may have been lost. The next task gets uid {}.", gap.start, gap.end);
+    println!(
+        "Stop every other node and empty its data directory. Then start this node with \
+         `lockstep serve`, and the others after it."
+    );
+}
