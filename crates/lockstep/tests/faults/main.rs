@@ -3,9 +3,13 @@
 
 #![cfg(target_os = "linux")]
 
+mod catalog;
 mod deleted_parts;
+mod disaster_recovery;
 mod operator_reports;
 mod random_schedule;
+mod rejoining;
+mod retention;
 
 use lockstep_verify::ClusterOptions;
 
