@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt};
 use lockstep_types::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -33,8 +33,8 @@ const RELAY_TIMEOUT_FACTOR: u32 = 3;
 
 pub(crate) struct StagedUpload {
     pub file: Arc<StagedFile>,
-    /// Used only on the origin. It is marked as changed whenever a member makes progress.
-    pub tracker: watch::Sender<Tracker>,
+    /// `None` except on the origin. It is marked as changed whenever a member makes progress.
+    pub tracker: Option<watch::Sender<Tracker>>,
 }
 
 #[derive(Default)]
@@ -45,8 +45,9 @@ pub(crate) struct Tracker {
 }
 
 impl StagedUpload {
-    pub fn new(writer: &StagedWriter) -> Arc<Self> {
-        Arc::new(Self { file: writer.file.clone(), tracker: watch::Sender::default() })
+    /// Fails on a restarted origin, which may have joined its own upload as a member.
+    pub fn get_tracker(&self) -> Result<&watch::Sender<Tracker>, PayloadError> {
+        self.tracker.as_ref().ok_or(PayloadError::Unavailable)
     }
 }
 
@@ -65,7 +66,7 @@ impl PayloadStore {
         let mut uploads = self.shared.uploads.lock();
         let upload = uploads.entry(announcement.upload_id).or_insert_with(|| {
             let writer = self.create_staged_writer(self.shared.config.disk_reserve_bytes);
-            let upload = StagedUpload::new(&writer);
+            let upload = Arc::new(StagedUpload { file: writer.file.clone(), tracker: None });
             let origin_read_time = Mutex::default();
             let copy = Arc::new(UploadCopy { store: self.clone(), announcement, origin_read_time });
             tokio::spawn(async move {
@@ -164,10 +165,11 @@ where
         tokio::spawn(task);
         handle
     });
-    let mut chunks = pin!(reads.buffered(WINDOW_CHUNK_COUNT));
-    while let Some(chunk) = chunks.try_next().await? {
-        let is_last = chunk.len() < chunk_bytes as usize;
-        writer.append_chunk(chunk).await?;
+    let mut groups = pin!(reads.buffered(WINDOW_CHUNK_COUNT).ready_chunks(WINDOW_CHUNK_COUNT));
+    while let Some(results) = groups.next().await {
+        let chunks = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let is_last = chunks.iter().any(|chunk| chunk.len() < chunk_bytes as usize);
+        writer.append_chunks(chunks).await?;
         if is_last {
             break;
         }

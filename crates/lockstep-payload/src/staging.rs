@@ -57,7 +57,7 @@ impl StagedWriter {
         Self { file, hasher: Box::default(), reserve_bytes }
     }
 
-    pub async fn append_chunk(&mut self, chunk: Bytes) -> Result<(), PayloadError> {
+    pub async fn append_chunks(&mut self, chunks: Vec<Bytes>) -> Result<(), PayloadError> {
         let (staged, reserve_bytes) = (self.file.clone(), self.reserve_bytes);
         let mut hasher = std::mem::take(&mut self.hasher);
         let append = move || {
@@ -65,9 +65,11 @@ impl StagedWriter {
             if staged.file.get().is_none() {
                 let _ = staged.file.set(disk.open_file(&staged.path, OpenMode::CreateNew)?);
             }
-            check_space(disk, &staged.path, chunk.len() as u64, reserve_bytes)?;
-            staged.get_file()?.write_all_at(hasher.count(), &chunk)?;
-            hasher.update(&chunk);
+            for chunk in chunks {
+                check_space(disk, &staged.path, chunk.len() as u64, reserve_bytes)?;
+                staged.get_file()?.write_all_at(hasher.count(), &chunk)?;
+                hasher.update(&chunk);
+            }
             Ok(hasher)
         };
         let result = self.file.runtime.run_blocking(Priority::Foreground, append).await;

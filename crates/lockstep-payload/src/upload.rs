@@ -7,11 +7,11 @@ use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt};
 use lockstep_types::{ApiError, Digest};
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use crate::messages::{AnnounceUpload, ChunkLocation, LocateChunk, ReportUpload, UploadContent};
-use crate::relay::{StagedUpload, WINDOW_CHUNK_COUNT};
+use crate::relay::{StagedUpload, Tracker, WINDOW_CHUNK_COUNT};
 use crate::{PayloadError, PayloadStore, compute_hash};
 
 /// Names a staged body to any node. Holds the bytes of a small body; cheap to clone.
@@ -55,16 +55,19 @@ impl PayloadStore {
             chunk_bytes: config.chunk_bytes as u32,
         };
         let mut writer = self.create_staged_writer(config.disk_reserve_bytes);
-        let upload = StagedUpload::new(&writer);
-        let release = self.publish_upload(&announcement, upload.clone());
+        let (tracker, progress) = watch::channel(Tracker::default());
+        let upload = Arc::new(StagedUpload { file: writer.file.clone(), tracker: Some(tracker) });
+        let release = self.publish_upload(&announcement, upload.clone(), progress.clone());
         while !chunk.is_empty() {
-            let append = async { Ok(writer.append_chunk(chunk).await?) };
-            ((), chunk) = futures::try_join!(append, read_at_least(&mut body, config.chunk_bytes))?;
+            // Appends grow, because each waits for a thread, which takes long on a busy node.
+            let next_bytes = (2 * chunk.len()).min(self.get_window_bytes() as usize);
+            let append = async { Ok(writer.append_chunks(vec![chunk]).await?) };
+            ((), chunk) = futures::try_join!(append, read_at_least(&mut body, next_bytes))?;
         }
         let hash = writer.finish_file();
         let size_bytes = upload.file.get_written_bytes();
         if size_bytes > self.get_window_bytes() {
-            self.wait_for_copies(&upload).await;
+            self.wait_for_copies(progress).await;
         }
         let content = UploadContent::Staged(announcement);
         Ok(Upload {
@@ -79,9 +82,9 @@ impl PayloadStore {
         &self,
         announcement: &AnnounceUpload,
         upload: Arc<StagedUpload>,
+        mut progress: watch::Receiver<Tracker>,
     ) -> oneshot::Sender<()> {
         let (upload_id, call_timeout) = (announcement.upload_id, self.shared.config.call_timeout);
-        let mut activity = upload.tracker.subscribe();
         self.shared.uploads.lock().insert(upload_id, upload);
         for address in self.get_members().peer_addresses.values() {
             let (store, address, request) = (self.clone(), address.clone(), announcement.clone());
@@ -92,7 +95,7 @@ impl PayloadStore {
         let store = self.clone();
         tokio::spawn(async move {
             let _ = released.await;
-            while let Ok(Ok(())) = timeout(call_timeout, activity.changed()).await {}
+            while let Ok(Ok(())) = timeout(call_timeout, progress.changed()).await {}
             store.shared.uploads.lock().remove(&upload_id);
         });
         release
@@ -100,9 +103,8 @@ impl PayloadStore {
 
     /// Waits until most members have the upload or none makes progress, so that the deadline of
     /// the registration need not cover the transfer.
-    async fn wait_for_copies(&self, upload: &StagedUpload) {
+    async fn wait_for_copies(&self, mut tracker: watch::Receiver<Tracker>) {
         let required_count = self.get_members().peer_addresses.len().div_ceil(2);
-        let mut tracker = upload.tracker.subscribe();
         while tracker.borrow_and_update().complete_members.len() < required_count {
             if timeout(self.shared.config.get_poll_interval(), tracker.changed()).await.is_err() {
                 return;
@@ -116,10 +118,11 @@ impl PayloadStore {
     ) -> Result<Option<ChunkLocation>, PayloadError> {
         let config = &self.shared.config;
         let upload = self.get_upload(request.upload_id)?;
+        let tracker = upload.get_tracker()?;
         let range = upload.file.wait_for_range(request.offset, config.chunk_bytes as u32);
         let Ok(length) = timeout(config.get_poll_interval(), range).await else { return Ok(None) };
         let mut location = ChunkLocation { length: length?, relay_address: None };
-        upload.tracker.send_modify(|tracker| {
+        tracker.send_modify(|tracker| {
             // Every member reads the first window from the origin, which orders them by speed.
             if let Some(caller) = request.relay_address
                 && request.offset >= self.get_window_bytes()
@@ -132,7 +135,7 @@ impl PayloadStore {
     }
 
     pub(crate) async fn handle_report(&self, request: ReportUpload) -> Result<(), PayloadError> {
-        self.get_upload(request.upload_id)?.tracker.send_if_modified(|tracker| {
+        self.get_upload(request.upload_id)?.get_tracker()?.send_if_modified(|tracker| {
             request.member_id.is_some_and(|member_id| tracker.complete_members.insert(member_id))
         });
         Ok(())

@@ -40,6 +40,7 @@ enum Fault {
     UnreliableNetwork,
     SlowDisk,
     FullDisk,
+    FailingDisk,
     ClockError,
     WipedDisk,
     RolledBackDisk,
@@ -68,7 +69,7 @@ impl FaultInjector {
         enabled_faults.push(random.choose_item(&[Fault::Crash, Fault::Partition]));
         Self {
             enabled_faults,
-            max_interval_millis: random.choose_item(&[1000, 2500, 5000]),
+            max_interval_millis: random.choose_item(&[400, 1000, 2500, 5000]),
             next_fault_at: random.sample_millis(0..4000),
             active_faults: BTreeMap::new(),
             old_images: BTreeMap::new(),
@@ -104,6 +105,45 @@ impl FaultInjector {
             host.disk.schedule_crash(None);
             host.resume_at = simulation.now;
         }
+    }
+
+    /// Starts faults on a minority that last until the next healing. Returns the other hosts, which
+    /// must make progress, or `None` if damage or membership changes leave no certain majority.
+    pub fn impair_minority(&mut self, simulation: &mut Simulation) -> Option<Vec<usize>> {
+        self.update_damage_records(simulation);
+        let (random, host_count) = (simulation.random.clone(), simulation.hosts.len());
+        let is_intact_founder = |host: &Host| {
+            host.damaged_at_index.is_none()
+                && !host.is_leaving
+                && host.config.join_addresses.is_empty()
+        };
+        (host_count >= MIN_VOTER_COUNT && simulation.hosts.iter().all(is_intact_founder))
+            .then_some(())?;
+        simulation.checker.lock().list_voter_hosts().first()?;
+        let minority: Vec<_> =
+            (0..(host_count - 1) / 2).map(|_| choose_target(simulation)).collect();
+        for &index in &minority {
+            let fault = random.choose_item(&[
+                Fault::Crash,
+                Fault::Pause,
+                Fault::Partition,
+                Fault::Partition,
+                Fault::SlowDisk,
+                Fault::FullDisk,
+            ]);
+            tracing::info!(?fault, host = format_host_name(index), "lasting fault starts");
+            self.active_faults.insert((fault, index), Duration::MAX);
+            if fault == Fault::Partition {
+                let others = (0..host_count).filter(|other| *other != index);
+                let links = others.flat_map(|other| [(index, other), (other, index)]);
+                let blocked_links = &mut simulation.router.lock().blocked_links;
+                blocked_links.extend(links.filter(|_| random.sample_bool(0.4)));
+                tracing::info!(?blocked_links, "links blocked");
+            } else {
+                self.start_fault(simulation, fault, index, Duration::from_secs(3600));
+            }
+        }
+        Some((0..host_count).filter(|index| !minority.contains(index)).collect())
     }
 
     /// Returns `None` if the fault is impossible in the current state.
@@ -152,6 +192,9 @@ impl FaultInjector {
             }
             Fault::FullDisk => {
                 host.disk.set_available_bytes(Some(random.choose_item(&[0, 2_000, 30_000])));
+            }
+            Fault::FailingDisk => {
+                host.disk.set_error_source(Some(SeededRandom::new(random.generate_u64())))
             }
             Fault::ClockError => host.clock.set_error(
                 random.choose_item(&[-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT]),
@@ -268,6 +311,7 @@ fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {
             *process.executor.max_job_millis.lock() = NORMAL_JOB_MILLIS;
         }
         (Fault::FullDisk, _) => host.disk.set_available_bytes(None),
+        (Fault::FailingDisk, _) => host.disk.set_error_source(None),
         _ => return,
     }
     tracing::info!(?fault, host = host.config.name, "fault ends");

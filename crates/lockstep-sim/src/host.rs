@@ -50,6 +50,7 @@ impl Default for Outage {
 }
 
 pub struct Process {
+    pub started_at: Duration,
     pub engine: Arc<ModelEngine>,
     pub executor: Arc<SimulatedExecutor>,
     /// Time that passed during a pause and that the next step adds to the tokio clock.
@@ -106,7 +107,7 @@ impl Host {
             return;
         }
         if self.process.is_none() {
-            self.process = Some(self.start_process(router, random));
+            self.process = Some(self.start_process(now, router, random));
         }
         let Some(process) = &mut self.process else { return };
         let skipped_time = std::mem::take(&mut process.skipped_time);
@@ -147,12 +148,18 @@ impl Host {
         });
     }
 
-    fn start_process(&self, router: &Arc<Mutex<Router>>, random: &SeededRandom) -> Process {
+    fn start_process(
+        &self,
+        now: Duration,
+        router: &Arc<Mutex<Router>>,
+        random: &SeededRandom,
+    ) -> Process {
         tracing::info!("process starts");
         // Destructors run in no fixed order, so they must not draw from the run's generator.
         let random = SeededRandom::new(random.generate_u64());
         let tokio = build_tokio_runtime(random.generate_u64());
         let process = Process {
+            started_at: now,
             engine: Arc::new(ModelEngine::new(self.disk.clone())),
             executor: Arc::new(SimulatedExecutor {
                 runtime: tokio.handle().clone(),

@@ -1,4 +1,5 @@
-//! One run: a period of faults under load, then healing and convergence.
+//! One run: a period of faults under load, then progress despite an impaired minority, then
+//! healing and convergence.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use crate::workload::Workload;
 use crate::{FIRST_PANIC, POSITION, RunSummary};
 
 const FAULT_PERIOD: Duration = Duration::from_secs(25);
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(90);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 const OPERATOR_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Simulation {
@@ -61,19 +62,15 @@ impl Simulation {
             workload.run_operator(&mut self);
         }
         faults.heal_faults(&mut self);
-        while let Err(reason) = self.check_convergence() {
-            if self.now > FAULT_PERIOD + CONVERGENCE_TIMEOUT {
-                for node in self.hosts.iter().filter_map(Host::get_node) {
-                    tracing::error!(status = ?node.get_node_status(), view = ?node.consensus().get_view());
-                }
-                panic!("no convergence within {CONVERGENCE_TIMEOUT:?} of healing: {reason}");
-            }
-            if !self.has_write_since_healing() {
-                workload.start_probe_write(&self);
-            }
-            workload.run_operator(&mut self);
-            self.run_steps(OPERATOR_INTERVAL, |_| {});
+        if let Some(majority) = faults.impair_minority(&mut self) {
+            let task_count = self.checker.lock().get_task_count();
+            self.run_until(&workload, |simulation| {
+                simulation.check_progress(&majority, task_count)
+            });
+            self.checker.lock().count_event("runs with a lasting minority fault");
+            faults.heal_faults(&mut self);
         }
+        self.run_until(&workload, Self::check_convergence);
 
         let (mut checker, router) = (self.checker.lock(), self.router.lock());
         checker.check_final_state(&self.hosts);
@@ -109,16 +106,44 @@ impl Simulation {
         }
     }
 
-    fn has_write_since_healing(&self) -> bool {
-        self.checker.lock().writes.has_new_acknowledgement_since(FAULT_PERIOD)
+    /// Runs until a new write is acknowledged and `condition` holds.
+    fn run_until(&mut self, workload: &Workload, condition: impl Fn(&Self) -> Result<(), String>) {
+        let (started_at, task_count) = (self.now, self.checker.lock().get_task_count());
+        loop {
+            let has_write =
+                self.checker.lock().writes.find_acknowledgement_time(task_count).is_some();
+            let reason = match condition(self) {
+                Ok(()) if has_write => return,
+                Err(reason) if has_write => reason,
+                _ => {
+                    workload.start_probe_write(self);
+                    "no write was acknowledged".into()
+                }
+            };
+            if self.now > started_at + PROGRESS_TIMEOUT {
+                for node in self.hosts.iter().filter_map(Host::get_node) {
+                    tracing::error!(status = ?node.get_node_status());
+                }
+                panic!("liveness: after {PROGRESS_TIMEOUT:?}, {reason}");
+            }
+            workload.run_operator(self);
+            self.run_steps(OPERATOR_INTERVAL, |_| {});
+        }
+    }
+
+    /// Succeeds when a host of `majority` is fresh and shows the task `task_uid` as finished.
+    fn check_progress(&self, majority: &[usize], task_uid: u64) -> Result<(), String> {
+        let mut nodes = majority.iter().filter_map(|index| self.hosts[*index].get_node());
+        let has_progress = nodes.any(|node| {
+            let finished = node.read_state(|state| state.last_finished_position());
+            node.replica().is_fresh() && finished.is_some_and(|last| last.task_uid >= task_uid)
+        });
+        has_progress.then_some(()).ok_or("a connected majority finished no task".into())
     }
 
     /// Succeeds when every member is fresh and current in the intended membership, and the
     /// retention floor and orphan deletion have freed every payload (F1, F2, F3).
     fn check_convergence(&self) -> Result<(), String> {
-        if !self.has_write_since_healing() {
-            return Err("no write was acknowledged".into());
-        }
         let task_count = self.checker.lock().get_task_count();
         let expected_members: BTreeSet<_> =
             self.list_members().map(|host| (&host.config.name, host.config.is_voting)).collect();

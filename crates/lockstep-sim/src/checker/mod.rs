@@ -53,6 +53,7 @@ pub struct Checker {
 /// What was last checked on one process, so that unchanged state is not checked again.
 #[derive(Default)]
 struct Observation {
+    started_at: Duration,
     view: Arc<ClusterView>,
     applied_index: u64,
     read: reads::ReadObservation,
@@ -66,7 +67,9 @@ impl Checker {
     pub fn check_host(&mut self, host: &Host, hosts: &[Host]) {
         let observation = self.observations.remove(&host.index);
         let Some((process, node)) = host.process.as_ref().zip(host.get_node()) else { return };
-        let mut observation = observation.unwrap_or_default();
+        let mut observation =
+            observation.filter(|old| old.started_at == process.started_at).unwrap_or_default();
+        observation.started_at = process.started_at;
         let _context = process.executor.runtime.enter();
         let view = node.consensus().get_view();
         if !Arc::ptr_eq(&view, &observation.view) {
@@ -88,7 +91,7 @@ impl Checker {
         self.check_deletions(host, node);
         if process.is_serving() {
             observation.read.running_step_count += u64::from(host.resume_at <= self.now);
-            self.check_search(node, &process.engine, &mut observation.read);
+            self.check_search(node, process, &mut observation.read);
         }
         if process.engine.take_installation_flag() {
             self.count_event("index snapshots installed");

@@ -8,13 +8,12 @@ use std::time::Duration;
 use lockstep_cluster::Node;
 
 use super::Checker;
-use crate::engine::{ModelEngine, Version};
-use crate::host::STEP_DURATION;
+use crate::engine::Version;
+use crate::host::{Process, STEP_DURATION};
 
 #[derive(Default)]
 pub struct ReadObservation {
     version: Arc<Version>,
-    started_at: Option<Duration>,
     pub running_step_count: u64,
     /// The step at which the node had applied a digest that contradicts its version.
     contradiction_step: Option<u64>,
@@ -24,12 +23,12 @@ impl Checker {
     pub(super) fn check_search(
         &mut self,
         node: &Node,
-        engine: &ModelEngine,
+        process: &Process,
         observation: &mut ReadObservation,
     ) {
-        let started_at = *observation.started_at.get_or_insert(self.now);
-        let Some(version) = engine.get_version() else { return };
+        let Some(version) = process.engine.get_version() else { return };
         let Some(freshness) = node.replica().get_freshness(version.position.as_ref()) else {
+            observation.contradiction_step = None;
             return;
         };
         let (task_count, finished_count) = (version.records.len(), self.history.finished_count);
@@ -39,7 +38,7 @@ impl Checker {
         );
         // Only the wall clock can measure the age of a task from before the process started.
         if let Some(time) = self.writes.find_acknowledgement_time(task_count as u64)
-            && (time > started_at || !self.has_wall_clock_errors)
+            && (time > process.started_at || !self.has_wall_clock_errors)
         {
             let (age, bound) = (self.now - time, Duration::from_millis(freshness.staleness_ms));
             assert!(
@@ -80,11 +79,13 @@ impl Checker {
             let is_allowed = is_stale || uid >= self.history.finished_count;
             assert!(is_allowed, "P5: a fresh search shows task {uid}, which finished as failed");
         }
-        let finished = node.read_state(|state| state.last_finished_position());
-        let (step, is_known) = (
-            observation.running_step_count,
-            finished.is_some_and(|last| last.task_uid >= uid as u64),
-        );
+        // The log holds digests only from the retention floor to the last finished batch.
+        let is_known = node.read_state(|state| {
+            let floor = state.retention().floor.map(|floor| floor.batch_uid);
+            floor <= version.position.map(|position| position.batch_uid)
+                && state.last_finished_position().is_some_and(|last| last.task_uid >= uid as u64)
+        });
+        let step = observation.running_step_count;
         observation.contradiction_step =
             is_known.then(|| observation.contradiction_step.unwrap_or(step));
         // A step can end between applying the entry and running the task that compares digests.

@@ -66,12 +66,8 @@ impl WriteHistory {
         self.writes[..end].iter().rposition(|write| write.request.idempotency_key.is_some())
     }
 
-    pub fn has_new_acknowledgement_since(&self, time: Duration) -> bool {
-        self.acknowledgements.last().is_some_and(|(acknowledged_at, _)| *acknowledged_at > time)
-    }
-
     /// Returns when a task with at least this uid was first acknowledged.
-    pub(super) fn find_acknowledgement_time(&self, min_uid: TaskUid) -> Option<Duration> {
+    pub fn find_acknowledgement_time(&self, min_uid: TaskUid) -> Option<Duration> {
         let index = self.acknowledgements.partition_point(|(_, uid)| *uid < min_uid);
         Some(self.acknowledgements.get(index)?.0)
     }

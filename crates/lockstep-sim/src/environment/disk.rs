@@ -16,6 +16,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use super::SeededRandom;
 
 const SECTOR_BYTES: usize = 512;
+const IO_ERROR_PROBABILITY: f64 = 0.05;
 const CAPACITY_BYTES: u64 = 1 << 30;
 
 type Inode = u64;
@@ -157,6 +158,8 @@ struct DiskState {
     image: DiskImage,
     /// The part of the capacity that other programs leave to this one, during a full disk fault.
     quota_bytes: Option<u64>,
+    /// During a failing disk fault, decides which writes and syncs fail.
+    error_source: Option<SeededRandom>,
     operations_until_crash: Option<u64>,
     /// The image at the scheduled crash. The process runs on until the end of its step, but its
     /// writes, messages and responses are discarded.
@@ -165,6 +168,15 @@ struct DiskState {
 }
 
 impl DiskState {
+    fn inject_error(&self) -> io::Result<()> {
+        match &self.error_source {
+            Some(random) if random.sample_bool(IO_ERROR_PROBABILITY) => {
+                Err(io::Error::other("simulated I/O error"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn get_available_bytes(&self) -> u64 {
         self.quota_bytes.map_or(CAPACITY_BYTES, |quota_bytes| {
             quota_bytes.saturating_sub(self.image.compute_used_bytes())
@@ -196,6 +208,10 @@ impl SimulatedDisk {
 
     pub fn has_crashed(&self) -> bool {
         self.0.lock().crash_image.is_some()
+    }
+
+    pub fn set_error_source(&self, random: Option<SeededRandom>) {
+        self.0.lock().error_source = random;
     }
 
     /// `None` restores the whole capacity.
@@ -251,6 +267,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.0.lock().inject_error()?;
         let directory = convert_path(path);
         let image = &mut self.begin_operation().image;
         image.check_directory(&directory)?;
@@ -299,6 +316,7 @@ struct SimulatedFile {
 impl SimulatedFile {
     fn apply_change(&self, change: FileChange) -> io::Result<()> {
         let mut state = self.disk.begin_operation();
+        state.inject_error()?;
         let size = state.image.files[&self.inode].content.len();
         let growth_bytes = change.get_resulting_size(size).saturating_sub(size) as u64;
         if growth_bytes > 0 && growth_bytes > state.get_available_bytes() {
@@ -334,6 +352,7 @@ impl DiskFile for SimulatedFile {
 
     fn sync_data(&self) -> io::Result<()> {
         let mut state = self.disk.begin_operation();
+        state.inject_error()?;
         let file = state.image.files.entry(self.inode).or_default();
         for change in file.unsynced_changes.drain(..) {
             change.apply_to(&mut file.durable_content);
