@@ -1,17 +1,30 @@
 //! The term dictionary of a shard: a burst trie over the bytes after the first.
 //!
-//! A *branch* holds its child count, its prefix cover, the children's labels, and a pointer and a
-//! start [`Offsets`] per child. A *bucket* holds a term count and front-coded suffixes, each with
-//! the size of its postings. Postings are in term order, so a node's terms own one contiguous range.
+//! A *branch* holds its child count, its prefix cover, the children's labels, their suffix filters,
+//! and a pointer and a start [`Offsets`] per child. A *bucket* holds a term count and front-coded
+//! suffixes, each with the size of its postings. Postings are in term order, so a node's terms own
+//! one contiguous range.
+//!
+//! A *suffix filter* is a 32-bit Bloom filter of the first bytes of the suffixes under a node.
 
-use super::encoding::{read_u32, read_varint, write_u32, write_varint};
-use super::typos::{TypoAutomaton, TypoState};
+use super::encoding::{prefetch_bytes, read_u32, read_varint, write_u32, write_varint};
 
 pub(super) const NO_COVER: u32 = u32::MAX;
 
 const BUCKET_FLAG: u32 = 1 << 31;
 const BRANCH_HEADER_BYTES: usize = 5;
 const CHILD_BYTES: usize = 12;
+
+/// The number of bytes of a suffix that its filter bits depend on.
+pub(super) const FILTERED_SUFFIX_BYTES: usize = 3;
+
+#[inline]
+pub(super) fn compute_filter_bits(suffix: &[u8]) -> u32 {
+    let key =
+        suffix.iter().take(FILTERED_SUFFIX_BYTES).fold(1, |key, &byte| key << 8 | u32::from(byte));
+    let hash = key.wrapping_mul(0x9E37_79B1);
+    1 << (hash >> 27) | 1 << (hash >> 22 & 31)
+}
 
 /// Bucket entry header: suffix length in bits 0-3, shared length in bits 4-6. The largest value of
 /// either means that the length follows as a varint.
@@ -84,13 +97,14 @@ pub(super) fn write_bucket<'a>(
     pointer
 }
 
-/// Appends a branch whose children are already written. Returns its pointer.
-pub(super) fn write_branch(output: &mut Vec<u8>, cover: u32, children: &[(u8, Node)]) -> u32 {
+/// Appends a branch, given each child's label, suffix filter and node. Returns its pointer.
+pub(super) fn write_branch(output: &mut Vec<u8>, cover: u32, children: &[(u8, u32, Node)]) -> u32 {
     let pointer = output.len() as u32;
     output.push(children.len() as u8);
     write_u32(output, cover);
-    output.extend(children.iter().map(|(label, _)| label));
-    for (_, child) in children {
+    output.extend(children.iter().map(|(label, ..)| label));
+    children.iter().for_each(|&(_, suffix_filter, _)| write_u32(output, suffix_filter));
+    for (.., child) in children {
         for value in [child.pointer, child.start.inline, child.start.list] {
             write_u32(output, value);
         }
@@ -103,8 +117,9 @@ fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }
 
-struct Branch<'a> {
-    labels: &'a [u8],
+pub(super) struct Branch<'a> {
+    pub labels: &'a [u8],
+    suffix_filters: &'a [u8],
     children: &'a [u8],
     range: PostingsRange,
 }
@@ -119,7 +134,12 @@ impl Branch<'_> {
     }
 
     #[inline]
-    fn get_child(&self, index: usize) -> Node {
+    pub fn get_suffix_filter(&self, index: usize) -> u32 {
+        read_u32(self.suffix_filters, index * 4)
+    }
+
+    #[inline]
+    pub fn get_child(&self, index: usize) -> Node {
         Node {
             pointer: read_u32(self.children, index * CHILD_BYTES),
             start: self.get_child_start(index),
@@ -135,14 +155,14 @@ impl Branch<'_> {
     }
 }
 
-struct BucketEntry<'a> {
-    shared: usize,
-    suffix: &'a [u8],
-    range: PostingsRange,
+pub(super) struct BucketEntry<'a> {
+    pub shared: usize,
+    pub suffix: &'a [u8],
+    pub range: PostingsRange,
 }
 
 #[derive(Clone, Default)]
-struct Bucket<'a> {
+pub(super) struct Bucket<'a> {
     bytes: &'a [u8],
     offset: usize,
     remaining: u8,
@@ -182,29 +202,58 @@ impl<'a> Iterator for Bucket<'a> {
 }
 
 impl Bucket<'_> {
-    /// The end of the last entry read and of the following ones that share `length` bytes with it.
-    fn find_prefix_end(&self, length: usize) -> Offsets {
-        self.clone()
-            .take_while(|entry| entry.shared >= length)
-            .last()
-            .map_or(self.start, |entry| entry.range.end)
+    /// The postings of `entry`, the last one read, and of the next ones that share `length` bytes.
+    pub fn extend_to_prefix(&self, entry: &BucketEntry<'_>, length: usize) -> PostingsRange {
+        let last = self.clone().take_while(|next| next.shared >= length).last();
+        PostingsRange::new(entry.range.start, last.as_ref().unwrap_or(entry).range.end)
+    }
+
+    #[inline]
+    fn find_terms(
+        mut self,
+        key: &[u8],
+        is_prefix: bool,
+        mut visit_prefix: impl FnMut(usize),
+    ) -> Option<PostingsRange> {
+        let mut matched = 0;
+        loop {
+            let entry = self.next().filter(|entry| entry.shared >= matched)?;
+            if entry.shared > matched {
+                continue;
+            }
+            let length = count_shared_bytes(entry.suffix, &key[matched..]);
+            matched += length;
+            match key.get(matched) {
+                None if is_prefix => return Some(self.extend_to_prefix(&entry, matched)),
+                None => return (length == entry.suffix.len()).then_some(entry.range),
+                expected if entry.suffix.get(length) > expected => return None,
+                Some(_) if length == entry.suffix.len() => visit_prefix(key.len() - matched),
+                Some(_) => {}
+            }
+        }
     }
 }
 
-enum NodeContent<'a> {
+pub(super) enum NodeContent<'a> {
     Branch(Branch<'a>),
     Bucket(Bucket<'a>),
+}
+
+pub(super) enum Lookup {
+    /// The rest of the key must be looked up in this node, which has this suffix filter.
+    Child(Node, u32),
+    Finished(Option<PostingsRange>),
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Dictionary<'a> {
     pub bytes: &'a [u8],
-    pub root: Node,
+    pub shard_number: u16,
 }
 
 impl<'a> Dictionary<'a> {
     #[inline(always)]
-    fn read_node(&self, node: Node) -> NodeContent<'a> {
+    pub fn read_node(&self, node: Node) -> NodeContent<'a> {
         let bytes = &self.bytes[(node.pointer & !BUCKET_FLAG) as usize..];
         if node.pointer & BUCKET_FLAG != 0 {
             return NodeContent::Bucket(Bucket {
@@ -214,161 +263,78 @@ impl<'a> Dictionary<'a> {
                 start: node.start,
             });
         }
-        let (labels, children) = bytes[BRANCH_HEADER_BYTES..].split_at(bytes[0] as usize);
+        let (labels, rest) = bytes[BRANCH_HEADER_BYTES..].split_at(bytes[0] as usize);
+        let (suffix_filters, rest) = rest.split_at(labels.len() * 4);
         let range = PostingsRange { start: node.start, end: node.end, cover: read_u32(bytes, 1) };
         NodeContent::Branch(Branch {
             labels,
-            children: &children[..labels.len() * CHILD_BYTES],
+            suffix_filters,
+            children: &rest[..labels.len() * CHILD_BYTES],
             range,
         })
     }
 
-    /// Finds the term `key`, or with `is_prefix` all terms that start with it. For each term that is
-    /// a proper prefix of `key`, calls `visit_prefix` with the number of bytes that follow it.
+    #[inline]
+    pub fn prefetch_node(&self, node: Node) {
+        prefetch_bytes(self.bytes, (node.pointer & !BUCKET_FLAG) as usize, 2);
+    }
+
+    /// One step of [`Self::find_terms`].
+    #[inline(always)]
+    pub fn advance_lookup(
+        &self,
+        node: Node,
+        key: &[u8],
+        is_prefix: bool,
+        mut visit_prefix: impl FnMut(usize),
+    ) -> Lookup {
+        let branch = match self.read_node(node) {
+            NodeContent::Bucket(bucket) => {
+                return Lookup::Finished(bucket.find_terms(key, is_prefix, visit_prefix));
+            }
+            NodeContent::Branch(branch) => branch,
+        };
+        let Some(byte) = key.first() else {
+            return Lookup::Finished(if is_prefix {
+                Some(branch.range)
+            } else {
+                branch.get_own_term()
+            });
+        };
+        if branch.get_own_term().is_some() {
+            visit_prefix(key.len());
+        }
+        match branch.labels.binary_search(byte) {
+            Ok(index) => Lookup::Child(branch.get_child(index), branch.get_suffix_filter(index)),
+            Err(_) => Lookup::Finished(None),
+        }
+    }
+
+    /// Finds the term `key` under `node`, or with `is_prefix` all terms that start with it. For each
+    /// term that is a proper prefix of `key`, calls `visit_prefix` with the number of bytes after it.
     #[inline]
     pub fn find_terms(
         &self,
+        mut node: Node,
         mut key: &[u8],
         is_prefix: bool,
         mut visit_prefix: impl FnMut(usize),
     ) -> Option<PostingsRange> {
-        let mut node = self.root;
-        let mut bucket = loop {
-            match self.read_node(node) {
-                NodeContent::Bucket(bucket) => break bucket,
-                NodeContent::Branch(branch) => {
-                    let Some((byte, rest)) = key.split_first() else {
-                        return if is_prefix { Some(branch.range) } else { branch.get_own_term() };
-                    };
-                    if branch.get_own_term().is_some() {
-                        visit_prefix(key.len());
-                    }
-                    node = branch.get_child(branch.labels.binary_search(byte).ok()?);
-                    key = rest;
-                }
-            }
-        };
-        let mut matched = 0;
         loop {
-            let entry = bucket.next().filter(|entry| entry.shared >= matched)?;
-            if entry.shared > matched {
-                continue;
-            }
-            let length = count_shared_bytes(entry.suffix, &key[matched..]);
-            matched += length;
-            match key.get(matched) {
-                None if is_prefix => {
-                    return Some(PostingsRange::new(
-                        entry.range.start,
-                        bucket.find_prefix_end(matched),
-                    ));
-                }
-                None => return (length == entry.suffix.len()).then_some(entry.range),
-                expected if entry.suffix.get(length) > expected => return None,
-                Some(_) if length == entry.suffix.len() => visit_prefix(key.len() - matched),
-                Some(_) => {}
+            match self.advance_lookup(node, key, is_prefix, &mut visit_prefix) {
+                Lookup::Child(child, _) => (node, key) = (child, &key[1..]),
+                Lookup::Finished(range) => return range,
             }
         }
     }
 
-    /// Visits the terms under `node` that match with at least one typo. The ranges of a prefix
-    /// automaton also contain the terms below them that match with fewer typos. `states` is scratch
-    /// space.
-    pub fn visit_typo_matches(
-        &self,
-        node: Node,
-        automaton: &TypoAutomaton,
-        mut state: TypoState,
-        states: &mut Vec<TypoState>,
-        visit: &mut impl FnMut(PostingsRange, u8),
-    ) {
-        let content = self.read_node(node);
-        let typo_count = automaton.get_typo_count(&state);
-        if automaton.is_prefix
-            && let Some(typo_count) = typo_count
-        {
-            match &content {
-                NodeContent::Branch(branch) => visit(branch.range, typo_count),
-                NodeContent::Bucket(_) => {
-                    visit(PostingsRange::new(node.start, node.end), typo_count)
-                }
-            }
-            match state.restrict_below(typo_count) {
-                Some(restricted) if typo_count > 1 => state = restricted,
-                _ => return,
-            }
-        }
-        match content {
-            NodeContent::Branch(branch) => {
-                if !automaton.is_prefix
-                    && let Some(typo_count) = typo_count
-                    && let Some(range) = branch.get_own_term()
-                {
-                    visit(range, typo_count);
-                }
-                for (index, &label) in branch.labels.iter().enumerate() {
-                    if let Some(next) = automaton.step(&state, label) {
-                        self.visit_typo_matches(
-                            branch.get_child(index),
-                            automaton,
-                            next,
-                            states,
-                            visit,
-                        );
-                    }
-                }
-            }
-            NodeContent::Bucket(bucket) => {
-                states.clear();
-                states.push(state);
-                visit_bucket_typo_matches(bucket, automaton, states, visit);
-            }
-        }
-    }
-
-    pub fn iterate_terms(self) -> TermIterator<'a> {
+    pub fn iterate_terms(self, root: Node) -> TermIterator<'a> {
         TermIterator {
             dictionary: self,
-            pending: vec![(self.root, 0, None)],
+            pending: vec![(root, 0, None)],
             bucket: Bucket::default(),
             bucket_depth: 0,
             term: Vec::new(),
-        }
-    }
-}
-
-/// `states[n]` is the state after `n` bytes of the current entry, as far as the automaton got.
-fn visit_bucket_typo_matches(
-    mut bucket: Bucket<'_>,
-    automaton: &TypoAutomaton,
-    states: &mut Vec<TypoState>,
-    visit: &mut impl FnMut(PostingsRange, u8),
-) {
-    'entries: while let Some(entry) = bucket.next() {
-        if entry.shared >= states.len() {
-            continue;
-        }
-        states.truncate(entry.shared + 1);
-        for &byte in entry.suffix {
-            let Some(mut state) = automaton.step(&states[states.len() - 1], byte) else {
-                continue 'entries;
-            };
-            if automaton.is_prefix
-                && let Some(typo_count) = automaton.get_typo_count(&state)
-            {
-                visit(
-                    PostingsRange::new(entry.range.start, bucket.find_prefix_end(states.len())),
-                    typo_count,
-                );
-                match state.restrict_below(typo_count) {
-                    Some(restricted) if typo_count > 1 => state = restricted,
-                    _ => continue 'entries,
-                }
-            }
-            states.push(state);
-        }
-        if let Some(typo_count) = automaton.get_typo_count(&states[states.len() - 1]) {
-            visit(entry.range, typo_count);
         }
     }
 }

@@ -12,6 +12,20 @@ pub(super) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
     u64::from_le_bytes(bytes[offset..offset + 8].try_into().expect("the slice has 8 bytes"))
 }
 
+/// Hints that `line_count` cache lines from `bytes[offset]` on will be read soon.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub(super) fn prefetch_bytes(bytes: &[u8], offset: usize, line_count: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for line in 0..line_count {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has SSE, and a prefetch accepts any address.
+        unsafe {
+            _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(offset + line * 64).cast())
+        }
+    }
+}
+
 pub(super) fn write_u32(output: &mut Vec<u8>, value: u32) {
     output.extend_from_slice(&value.to_le_bytes());
 }

@@ -41,8 +41,8 @@ fn merge_shard(
 ) -> Option<Shard<Vec<u8>>> {
     let mut cursors = Vec::new();
     for (input, slot_map) in inputs.iter().zip(slot_maps) {
-        if let Some(dictionary) = input.reader.get_dictionary(shard_number) {
-            let mut terms = dictionary.iterate_terms();
+        if let Some((dictionary, root)) = input.reader.get_dictionary(shard_number) {
+            let mut terms = dictionary.iterate_terms(root);
             cursors.extend(terms.advance().map(|postings| (terms, postings, input, slot_map)));
         }
     }

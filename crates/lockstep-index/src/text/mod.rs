@@ -31,6 +31,7 @@ mod term_documents;
 #[cfg(test)]
 mod tests;
 mod tokenizer;
+mod typo_search;
 mod typos;
 
 pub use builder::{TextBuilder, TextField, TextRun, write_text};

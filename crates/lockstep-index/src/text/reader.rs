@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::dictionary::{Dictionary, NO_COVER, PostingsRange};
+use super::dictionary::{Dictionary, NO_COVER, Node, PostingsRange};
 use super::encoding::create_invalid_data_error;
 use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard};
 use super::shard_writer::read_cover;
 use super::term_documents::{TermDocumentCache, TermDocuments};
+use super::typo_search::TypoSearch;
 use super::{Occurrence, PostingList, Slot, TypoAutomaton};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,9 +82,15 @@ impl TextReader {
     }
 
     #[inline]
-    pub(super) fn get_dictionary(&self, shard_number: usize) -> Option<Dictionary<'_>> {
-        self.get_shard(shard_number)
-            .map(|shard| Dictionary { bytes: &self.bytes[shard.dictionary..], root: shard.root })
+    pub(super) fn get_dictionary(&self, shard_number: usize) -> Option<(Dictionary<'_>, Node)> {
+        let shard = self.get_shard(shard_number)?;
+        Some((
+            Dictionary {
+                bytes: &self.bytes[shard.dictionary..],
+                shard_number: shard_number as u16,
+            },
+            shard.root,
+        ))
     }
 
     /// Finds the term `text`, or with `is_prefix` all terms that start with it.
@@ -95,17 +102,18 @@ impl TextReader {
     ) -> Option<TermRange> {
         let (&first_byte, suffix) = text.as_bytes().split_first()?;
         let shard_number = namespace.get_shard_number(first_byte);
-        let postings = self.get_dictionary(shard_number)?.find_terms(suffix, is_prefix, |_| {})?;
+        let (dictionary, root) = self.get_dictionary(shard_number)?;
+        let postings = dictionary.find_terms(root, suffix, is_prefix, |_| {})?;
         Some(TermRange { shard_number: shard_number as u16, postings })
     }
 
     /// Calls `visit` with the byte length of each indexed word that is a proper prefix of `text`.
     pub fn visit_prefix_words(&self, text: &str, mut visit: impl FnMut(usize)) {
         if let Some((&first_byte, suffix)) = text.as_bytes().split_first()
-            && let Some(dictionary) =
+            && let Some((dictionary, root)) =
                 self.get_dictionary(Namespace::Words.get_shard_number(first_byte))
         {
-            dictionary.find_terms(suffix, false, |remaining| visit(text.len() - remaining));
+            dictionary.find_terms(root, suffix, false, |remaining| visit(text.len() - remaining));
         }
     }
 
@@ -127,26 +135,20 @@ impl TextReader {
             automaton.first_byte..=automaton.first_byte
         };
         let start_state = automaton.get_start_state();
-        let mut states = Vec::with_capacity(16);
+        let mut search = TypoSearch::new(automaton, |shard_number, postings, typo_count| {
+            if typo_count > 0 {
+                visit(TermRange { shard_number, postings }, typo_count);
+            }
+        });
         for first_byte in first_bytes {
-            let shard_number = Namespace::Words.get_shard_number(first_byte);
-            let Some(dictionary) = self.get_dictionary(shard_number) else { continue };
-            let Some(state) = automaton.step(&start_state, first_byte) else { continue };
-            dictionary.visit_typo_matches(
-                dictionary.root,
-                automaton,
-                state,
-                &mut states,
-                &mut |postings, typo_count| {
-                    if typo_count > 0 {
-                        visit(
-                            TermRange { shard_number: shard_number as u16, postings },
-                            typo_count,
-                        );
-                    }
-                },
-            );
+            if let Some((dictionary, root)) =
+                self.get_dictionary(Namespace::Words.get_shard_number(first_byte))
+                && let Some(state) = automaton.step(&start_state, first_byte)
+            {
+                search.enter_node(dictionary, || root, u32::MAX, &state);
+            }
         }
+        search.finish_lookups();
     }
 
     /// Reads the postings of `terms`: appends the inline occurrences, which are not sorted, to

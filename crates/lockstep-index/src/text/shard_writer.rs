@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use super::dictionary::{NO_COVER, Node, Offsets, write_branch, write_bucket};
+use super::dictionary::{NO_COVER, Node, Offsets, compute_filter_bits, write_branch, write_bucket};
 use super::encoding::{read_u32, write_u32};
 use super::occurrence::convert_counts_to_offsets;
 use super::postings::PostingsWriter;
@@ -185,7 +185,14 @@ impl<'a> ShardWriter<'a> {
             if cover != NO_COVER && self.get_expansion_cost(child.start, child.end) * 4 > cost * 3 {
                 dominant_child = Some((child, cover));
             }
-            children.push((label, child));
+            let suffixes = self.terms[first..=first + count]
+                .windows(2)
+                .map(|pair| &self.term_bytes[pair[0].text_end + depth + 1..pair[1].text_end]);
+            children.push((
+                label,
+                suffixes.fold(0, |filter, suffix| filter | compute_filter_bits(suffix)),
+                child,
+            ));
             first += count;
         }
         let cover =

@@ -3,6 +3,8 @@
 //! A typo is an insertion, deletion, substitution or transposition of characters. A typo in the
 //! first character counts as two.
 
+use super::dictionary::{FILTERED_SUFFIX_BYTES, compute_filter_bits};
+
 /// Longer words match without typos.
 const MAX_CHARACTER_COUNT: usize = 62;
 
@@ -10,6 +12,9 @@ pub struct TypoAutomaton {
     /// Bit `n + 1` of a character's mask is set if it is character `n` of the word.
     ascii_masks: [u64; 128],
     other_masks: Vec<(u32, u64)>,
+    word: Box<[u8]>,
+    /// For each character and the end of the word, its offset and the filter bits of the rest.
+    suffixes: Vec<(usize, u32)>,
     final_bit: u64,
     max_typos: u8,
     pub(super) first_byte: u8,
@@ -30,6 +35,19 @@ pub(super) struct TypoState {
 }
 
 impl TypoState {
+    #[inline]
+    pub fn is_at_character_boundary(&self) -> bool {
+        self.pending_bytes == 0
+    }
+
+    /// If no typo is left to spare, returns a bit for each number of characters after which the rest
+    /// of the word completes a match, and the typo count of those matches.
+    #[inline]
+    pub fn get_exact_continuations(&self) -> Option<(u64, u8)> {
+        (self.rows[1] | self.transpositions[0] == 0 && self.is_at_character_boundary())
+            .then_some((self.rows[0], self.max_typos))
+    }
+
     /// Restricts the state to matches with fewer than `typo_count` typos.
     #[inline]
     pub fn restrict_below(mut self, typo_count: u8) -> Option<Self> {
@@ -49,6 +67,8 @@ impl TypoAutomaton {
         let mut automaton = Self {
             ascii_masks: [0; 128],
             other_masks: Vec::new(),
+            word: word.as_bytes().into(),
+            suffixes: Vec::new(),
             final_bit: 1,
             max_typos: max_typos.min(2),
             first_byte: *word.as_bytes().first()?,
@@ -64,7 +84,35 @@ impl TypoAutomaton {
                 None => automaton.other_masks.push((character as u32, automaton.final_bit)),
             }
         }
+        let offsets = word.char_indices().map(|(offset, _)| offset).chain([word.len()]);
+        automaton.suffixes = offsets
+            .map(|offset| (offset, automaton.get_filter_bits(&automaton.word[offset..])))
+            .collect();
         Some(automaton)
+    }
+
+    /// The bits that the suffix filter of a node has if `key` matches under it.
+    #[inline]
+    pub(super) fn get_filter_bits(&self, key: &[u8]) -> u32 {
+        if self.is_prefix && key.len() < FILTERED_SUFFIX_BYTES {
+            0
+        } else {
+            compute_filter_bits(key)
+        }
+    }
+
+    /// The word after `character_count` characters, and its filter bits.
+    #[inline]
+    pub(super) fn get_suffix(&self, character_count: u32) -> (&[u8], u32) {
+        let (offset, filter_bits) = self.suffixes[character_count as usize];
+        (&self.word[offset..], filter_bits)
+    }
+
+    /// Whether `byte` is an ASCII character that can only be a substitution or an insertion.
+    #[inline]
+    pub(super) fn is_mismatch(&self, state: &TypoState, byte: u8) -> bool {
+        let relevant_bits = state.rows[0] << 1 | state.rows[1] << 2 | state.transpositions[0] >> 1;
+        self.ascii_masks.get(byte as usize).is_some_and(|mask| mask & relevant_bits == 0)
     }
 
     /// Returns the fewest typos with which `term` matches, if it does.

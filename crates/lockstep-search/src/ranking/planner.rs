@@ -11,9 +11,9 @@ use lockstep_index::text::PositionSet;
 
 use super::rules::Cost;
 use super::scan::Clause;
-use super::scorer::{Match, Scorer};
+use super::scorer::{Match, MatchClass, Scorer};
 use super::sources::SourceSet;
-use crate::query::{Query, TermMask};
+use crate::query::{NodeKind, Query, TermMask};
 
 /// The sources whose nodes satisfy `is_selected(node's terms)`, ordered by node.
 pub(super) fn select_sources(
@@ -48,6 +48,46 @@ pub(super) fn create_term_clauses(
         query.iterate_terms(terms).map(|node| create_clause(node.terms)).collect();
     clauses.sort_by_key(|clause| clause.occurrence_count);
     clauses
+}
+
+/// Clauses that every document of a pass satisfies, smallest first.
+pub(super) fn create_pass_clauses(
+    set: &SourceSet<'_>,
+    scorer: &Scorer<'_>,
+    sources: &[u32],
+    requires_typo: bool,
+) -> Vec<Clause> {
+    let mut clauses = create_term_clauses(set, scorer.query, sources, scorer.required_terms);
+    if requires_typo {
+        let has_typo = |&index: &u32| {
+            let derivation = set.sources[index as usize].summary.derivation;
+            derivation.class > MatchClass::Inexact
+                || matches!(scorer.query.nodes[derivation.node as usize].kind, NodeKind::Joined(_))
+        };
+        insert_clause(
+            set,
+            &mut clauses,
+            Clause::new(set, sources.iter().copied().filter(has_typo)),
+        );
+    }
+    remove_unselective_clauses(set, &mut clauses);
+    clauses
+}
+
+/// Keeps `clauses` sorted, and removes those that `clause` implies.
+fn insert_clause(set: &SourceSet<'_>, clauses: &mut Vec<Clause>, clause: Clause) {
+    clauses.retain(|other| !clause.sources.iter().all(|index| other.sources.contains(index)));
+    clauses.insert(
+        clauses.partition_point(|other| other.occurrence_count < clause.occurrence_count),
+        clause,
+    );
+    remove_unselective_clauses(set, clauses);
+}
+
+/// Probing a clause that most documents satisfy only duplicates the decoding that scoring does.
+fn remove_unselective_clauses(set: &SourceSet<'_>, clauses: &mut Vec<Clause>) {
+    let max_count = u64::from(set.text.get_document_count()) / 2;
+    clauses.truncate(clauses.partition_point(|clause| clause.occurrence_count <= max_count).max(1));
 }
 
 /// The union of the summaries of some sources, sorted by derivation and field.
@@ -138,9 +178,7 @@ impl Planner {
                 !self.try_add_summary(get_summary(*index), scorer, cost_limit)
             }));
             used.extend_from_slice(&rejected);
-            clauses.retain(|clause| !rejected.iter().all(|index| clause.sources.contains(index)));
-            clauses.push(Clause::new(set, rejected.into_iter()));
+            insert_clause(set, clauses, Clause::new(set, rejected.into_iter()));
         }
-        clauses.sort_by_key(|clause| clause.occurrence_count);
     }
 }

@@ -208,7 +208,7 @@ impl<'a, 's> Searcher<'a, 's> {
                             &segment.sources,
                             segment.get_filter(),
                             &mut scorer,
-                            cost_ceiling,
+                            cost_floor..cost_ceiling,
                             collector,
                         );
                     }

@@ -1,9 +1,11 @@
 //! Finds the best documents of one segment, tightening the scan as the collector fills.
 
+use std::ops::Range;
+
 use lockstep_index::text::Slot;
 
 use super::collector::{Collector, SortedSegment};
-use super::planner::{Planner, create_term_clauses, select_sources};
+use super::planner::{Planner, create_pass_clauses, select_sources};
 use super::rules::Cost;
 use super::scan::{DocumentFilter, Scan, ScanBuffers};
 use super::scorer::{Match, Scorer};
@@ -115,17 +117,18 @@ pub(super) struct Workspace {
 }
 
 impl Workspace {
-    /// Offers to `collector` every competitive document that costs less than `cost_ceiling`.
+    /// Offers to `collector` every competitive document with a cost in `costs`. A range that starts
+    /// above the scorer's base cost must start at a typo count.
     pub fn collect_segment<'a>(
         &mut self,
         segment: &SortedSegment<'a>,
         set: &SourceSet<'_>,
         filter: DocumentFilter<'_>,
         scorer: &mut Scorer<'_>,
-        cost_ceiling: Cost,
+        costs: Range<Cost>,
         collector: &mut Collector<'a, '_>,
     ) {
-        let required_terms = scorer.required_terms;
+        let (required_terms, cost_ceiling) = (scorer.required_terms, costs.end);
         let sources =
             select_sources(set, scorer.query, |terms| terms != 0 && terms & !required_terms == 0);
         let lower_bound = self.planner.compute_lower_bound(set, scorer, &sources);
@@ -142,7 +145,12 @@ impl Workspace {
                 return;
             }
             if term_clauses.is_empty() {
-                term_clauses = create_term_clauses(set, scorer.query, &sources, required_terms);
+                term_clauses = create_pass_clauses(
+                    set,
+                    scorer,
+                    &sources,
+                    costs.start > scorer.get_base_cost(),
+                );
             }
             let driver_count = refined_clauses
                 .first()
