@@ -331,7 +331,7 @@ fn build_shard(
     let mut first_ordinals: Vec<u32> = runs.iter().map(|run| run.document_count).collect();
     super::occurrence::convert_counts_to_offsets(&mut first_ordinals);
 
-    let mut writer = ShardWriter::new(tables);
+    let mut writer = ShardWriter::new(tables, shard_number);
     let (mut suffix, mut occurrences) = (Vec::new(), Vec::new());
     for key_entries in entries.chunk_by_mut(|left, right| left.0 == right.0) {
         key_entries.sort_by_key(get_tail);

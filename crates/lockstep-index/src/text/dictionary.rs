@@ -1,7 +1,8 @@
 //! The term dictionary of a shard: a burst trie over the bytes after the first.
 //!
 //! A *branch* holds its child count, its prefix cover, the children's labels, their suffix filters,
-//! and a pointer and a start [`Offsets`] per child. A *bucket* holds a term count and front-coded
+//! and each child's pointer and start [`Offsets`] relative to its own.
+//! A *bucket* holds a term count and front-coded
 //! suffixes, each with the size of its postings. Postings are in term order, so a node's terms own
 //! one contiguous range.
 //!
@@ -12,8 +13,11 @@ use super::encoding::{prefetch_bytes, read_u32, read_varint, write_u32, write_va
 pub(super) const NO_COVER: u32 = u32::MAX;
 
 const BUCKET_FLAG: u32 = 1 << 31;
-const BRANCH_HEADER_BYTES: usize = 5;
-const CHILD_BYTES: usize = 12;
+/// The second byte of a branch holds these flags. Its low 6 bits hold the byte widths of the three
+/// fields of a child.
+const HAS_COVER_FLAG: u8 = 0x40;
+const HAS_FILTERS_FLAG: u8 = 0x80;
+const FIELD_WIDTHS: [usize; 4] = [0, 1, 2, 4];
 
 /// The number of bytes of a suffix that its filter bits depend on.
 pub(super) const FILTERED_SUFFIX_BYTES: usize = 3;
@@ -97,17 +101,35 @@ pub(super) fn write_bucket<'a>(
     pointer
 }
 
-/// Appends a branch, given each child's label, suffix filter and node. Returns its pointer.
-pub(super) fn write_branch(output: &mut Vec<u8>, cover: u32, children: &[(u8, u32, Node)]) -> u32 {
+/// Appends a branch whose postings begin at `start`, given each child's label and node.
+/// `suffix_filters` has an element per child or is empty. Returns the branch's pointer.
+pub(super) fn write_branch(
+    output: &mut Vec<u8>,
+    start: Offsets,
+    cover: u32,
+    children: &[(u8, Node)],
+    suffix_filters: &[u32],
+) -> u32 {
     let pointer = output.len() as u32;
-    output.push(children.len() as u8);
-    write_u32(output, cover);
-    output.extend(children.iter().map(|(label, ..)| label));
-    children.iter().for_each(|&(_, suffix_filter, _)| write_u32(output, suffix_filter));
-    for (.., child) in children {
-        for value in [child.pointer, child.start.inline, child.start.list] {
-            write_u32(output, value);
-        }
+    let records = children.iter().map(|(_, child)| {
+        let distance = pointer.wrapping_sub(child.pointer).rotate_left(1);
+        [distance, child.start.inline - start.inline, child.start.list - start.list]
+    });
+    let width_codes = [0, 1, 2].map(|field| {
+        let maximum = records.clone().map(|record| u64::from(record[field])).max().unwrap_or(0);
+        FIELD_WIDTHS.partition_point(|width| maximum >> (width * 8) != 0)
+    });
+    let mut layout = (width_codes[0] | width_codes[1] << 2 | width_codes[2] << 4) as u8;
+    layout |= if cover == NO_COVER { 0 } else { HAS_COVER_FLAG };
+    layout |= if suffix_filters.is_empty() { 0 } else { HAS_FILTERS_FLAG };
+    output.extend([children.len() as u8, layout]);
+    if cover != NO_COVER {
+        write_u32(output, cover);
+    }
+    output.extend(children.iter().map(|(label, _)| label));
+    suffix_filters.iter().for_each(|&suffix_filter| write_u32(output, suffix_filter));
+    for (value, code) in records.flat_map(|record| record.into_iter().zip(width_codes)) {
+        output.extend_from_slice(&value.to_le_bytes()[..FIELD_WIDTHS[code]]);
     }
     pointer
 }
@@ -120,31 +142,46 @@ fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
 pub(super) struct Branch<'a> {
     pub labels: &'a [u8],
     suffix_filters: &'a [u8],
+    /// The children's fields and at least 4 more bytes: the section's footer follows every shard.
     children: &'a [u8],
+    field_widths: [usize; 3],
     range: PostingsRange,
+    pointer: u32,
 }
 
 impl Branch<'_> {
-    #[inline]
+    #[inline(always)]
+    fn read_field(&self, index: usize, field: usize) -> u32 {
+        let offset = index * self.field_widths.iter().sum::<usize>()
+            + self.field_widths[..field].iter().sum::<usize>();
+        read_u32(self.children, offset) & ((1u64 << (self.field_widths[field] * 8)) - 1) as u32
+    }
+
+    #[inline(always)]
     fn get_child_start(&self, index: usize) -> Offsets {
-        match self.children.get(index * CHILD_BYTES..(index + 1) * CHILD_BYTES) {
-            Some(child) => Offsets { inline: read_u32(child, 4), list: read_u32(child, 8) },
-            None => self.range.end,
+        if index == self.labels.len() {
+            return self.range.end;
+        }
+        let Offsets { inline, list } = self.range.start;
+        Offsets {
+            inline: inline + self.read_field(index, 1),
+            list: list + self.read_field(index, 2),
         }
     }
 
     #[inline]
     pub fn get_suffix_filter(&self, index: usize) -> u32 {
-        read_u32(self.suffix_filters, index * 4)
+        self.suffix_filters
+            .as_chunks()
+            .0
+            .get(index)
+            .map_or(u32::MAX, |bytes| u32::from_le_bytes(*bytes))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_child(&self, index: usize) -> Node {
-        Node {
-            pointer: read_u32(self.children, index * CHILD_BYTES),
-            start: self.get_child_start(index),
-            end: self.get_child_start(index + 1),
-        }
+        let pointer = self.pointer.wrapping_sub(self.read_field(index, 0).rotate_right(1));
+        Node { pointer, start: self.get_child_start(index), end: self.get_child_start(index + 1) }
     }
 
     /// The postings of the term that ends at this branch.
@@ -263,14 +300,24 @@ impl<'a> Dictionary<'a> {
                 start: node.start,
             });
         }
-        let (labels, rest) = bytes[BRANCH_HEADER_BYTES..].split_at(bytes[0] as usize);
-        let (suffix_filters, rest) = rest.split_at(labels.len() * 4);
-        let range = PostingsRange { start: node.start, end: node.end, cover: read_u32(bytes, 1) };
+        let layout = bytes[1];
+        let (cover, rest) = if layout & HAS_COVER_FLAG == 0 {
+            (NO_COVER, &bytes[2..])
+        } else {
+            (read_u32(bytes, 2), &bytes[6..])
+        };
+        let (labels, rest) = rest.split_at(bytes[0] as usize);
+        let (suffix_filters, children) =
+            rest.split_at(if layout & HAS_FILTERS_FLAG == 0 { 0 } else { labels.len() * 4 });
+        let field_widths = [0, 2, 4].map(|shift| FIELD_WIDTHS[layout as usize >> shift & 3]);
+        let range = PostingsRange { start: node.start, end: node.end, cover };
         NodeContent::Branch(Branch {
             labels,
             suffix_filters,
-            children: &rest[..labels.len() * CHILD_BYTES],
+            children,
+            field_widths,
             range,
+            pointer: node.pointer,
         })
     }
 

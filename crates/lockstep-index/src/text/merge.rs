@@ -49,7 +49,7 @@ fn merge_shard(
     if cursors.is_empty() {
         return None;
     }
-    let mut writer = ShardWriter::new(tables);
+    let mut writer = ShardWriter::new(tables, shard_number);
     let (mut term, mut merged, mut occurrences, mut lists) =
         (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     while let Some(smallest) = cursors.iter().map(|(terms, ..)| &terms.term).min() {

@@ -21,6 +21,10 @@ pub enum Namespace {
 }
 
 impl Namespace {
+    pub(super) fn from_shard_number(number: usize) -> Self {
+        if number < 256 { Self::Words } else { Self::PartNumbers }
+    }
+
     pub(super) fn get_shard_number(self, first_byte: u8) -> usize {
         self as usize * 256 + first_byte as usize
     }

@@ -9,14 +9,16 @@ use super::encoding::{read_u32, write_u32};
 use super::occurrence::convert_counts_to_offsets;
 use super::postings::PostingsWriter;
 use super::section::{InlineFormat, SectionTables, Shard};
-use super::{Occurrence, Slot, sort_by_ordinal};
+use super::{MIN_PART_NUMBER_KEY_BYTES, Namespace, Occurrence, Slot, sort_by_ordinal};
 
 /// Fewer occurrences of a term in a field are stored inline.
 const MIN_LIST_LENGTH: usize = 64;
 /// A slot gets its own list if it has this many occurrences and this share of its field's.
 const MIN_SLOT_LIST_LENGTH: u32 = 512;
 const SLOT_LIST_SHARE_DIVISOR: u32 = 8;
-const MAX_BUCKET_TERMS: usize = 32;
+const MAX_WORD_BUCKET_TERMS: usize = 32;
+/// Part numbers get no typo search, so their buckets favor size over lookup time.
+const MAX_PART_NUMBER_BUCKET_TERMS: usize = 192;
 
 /// Expanding a prefix costs one unit per inline occurrence, and at most this much per list.
 const MAX_LIST_EXPANSION_COST: u32 = 512;
@@ -33,6 +35,7 @@ struct Term {
 }
 
 pub(super) struct ShardWriter<'a> {
+    namespace: Namespace,
     slots: &'a [Slot],
     inline_format: InlineFormat,
     cover_cost_threshold: u64,
@@ -49,8 +52,9 @@ pub(super) struct ShardWriter<'a> {
 }
 
 impl<'a> ShardWriter<'a> {
-    pub fn new(tables: &'a SectionTables) -> Self {
+    pub fn new(tables: &'a SectionTables, shard_number: usize) -> Self {
         Self {
+            namespace: Namespace::from_shard_number(shard_number),
             slots: &tables.slots,
             inline_format: tables.get_inline_format(),
             cover_cost_threshold: (u64::from(tables.document_count.isqrt()) * COVER_COST_FACTOR)
@@ -161,8 +165,13 @@ impl<'a> ShardWriter<'a> {
     fn write_node(&mut self, terms: Range<usize>, depth: usize) -> (Node, u32) {
         let (start, end) = (self.terms[terms.start].end, self.terms[terms.end].end);
         let cost = self.get_expansion_cost(start, end);
-        let needs_cover = terms.len() > 1 && cost > self.cover_cost_threshold;
-        if terms.len() <= MAX_BUCKET_TERMS && !needs_cover {
+        let is_word = self.namespace == Namespace::Words;
+        let is_searchable_prefix = is_word || depth + 1 >= MIN_PART_NUMBER_KEY_BYTES;
+        let needs_cover =
+            is_searchable_prefix && terms.len() > 1 && cost > self.cover_cost_threshold;
+        let max_bucket_terms =
+            if is_word { MAX_WORD_BUCKET_TERMS } else { MAX_PART_NUMBER_BUCKET_TERMS };
+        if terms.len() <= max_bucket_terms && !needs_cover {
             let entries = self.terms[terms.start..=terms.end].windows(2).map(|pair| {
                 (&self.term_bytes[pair[0].text_end + depth..pair[1].text_end], pair[1].end)
             });
@@ -175,7 +184,7 @@ impl<'a> ShardWriter<'a> {
         let has_own_term =
             self.terms[terms.start].text_end + depth == self.terms[terms.start + 1].text_end;
         let mut first = terms.start + usize::from(has_own_term);
-        let mut children = Vec::new();
+        let (mut children, mut suffix_filters) = (Vec::new(), Vec::new());
         let mut dominant_child = None;
         while first < terms.end {
             let label = self.term_bytes[self.terms[first].text_end + depth];
@@ -188,16 +197,30 @@ impl<'a> ShardWriter<'a> {
             let suffixes = self.terms[first..=first + count]
                 .windows(2)
                 .map(|pair| &self.term_bytes[pair[0].text_end + depth + 1..pair[1].text_end]);
-            children.push((
-                label,
-                suffixes.fold(0, |filter, suffix| filter | compute_filter_bits(suffix)),
-                child,
-            ));
+            suffix_filters.extend(
+                is_word.then(|| {
+                    suffixes.fold(0, |filter, suffix| filter | compute_filter_bits(suffix))
+                }),
+            );
+            children.push((label, child));
             first += count;
         }
         let cover =
             if needs_cover { self.write_cover(start, end, dominant_child) } else { NO_COVER };
-        (Node { pointer: write_branch(&mut self.dictionary, cover, &children), start, end }, cover)
+        (
+            Node {
+                pointer: write_branch(
+                    &mut self.dictionary,
+                    start,
+                    cover,
+                    &children,
+                    &suffix_filters,
+                ),
+                start,
+                end,
+            },
+            cover,
+        )
     }
 
     fn get_expansion_cost(&self, start: Offsets, end: Offsets) -> u64 {
