@@ -19,6 +19,7 @@
 mod builder;
 mod dictionary;
 mod encoding;
+mod kernels;
 mod merge;
 mod occurrence;
 mod part_numbers;
@@ -35,12 +36,13 @@ mod typo_search;
 mod typos;
 
 pub use builder::{TextBuilder, TextField, TextRun, write_text};
+pub use kernels::{BLOCK_LENGTH, BlockMatch, search_block};
 pub use merge::{TextMergeInput, merge_text};
-pub use occurrence::{Occurrence, PositionSet, Slot, sort_by_ordinal};
+pub use occurrence::{Occurrence, PositionSet, Slot, radix_sort_by_key, sort_by_ordinal};
 pub use part_numbers::{
     MIN_PART_NUMBER_KEY_BYTES, PartNumberKey, PartNumberSplitter, canonicalize_part_number,
 };
-pub use postings::{BLOCK_LENGTH, PostingList};
+pub use postings::PostingList;
 pub use reader::{Namespace, TermRange, TextReader};
 pub use synonyms::SynonymMap;
 pub use term_documents::TermDocuments;

@@ -55,35 +55,35 @@ impl PositionSet {
     }
 }
 
-/// Stable sort by ordinal, in linear time for large inputs.
 pub fn sort_by_ordinal(occurrences: &mut [Occurrence]) {
-    if occurrences.is_sorted_by_key(|occurrence| occurrence.ordinal) {
+    radix_sort_by_key(occurrences, |occurrence| occurrence.ordinal);
+}
+
+/// A stable sort that takes linear time and has no unpredictable branches for large inputs.
+pub fn radix_sort_by_key<T: Copy>(values: &mut [T], get_key: impl Fn(&T) -> u32) {
+    if values.is_sorted_by_key(&get_key) {
         return;
     }
-    if occurrences.len() < 128 {
-        return occurrences.sort_by_key(|occurrence| occurrence.ordinal);
+    if values.len() < 64 {
+        return values.sort_by_key(get_key);
     }
-    let ordinal_bits = u32::BITS
-        - occurrences.iter().fold(0, |bits, occurrence| bits | occurrence.ordinal).leading_zeros();
-    let pass_count = ordinal_bits.div_ceil(if occurrences.len() < 2048 { 8 } else { 12 });
-    let digit_bits = ordinal_bits.div_ceil(pass_count);
-    let mut buffer = occurrences.to_vec();
-    let (mut source, mut target) = if pass_count % 2 == 1 {
-        (&mut buffer[..], occurrences)
-    } else {
-        (occurrences, &mut buffer[..])
-    };
+    let key_bits =
+        u32::BITS - values.iter().fold(0, |bits, value| bits | get_key(value)).leading_zeros();
+    let pass_count = key_bits.div_ceil((values.len().ilog2() + 2).min(12));
+    let digit_bits = key_bits.div_ceil(pass_count);
+    let mut buffer = values.to_vec();
+    let (mut source, mut target) =
+        if pass_count % 2 == 1 { (&mut buffer[..], values) } else { (values, &mut buffer[..]) };
     let mut offsets = vec![0u32; 1 << digit_bits];
+    let digit_mask = offsets.len() - 1;
     for pass in 0..pass_count {
-        let get_digit = |occurrence: &Occurrence| {
-            (occurrence.ordinal >> (pass * digit_bits)) as usize & ((1 << digit_bits) - 1)
-        };
+        let get_digit = |value: &T| (get_key(value) >> (pass * digit_bits)) as usize & digit_mask;
         offsets.fill(0);
-        source.iter().for_each(|occurrence| offsets[get_digit(occurrence)] += 1);
+        source.iter().for_each(|value| offsets[get_digit(value)] += 1);
         convert_counts_to_offsets(&mut offsets);
-        for occurrence in source.iter() {
-            let offset = &mut offsets[get_digit(occurrence)];
-            target[*offset as usize] = *occurrence;
+        for value in source.iter() {
+            let offset = &mut offsets[get_digit(value)];
+            target[*offset as usize] = *value;
             *offset += 1;
         }
         std::mem::swap(&mut source, &mut target);

@@ -8,13 +8,11 @@
 use bitpacking::{BitPacker, BitPacker4x};
 
 use super::encoding::{read_u32, write_u32};
+use super::kernels::{BLOCK_LENGTH, PADDED_BLOCK_BYTES, unpack_sorted};
 use super::{Occurrence, PositionSet, Slot};
-
-pub const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 
 const DESCRIPTOR_BYTES: usize = 24;
 const BLOCK_HEADER_BYTES: usize = 6;
-const MAX_PACKED_BYTES: usize = BLOCK_LENGTH * 4;
 
 /// Bytes that hold the first `length` values of a block. The packer interleaves four 32-bit lanes.
 #[inline]
@@ -67,7 +65,7 @@ impl PostingsWriter {
             0,
         );
         let packer = BitPacker4x::new();
-        let mut packed = [0; MAX_PACKED_BYTES];
+        let mut packed = [0; PADDED_BLOCK_BYTES];
         let mut previous_ordinal = 0;
         for block in occurrences.chunks(BLOCK_LENGTH) {
             let last_ordinal = block[block.len() - 1].ordinal;
@@ -155,9 +153,7 @@ impl<'a> PostingList<'a> {
     pub fn decode_ordinals(&self, block: usize, output: &mut [u32; BLOCK_LENGTH]) -> usize {
         let (packed, bits, _) = self.read_block_header(block);
         let previous_ordinal = if block == 0 { 0 } else { self.get_last_ordinal(block - 1) };
-        call_with_padding(packed, |packed| {
-            BitPacker4x::new().decompress_sorted(previous_ordinal, packed, output, bits)
-        });
+        call_with_padding(packed, |packed| unpack_sorted(previous_ordinal, packed, bits, output));
         self.get_block_length(block)
     }
 
@@ -203,12 +199,11 @@ impl<'a> PostingList<'a> {
 
 /// The last block of a list is stored truncated, but the unpacker always reads a whole block.
 #[inline]
-fn call_with_padding(packed: &[u8], mut unpack: impl FnMut(&[u8]) -> usize) {
-    if packed.len() >= MAX_PACKED_BYTES {
-        unpack(packed);
-    } else {
-        let mut padded = [0; MAX_PACKED_BYTES];
-        padded[..packed.len()].copy_from_slice(packed);
-        unpack(&padded);
+fn call_with_padding<T>(packed: &[u8], unpack: impl FnOnce(&[u8; PADDED_BLOCK_BYTES]) -> T) -> T {
+    if let Some(packed) = packed.first_chunk() {
+        return unpack(packed);
     }
+    let mut padded = [0; PADDED_BLOCK_BYTES];
+    padded[..packed.len()].copy_from_slice(packed);
+    unpack(&padded)
 }

@@ -1,29 +1,36 @@
 //! A sorted batch of candidate ordinals, and its join with blocks of postings.
 
-use lockstep_index::text::BLOCK_LENGTH;
+use lockstep_index::text::{BLOCK_LENGTH, BlockMatch, radix_sort_by_key, search_block};
 
 /// Candidate indexes fit in 16 bits.
 pub(super) const MAX_BATCH_LENGTH: usize = 8192;
 
-/// A batch whose ordinals span less than this can be joined by table lookup.
-pub(super) const TABLE_LENGTH: usize = 1 << 16;
+const TABLE_LENGTH: usize = 1 << 16;
 
-/// A binary search in a block costs about as much as this many table lookups.
-const SEARCH_COST: usize = 8;
+/// A search in a block costs about as much as this many table lookups.
+const BLOCK_SEARCH_COST: usize = 2;
+/// A search in the batch costs about as much as inserting this many candidates into the table.
+const BATCH_SEARCH_COST: usize = 32;
 
 pub(super) struct Batch {
     ordinals: Vec<u32>,
-    /// If `has_table`, the index plus one of each candidate at the low bits of its ordinal.
-    /// Otherwise all zero.
+    /// A hash table by the low bits of the ordinal, built on demand. An entry is a candidate index
+    /// plus one, or zero.
     table: Box<[u16; TABLE_LENGTH]>,
-    has_table: bool,
-    bitset: Vec<u64>,
+    /// For each candidate, the entry that it replaced in `table`. Empty while `table` is.
+    collisions: Vec<u16>,
+    matches: Box<[BlockMatch; BLOCK_LENGTH]>,
 }
 
 impl Default for Batch {
     fn default() -> Self {
         let table = vec![0; TABLE_LENGTH].try_into().expect("the vector has TABLE_LENGTH elements");
-        Self { ordinals: Vec::new(), table, has_table: false, bitset: Vec::new() }
+        Self {
+            ordinals: Vec::new(),
+            table,
+            collisions: Vec::new(),
+            matches: Box::new([BlockMatch::default(); BLOCK_LENGTH]),
+        }
     }
 }
 
@@ -34,7 +41,8 @@ impl Batch {
     }
 
     pub fn edit_ordinals(&mut self) -> &mut Vec<u32> {
-        if std::mem::take(&mut self.has_table) {
+        if !self.collisions.is_empty() {
+            self.collisions.clear();
             self.ordinals.iter().for_each(|&ordinal| self.table[ordinal as u16 as usize] = 0);
         }
         &mut self.ordinals
@@ -53,26 +61,9 @@ impl Batch {
         ordinals.truncate(length);
     }
 
-    /// Sorts and deduplicates ordinals that lie in `start..end` and form `run_count` sorted runs.
-    pub fn normalize_ordinals(&mut self, start: u32, end: u32, run_count: usize) {
-        let word_count = (end - start).div_ceil(64) as usize;
-        if run_count > 1 && word_count <= self.ordinals.len() * 8 {
-            self.bitset.clear();
-            self.bitset.resize(word_count, 0);
-            for offset in self.ordinals.drain(..).map(|ordinal| ordinal - start) {
-                self.bitset[offset as usize / 64] |= 1 << (offset % 64);
-            }
-            for (index, &(mut word)) in self.bitset.iter().enumerate() {
-                while word != 0 {
-                    self.ordinals.push(start + index as u32 * 64 + word.trailing_zeros());
-                    word &= word - 1;
-                }
-            }
-            return;
-        }
-        if run_count > 1 {
-            self.ordinals.sort_unstable();
-        }
+    /// Sorts and deduplicates ordinals that are at least `start`.
+    pub fn normalize_ordinals(&mut self, start: u32) {
+        radix_sort_by_key(self.edit_ordinals(), |ordinal| ordinal - start);
         let mut previous = u32::MAX;
         self.retain_candidates(|_, ordinal| std::mem::replace(&mut previous, ordinal) != ordinal);
     }
@@ -90,61 +81,63 @@ impl Batch {
         let last_ordinal = block[block.len() - 1];
         let is_dense = self
             .ordinals
-            .get(first + block.len() / SEARCH_COST + 1)
+            .get(first + block.len() / BLOCK_SEARCH_COST + 4)
             .is_some_and(|&ordinal| ordinal <= last_ordinal);
-        if is_dense && self.build_table() {
-            let (mut matches, mut match_count) = ([0u32; BLOCK_LENGTH], 0);
-            for (index, &ordinal) in block.iter().enumerate() {
-                let entry = self.table[ordinal as u16 as usize];
-                matches[match_count % BLOCK_LENGTH] = u32::from(entry) << 8 | index as u32;
-                match_count += usize::from(entry != 0);
-            }
-            for &found in &matches[..match_count] {
-                let (candidate, index) = ((found >> 8) as usize - 1, found as u8 as usize);
-                if self.ordinals[candidate] == block[index] {
-                    visit(candidate, index);
+        if !is_dense {
+            let (match_count, candidate_count) =
+                search_block(block, &self.ordinals[first..], &mut self.matches);
+            for found in &self.matches[..match_count] {
+                let (candidate, mut offset) =
+                    (first + found.candidate as usize, found.offset as usize);
+                visit(candidate, offset);
+                while block.get(offset + 1) == Some(&block[offset]) {
+                    offset += 1;
+                    visit(candidate, offset);
                 }
-            }
-        } else if is_dense
-            && self
-                .ordinals
-                .get(first + block.len() * 2)
-                .is_some_and(|&ordinal| ordinal <= last_ordinal)
-        {
-            for (index, ordinal) in block.iter().enumerate() {
-                if let Ok(offset) = self.ordinals[first..].binary_search(ordinal) {
-                    visit(first + offset, index);
-                }
-            }
-        } else {
-            for (candidate, &ordinal) in self.ordinals.iter().enumerate().skip(first) {
-                if ordinal <= last_ordinal {
-                    let mut index = block.partition_point(|&other| other < ordinal);
-                    while block.get(index) == Some(&ordinal) {
-                        visit(candidate, index);
-                        index += 1;
-                    }
-                }
-                if ordinal >= last_ordinal {
+                if offset + 1 == block.len() {
                     return candidate;
                 }
             }
-            return self.ordinals.len();
+            return first + candidate_count;
+        }
+        if self.collisions.is_empty()
+            && block.len() * BATCH_SEARCH_COST < self.ordinals.len()
+            && block.len() < BLOCK_LENGTH
+        {
+            for (offset, ordinal) in block.iter().enumerate() {
+                if let Ok(candidate) = self.ordinals.binary_search(ordinal) {
+                    visit(candidate, offset);
+                }
+            }
+        } else {
+            self.join_by_table(block, visit);
         }
         first + self.ordinals[first..].partition_point(|&ordinal| ordinal < last_ordinal)
     }
 
-    /// Returns `false` if the candidates span too many ordinals.
-    #[inline]
-    fn build_table(&mut self) -> bool {
-        if !self.has_table
-            && ((self.ordinals[self.ordinals.len() - 1] - self.ordinals[0]) as usize) < TABLE_LENGTH
-        {
-            for (entry, &ordinal) in (1..).zip(&self.ordinals) {
-                self.table[ordinal as u16 as usize] = entry;
-            }
-            self.has_table = true;
+    fn join_by_table(&mut self, block: &[u32], mut visit: impl FnMut(usize, usize)) {
+        let Self { ordinals, table, collisions, matches } = self;
+        if collisions.is_empty() {
+            let entries = ordinals.iter().zip(1..u16::MAX);
+            collisions.extend(entries.map(|(&ordinal, entry)| {
+                std::mem::replace(&mut table[ordinal as u16 as usize], entry)
+            }));
         }
-        self.has_table
+        let (table, matches, mut match_count) = (&**table, &mut **matches, 0);
+        for (offset, &ordinal) in block.iter().enumerate() {
+            let entry = table[ordinal as u16 as usize];
+            matches[match_count % BLOCK_LENGTH].offset = offset as u16;
+            match_count += usize::from(entry != 0);
+        }
+        for offset in matches[..match_count].iter().map(|found| found.offset as usize) {
+            let mut entry = table[block[offset] as u16 as usize];
+            while let Some(candidate) = (entry as usize).checked_sub(1) {
+                if ordinals[candidate] == block[offset] {
+                    visit(candidate, offset);
+                    break;
+                }
+                entry = collisions[candidate];
+            }
+        }
     }
 }

@@ -8,7 +8,7 @@
 use croaring::Bitmap;
 use lockstep_index::text::BLOCK_LENGTH;
 
-use super::batch::{Batch, MAX_BATCH_LENGTH, TABLE_LENGTH};
+use super::batch::{Batch, MAX_BATCH_LENGTH};
 use super::sources::{Postings, Source, SourceSet};
 
 /// A filter is read and joined, instead of probed, if it is at most this much larger than a batch.
@@ -163,11 +163,8 @@ impl<'a> Scan<'a> {
         if self.next_ordinal >= document_count || driver_count == 0 {
             return false;
         }
-        let mut width =
-            (self.target_length as u64 * u64::from(document_count)).div_ceil(driver_count);
-        if driver_count * TABLE_LENGTH as u64 >= BLOCK_LENGTH as u64 * u64::from(document_count) {
-            width = width.min(TABLE_LENGTH as u64);
-        }
+        let width = (self.target_length as u64 * u64::from(document_count)).div_ceil(driver_count);
+
         let (start, end) = (
             self.next_ordinal,
             (u64::from(self.next_ordinal) + width).min(document_count.into()) as u32,
@@ -210,9 +207,8 @@ impl<'a> Scan<'a> {
 
     fn read_clause(&mut self, clause: &Clause, start: u32, end: u32) {
         let ordinals = self.batch.edit_ordinals();
-        let mut run_count = 0;
+
         for index in clause.sources.iter().map(|&index| index as usize) {
-            let previous_length = ordinals.len();
             for block in self.cursors.advance_cursor(self.set, index, start)
                 ..self.set.sources[index].get_block_count()
             {
@@ -228,9 +224,8 @@ impl<'a> Scan<'a> {
                 }
                 ordinals.extend_from_slice(block);
             }
-            run_count += usize::from(ordinals.len() > previous_length);
         }
-        self.batch.normalize_ordinals(start, end, run_count);
+        self.batch.normalize_ordinals(start);
     }
 
     fn apply_clause(&mut self, clause: &Clause) {
