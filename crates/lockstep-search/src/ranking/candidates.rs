@@ -182,7 +182,7 @@ impl Searcher<'_, '_> {
             return 0;
         }
         let sources = select_sources(set, self.query, |terms| terms != 0);
-        let clauses = create_term_clauses(set, self.query, &sources, mandatory_terms);
+        let mut clauses = create_term_clauses(set, self.query, &sources, mandatory_terms);
         // Nodes of several terms can cover every mandatory term without forming a path.
         let needs_path = !self.is_union()
             && set.sources.iter().any(|source| {
@@ -199,7 +199,7 @@ impl Searcher<'_, '_> {
         let mut scan =
             Scan::new(set, segment.get_filter(), &mut self.workspace.scan_buffers, max_count);
         let mut count = 0;
-        while count < max_count && scan.advance_batch(&clauses) {
+        while count < max_count && scan.advance_batch(&mut clauses) {
             if needs_path {
                 batch_scorer.gather_occurrences(set, &mut scan, &sources);
                 scan.batch.retain_candidates(|candidate, _| {

@@ -12,6 +12,7 @@
 
 mod batch;
 mod candidates;
+mod clauses;
 mod collector;
 mod distinct;
 mod expansion;

@@ -2,8 +2,9 @@
 
 use lockstep_index::text::{Namespace, Occurrence, TextReader};
 
+use super::clauses::{Clause, Conjunction};
 use super::positions::Positions;
-use super::scan::{Clause, DocumentFilter, Scan, ScanBuffers};
+use super::scan::{DocumentFilter, Scan, ScanBuffers};
 use super::scorer::{Derivation, MatchClass};
 use super::sources::{FieldScope, FieldSelection, Source, SourceSet};
 use crate::query::Phrase;
@@ -65,13 +66,12 @@ pub(super) fn find_phrase(
         )
     };
     let word_clauses: Vec<_> = (0..word_sources.len()).map(create_clause).collect();
-    let mut clauses = word_clauses.clone();
-    clauses.sort_by_key(|clause| clause.occurrence_count);
+    let mut clauses: Conjunction = word_clauses.iter().cloned().collect();
 
     // Each element is a packed candidate index, field and start position, and a slot index.
     let (mut starts, mut word_starts) = (Vec::<(u64, u32)>::new(), Vec::new());
     let mut scan = Scan::new(&set, filter, buffers, max_document_count.saturating_mul(16));
-    while result.document_count < max_document_count && scan.advance_batch(&clauses) {
+    while result.document_count < max_document_count && scan.advance_batch(&mut clauses) {
         for (clause, &(_, offset)) in word_clauses.iter().zip(&phrase.words) {
             word_starts.clear();
             for &source in &clause.sources {

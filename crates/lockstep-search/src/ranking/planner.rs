@@ -9,8 +9,8 @@ use std::cmp::Reverse;
 
 use lockstep_index::text::PositionSet;
 
+use super::clauses::{Clause, Conjunction};
 use super::rules::Cost;
-use super::scan::Clause;
 use super::scorer::{Match, MatchClass, Scorer};
 use super::sources::SourceSet;
 use crate::query::{NodeKind, Query, TermMask};
@@ -31,32 +31,29 @@ pub(super) fn select_sources(
     sources
 }
 
-/// One clause for each of `terms`, with those of `sources` that cover it, smallest first.
+/// One clause for each of `terms`, with those of `sources` that cover it.
 pub(super) fn create_term_clauses(
     set: &SourceSet<'_>,
     query: &Query,
     sources: &[u32],
     terms: TermMask,
-) -> Vec<Clause> {
+) -> Conjunction {
     let get_terms = |index: u32| {
         query.nodes[set.sources[index as usize].summary.derivation.node as usize].terms
     };
     let create_clause = |term: TermMask| {
         Clause::new(set, sources.iter().copied().filter(|&index| get_terms(index) & term != 0))
     };
-    let mut clauses: Vec<_> =
-        query.iterate_terms(terms).map(|node| create_clause(node.terms)).collect();
-    clauses.sort_by_key(|clause| clause.occurrence_count);
-    clauses
+    query.iterate_terms(terms).map(|node| create_clause(node.terms)).collect()
 }
 
-/// Clauses that every document of a pass satisfies, smallest first.
+/// Clauses that every document of a pass satisfies.
 pub(super) fn create_pass_clauses(
     set: &SourceSet<'_>,
     scorer: &Scorer<'_>,
     sources: &[u32],
     requires_typo: bool,
-) -> Vec<Clause> {
+) -> Conjunction {
     let mut clauses = create_term_clauses(set, scorer.query, sources, scorer.required_terms);
     if requires_typo {
         let has_typo = |&index: &u32| {
@@ -64,30 +61,9 @@ pub(super) fn create_pass_clauses(
             derivation.class > MatchClass::Inexact
                 || matches!(scorer.query.nodes[derivation.node as usize].kind, NodeKind::Joined(_))
         };
-        insert_clause(
-            set,
-            &mut clauses,
-            Clause::new(set, sources.iter().copied().filter(has_typo)),
-        );
+        clauses.insert_clause(Clause::new(set, sources.iter().copied().filter(has_typo)));
     }
-    remove_unselective_clauses(set, &mut clauses);
-    clauses
-}
-
-/// Keeps `clauses` sorted, and removes those that `clause` implies.
-fn insert_clause(set: &SourceSet<'_>, clauses: &mut Vec<Clause>, clause: Clause) {
-    clauses.retain(|other| !clause.sources.iter().all(|index| other.sources.contains(index)));
-    clauses.insert(
-        clauses.partition_point(|other| other.occurrence_count < clause.occurrence_count),
-        clause,
-    );
-    remove_unselective_clauses(set, clauses);
-}
-
-/// Probing a clause that most documents satisfy only duplicates the decoding that scoring does.
-fn remove_unselective_clauses(set: &SourceSet<'_>, clauses: &mut Vec<Clause>) {
-    let max_count = u64::from(set.text.get_document_count()) / 2;
-    clauses.truncate(clauses.partition_point(|clause| clause.occurrence_count <= max_count).max(1));
+    Conjunction { is_optional: true, ..clauses }
 }
 
 /// The union of the summaries of some sources, sorted by derivation and field.
@@ -149,36 +125,39 @@ impl Planner {
         false
     }
 
-    /// Adds to `clauses` those that `cost_limit` implies, and removes the ones that they subsume.
-    /// The lower bound of `sources` must be below `cost_limit`.
+    /// Returns a clause that `cost_limit` implies and that avoids the first of `sources` as far as
+    /// possible. The lower bound of all `sources` must be below `cost_limit`.
+    pub fn derive_clause(
+        &mut self,
+        set: &SourceSet<'_>,
+        scorer: &mut Scorer<'_>,
+        sources: &[u32],
+        cost_limit: Cost,
+    ) -> Clause {
+        self.summaries.clear();
+        let is_essential = |&index: &u32| {
+            !self.try_add_summary(&set.sources[index as usize].summary, scorer, cost_limit)
+        };
+        Clause::new(set, sources.iter().copied().filter(is_essential))
+    }
+
+    /// Adds the smallest clause that `cost_limit` implies, and if that is not small, a disjoint one.
     pub fn refine_clauses(
         &mut self,
         set: &SourceSet<'_>,
         scorer: &mut Scorer<'_>,
         sources: &[u32],
         cost_limit: Cost,
-        clauses: &mut Vec<Clause>,
+        clauses: &mut Conjunction,
     ) {
-        let get_summary = |index: u32| &set.sources[index as usize].summary;
-        let mut unused = sources.to_vec();
-        unused.sort_unstable_by_key(|&index| Reverse(set.sources[index as usize].occurrence_count));
-        // Each round starts from the sources of the earlier clauses, so that it finds another one.
-        let mut used = Vec::new();
-        for _ in 0..scorer.get_required_term_count() + 1 {
-            self.summaries.clear();
-            let mut rejected: Vec<u32> = used
-                .iter()
-                .copied()
-                .filter(|&index| !self.try_add_summary(get_summary(index), scorer, cost_limit))
-                .collect();
-            if !rejected.is_empty() {
-                break;
-            }
-            rejected.extend(unused.extract_if(.., |index| {
-                !self.try_add_summary(get_summary(*index), scorer, cost_limit)
-            }));
-            used.extend_from_slice(&rejected);
-            insert_clause(set, clauses, Clause::new(set, rejected.into_iter()));
+        let mut sources = sources.to_vec();
+        sources
+            .sort_unstable_by_key(|&index| Reverse(set.sources[index as usize].occurrence_count));
+        let smallest = self.derive_clause(set, scorer, &sources, cost_limit);
+        if smallest.occurrence_count > sources.len() as u64 {
+            sources.sort_by_key(|index| smallest.sources.binary_search(index).is_err());
+            clauses.insert_clause(self.derive_clause(set, scorer, &sources, cost_limit));
         }
+        clauses.insert_clause(smallest);
     }
 }

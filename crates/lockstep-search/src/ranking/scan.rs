@@ -9,6 +9,7 @@ use croaring::Bitmap;
 use lockstep_index::text::BLOCK_LENGTH;
 
 use super::batch::{Batch, MAX_BATCH_LENGTH};
+use super::clauses::{Clause, Conjunction};
 use super::sources::{Postings, Source, SourceSet};
 
 /// A filter is read and joined, instead of probed, if it is at most this much larger than a batch.
@@ -16,27 +17,6 @@ const FILTER_PROBE_COST: u64 = 8;
 
 /// Batches with fewer results than this grow faster.
 const SMALL_RESULT_COUNT: usize = 16;
-
-/// Satisfied by the documents that occur in at least one of the sources.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Clause {
-    /// Indexes into [`SourceSet::sources`].
-    pub sources: Vec<u32>,
-    pub occurrence_count: u64,
-}
-
-impl Clause {
-    pub fn new(set: &SourceSet<'_>, sources: impl Iterator<Item = u32>) -> Self {
-        let sources: Vec<u32> = sources.collect();
-        Self {
-            occurrence_count: sources
-                .iter()
-                .map(|&index| u64::from(set.sources[index as usize].occurrence_count))
-                .sum(),
-            sources,
-        }
-    }
-}
 
 #[derive(Clone, Copy)]
 pub(super) struct DocumentFilter<'a> {
@@ -156,10 +136,10 @@ impl<'a> Scan<'a> {
     }
 
     /// Replaces the batch by the next one, which may be empty. Returns `false` at the end of the
-    /// segment. `clauses` is not empty and is sorted by size. It may change between calls.
-    pub fn advance_batch(&mut self, clauses: &[Clause]) -> bool {
+    /// segment. `conjunction` may change between calls.
+    pub fn advance_batch(&mut self, conjunction: &mut Conjunction) -> bool {
         let document_count = self.set.text.get_document_count();
-        let driver_count = clauses[0].occurrence_count.min(self.filter.document_count);
+        let driver_count = conjunction.get_max_document_count().min(self.filter.document_count);
         if self.next_ordinal >= document_count || driver_count == 0 {
             return false;
         }
@@ -171,7 +151,8 @@ impl<'a> Scan<'a> {
         );
 
         let mut needs_filter = self.filter.document_count < u64::from(document_count);
-        let mut remaining_clauses = clauses;
+        conjunction.sort_clauses();
+        let mut clauses = &mut conjunction.clauses[..];
         self.batch.edit_ordinals().clear();
         if needs_filter && self.filter.document_count < clauses[0].occurrence_count {
             visit_filter_blocks(self.filter.documents, start, end, |block| {
@@ -180,7 +161,7 @@ impl<'a> Scan<'a> {
             needs_filter = false;
         } else {
             self.read_clause(&clauses[0], start, end);
-            remaining_clauses = &clauses[1..];
+            clauses = &mut clauses[1..];
         }
         // Clustered postings can put far more candidates in the range than the average predicts.
         self.next_ordinal =
@@ -190,7 +171,9 @@ impl<'a> Scan<'a> {
             return true;
         }
 
-        for clause in remaining_clauses {
+        for clause in
+            clauses.iter_mut().filter(|clause| !conjunction.is_optional || clause.is_selective())
+        {
             if needs_filter && self.filter.document_count < clause.occurrence_count {
                 self.apply_filter();
                 needs_filter = false;
@@ -228,15 +211,17 @@ impl<'a> Scan<'a> {
         self.batch.normalize_ordinals(start);
     }
 
-    fn apply_clause(&mut self, clause: &Clause) {
+    fn apply_clause(&mut self, clause: &mut Clause) {
+        let candidate_count = self.batch.get_ordinals().len();
         self.is_matched.clear();
-        self.is_matched.resize(self.batch.get_ordinals().len(), false);
+        self.is_matched.resize(candidate_count, false);
         for &index in &clause.sources {
             join_source(self.set, self.cursors, self.batch, index as usize, |candidate, _, _| {
                 self.is_matched[candidate] = true
             });
         }
         self.batch.retain_candidates(|index, _| self.is_matched[index]);
+        clause.record_probe(candidate_count, self.batch.get_ordinals().len());
     }
 
     fn apply_filter(&mut self) {

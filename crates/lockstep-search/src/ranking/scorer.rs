@@ -98,10 +98,6 @@ impl<'a> Scorer<'a> {
             * self.rules.get_unit(TextRule::Words)
     }
 
-    pub fn get_required_term_count(&self) -> u32 {
-        self.required_terms.count_ones()
-    }
-
     /// A cheap necessary condition for a cost below [`NO_MATCH`].
     pub fn covers_required_terms<'m, P: 'm>(
         &self,

@@ -1,5 +1,6 @@
 //! Finds the best documents of one segment, tightening the scan as the collector fills.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use lockstep_index::text::Slot;
@@ -15,6 +16,10 @@ const COST_CACHE_LENGTH: usize = 512;
 
 /// Planning costs about as much as this many candidates per source.
 const PLANNING_COST: u64 = 8;
+
+/// A clause is learned after this many scored candidates per source were not competitive, and again
+/// whenever their number has grown by this factor.
+const LEARNING_FACTOR: usize = 3;
 
 const NO_LINK: u32 = u32::MAX;
 
@@ -34,6 +39,8 @@ pub(super) struct BatchScorer {
     /// The hash and the first link of each candidate.
     candidates: Vec<(u64, u32)>,
     links: Vec<Link>,
+    /// For each source, its number of links.
+    link_counts: Vec<usize>,
     matches: Vec<Match<Slot>>,
     cached_costs: Vec<(u64, Cost)>,
     /// Part of every hash. Changing it invalidates the cache.
@@ -65,17 +72,20 @@ impl BatchScorer {
         self.candidates.clear();
         self.candidates.resize(scan.batch.get_ordinals().len(), (self.salt, NO_LINK));
         self.links.clear();
+        self.link_counts.resize(set.sources.len(), 0);
         for &source in sources.iter().rev() {
             let derivation = set.sources[source as usize].summary.derivation;
             let identity = u64::from(derivation.node) << 50
                 | (derivation.class as u64) << 48
                 | u64::from(derivation.phrase_span) << 32;
+            let first_new_link = self.links.len();
             scan.visit_occurrences(source, |candidate, slot_index| {
                 let (hash, first_link) = &mut self.candidates[candidate];
                 *hash = hash.wrapping_add(mix_bits(identity | u64::from(slot_index)));
                 let next = std::mem::replace(first_link, self.links.len() as u32);
                 self.links.push(Link { next, source, slot_index });
             });
+            self.link_counts[source as usize] = self.links.len() - first_new_link;
         }
     }
 
@@ -132,50 +142,50 @@ impl Workspace {
         let sources =
             select_sources(set, scorer.query, |terms| terms != 0 && terms & !required_terms == 0);
         let lower_bound = self.planner.compute_lower_bound(set, scorer, &sources);
+
+        let get_cost_limit = |collector: &Collector<'_, '_>, ordinal| {
+            collector.get_cost_limit(segment.view.get_sequence(ordinal)).min(cost_ceiling)
+        };
+        if lower_bound >= cost_ceiling || lower_bound >= get_cost_limit(collector, 0) {
+            return;
+        }
+        let mut clauses =
+            create_pass_clauses(set, scorer, &sources, costs.start > scorer.get_base_cost());
         let document_count = segment.view.document_count();
         let mut scan =
             Scan::new(set, filter, &mut self.scan_buffers, collector.capacity.saturating_mul(4));
-        let (mut term_clauses, mut refined_clauses) = (Vec::new(), Vec::new());
         let mut planned_limit = cost_ceiling;
+        let (mut rejected_count, mut learning_threshold) = (0, sources.len() * LEARNING_FACTOR);
         self.batch_scorer.invalidate_cache();
         while scan.next_ordinal < document_count {
-            let min_sequence = segment.view.get_sequence(scan.next_ordinal);
-            let mut cost_limit = collector.get_cost_limit(min_sequence).min(cost_ceiling);
+            let mut cost_limit = get_cost_limit(collector, scan.next_ordinal);
             if lower_bound >= cost_limit {
                 return;
             }
-            if term_clauses.is_empty() {
-                term_clauses = create_pass_clauses(
-                    set,
-                    scorer,
-                    &sources,
-                    costs.start > scorer.get_base_cost(),
-                );
-            }
-            let driver_count = refined_clauses
-                .first()
-                .unwrap_or(&term_clauses[0])
-                .occurrence_count
-                .min(filter.document_count);
+            let driver_count = clauses.get_max_document_count().min(filter.document_count);
             let remaining_count = driver_count * u64::from(document_count - scan.next_ordinal)
                 / u64::from(document_count);
-            if cost_limit < planned_limit && remaining_count > sources.len() as u64 * PLANNING_COST
-            {
-                refined_clauses.clone_from(&term_clauses);
-                self.planner.refine_clauses(
-                    set,
-                    scorer,
-                    &sources,
-                    cost_limit,
-                    &mut refined_clauses,
-                );
-                planned_limit = cost_limit;
+            if remaining_count > sources.len() as u64 * PLANNING_COST {
+                if cost_limit < planned_limit {
+                    self.planner.refine_clauses(set, scorer, &sources, cost_limit, &mut clauses);
+                    planned_limit = cost_limit;
+                }
+                if rejected_count >= learning_threshold {
+                    // Sources are correlated, so look for a clause without those of the last batch.
+                    let mut sources = sources.clone();
+                    sources.sort_unstable_by_key(|&index| {
+                        Reverse((
+                            self.batch_scorer.link_counts[index as usize],
+                            set.sources[index as usize].occurrence_count,
+                        ))
+                    });
+                    clauses.insert_clause(
+                        self.planner.derive_clause(set, scorer, &sources, cost_limit),
+                    );
+                    learning_threshold = rejected_count * LEARNING_FACTOR;
+                }
             }
-            if !scan.advance_batch(if refined_clauses.is_empty() {
-                &term_clauses
-            } else {
-                &refined_clauses
-            }) {
+            if !scan.advance_batch(&mut clauses) {
                 return;
             }
             if let Some(is_competitive) = collector.create_sort_filter(segment, lower_bound) {
@@ -189,9 +199,9 @@ impl Workspace {
                 let cost = self.batch_scorer.get_cost(set, scorer, candidate);
                 if cost < cost_limit {
                     collector.offer_document(segment, ordinal, cost);
-                    cost_limit = collector
-                        .get_cost_limit(segment.view.get_sequence(ordinal))
-                        .min(cost_ceiling);
+                    cost_limit = get_cost_limit(collector, ordinal);
+                } else {
+                    rejected_count += 1;
                 }
             }
         }
