@@ -5,12 +5,14 @@
 //! engine accepts exactly the payloads that the validator accepts.
 
 mod csv;
+mod documents;
 mod json;
 mod validator;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use documents::DocumentPayload;
 use lockstep_types::{ApiError, DocumentFormat, ErrorCode, SharedBytes};
 pub use validator::PayloadValidator;
 
@@ -222,59 +224,4 @@ pub fn convert_payload_to_ndjson(
         }
     }
     Ok(Some(lines))
-}
-
-/// A complete payload with random access to its documents.
-pub(crate) struct DocumentPayload {
-    format: DocumentFormat,
-    bytes: SharedBytes,
-    records: Vec<Range<u32>>,
-    csv_header: Option<Arc<CsvHeader>>,
-    /// Whether every record is known to be a canonical document, which needs no conversion.
-    pub is_canonical: bool,
-}
-
-impl DocumentPayload {
-    pub fn split(format: DocumentFormat, shared_bytes: SharedBytes) -> Result<Self, ApiError> {
-        let bytes = (*shared_bytes).as_ref();
-        let mut splitter = Splitter::new(format);
-        let mut records = Vec::new();
-        let mut offset = 0;
-        while let Some(record) = splitter
-            .find_record(bytes, &mut offset, true)
-            .map_err(|error| TextPosition::default().describe_error(format, bytes, error))?
-        {
-            check_payload_limits(bytes.len() as u64, records.len() as u64 + 1)?;
-            records.push(record.start as u32..record.end as u32);
-        }
-        let csv_header = splitter.get_csv_header().cloned();
-        Ok(Self { format, bytes: shared_bytes, records, csv_header, is_canonical: false })
-    }
-
-    pub fn document_count(&self) -> u32 {
-        self.records.len() as u32
-    }
-
-    pub fn get_record(&self, position: u32) -> &[u8] {
-        let Range { start, end } = self.records[position as usize];
-        &(*self.bytes).as_ref()[start as usize..end as usize]
-    }
-
-    /// Returns the document at `position` in canonical form.
-    pub fn read_document<'a>(
-        &'a self,
-        position: u32,
-        converter: &'a mut RecordConverter,
-    ) -> Result<&'a str, ApiError> {
-        if self.is_canonical
-            && let Ok(document) = str::from_utf8(self.get_record(position))
-        {
-            return Ok(document);
-        }
-        let bytes = (*self.bytes).as_ref();
-        let Range { start, end } = self.records[position as usize];
-        converter
-            .convert_record(bytes, start as usize..end as usize, self.csv_header.as_ref())
-            .map_err(|error| TextPosition::default().describe_error(self.format, bytes, error))
-    }
 }

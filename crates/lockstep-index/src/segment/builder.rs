@@ -22,6 +22,10 @@ pub(crate) const MAX_TEXT_BUILD_BYTES: usize = 384 << 20;
 const MIN_TEXT_CHUNK_BYTES: usize = 256 << 10;
 const MAX_TEXT_CHUNK_BYTES: usize = 2 << 20;
 
+/// Documents or patches whose column values one thread collects at a time.
+pub(super) const COLUMN_CHUNK_LENGTH: u32 = 1 << 16;
+const COLUMN_CHUNKS_IN_MEMORY: usize = 16;
+
 /// Builds sections under the settings of one index.
 #[derive(Clone, Copy)]
 pub(crate) struct SegmentBuilder<'a> {
@@ -57,7 +61,6 @@ impl<'a> SegmentBuilder<'a> {
     ) -> io::Result<SegmentView> {
         let build_documents =
             || DocumentStore::build(self.create_writer(), source, self.primary_key);
-        // The columns are built by one thread, so they start first.
         let (columns, (documents, text)) =
             run_both(|| self.build_columns(source), || run_both(build_documents, build_text));
         Ok(SegmentView::new(Arc::new(documents?), text?, columns?))
@@ -67,14 +70,22 @@ impl<'a> SegmentBuilder<'a> {
         self,
         source: &impl DocumentSource,
     ) -> io::Result<Arc<OpenSection<Columns>>> {
-        let mut builder = ColumnsBuilder::new(&self.schema.settings);
-        let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
         let mut writer = self.create_writer();
-        for ordinals in split_range(0..source.document_count(), 1 << 14) {
+        let read_chunk = |ordinals: Range<u32>| {
             writer.check_cancellation()?;
+            let mut builder = ColumnsBuilder::new(&self.schema.settings);
+            let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
             for ordinal in ordinals {
                 builder.add_document(&flattener.flatten(source.read_document(ordinal, buffers)));
             }
+            io::Result::Ok(builder)
+        };
+        let mut builder = ColumnsBuilder::new(&self.schema.settings);
+        let ranges = split_range(0..source.document_count(), COLUMN_CHUNK_LENGTH);
+        for ranges in ranges.chunks(COLUMN_CHUNKS_IN_MEMORY) {
+            map_in_parallel(ranges.to_vec(), read_chunk)?
+                .into_iter()
+                .for_each(|chunk| builder.append(chunk));
         }
         writer.append_bytes(&builder.finish())?;
         OpenSection::open(writer.finish()?, Columns::open)

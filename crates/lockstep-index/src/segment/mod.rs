@@ -10,6 +10,7 @@ mod patches;
 mod source;
 mod store;
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -21,8 +22,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) use source::{DocumentSource, ReadBuffers};
 pub(crate) use store::DocumentStore;
 
+use self::builder::COLUMN_CHUNK_LENGTH;
 use crate::columns::{ColumnOverlay, Columns, OverlayPatch};
-use crate::parallel::run_both;
+use crate::parallel::{map_in_parallel, run_both};
 use crate::storage::{Section, StoredFile, create_corruption_error};
 use crate::text::TextReader;
 use crate::{Blob, Flattener, Settings, apply_patch};
@@ -235,10 +237,18 @@ impl SegmentView {
 }
 
 fn extend_overlay(overlay: &mut Arc<ColumnOverlay>, settings: &Settings, patches: &[Patch]) {
-    let mut column_patch = OverlayPatch::new(settings);
-    let mut flattener = Flattener::new();
-    for patch in patches {
-        column_patch.add_document(patch.ordinal, &flattener.flatten(patch.json));
+    let read_chunk = |patches: &[Patch]| {
+        let (mut chunk, mut flattener) = (OverlayPatch::new(settings), Flattener::new());
+        for patch in patches {
+            chunk.add_document(patch.ordinal, &flattener.flatten(patch.json));
+        }
+        Ok::<_, Infallible>(chunk)
+    };
+    let Ok(chunks) =
+        map_in_parallel(patches.chunks(COLUMN_CHUNK_LENGTH as usize).collect(), read_chunk);
+    let mut chunks = chunks.into_iter();
+    if let Some(mut column_patch) = chunks.next() {
+        chunks.for_each(|chunk| column_patch.append(chunk));
+        Arc::make_mut(overlay).apply(column_patch);
     }
-    Arc::make_mut(overlay).apply(column_patch);
 }

@@ -1,16 +1,13 @@
 //! A validated payload whose documents are grouped by id.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::Range;
 
 use lockstep_types::{ApiError, WriteMethod};
 
-use crate::parallel::{map_in_parallel, sort_by_unique_key, split_range};
+use crate::parallel::sort_by_unique_key;
 use crate::payload::{DocumentPayload, RecordConverter};
 use crate::segment::hash_document_id;
 use crate::{RawField, extract_document_id, iterate_fields, push_field};
-
-const CHUNK_LENGTH: u32 = 2048;
 
 /// The last document with an id is its *representative*, and stands for all of them.
 pub(super) struct KeyedPayload {
@@ -34,25 +31,10 @@ impl KeyedPayload {
         method: WriteMethod,
         skip_creation: bool,
     ) -> Result<Self, ApiError> {
-        let hash_ids = |positions: Range<u32>| {
-            let converter = &mut RecordConverter::default();
-            let mut entries = Vec::with_capacity(positions.len());
-            let mut is_canonical = true;
-            for position in positions {
-                let document = documents.read_document(position, converter)?;
-                is_canonical &= std::ptr::eq(document.as_bytes(), documents.get_record(position));
-                entries.push((
-                    hash_document_id(extract_document_id(document, &primary_key)?),
-                    position,
-                ));
-            }
-            Ok::<_, ApiError>((entries, is_canonical))
-        };
         let positions = 0..documents.document_count();
-        let chunks = map_in_parallel(split_range(positions.clone(), CHUNK_LENGTH), hash_ids)?;
-        documents.is_canonical = chunks.iter().all(|(_, is_canonical)| *is_canonical);
-        let mut positions_by_hash = Vec::with_capacity(positions.len());
-        chunks.into_iter().for_each(|(entries, _)| positions_by_hash.extend(entries));
+        let mut positions_by_hash = documents.convert_documents(|position, document| {
+            Ok((hash_document_id(extract_document_id(document, &primary_key)?), position))
+        })?;
         sort_by_unique_key(&mut positions_by_hash, |entry| *entry);
 
         let mut is_representative = vec![true; positions.len()];

@@ -1,0 +1,121 @@
+//! Random access to the documents of a complete payload.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use lockstep_types::{ApiError, DocumentFormat, SharedBytes};
+
+use super::{CsvHeader, RecordConverter, Splitter, TextPosition, check_payload_limits};
+use crate::parallel::{map_in_parallel, split_range};
+
+/// Documents that one thread converts at a time.
+const CHUNK_LENGTH: u32 = 2048;
+
+/// Indexing reads each document five times. Converted documents are kept up to these sizes, for a
+/// payload and for a chunk; the others are converted again on each read.
+const MAX_RETAINED_BYTES: usize = 512 << 20;
+const MAX_RETAINED_CHUNK_BYTES: usize = 16 << 20;
+
+/// The canonical form of a prefix of a chunk's records.
+#[derive(Default)]
+struct ConvertedChunk {
+    text: String,
+    /// The end of each document in `text`. A record that is canonical as it is has an empty range.
+    ends: Vec<u32>,
+}
+
+pub(crate) struct DocumentPayload {
+    format: DocumentFormat,
+    bytes: SharedBytes,
+    records: Vec<Range<u32>>,
+    csv_header: Option<Arc<CsvHeader>>,
+    /// Empty until `convert_documents`.
+    converted_chunks: Vec<ConvertedChunk>,
+}
+
+impl DocumentPayload {
+    pub fn split(format: DocumentFormat, shared_bytes: SharedBytes) -> Result<Self, ApiError> {
+        let bytes = (*shared_bytes).as_ref();
+        let mut splitter = Splitter::new(format);
+        let mut records = Vec::new();
+        let mut offset = 0;
+        while let Some(record) = splitter
+            .find_record(bytes, &mut offset, true)
+            .map_err(|error| TextPosition::default().describe_error(format, bytes, error))?
+        {
+            check_payload_limits(bytes.len() as u64, records.len() as u64 + 1)?;
+            records.push(record.start as u32..record.end as u32);
+        }
+        let csv_header = splitter.get_csv_header().cloned();
+        Ok(Self { format, bytes: shared_bytes, records, csv_header, converted_chunks: Vec::new() })
+    }
+
+    pub fn document_count(&self) -> u32 {
+        self.records.len() as u32
+    }
+
+    /// Converts every document, and returns the results of `visit` for their positions and JSON.
+    /// Fails with the error of the first document that has one.
+    pub fn convert_documents<T: Clone + Send>(
+        &mut self,
+        visit: impl Fn(u32, &str) -> Result<T, ApiError> + Sync,
+    ) -> Result<Vec<T>, ApiError> {
+        let retained_bytes = AtomicUsize::new(0);
+        let convert_chunk = |positions: Range<u32>| {
+            let converter = &mut RecordConverter::default();
+            let (mut chunk, mut results) =
+                (ConvertedChunk::default(), Vec::with_capacity(positions.len()));
+            let may_retain = retained_bytes.load(Ordering::Relaxed) < MAX_RETAINED_BYTES;
+            for position in positions {
+                let document = self.read_document(position, converter)?;
+                results.push(visit(position, document)?);
+                if may_retain && chunk.text.len() < MAX_RETAINED_CHUNK_BYTES {
+                    if !std::ptr::eq(document.as_bytes(), self.get_record(position)) {
+                        chunk.text.push_str(document);
+                    }
+                    chunk.ends.push(chunk.text.len() as u32);
+                }
+            }
+            chunk.text.shrink_to_fit();
+            retained_bytes.fetch_add(chunk.text.len(), Ordering::Relaxed);
+            Ok((chunk, results))
+        };
+        let chunks =
+            map_in_parallel(split_range(0..self.document_count(), CHUNK_LENGTH), convert_chunk)?;
+        let results: Vec<_>;
+        (self.converted_chunks, results) = chunks.into_iter().unzip();
+        Ok(results.concat())
+    }
+
+    fn find_converted_document(&self, position: u32) -> Option<&str> {
+        let chunk = self.converted_chunks.get((position / CHUNK_LENGTH) as usize)?;
+        let (&end, earlier_ends) =
+            chunk.ends.get(..=(position % CHUNK_LENGTH) as usize)?.split_last()?;
+        match earlier_ends.last().copied().unwrap_or(0) {
+            start if start == end => str::from_utf8(self.get_record(position)).ok(),
+            start => chunk.text.get(start as usize..end as usize),
+        }
+    }
+
+    fn get_record(&self, position: u32) -> &[u8] {
+        let Range { start, end } = self.records[position as usize];
+        &(*self.bytes).as_ref()[start as usize..end as usize]
+    }
+
+    /// Returns the document at `position` in canonical form.
+    pub fn read_document<'a>(
+        &'a self,
+        position: u32,
+        converter: &'a mut RecordConverter,
+    ) -> Result<&'a str, ApiError> {
+        if let Some(document) = self.find_converted_document(position) {
+            return Ok(document);
+        }
+        let bytes = (*self.bytes).as_ref();
+        let Range { start, end } = self.records[position as usize];
+        converter
+            .convert_record(bytes, start as usize..end as usize, self.csv_header.as_ref())
+            .map_err(|error| TextPosition::default().describe_error(self.format, bytes, error))
+    }
+}
