@@ -9,12 +9,13 @@ use lockstep_tasks::{PayloadStatus, TaskState};
 use lockstep_types::IndexEngine;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::ClusterConfig;
 use crate::backup::OpenBackups;
 use crate::consensus::{ClusterView, Consensus, StoreError};
 use crate::leader_call::RecentAttempts;
-use crate::replica::Replica;
+use crate::replica::{ApplierPhase, Replica};
 use crate::write::PayloadIds;
 
 #[derive(Debug, thiserror::Error)]
@@ -135,6 +136,18 @@ impl Node {
     /// Returns `TaskState::api_key_revision` without taking a lock.
     pub fn get_api_key_revision(&self) -> u64 {
         self.consensus.get_api_key_revision()
+    }
+
+    /// Waits a short time for the index to load or for a lease holder to forward to, so that the
+    /// first requests after a restart are delayed instead of refused.
+    pub async fn wait_for_startup(&self) {
+        let deadline = Instant::now() + self.config.raft.election_timeout * 2;
+        while Instant::now() < deadline
+            && (self.replica.get_status().phase == ApplierPhase::Loading
+                || !self.replica.is_available())
+        {
+            tokio::time::sleep(self.config.raft.heartbeat_interval / 2).await;
+        }
     }
 
     /// First step of a graceful shutdown: hands over leadership and releases the read lease. The

@@ -1,5 +1,5 @@
 //! The transfers that a leader starts by itself: at shutdown, on a failing disk, and when its
-//! network would otherwise set the latency of every write.
+//! network would otherwise block or delay every write.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +16,10 @@ use crate::consensus::ClusterView;
 
 /// A measurement is the minimum of this many samples, which excludes scheduling delays.
 const SAMPLE_COUNT: usize = 3;
+/// The number of consecutive checks in which most voters must fail to connect to the leader.
+const UNREACHABLE_CHECK_COUNT: u32 = 2;
 /// The number of consecutive checks in which another voter must be faster than the leader.
-const SLOW_CHECK_COUNT: u32 = 5;
+const SLOW_CHECK_COUNT: u32 = 3;
 /// How many times faster than the leader that voter must reach a majority.
 const MIN_SPEEDUP: u32 = 3;
 
@@ -30,8 +32,23 @@ impl Request for MeasureRoundTrip {
     const LANE: Lane = Lane::Control;
 }
 
+#[derive(Serialize, Deserialize)]
+struct ProbeAddress(String);
+
+impl Request for ProbeAddress {
+    /// Whether the receiver can call the node at the address.
+    type Response = bool;
+    const SERVICE: &'static str = "membership.probe_address";
+    const LANE: Lane = Lane::Control;
+}
+
 impl Node {
-    pub(super) fn register_round_trip_service(self: &Arc<Self>) {
+    pub(super) fn register_handover_services(self: &Arc<Self>) {
+        let consensus = self.consensus.clone();
+        self.endpoint.register_service(move |ProbeAddress(address)| {
+            let consensus = consensus.clone();
+            async move { consensus.describe_peer(&address).await.is_ok() }
+        });
         let node = self.clone();
         self.endpoint.register_service(move |MeasureRoundTrip| {
             let node = node.clone();
@@ -57,25 +74,53 @@ impl Node {
         }
     }
 
-    /// Hands over leadership whenever this node cannot write its stores, or another voter is much
-    /// closer to a majority. Never returns.
+    /// Hands over leadership whenever this node is unfit to lead. Never returns.
     pub(crate) async fn run_leader_watchdog(&self) {
-        let mut slow_check_count = 0;
+        let mut failed_check_count = 0;
         loop {
             sleep(self.config.maintenance_interval).await;
             let view = self.consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
-            if self.consensus.get_storage_error().is_some() {
-                self.consensus.transfer_leadership(view.term, None).await;
-                continue;
-            }
-            let faster_voter = self.find_faster_voter(&view).await;
-            slow_check_count = if faster_voter.is_some() { slow_check_count + 1 } else { 0 };
-            if slow_check_count >= SLOW_CHECK_COUNT {
-                tracing::warn!("handing leadership to a voter that reaches a majority faster");
-                self.consensus.transfer_leadership(view.term, faster_voter).await;
-                slow_check_count = 0;
+            let (cause, successor_id, required_count) =
+                if self.consensus.get_storage_error().is_some() {
+                    ("this node cannot write its stores", None, 1)
+                } else if self.is_unreachable_for_majority(&view).await {
+                    ("most voters cannot connect to this node", None, UNREACHABLE_CHECK_COUNT)
+                } else if let Some(id) = self.find_faster_voter(&view).await {
+                    ("another voter reaches a majority faster", Some(id), SLOW_CHECK_COUNT)
+                } else {
+                    failed_check_count = 0;
+                    continue;
+                };
+            failed_check_count += 1;
+            if failed_check_count >= required_count {
+                failed_check_count = 0;
+                if self.consensus.transfer_leadership(view.term, successor_id).await {
+                    tracing::warn!("handed over leadership, because {cause}");
+                }
             }
         }
+    }
+
+    /// Heartbeats use the leader's own connections, so they continue while a firewall keeps the
+    /// followers from forwarding writes and renewing leases.
+    async fn is_unreachable_for_majority(&self, view: &ClusterView) -> bool {
+        let request = ProbeAddress(self.config.get_own_address().to_owned());
+        let mut replies: FuturesUnordered<_> = view
+            .list_other_voters()
+            .map(|(_, member)| {
+                self.endpoint.call(&member.address, &request, self.config.raft.call_timeout)
+            })
+            .collect();
+        let mut missing_count = replies.len().div_ceil(2);
+        let mut has_failed_probe = false;
+        while missing_count > 0 {
+            match replies.next().await {
+                Some(Ok(true)) => missing_count -= 1,
+                Some(reply) => has_failed_probe |= reply.is_ok(),
+                None => return has_failed_probe,
+            }
+        }
+        false
     }
 
     async fn find_faster_voter(&self, view: &ClusterView) -> Option<NodeId> {

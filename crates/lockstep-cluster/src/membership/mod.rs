@@ -16,7 +16,7 @@ use crate::Node;
 impl Node {
     pub(crate) fn register_membership_services(self: &Arc<Self>) {
         self.register_admission_service();
-        self.register_round_trip_service();
+        self.register_handover_services();
         self.register_leader_service::<operator::RemoveMember>();
         self.register_leader_service::<operator::TransferLeadership>();
     }

@@ -66,6 +66,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         anyhow::Ok(Node::start(cluster, runtime, engine.clone()).await?)
     })?;
     let api = Api::new(http, node.clone(), engine, cluster_runtime.handle().clone())?;
+    cluster_runtime.block_on(node.wait_for_startup());
     let (name, version) = (&node.config().name, env!("CARGO_PKG_VERSION"));
     tracing::info!(name, version, %http_address, %peer_address, "node started");
 

@@ -6,6 +6,9 @@
 mod catalog;
 mod deleted_parts;
 mod disaster_recovery;
+mod interrupted_uploads;
+mod lost_disks;
+mod membership;
 mod operator_reports;
 mod random_schedule;
 mod rejoining;

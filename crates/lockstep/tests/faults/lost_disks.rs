@@ -1,0 +1,163 @@
+//! I10, I11 and I12: each node in turn has its disk wiped, rolled back, corrupted or filled, and
+//! recovers with its original command line.
+
+use anyhow::{Result, ensure};
+use lockstep_verify::history::Availability;
+use lockstep_verify::{Cluster, Method, Workload, WorkloadOptions, wait_until};
+use serde_json::{Value, json};
+
+use crate::create_options;
+
+/// Returns once every node has truncated its log, so that recovery needs snapshots.
+async fn start_cluster_with_history() -> Result<(Cluster, Workload)> {
+    let options = create_options().with_arguments(&["--checkpoint-interval-ms", "500"]);
+    let cluster = Cluster::start(options).await?;
+    let workload = cluster.start_workload(WorkloadOptions::default()).await?;
+    for node in cluster.list_nodes() {
+        wait_for_status_field(&cluster, node, "/log/purgedIndex").await?;
+    }
+    Ok((cluster, workload))
+}
+
+/// Returns the value at `pointer` in the node's `/cluster` response, once it is not null.
+pub async fn wait_for_status_field(cluster: &Cluster, node: usize, pointer: &str) -> Result<Value> {
+    wait_until(&format!("node {node} reports {pointer}"), async || {
+        let status = cluster.get_client(node).get_json("/cluster").await?;
+        let value = status.pointer(pointer).cloned().unwrap_or_default();
+        ensure!(!value.is_null(), "{status}");
+        Ok(value)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn wiped_nodes_rejoin_under_new_ids() -> Result<()> {
+    let (mut cluster, workload) = start_cluster_with_history().await?;
+    let cluster_id = wait_for_status_field(&cluster, 0, "/clusterId").await?;
+    for node in cluster.list_nodes() {
+        let previous_id = wait_for_status_field(&cluster, node, "/id").await?;
+        cluster.wipe_disk(node)?;
+        cluster.start_node(node)?;
+        cluster.wait_until_all_vote().await?;
+        assert_ne!(wait_for_status_field(&cluster, node, "/id").await?, previous_id);
+        assert_eq!(wait_for_status_field(&cluster, node, "/clusterId").await?, cluster_id);
+        workload.wait_for_writes(5).await?;
+    }
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn rolled_back_nodes_catch_up() -> Result<()> {
+    let (mut cluster, workload) = start_cluster_with_history().await?;
+    for node in cluster.list_nodes() {
+        cluster.kill_node(node);
+        let image = cluster.create_image(node)?;
+        cluster.start_node(node)?;
+        // The second rollback restores an id that the first may have retired.
+        for _ in 0..2 {
+            cluster.wait_until_all_vote().await?;
+            workload.wait_for_writes(15).await?;
+            cluster.roll_back_disk(node, &image)?;
+            cluster.start_node(node)?;
+        }
+        cluster.wait_until_all_vote().await?;
+    }
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+/// Three nodes acknowledge writes that the other two miss. One of the three is then rolled back,
+/// and forms a majority with the two that are behind.
+#[tokio::test]
+async fn rolled_back_node_elects_no_leader_that_lacks_acknowledged_tasks() -> Result<()> {
+    let (mut cluster, workload) = start_cluster_with_history().await?;
+    let leader = cluster.wait_for_leader().await?;
+    let others = cluster.list_other_nodes(&[leader]);
+    let (node, current_nodes, lagging_nodes) = (others[0], [leader, others[1]], &others[2..]);
+    cluster.kill_node(node);
+    let image = cluster.create_image(node)?;
+    cluster.start_node(node)?;
+    cluster.wait_until_all_vote().await?;
+    cluster.kill_nodes(lagging_nodes);
+    workload.wait_for_writes(20).await?;
+
+    cluster.roll_back_disk(node, &image)?;
+    cluster.kill_nodes(&current_nodes);
+    // The current nodes answer the rolled-back node, but can neither campaign nor reach the others.
+    cluster.partition_nodes(&current_nodes, lagging_nodes);
+    cluster.update_links(&current_nodes, &[node], |link| link.is_rejecting = true);
+    cluster.list_nodes().into_iter().try_for_each(|node| cluster.start_node(node))?;
+    let client = cluster.get_client(node);
+    wait_for_status_field(&cluster, node, "/id").await?;
+    // Three refusals outlast the time after which the lagging nodes trust their disks.
+    for _ in 0..3 {
+        let response = client.send_json(Method::POST, "/indexes", &json!({"uid": "lost"})).await?;
+        assert_eq!(response.get_error_code(), "no_quorum", "{response:?}");
+    }
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn nodes_recover_from_a_flipped_bit_in_each_kind_of_file() -> Result<()> {
+    let (mut cluster, workload) = start_cluster_with_history().await?;
+    let mut seed = 0;
+    for node in cluster.list_nodes() {
+        for subdirectory in ["raft", "tasks", "payloads", "indexes"] {
+            workload.wait_for_writes(5).await?;
+            cluster.kill_node(node);
+            seed += 1;
+            assert_ne!(cluster.flip_bits(node, subdirectory, seed), 0, "{subdirectory} is empty");
+            cluster.start_node(node)?;
+            cluster.wait_until_all_vote().await?;
+        }
+    }
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn nodes_with_full_disks_resume_when_space_returns() -> Result<()> {
+    let (mut cluster, workload) = start_cluster_with_history().await?;
+    for node in cluster.list_nodes() {
+        let id = wait_for_status_field(&cluster, node, "/id").await?;
+        cluster.fill_disk(node)?;
+        workload.wait_for_writes(20).await?;
+        if node % 2 == 1 {
+            cluster.restart_node(node)?;
+        }
+        let others = cluster.list_other_nodes(&[node]).into_iter();
+        let clients: Vec<_> = others.map(|other| cluster.get_client(other)).collect();
+        workload.expect_availability(Availability::Majority, &clients).await?;
+        cluster.restore_disk(node)?;
+        workload.expect_availability(Availability::Majority, &cluster.list_clients()).await?;
+        cluster.wait_until_all_vote().await?;
+        assert_eq!(wait_for_status_field(&cluster, node, "/id").await?, id);
+    }
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn all_nodes_are_killed_at_once() -> Result<()> {
+    let (mut cluster, workload) = start_cluster_with_history().await?;
+    for _ in 0..3 {
+        workload.wait_for_writes(20).await?;
+        cluster.kill_nodes(&cluster.list_nodes());
+        cluster.recover_all()?;
+    }
+    // A bare majority cannot complete the vote floor, and resumes after its timeout.
+    workload.wait_for_writes(20).await?;
+    cluster.kill_nodes(&cluster.list_nodes());
+    (0..3).try_for_each(|node| cluster.start_node(node))?;
+    workload.expect_availability(Availability::Majority, &cluster.list_clients()[..3]).await?;
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn wiped_majority_founds_no_second_cluster() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    cluster.kill_node(2);
+    (0..2).try_for_each(|node| cluster.wipe_disk(node))?;
+    (0..2).try_for_each(|node| cluster.start_node(node))?;
+    let blocker = wait_for_status_field(&cluster, 0, "/membershipBlocker").await?;
+    assert!(blocker.to_string().contains(&cluster.get_name(2)), "{blocker}");
+    assert_eq!(cluster.get_client(0).get_json("/cluster").await?["clusterId"], Value::Null);
+    Ok(())
+}

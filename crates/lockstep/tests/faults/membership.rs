@@ -1,0 +1,133 @@
+//! I9 and I10: growth, replacement, read replicas, leadership transfer and rolling restarts.
+
+use anyhow::Result;
+use lockstep_verify::history::Failure;
+use lockstep_verify::{Cluster, WorkloadOptions};
+
+use crate::create_options;
+use crate::lost_disks::wait_for_status_field;
+
+/// Runs `lockstep cluster COMMAND NAME` against the node `receiver`.
+async fn run_cluster_command(
+    cluster: &Cluster,
+    receiver: usize,
+    command: &str,
+    name: &str,
+) -> Result<String> {
+    cluster
+        .run_command(&["cluster", command, name, "--url", &cluster.get_client(receiver).url])
+        .await
+}
+
+#[tokio::test]
+async fn cluster_grows_to_five_voters_and_replaces_every_founder() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let workload = cluster.start_workload(WorkloadOptions::default()).await?;
+    workload.wait_for_writes(20).await?;
+    let first_joiner = cluster.join_node(1, &[])?;
+    cluster.join_node(2, &[])?;
+    cluster.wait_until_all_vote().await?;
+
+    // The three founders are no majority of six voters, so growth waits until they use `--join`.
+    let sixth_node = cluster.join_node(first_joiner, &[])?;
+    let blocker = wait_for_status_field(&cluster, sixth_node, "/membershipBlocker").await?;
+    assert!(blocker.to_string().contains("growth to 6 voters is refused"), "{blocker}");
+    let join_address = cluster.get_peer_address(first_joiner).to_string();
+    for founder in 0..3 {
+        assert_eq!(wait_for_status_field(&cluster, sixth_node, "/role").await?, "learner");
+        cluster.terminate_node(founder).await?;
+        cluster.add_arguments(founder, &["--join", &join_address]);
+        cluster.start_node(founder)?;
+        cluster.wait_until_fresh(&[founder]).await?;
+    }
+
+    for founder in 0..3 {
+        if founder > 0 {
+            cluster.join_node(founder, &[])?;
+        }
+        cluster.wait_until_all_vote().await?;
+        // The founders are removed as the leader, as a dead node, and as a live follower.
+        let name = cluster.get_name(founder);
+        match founder {
+            0 => drop(run_cluster_command(&cluster, first_joiner, "transfer-leader", &name).await?),
+            1 => cluster.kill_node(founder),
+            _ => {}
+        }
+        run_cluster_command(&cluster, first_joiner, "remove", &name).await?;
+        cluster.recover_all()?;
+        let blocker = wait_for_status_field(&cluster, founder, "/membershipBlocker").await?;
+        assert!(blocker.to_string().contains("was removed"), "{blocker}");
+        cluster.retire_node(founder);
+        workload.wait_for_writes(10).await?;
+    }
+
+    // Its `--join` address belongs to a removed founder, so it depends on the leader finding it.
+    cluster.wipe_disk(first_joiner)?;
+    cluster.start_node(first_joiner)?;
+    cluster.wait_until_all_vote().await?;
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn non_voting_replicas_serve_reads_and_never_lead() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let workload = cluster.start_workload(WorkloadOptions::default()).await?;
+    let replica = cluster.join_node(0, &["--non-voting"])?;
+    cluster.wait_until_fresh(&[replica]).await?;
+    cluster.wipe_disk(replica)?;
+    cluster.start_node(replica)?;
+    cluster.wait_until_fresh(&[replica]).await?;
+    workload.wait_for_writes(30).await?;
+    assert_eq!(wait_for_status_field(&cluster, replica, "/role").await?, "learner");
+
+    let name = cluster.get_name(replica);
+    for (command, name, expected) in
+        [("transfer-leader", &name[..], "is not a voter"), ("remove", "absent", "no member named")]
+    {
+        let error = run_cluster_command(&cluster, replica, command, name).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+    run_cluster_command(&cluster, 0, "remove", &name).await?;
+    cluster.retire_node(replica);
+    cluster.wait_until_all_vote().await?;
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn rolling_restart_fails_no_request() -> Result<()> {
+    let mut cluster = Cluster::start(create_options()).await?;
+    let workload = cluster.start_workload(WorkloadOptions::default()).await?;
+    for node in cluster.list_nodes() {
+        // Every node is stopped while it leads.
+        run_cluster_command(&cluster, node, "transfer-leader", &cluster.get_name(node)).await?;
+        workload.wait_for_writes(10).await?;
+        cluster.terminate_node(node).await?;
+        cluster.start_node(node)?;
+        cluster.wait_until_all_vote().await?;
+    }
+    let recorder = workload.get_recorder();
+    cluster.verify_workload(workload).await?;
+    let history = recorder.lock_history();
+    let writes = history.writes.iter().flat_map(|write| &write.attempts);
+    let failures: Vec<_> = writes
+        .map(|write| ("write", write.sent_at, write.result.as_ref().err()))
+        .chain(
+            history
+                .reads
+                .iter()
+                .map(|read| &read.exchange)
+                .map(|read| ("read", read.sent_at, read.result.as_ref().err())),
+        )
+        .chain(
+            history
+                .task_reads
+                .iter()
+                .map(|read| ("task read", read.sent_at, read.result.as_ref().err())),
+        )
+        // A refused connection carries no request, so a load balancer uses another node.
+        .filter(|(_, _, failure)| !matches!(failure, None | Some(Failure::NotConnected)))
+        .map(|(kind, time, failure)| format!("{} {kind}: {failure:?}", history.format_time(time)))
+        .collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+    Ok(())
+}
