@@ -111,7 +111,8 @@ impl Replica {
         if uid < get_floor(state) {
             return Some(Step::Transfer);
         }
-        let batch = state.get_replay_batch(uid)?;
+        let batch =
+            state.get_replay_batch(uid).filter(|_| !progress.includes_failed_task(state))?;
         Some(Step::Apply(PlannedBatch {
             session_nonce: progress.session_nonce,
             batch: PendingBatch { uid, revision: get_revision(state, batch.last_task_uid) },

@@ -53,6 +53,14 @@ impl Progress {
         self.pending_restore.is_none() && self.unverified_base.is_none()
     }
 
+    /// Whether an operator has failed a task after this replica applied it. No batch may be applied
+    /// to such a version, because its report would carry the new revision with a wrong digest.
+    pub fn includes_failed_task(&self, state: &TaskState) -> bool {
+        self.unverified_reports.back().is_some_and(|report| {
+            report.revision != get_revision(state, report.result.position.task_uid)
+        })
+    }
+
     pub fn count_checkpoint_batches(&self) -> u64 {
         count_batches(self.checkpoint.filter(|_| self.has_verified_base()))
     }
@@ -134,11 +142,11 @@ fn verify_progress(progress: &mut Progress, state: &TaskState) -> Result<(), Inv
         Some(Verdict::Differs) => return Err(Invalidation::DivergentCheckpoint),
         _ => {}
     }
+    if progress.includes_failed_task(state) {
+        return Err(Invalidation::TaskFailedByOperator);
+    }
     while let Some(report) = progress.unverified_reports.front() {
         let position = report.result.position;
-        if report.revision != get_revision(state, position.task_uid) {
-            return Err(Invalidation::TaskFailedByOperator);
-        }
         match verify_position(state, position) {
             Verdict::Unfinished => break,
             Verdict::Differs => return Err(Invalidation::DivergentBatch(position.batch_uid)),
