@@ -242,22 +242,25 @@ impl Replica {
         Ok(TaskInput { uid, enqueued_at, operation, payload })
     }
 
-    /// Measures the backlog of finished batches, since only those can be in a peer's checkpoint.
-    async fn transfer_if_replay_is_too_slow(&self) {
+    /// Counts finished batches, since only those can be in a peer's checkpoint. The count is the
+    /// leader's: against a local log that is catching up too, the backlog would seem to grow.
+    fn measure_backlog(&self) -> Backlog {
         let position = self.get_position();
-        let backlog = self.consensus.read_state(|state| {
-            let finished_task_count = count_tasks(state.last_finished_position());
+        let finished_batch_count = self.activity.lock().leader_finished_batch_count;
+        let payload_bytes = self.consensus.read_state(|state| {
+            let last_batch = state.get_replay_batch(finished_batch_count.checked_sub(1)?)?;
             let tasks = state.get_replay_tasks_from(count_tasks(position));
-            let payloads = tasks
-                .take_while(|task| task.uid < finished_task_count)
-                .filter_map(|task| task.payload);
-            Backlog {
-                batch_count: state
-                    .next_unfinished_batch_uid()
-                    .saturating_sub(count_batches(position)),
-                payload_bytes: payloads.map(|payload| payload.size_bytes).sum(),
-            }
+            let tasks = tasks.take_while(|task| task.uid <= last_batch.last_task_uid);
+            Some(tasks.filter_map(|task| Some(task.payload?.size_bytes)).sum())
         });
+        Backlog {
+            batch_count: finished_batch_count.saturating_sub(count_batches(position)),
+            payload_bytes: payload_bytes.unwrap_or(u64::MAX),
+        }
+    }
+
+    async fn transfer_if_replay_is_too_slow(&self) {
+        let backlog = self.measure_backlog();
         if backlog.batch_count > 0 && self.progress.borrow().pending_restore.is_none() {
             if self.activity.lock().catch_up.observe_backlog(backlog, &self.config, self.get_time())
             {

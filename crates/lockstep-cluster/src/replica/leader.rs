@@ -136,6 +136,7 @@ impl Replica {
                     .and_then(|count| leader.ledger.grant_lease(session, count, now)),
                 committed_log_index,
                 committed_task_count,
+                finished_batch_count,
                 lease_holders: leader.ledger.list_lease_holders(now),
                 must_recompute: leader.ledger.must_recompute(session),
                 are_large_merges_deferred: is_throttled

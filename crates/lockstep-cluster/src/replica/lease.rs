@@ -58,6 +58,7 @@ pub(super) struct LeaseReply {
     pub required_batch_count: Option<u64>,
     pub committed_log_index: u64,
     pub committed_task_count: u64,
+    pub finished_batch_count: u64,
     pub lease_holders: BTreeSet<NodeId>,
     pub must_recompute: bool,
     pub are_large_merges_deferred: bool,
@@ -214,7 +215,11 @@ impl Replica {
     fn install_renewal(&self, Renewal { session_nonce, requested_at, reply }: Renewal) {
         self.set_forwarding_targets(&reply.lease_holders);
         self.engine.set_large_merges_deferred(reply.are_large_merges_deferred);
-        self.activity.lock().are_bulk_writes_throttled = reply.are_bulk_writes_throttled;
+        {
+            let mut activity = self.activity.lock();
+            activity.are_bulk_writes_throttled = reply.are_bulk_writes_throttled;
+            activity.leader_finished_batch_count = reply.finished_batch_count;
+        }
 
         let progress = self.progress.borrow();
         let is_same_session = progress.session_nonce == session_nonce && !progress.is_shutting_down;
