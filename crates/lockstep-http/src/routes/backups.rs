@@ -32,5 +32,5 @@ pub(super) async fn read_file(api: &Api, request: &mut Request, _: &Access) -> A
 pub(super) async fn close_backup(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let id = parse_backup_id(request)?;
     api.call_node(|node| async move { node.close_backup(id).await }).await;
-    Ok(build_empty_response())
+    Ok(build_empty_response(hyper::StatusCode::NO_CONTENT))
 }
