@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const WORST_CASE_COUNT: u64 = 16;
 const DOCUMENTS_PER_TASK: u64 = 750_000;
 
 #[derive(Parser)]
@@ -78,7 +79,7 @@ fn generate_worst_case(catalog: &Catalog, size: u64, number: u64) -> (&'static s
         || catalog.generate_part(0, random.sample_below(size), Revision::default());
     let part = sample_part();
     let (name, price) = (&part.name, part.price_cents / 100);
-    match number % 16 {
+    match number % WORST_CASE_COUNT {
         0 => ("one-letter", json!({"q": name[..1]})),
         1 => ("many-words", json!({"q": part.description})),
         2 => ("deep-page", json!({"q": name, "page": 50})),
@@ -177,9 +178,14 @@ fn main() {
     };
     // Other requests of the same distribution warm the memory map first.
     let warmup_count = options.searches / 4;
+    let is_selected = |kind: &str| options.kind.as_ref().is_none_or(|expected| expected == kind);
+    let skips_case: Vec<_> = (0..WORST_CASE_COUNT)
+        .map(|number| options.worst_cases && !is_selected(generate_request(number).0))
+        .collect();
     let requests: Vec<_> = (0..)
+        .filter(|number| !skips_case[(number % WORST_CASE_COUNT) as usize])
         .map(generate_request)
-        .filter(|(kind, _)| options.kind.as_ref().is_none_or(|expected| expected == kind))
+        .filter(|(kind, _)| is_selected(kind))
         .take(warmup_count + options.searches)
         .map(|(kind, body)| (kind, body.to_string()))
         .collect();

@@ -10,7 +10,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde_json::json;
 
 use crate::FacetSearchRequest;
-use crate::facets::{count_columns, select_values};
+use crate::facets::{count_columns, merge_columns, select_values};
 use crate::json::{write_member, write_processing_time};
 use crate::search::{RankingScope, rank_request};
 
@@ -38,14 +38,10 @@ pub fn execute_facet_search(
         path,
         request.facet_query.as_deref().unwrap_or_default(),
     );
-    let columns = count_columns(index, path, ranking.candidates.as_deref().unwrap_or_default());
-    let counts = (columns.iter())
-        .map(|column| {
-            column.iter().filter(|entry| {
-                !entry.value.original.is_empty() && matcher.matches_value(entry.value.normalized)
-            })
-        })
-        .kmerge_by(|left, right| left.value < right.value);
+    let candidates = ranking.candidates.as_deref().unwrap_or_default();
+    let (_, columns) =
+        count_columns(index, [path], candidates, request.search.filter.as_ref()).remove(0);
+    let counts = merge_columns(&columns, |text| !text.is_empty() && matcher.matches_value(text));
     let values = select_values(
         counts,
         settings.faceting.get_order(path),
@@ -116,7 +112,13 @@ impl ValueMatcher {
     fn matches_value(&self, value: &str) -> bool {
         match self {
             Self::All => true,
-            Self::Prefix(prefix) => fold_text(value).starts_with(prefix),
+            Self::Prefix(prefix) => {
+                match value.bytes().zip(prefix.bytes()).find(|(left, right)| left != right) {
+                    // Folding cannot remove a difference at an ASCII byte.
+                    Some((byte, _)) if byte.is_ascii_graphic() => false,
+                    _ => fold_text(value).starts_with(prefix),
+                }
+            }
             Self::Typos(automaton) => automaton.count_typos(&fold_text(value)).is_some(),
         }
     }

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use lockstep_index::columns::{
-    ColumnCounts, CountAnchor, FieldView, Number, ValueCount, ValueKey, list_column_paths,
+    AnchorKey, ColumnCounts, CountAnchor, FieldView, Number, ValueCount, ValueKey, count_values,
+    list_column_paths,
 };
-use lockstep_index::filter::describe_filterable_attributes;
+use lockstep_index::filter::{Filter, describe_filterable_attributes};
 use lockstep_index::{FacetOrder, FilterableRule, IndexView, Settings, matches_attribute_pattern};
 use lockstep_types::{ApiError, ErrorCode};
 
@@ -82,25 +83,44 @@ fn has_live_field(index: &IndexView, path: &str) -> bool {
             .any(|segment| FieldView::new(segment, path).exists_in(segment.live()))
 }
 
-/// Counts the values of `path` in each column. `candidates` has one element per segment.
-pub(crate) fn count_columns<'a>(
+/// Counts the values of each of `paths` in each of its columns. `candidates` has one element per
+/// segment. `filter`, which they already satisfy, affects only the speed.
+pub(crate) fn count_columns<'a, 'b>(
     index: &'a IndexView,
-    path: &str,
+    paths: impl IntoIterator<Item = &'b str>,
     candidates: &[SegmentCandidates],
-) -> Vec<ColumnCounts<'a>> {
-    let mut counts = Vec::new();
+    filter: Option<&Filter>,
+) -> Vec<(&'b str, Vec<ColumnCounts<'a>>)> {
+    let mut outputs: Vec<_> = paths.into_iter().map(|path| (path, Vec::new())).collect();
     for (segment, candidates) in index.segments().iter().zip(candidates) {
-        if !candidates.documents.is_empty() {
-            let terms = candidates.frequent_terms.iter();
-            let anchors: Vec<_> = terms
-                .map(|term| CountAnchor { key: term.key, documents: &term.documents })
-                .collect();
-            counts.extend(
-                FieldView::new(segment, path).count_values(&candidates.documents, &anchors),
-            );
+        if candidates.documents.is_empty() {
+            continue;
         }
+        let terms = &candidates.frequent_terms;
+        let postings = filter
+            .filter(|_| terms.is_empty())
+            .map(|filter| filter.bind_segment(segment).find_anchors());
+        let anchors: Vec<_> = (terms.iter())
+            .map(|term| CountAnchor { key: AnchorKey::Term(term.key), documents: &term.documents })
+            .chain(
+                postings
+                    .iter()
+                    .flatten()
+                    .map(|(key, documents)| CountAnchor { key: *key, documents }),
+            )
+            .collect();
+        count_values(segment, &candidates.documents, &anchors, &mut outputs);
     }
-    counts
+    outputs
+}
+
+/// Merges the counts of the values whose normalized text is accepted, in ascending order.
+pub(crate) fn merge_columns<'a>(
+    columns: &[ColumnCounts<'a>],
+    accept: impl Fn(&str) -> bool + Copy,
+) -> impl Iterator<Item = ValueCount<'a>> {
+    let iterators = columns.iter().map(move |column| column.iterate_matches(accept));
+    iterators.kmerge_by(|left, right| left.value < right.value)
 }
 
 /// Sums the counts of equal values of an ascending sequence, and returns the first `limit` in
@@ -151,20 +171,25 @@ impl<'a> Facets<'a> {
         index: &'a IndexView,
         paths: BTreeSet<&'a str>,
         candidates: &[SegmentCandidates],
+        filter: Option<&Filter>,
     ) -> Self {
         let faceting = &index.settings().faceting;
-        let compute_facet = |path| {
-            let columns = count_columns(index, path, candidates);
-            let counts = columns
-                .iter()
-                .map(ColumnCounts::iter)
-                .kmerge_by(|left, right| left.value < right.value);
+        let compute_facet = |(path, columns): (&'a str, Vec<_>)| {
             let order = faceting.get_order(path);
-            let values = select_values(counts, order, faceting.max_values_per_facet);
+            let values = select_values(
+                merge_columns(&columns, |_| true),
+                order,
+                faceting.max_values_per_facet,
+            );
             let bounds = unite_bounds(columns.iter().filter_map(ColumnCounts::get_numeric_bounds));
             (path, Facet { order, values, bounds })
         };
-        Self(paths.into_iter().map(compute_facet).collect())
+        Self(
+            count_columns(index, paths, candidates, filter)
+                .into_iter()
+                .map(compute_facet)
+                .collect(),
+        )
     }
 
     /// Merges the facets of several indexes, keeping `limit` values of each.

@@ -260,7 +260,7 @@ fn compute_facets<'a>(
         if let Some(group) = groups.get(index_uid.as_str()) {
             facets.push((
                 index_uid.as_str(),
-                Facets::compute(index, paths, &unite_candidates(group)),
+                Facets::compute(index, paths, &unite_candidates(group), None),
             ));
         }
     }

@@ -40,6 +40,10 @@ pub fn execute_search(
     let ranking = rank_request(index, index_uid, request, scope)?;
 
     output.extend_from_slice(br#"{"hits":["#);
+    ranking
+        .hits
+        .iter()
+        .for_each(|hit| index.segments()[hit.segment].prefetch_document(hit.ordinal));
     let mut hit_writer = HitWriter::new(index, &ranking, &request.hit_options);
     for hit in &ranking.hits {
         hit_writer.write_hit(hit, output)?;
@@ -48,8 +52,12 @@ pub fn execute_search(
     write_member(output, "query", &request.query);
     write_pagination(request.pagination, ranking.total_hits, output);
     if let Some(paths) = facet_paths {
-        let facets =
-            Facets::compute(index, paths, ranking.candidates.as_deref().unwrap_or_default());
+        let facets = Facets::compute(
+            index,
+            paths,
+            ranking.candidates.as_deref().unwrap_or_default(),
+            request.filter.as_ref(),
+        );
         facets.write_members("facetDistribution", "facetStats", output);
     }
     finish_response(start_time, ranking.degraded, output);

@@ -11,7 +11,7 @@ use std::ops::Range;
 use croaring::{BitmapView, Portable};
 use serde::{Deserialize, Serialize};
 
-use super::count::CountTables;
+use super::anchor::AnchorStore;
 use super::encode::EncodedColumn;
 use super::forward::{ForwardArray, ForwardLayout};
 use super::packed::{PackedLayout, find_partition_point, read_u64};
@@ -74,6 +74,7 @@ pub(super) struct ColumnLayout {
 /// The columns of one segment, by dotted field path.
 pub struct Columns {
     pub(super) columns: BTreeMap<String, Column>,
+    pub(super) anchors: AnchorStore,
 }
 
 impl Columns {
@@ -86,17 +87,13 @@ impl Columns {
             .ok_or_else(|| {
                 io::Error::new(io::ErrorKind::InvalidData, "invalid column directory")
             })?;
-        let open_column = |(path, offset, layout)| {
-            (
-                path,
-                Column {
-                    section: section.slice(offset..),
-                    layout,
-                    count_tables: Default::default(),
-                },
-            )
+        let open_column = |(index, (path, offset, layout))| {
+            (path, Column { section: section.slice(offset..), layout, index })
         };
-        Ok(Self { columns: layouts.into_iter().map(open_column).collect() })
+        Ok(Self {
+            columns: layouts.into_iter().enumerate().map(open_column).collect(),
+            anchors: AnchorStore::default(),
+        })
     }
 }
 
@@ -120,7 +117,8 @@ pub(super) fn assemble_section(columns: Vec<(&str, EncodedColumn)>) -> Vec<u8> {
 pub(crate) struct Column {
     pub(super) section: Blob,
     pub(super) layout: ColumnLayout,
-    pub(super) count_tables: CountTables,
+    /// The position in the section's directory.
+    pub(super) index: usize,
 }
 
 /// The dictionary.

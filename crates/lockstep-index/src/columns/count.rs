@@ -1,34 +1,26 @@
 //! Exact facet counts.
 //!
-//! Counting reads one code per candidate. A large candidate set is usually close to a few large
-//! postings, its *anchors*: the documents that contain a frequent word. A column keeps a table of
-//! counts for each anchor, and reads only the documents by which the candidates differ from the
-//! anchors. Tables describe immutable data, so they stay valid across deletes and updates.
+//! Counting reads the codes of every candidate. A large candidate set is usually close to a union
+//! of a few anchors, whose counts are precomputed, so only the difference is read.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
 use croaring::Bitmap;
-use foldhash::HashMap;
-use parking_lot::RwLock;
 
+use super::anchor::Snapshot;
 use super::column::FIRST_VALUE_CODE;
+use super::field::subtract_all;
 use super::select::{BATCH_SIZE, visit_batches};
-use super::{Column, ColumnValue, FieldView, Number};
+use super::{AnchorKey, Column, ColumnValue, CountAnchor, FieldView, Number};
+use crate::SegmentView;
 
 /// Codes are sorted instead of tallied when there are this many more codes than candidates.
 const SPARSE_COUNT_RATIO: usize = 16;
 /// Adding a table costs about as much as reading one document per this many codes.
 const TABLE_CODES_PER_PROBE: usize = 2;
-/// The memory limit of a column's count tables, in bytes per document of the segment.
-const TABLE_BYTES_PER_DOCUMENT: usize = 4;
-
-/// An immutable set of ordinals that is likely to be mostly contained in the candidates.
-pub struct CountAnchor<'a> {
-    /// Identifies `documents` within the segment: equal keys must denote equal sets.
-    pub key: u64,
-    pub documents: &'a Bitmap,
-}
+/// Fewer candidates are counted without anchors.
+const MIN_ANCHORED_CANDIDATES: u64 = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ValueCount<'a> {
@@ -36,12 +28,78 @@ pub struct ValueCount<'a> {
     pub count: u64,
 }
 
-/// The count of each code by anchor key, computed on first use.
-pub(super) type CountTables = RwLock<HashMap<u64, Arc<[u32]>>>;
+/// A candidate set, expressed as the sum of anchor snapshots plus `added` minus `subtracted`.
+struct Decomposition<'a> {
+    snapshots: Vec<(&'a CountAnchor<'a>, Arc<Snapshot>)>,
+    added: Vec<Cow<'a, Bitmap>>,
+    subtracted: Vec<Bitmap>,
+}
+
+impl<'a> Decomposition<'a> {
+    fn new(
+        segment: &SegmentView,
+        candidates: &'a Bitmap,
+        anchors: impl Iterator<Item = &'a CountAnchor<'a>>,
+    ) -> Self {
+        let (mut snapshots, mut added, mut subtracted) = (Vec::new(), Vec::new(), Vec::new());
+        let mut remaining = Cow::Borrowed(candidates);
+        for anchor in anchors {
+            let (anchor_size, remaining_count) =
+                (anchor.documents.cardinality(), remaining.cardinality());
+            if remaining_count <= (anchor_size / 2).max(MIN_ANCHORED_CANDIDATES) {
+                continue;
+            }
+            let missing = anchor.documents.andnot(&remaining);
+            let overlap = anchor_size - missing.cardinality();
+            if overlap <= anchor_size / 2 {
+                continue;
+            }
+            remaining = Cow::Owned(if overlap == remaining_count {
+                Bitmap::new()
+            } else {
+                remaining.andnot(anchor.documents)
+            });
+            let snapshot = segment.columns().anchors.get_snapshot(segment, anchor);
+            if missing != snapshot.excluded {
+                added.push(Cow::Owned(snapshot.excluded.andnot(&missing)));
+                subtracted.push(missing.andnot(&snapshot.excluded));
+            }
+            snapshots.push((anchor, snapshot));
+        }
+        added.push(remaining);
+        Self { snapshots, added, subtracted }
+    }
+
+    /// The cost of [`Self::tally_codes`], in documents read.
+    fn estimate_cost(&self, column: &Column) -> u64 {
+        let corrections = self.added.iter().map(Cow::as_ref).chain(&self.subtracted);
+        let table_cost =
+            self.snapshots.len() * column.get_code_count() as usize / TABLE_CODES_PER_PROBE;
+        corrections.map(Bitmap::cardinality).sum::<u64>() + table_cost as u64
+    }
+
+    fn tally_codes(&self, segment: &SegmentView, column: &Column) -> Vec<u32> {
+        let mut counts = vec![0u32; column.get_code_count() as usize];
+        for (anchor, snapshot) in &self.snapshots {
+            let table = segment.columns().anchors.get_table(anchor, snapshot, column);
+            for (count, addend) in counts.iter_mut().zip(table.iter()) {
+                *count = count.wrapping_add(*addend);
+            }
+        }
+        self.added.iter().for_each(|documents| column.adjust_counts(documents, 1, &mut counts));
+        self.subtracted
+            .iter()
+            .for_each(|documents| column.adjust_counts(documents, -1, &mut counts));
+        counts
+    }
+}
 
 impl Column {
     #[inline]
     fn visit_codes(&self, documents: &Bitmap, mut visit: impl FnMut(u32)) {
+        if documents.is_empty() {
+            return;
+        }
         let forward = self.open_forward();
         let mut buffer = [0; BATCH_SIZE];
         visit_batches(documents, |batch| {
@@ -54,76 +112,38 @@ impl Column {
         });
     }
 
-    fn get_count_table(&self, anchor: &CountAnchor<'_>) -> Arc<[u32]> {
-        if let Some(table) = self.count_tables.read().get(&anchor.key) {
-            return table.clone();
-        }
-        let mut counts = vec![0; self.get_code_count() as usize];
-        self.visit_codes(anchor.documents, |code| counts[code as usize] += 1);
-        let table: Arc<[u32]> = counts.into();
-
-        let mut tables = self.count_tables.write();
-        let memory_limit = self.layout.document_count as usize * TABLE_BYTES_PER_DOCUMENT;
-        if tables.len() * size_of_val(&*table) > memory_limit {
-            tables.clear();
-        }
-        tables.insert(anchor.key, table.clone());
-        table
-    }
-
-    /// Returns the number of `candidates` that have each code.
-    fn tally_codes(&self, candidates: &Bitmap, anchors: &[CountAnchor<'_>]) -> Vec<u32> {
-        let code_count = self.get_code_count();
-        let document_count = self.layout.document_count;
-        if !self.layout.forward.is_sparse()
-            && candidates.cardinality() > u64::from(document_count) / 2
-        {
-            // The posting lengths are the table of the whole segment.
-            let mut counts: Vec<_> =
-                (0..code_count).map(|code| self.count_postings(code..code + 1) as u32).collect();
-            self.subtract_codes(&candidates.flip(0..document_count), &mut counts);
-            return counts;
-        }
-
-        let mut counts = vec![0u32; code_count as usize];
-        let mut remaining = Cow::Borrowed(candidates);
-        for anchor in anchors {
-            let anchor_size = anchor.documents.cardinality() as usize;
-            // The overlap above which the table and the corrections cost less than reading it.
-            let min_overlap = (anchor_size + counts.len() / TABLE_CODES_PER_PROBE) as u64 / 2;
-            if remaining.cardinality() <= min_overlap
-                || anchor.documents.and_cardinality(&remaining) <= min_overlap
-            {
-                continue;
-            }
-            for (count, addend) in counts.iter_mut().zip(self.get_count_table(anchor).iter()) {
-                *count = count.wrapping_add(*addend);
-            }
-            self.subtract_codes(&anchor.documents.andnot(&remaining), &mut counts);
-            remaining = Cow::Owned(remaining.andnot(anchor.documents));
-        }
-        self.visit_codes(&remaining, |code| counts[code as usize] += 1);
-        counts
-    }
-
-    fn subtract_codes(&self, documents: &Bitmap, counts: &mut [u32]) {
-        // Only the count of `MISSING_CODE`, which is never reported, can wrap.
+    /// Adds `delta` to the count of each code of `documents`. The count of `MISSING_CODE`, which is
+    /// never reported, may wrap.
+    pub(super) fn adjust_counts(&self, documents: &Bitmap, delta: i32, counts: &mut [u32]) {
         self.visit_codes(documents, |code| {
-            counts[code as usize] = counts[code as usize].wrapping_sub(1)
+            counts[code as usize] = counts[code as usize].wrapping_add_signed(delta)
         });
     }
 
-    /// Returns the value codes that `candidates` have, ascending, with their document counts.
-    fn count_codes(&self, candidates: &Bitmap, anchors: &[CountAnchor<'_>]) -> Vec<(u32, u32)> {
-        if candidates.cardinality() as usize * SPARSE_COUNT_RATIO < self.get_code_count() as usize {
-            let mut codes = Vec::new();
-            self.visit_codes(candidates, |code| codes.push(code));
-            codes.retain(|&code| code >= FIRST_VALUE_CODE);
-            codes.sort_unstable();
-            return codes.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)).collect();
+    fn count_directly(&self, candidates: &Bitmap) -> ColumnCounts<'_> {
+        let code_count = self.get_code_count() as usize;
+        if candidates.cardinality() as usize * SPARSE_COUNT_RATIO >= code_count {
+            let mut counts = vec![0; code_count];
+            self.adjust_counts(candidates, 1, &mut counts);
+            return self.compact_counts(&counts);
         }
-        let counts = (0..).zip(self.tally_codes(candidates, anchors));
-        counts.skip(FIRST_VALUE_CODE as usize).filter(|&(_, count)| count > 0).collect()
+        let mut codes = Vec::new();
+        self.visit_codes(candidates, |code| codes.push(code));
+        codes.retain(|&code| code >= FIRST_VALUE_CODE);
+        codes.sort_unstable();
+        let counts = codes.chunk_by(PartialEq::eq).map(|equal| (equal[0], equal.len() as u32));
+        ColumnCounts { column: self, counts: counts.collect() }
+    }
+
+    fn compact_counts(&self, tallies: &[u32]) -> ColumnCounts<'_> {
+        // Branchless, because zeros are unpredictable.
+        let (mut counts, mut length) = (vec![(0, 0); tallies.len()], 0);
+        for (code, &count) in (FIRST_VALUE_CODE..).zip(&tallies[FIRST_VALUE_CODE as usize..]) {
+            counts[length] = (code, count);
+            length += usize::from(count > 0);
+        }
+        counts.truncate(length);
+        ColumnCounts { column: self, counts }
     }
 }
 
@@ -134,9 +154,14 @@ pub struct ColumnCounts<'a> {
 }
 
 impl<'a> ColumnCounts<'a> {
-    pub fn iter(&self) -> impl Iterator<Item = ValueCount<'a>> {
+    /// Iterates over the values whose normalized text, which is empty for a number, is accepted.
+    pub fn iterate_matches(
+        &self,
+        accept: impl Fn(&str) -> bool,
+    ) -> impl Iterator<Item = ValueCount<'a>> {
         let column = self.column;
         (self.counts.iter())
+            .filter(move |&&(code, _)| accept(column.get_normalized(code)))
             .map(|&(code, count)| ValueCount { value: column.get_value(code), count: count.into() })
     }
 
@@ -151,19 +176,35 @@ impl<'a> ColumnCounts<'a> {
     }
 }
 
-impl<'a> FieldView<'a> {
-    /// Counts the values of `candidates`, separately in each run. `anchors` affect only the speed.
-    pub fn count_values(
-        &self,
-        candidates: &Bitmap,
-        anchors: &[CountAnchor<'_>],
-    ) -> impl Iterator<Item = ColumnCounts<'a>> {
-        self.iterate_runs().map(move |(run, column)| {
-            let anchors = if self.is_base_run(run) { anchors } else { &[] };
-            ColumnCounts {
-                column,
-                counts: column.count_codes(&self.restrict_to_run(run, candidates), anchors),
-            }
-        })
+/// Counts the values of `candidates` for each path of `outputs`, and appends the counts of each of
+/// the field's runs to it. `anchors` affect only the speed.
+pub fn count_values<'a>(
+    segment: &'a SegmentView,
+    candidates: &Bitmap,
+    anchors: &[CountAnchor<'_>],
+    outputs: &mut [(&str, Vec<ColumnCounts<'a>>)],
+) {
+    let is_majority = candidates.cardinality() > u64::from(segment.document_count() / 2);
+    let all_documents = is_majority.then(|| Bitmap::from_range(0..segment.document_count()));
+    let last_anchor = all_documents
+        .as_ref()
+        .map(|documents| CountAnchor { key: AnchorKey::AllDocuments, documents });
+    let decomposition = Decomposition::new(segment, candidates, anchors.iter().chain(&last_anchor));
+    for (path, output) in outputs {
+        let field = FieldView::new(segment, path);
+        let patched = field.partition_by_layer(candidates);
+        for (run, column) in field.iterate_runs() {
+            output.push(match patched.get(run) {
+                Some(documents) => column.count_directly(documents),
+                None if decomposition.estimate_cost(column) < candidates.cardinality() => {
+                    let mut counts = decomposition.tally_codes(segment, column);
+                    patched
+                        .iter()
+                        .for_each(|documents| column.adjust_counts(documents, -1, &mut counts));
+                    column.compact_counts(&counts)
+                }
+                None => column.count_directly(&subtract_all(candidates, &patched)),
+            });
+        }
     }
 }

@@ -2,12 +2,16 @@
 
 use std::borrow::Cow;
 
-use croaring::Bitmap;
+use croaring::{Bitmap, BitmapView};
 
 use super::column::FIRST_VALUE_CODE;
-use super::overlay::get_top_level_name;
-use super::{CodeSet, Column, ColumnValue, compact_ordinals};
+use super::overlay::{Layer, get_top_level_name};
+use super::select::visit_batches;
+use super::{AnchorKey, CodeSet, Column, ColumnValue, compact_ordinals};
 use crate::SegmentView;
+
+/// A code set with more codes yields no anchors.
+const MAX_ANCHOR_CODES: usize = 16;
 
 /// The current values of one field in one segment.
 ///
@@ -15,7 +19,7 @@ use crate::SegmentView;
 /// Each document belongs to exactly one run. A run in which no document has the field has no
 /// column.
 pub struct FieldView<'a> {
-    layers: Vec<(&'a Bitmap, Option<&'a Column>)>,
+    layers: Vec<(&'a Layer, Option<&'a Column>)>,
     base: Option<&'a Column>,
 }
 
@@ -23,9 +27,7 @@ impl<'a> FieldView<'a> {
     pub fn new(segment: &'a SegmentView, path: &str) -> Self {
         let layers = segment.overlay().layers.get(get_top_level_name(path)).into_iter().flatten();
         Self {
-            layers: (layers.rev())
-                .map(|layer| (&layer.documents, layer.columns.columns.get(path)))
-                .collect(),
+            layers: (layers.rev()).map(|layer| (&**layer, layer.columns.get(path))).collect(),
             base: segment.columns().columns.get(path),
         }
     }
@@ -46,8 +48,7 @@ impl<'a> FieldView<'a> {
 
     /// Whether one of `documents` has the field, with any value.
     pub fn exists_in(&self, documents: &Bitmap) -> bool {
-        self.iterate_runs().any(|(run, column)| {
-            let documents = self.restrict_to_run(run, documents);
+        self.partition_by_column(documents).any(|(column, documents)| {
             let codes = 0..column.get_code_count();
             column.iterate_lists(codes.clone()).any(|ordinal| documents.contains(ordinal))
                 || column.iterate_bitmaps(codes).any(|bitmap| bitmap.intersect(&documents))
@@ -67,38 +68,79 @@ impl<'a> FieldView<'a> {
 
     /// Returns the documents of `universe` that have one of their run's `codes`.
     pub(crate) fn select_documents(&self, codes: &[CodeSet], universe: &Bitmap) -> Bitmap {
-        let select = |run: usize, universe: &Bitmap| {
-            let column = self.get_column(run);
-            column.map(|column| column.select_documents(&codes[run], universe)).unwrap_or_default()
+        let base_codes = &codes[self.layers.len()];
+        let Some(mut documents) = self.base.map_or_else(
+            || Some(Bitmap::new()),
+            |column| column.select_documents(base_codes, universe, universe.cardinality() as usize),
+        ) else {
+            let mut documents = Bitmap::new();
+            visit_batches(universe, |batch| {
+                let length = self.retain_matches(codes, batch);
+                documents.add_many(&batch[..length]);
+            });
+            return documents;
         };
-        let mut documents = select(self.layers.len(), universe);
-        for (run, (replaced, _)) in self.layers.iter().enumerate().rev() {
-            documents.andnot_inplace(replaced);
-            if !codes[run].ranges().is_empty() {
-                documents.or_inplace(&select(run, &replaced.and(universe)));
+        for (run, (layer, column)) in self.layers.iter().enumerate().rev() {
+            // Unlike `andnot_inplace`, `andnot` is vectorized.
+            documents = documents.andnot(&layer.documents);
+            if let Some(matches) =
+                column.and_then(|column| column.select_documents(&codes[run], universe, usize::MAX))
+            {
+                documents.or_inplace(&matches);
             }
         }
         documents
     }
 
+    /// Appends the large postings that make up the matches of `codes`.
+    pub(crate) fn collect_anchors(
+        &self,
+        codes: &[CodeSet],
+        anchors: &mut Vec<(AnchorKey, BitmapView<'a>)>,
+    ) {
+        let base_codes = codes[self.layers.len()].ranges().iter().cloned().flatten();
+        let Some(column) = self.base.filter(|_| base_codes.clone().nth(MAX_ANCHOR_CODES).is_none())
+        else {
+            return;
+        };
+        for code in base_codes {
+            let key = AnchorKey::Posting { column_index: column.index, code };
+            anchors.extend(column.iterate_bitmaps(code..code + 1).map(|bitmap| (key, bitmap)));
+        }
+    }
+
     /// Moves the ordinals that have one of their run's `codes` to the front, in their original
     /// order, and returns their count.
     pub(crate) fn retain_matches(&self, codes: &[CodeSet], ordinals: &mut [u32]) -> usize {
-        if self.layers.is_empty() {
-            return self.base.map_or(0, |column| column.retain_matches(&codes[0], ordinals));
+        // Runs are tested oldest first, each in one batch, so the newest one decides.
+        let mut results = vec![false; ordinals.len()];
+        if let Some(column) = self.base {
+            column.test_matches(&codes[self.layers.len()], ordinals, |index, is_match| {
+                results[index] = is_match
+            });
         }
-        compact_ordinals(ordinals, |ordinal| {
-            let run = self.find_run(ordinal);
-            self.get_column(run).is_some_and(|column| {
-                column.open_forward().iterate_codes(ordinal).any(|code| codes[run].contains(code))
-            })
-        })
+        for (run, (layer, column)) in self.layers.iter().enumerate().rev() {
+            let members = ordinals
+                .iter()
+                .copied()
+                .enumerate()
+                .filter(|&(_, ordinal)| layer.contains(ordinal));
+            let (indexes, members): (Vec<_>, Vec<_>) = members.unzip();
+            match column {
+                Some(column) => column.test_matches(&codes[run], &members, |index, is_match| {
+                    results[indexes[index]] = is_match
+                }),
+                None => indexes.into_iter().for_each(|index| results[index] = false),
+            }
+        }
+        let mut results = results.into_iter();
+        compact_ordinals(ordinals, |_| results.next() == Some(true))
     }
 
     /// Returns the index of the run that `ordinal` belongs to.
     #[inline]
     pub(super) fn find_run(&self, ordinal: u32) -> usize {
-        let layer = self.layers.iter().position(|(documents, _)| documents.contains(ordinal));
+        let layer = self.layers.iter().position(|(layer, _)| layer.contains(ordinal));
         layer.unwrap_or(self.layers.len())
     }
 
@@ -107,31 +149,46 @@ impl<'a> FieldView<'a> {
         self.layers.get(run).map_or(self.base, |&(_, column)| column)
     }
 
-    pub(super) fn is_base_run(&self, run: usize) -> bool {
-        run == self.layers.len()
-    }
-
     /// Iterates over the index and the column of each run that has a column.
     pub(super) fn iterate_runs(&self) -> impl DoubleEndedIterator<Item = (usize, &'a Column)> {
         (0..=self.layers.len()).filter_map(|run| Some((run, self.get_column(run)?)))
     }
 
-    /// Returns the members of `documents` that belong to `run`.
-    pub(super) fn restrict_to_run<'b>(&self, run: usize, documents: &'b Bitmap) -> Cow<'b, Bitmap> {
-        let mut documents = match self.layers.get(run) {
-            Some((replaced, _)) => Cow::Owned(documents.and(replaced)),
-            None => Cow::Borrowed(documents),
-        };
-        for (replaced, _) in &self.layers[..run] {
-            documents.to_mut().andnot_inplace(replaced);
+    /// Returns the members of `documents` that belong to each layer.
+    pub(super) fn partition_by_layer(&self, documents: &Bitmap) -> Vec<Bitmap> {
+        let mut parts = Vec::with_capacity(self.layers.len());
+        for (layer, _) in &self.layers {
+            let part = parts
+                .iter()
+                .fold(documents.and(&layer.documents), |part, newer| part.andnot(newer));
+            parts.push(part);
         }
-        documents
+        parts
     }
+
+    /// Iterates over each column and the members of `documents` that belong to its run.
+    pub(super) fn partition_by_column<'b>(
+        &self,
+        documents: &'b Bitmap,
+    ) -> impl Iterator<Item = (&'a Column, Cow<'b, Bitmap>)> {
+        let patched = self.partition_by_layer(documents);
+        let unpatched = subtract_all(documents, &patched);
+        let parts = patched.into_iter().map(Cow::Owned).chain([unpatched]);
+        parts.enumerate().filter_map(|(run, part)| Some((self.get_column(run)?, part)))
+    }
+}
+
+pub(super) fn subtract_all<'a>(documents: &'a Bitmap, parts: &[Bitmap]) -> Cow<'a, Bitmap> {
+    let parts = parts.iter().filter(|part| !part.is_empty());
+    parts.fold(Cow::Borrowed(documents), |documents, part| Cow::Owned(documents.andnot(part)))
 }
 
 /// Iterates over the paths that have a column in `segment`. Paths may repeat, and may occur in no
 /// live document.
 pub fn list_column_paths(segment: &SegmentView) -> impl Iterator<Item = &str> {
     let layers = segment.overlay().layers.values().flatten().map(|layer| &layer.columns);
-    layers.chain([segment.columns()]).flat_map(|columns| columns.columns.keys()).map(String::as_str)
+    layers
+        .chain([&segment.columns().columns])
+        .flat_map(|columns| columns.keys())
+        .map(String::as_str)
 }

@@ -8,6 +8,7 @@
 //! Codes are local to one column. Whatever leaves a segment is expressed in [`ColumnValue`]s, so
 //! answers do not depend on the segment layout (I14).
 
+mod anchor;
 mod builder;
 mod code_set;
 mod column;
@@ -21,11 +22,12 @@ mod select;
 mod sort;
 mod value;
 
+pub use anchor::{AnchorKey, CountAnchor};
 pub use builder::ColumnsBuilder;
 pub(crate) use code_set::CodeSet;
 pub use column::Columns;
 pub(crate) use column::{Column, EMPTY_CODE, NULL_CODE, OTHER_CODE};
-pub use count::{ColumnCounts, CountAnchor, ValueCount};
+pub use count::{ColumnCounts, ValueCount, count_values};
 pub use field::{FieldView, list_column_paths};
 pub use overlay::{ColumnOverlay, OverlayPatch};
 pub(crate) use select::{BATCH_SIZE, compact_ordinals};

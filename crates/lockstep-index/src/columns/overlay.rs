@@ -11,12 +11,14 @@ use croaring::Bitmap;
 
 use super::column::{FIRST_VALUE_CODE, MISSING_CODE, assemble_section};
 use super::encode::{Entry, encode_column};
-use super::{Columns, ColumnsBuilder};
+use super::{Column, Columns, ColumnsBuilder};
 use crate::{FlatDocument, Settings};
 
 /// A layer is merged into the previous one unless that one is this many times larger. A higher
 /// ratio means fewer layers to read and more merge work per update.
 const LAYER_SIZE_RATIO: u64 = 8;
+/// The inverse of the false positive rate of a layer's prefilter.
+const PREFILTER_BITS_PER_DOCUMENT: u64 = 32;
 
 /// Updated column values of one segment. A clone shares all column data.
 #[derive(Clone, Default)]
@@ -28,7 +30,28 @@ pub struct ColumnOverlay {
 pub(super) struct Layer {
     /// The documents whose top-level field this layer replaces.
     pub documents: Bitmap,
-    pub columns: Columns,
+    pub columns: BTreeMap<String, Column>,
+    /// A bitset of `documents` modulo its length, which is a power of two.
+    prefilter: Vec<u64>,
+}
+
+impl Layer {
+    fn new(documents: Bitmap, columns: BTreeMap<String, Column>) -> Self {
+        let bit_count = (documents.cardinality() * PREFILTER_BITS_PER_DOCUMENT)
+            .min(documents.maximum().unwrap_or(0).into());
+        let word_count = (bit_count as usize / 64 + 1).next_power_of_two();
+        let mut prefilter = vec![0; word_count];
+        for ordinal in documents.to_vec() {
+            prefilter[(ordinal as usize / 64) & (word_count - 1)] |= 1 << (ordinal % 64);
+        }
+        Self { documents, columns, prefilter }
+    }
+
+    #[inline]
+    pub fn contains(&self, ordinal: u32) -> bool {
+        let word = self.prefilter[(ordinal as usize / 64) & (self.prefilter.len() - 1)];
+        word >> (ordinal % 64) & 1 == 1 && self.documents.contains(ordinal)
+    }
 }
 
 /// A batch of partial updates to one segment.
@@ -70,7 +93,7 @@ impl ColumnOverlay {
         let mut patch_columns = open_section(patch.builder.finish()).columns;
         for (name, ordinals) in patch.ordinals {
             let columns = patch_columns.extract_if(.., |path, _| get_top_level_name(path) == name);
-            let columns = Columns { columns: columns.collect() };
+            let columns = columns.collect();
             let layers = self.layers.entry(name).or_default();
 
             let mut first_merged = layers.len();
@@ -82,7 +105,7 @@ impl ColumnOverlay {
                 merged_size += size;
                 first_merged -= 1;
             }
-            layers.push(Arc::new(Layer { documents: Bitmap::of(&ordinals), columns }));
+            layers.push(Arc::new(Layer::new(Bitmap::of(&ordinals), columns)));
             if first_merged + 1 < layers.len() {
                 let merged = merge_layers(&layers.split_off(first_merged));
                 layers.push(Arc::new(merged));
@@ -103,7 +126,7 @@ fn merge_layers(layers: &[Arc<Layer>]) -> Layer {
     let mut documents = Bitmap::new();
     let mut inputs = Vec::with_capacity(layers.len());
     for layer in layers.iter().rev() {
-        inputs.push((&layer.columns.columns, layer.documents.and(&documents).to_vec()));
+        inputs.push((&layer.columns, layer.documents.and(&documents).to_vec()));
         documents.or_inplace(&layer.documents);
     }
     let document_count = documents.maximum().map_or(0, |ordinal| ordinal + 1);
@@ -133,5 +156,5 @@ fn merge_layers(layers: &[Arc<Layer>]) -> Layer {
         entries.sort_by_key(|entry| entry.ordinal);
         encoded.push((path.as_str(), encode_column(&values, entries, document_count)));
     }
-    Layer { documents, columns: open_section(assemble_section(encoded)) }
+    Layer::new(documents, open_section(assemble_section(encoded)).columns)
 }

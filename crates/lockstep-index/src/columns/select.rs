@@ -49,36 +49,44 @@ impl Column {
         codes.ranges().iter().map(|range| self.count_postings(range.clone())).sum()
     }
 
-    /// Moves the ordinals that have one of `codes` to the front and returns their count.
-    pub(super) fn retain_matches(&self, codes: &CodeSet, ordinals: &mut [u32]) -> usize {
+    /// Calls `report` with the index of each of `ordinals` and whether it has one of `codes`.
+    #[inline]
+    pub(super) fn test_matches(
+        &self,
+        codes: &CodeSet,
+        ordinals: &[u32],
+        mut report: impl FnMut(usize, bool),
+    ) {
         let forward = self.open_forward();
         let mut buffer = vec![0; ordinals.len()];
-        let mut slots = forward.read_slots(ordinals, &mut buffer).iter();
+        let slots = forward.read_slots(ordinals, &mut buffer).iter().enumerate();
         if self.layout.forward.is_multi_valued() {
-            compact_ordinals(ordinals, |_| {
-                slots
-                    .next()
-                    .is_some_and(|&slot| forward.decode_slot(slot).any(|code| codes.contains(code)))
-            })
+            slots.for_each(|(index, &slot)| {
+                report(index, forward.decode_slot(slot).any(|code| codes.contains(code)))
+            });
         } else {
-            compact_ordinals(ordinals, |_| {
-                slots.next().is_some_and(|&code| codes.contains(code as u32))
-            })
+            slots.for_each(|(index, &code)| report(index, codes.contains(code as u32)));
         }
     }
 
-    /// Returns the documents of `universe` that have one of `codes`.
-    pub(super) fn select_documents(&self, codes: &CodeSet, universe: &Bitmap) -> Bitmap {
+    /// Returns the documents of `universe` that have one of `codes`, from the postings. Returns
+    /// `None` if that costs more than `max_cost` probes of the forward array.
+    pub(super) fn select_documents(
+        &self,
+        codes: &CodeSet,
+        universe: &Bitmap,
+        max_cost: usize,
+    ) -> Option<Bitmap> {
         let posting_count = self.estimate_matches(codes);
         if posting_count == 0 {
-            return Bitmap::new();
+            return Some(Bitmap::new());
         }
         let ranges = codes.ranges();
         if let [range] = ranges
             && range.len() == 1
             && let Some(bitmap) = self.iterate_bitmaps(range.clone()).next()
         {
-            return bitmap.and(universe);
+            return Some(bitmap.and(universe));
         }
 
         // Costs are in probes of the forward array. Setting a bit costs half a probe.
@@ -95,12 +103,8 @@ impl Column {
         };
 
         let mut documents = Bitmap::new();
-        if universe.cardinality() as usize <= sort_cost.min(union_cost).min(quantile_cost) {
-            visit_batches(universe, |batch| {
-                let length = self.retain_matches(codes, batch);
-                documents.add_many(&batch[..length]);
-            });
-            return documents;
+        if max_cost <= sort_cost.min(union_cost).min(quantile_cost) {
+            return None;
         }
         if sort_cost <= union_cost {
             let mut ordinals = Vec::with_capacity(posting_count);
@@ -123,7 +127,7 @@ impl Column {
             documents = convert_bitset(&words);
         }
         documents.and_inplace(universe);
-        documents
+        Some(documents)
     }
 
     /// Calls `visit` with every entry of the postings of `codes`, in no particular order.

@@ -235,8 +235,8 @@ impl<'a> FieldView<'a> {
             return top;
         }
         let mut top = Bitmap::new();
-        for (run, column) in self.iterate_runs() {
-            top.or_inplace(&column.scan_top(request, &self.restrict_to_run(run, candidates)));
+        for (column, candidates) in self.partition_by_column(candidates) {
+            top.or_inplace(&column.scan_top(request, &candidates));
         }
         if (top.cardinality() as usize) < count { candidates.clone() } else { top }
     }

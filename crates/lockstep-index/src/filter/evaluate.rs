@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use croaring::Bitmap;
+use croaring::{Bitmap, BitmapView};
 
 use super::Expression;
 use crate::SegmentView;
-use crate::columns::{BATCH_SIZE, CodeSet, FieldView, TopRequest, compact_ordinals};
+use crate::columns::{AnchorKey, BATCH_SIZE, CodeSet, FieldView, TopRequest, compact_ordinals};
 
 /// A filter whose literals are resolved to the codes of one segment.
 pub struct SegmentFilter<'a> {
@@ -45,6 +45,19 @@ impl<'a> SegmentFilter<'a> {
     /// Returns the matching documents of `universe`.
     pub fn select_documents(&self, universe: &Bitmap) -> Bitmap {
         self.root.select_documents(universe)
+    }
+
+    /// Returns large postings that probably make up most of the matches, for facet counts.
+    pub fn find_anchors(&self) -> Vec<(AnchorKey, BitmapView<'a>)> {
+        let mut node = &self.root;
+        while let Operation::And(operands) = &node.operation {
+            node = &operands[0];
+        }
+        let mut anchors = Vec::new();
+        if let Operation::Condition { field, codes, .. } = &node.operation {
+            field.collect_anchors(codes, &mut anchors);
+        }
+        anchors
     }
 
     /// Returns the live matching documents up to some ordinal: at least the first `count`, or all.

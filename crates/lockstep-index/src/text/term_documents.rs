@@ -5,6 +5,7 @@
 //! immutable data and stay valid across deletes.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use croaring::Bitmap;
 use foldhash::HashMap;
@@ -16,7 +17,7 @@ use super::{BLOCK_LENGTH, TermRange, TextReader, sort_by_ordinal};
 const MAX_BYTES_PER_DOCUMENT: usize = 12;
 
 pub struct TermDocuments {
-    /// Within a segment, equal keys denote equal sets.
+    /// Unique in the process, because facet count tables outlive a reindexed text section.
     pub key: u64,
     pub documents: Bitmap,
 }
@@ -28,7 +29,6 @@ pub(super) struct TermDocumentCache(RwLock<CacheState>);
 struct CacheState {
     entries: HashMap<TermRange, Arc<TermDocuments>>,
     byte_count: usize,
-    next_key: u64,
 }
 
 impl TermDocumentCache {
@@ -43,8 +43,8 @@ impl TermDocumentCache {
             state.byte_count = 0;
         }
         state.byte_count += documents.get_serialized_size_in_bytes::<croaring::Portable>();
-        state.next_key += 1;
-        let key = state.next_key;
+        static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
+        let key = NEXT_KEY.fetch_add(1, Relaxed);
         state
             .entries
             .entry(terms)

@@ -193,3 +193,27 @@ fn facet_search_matches_prefixes_with_typos_and_without_accents() {
     engine.update_settings(INDEX_UID, &json!({"facetSearch": false}));
     assert_eq!(get_error_code(json!({"facetName": "value"})), ErrorCode::FacetSearchDisabled);
 }
+
+#[test]
+fn facet_counts_of_frequent_words_follow_deletes_and_reindexing() {
+    let documents = (0..12_000).map(|id| match id % 2 {
+        0 => json!({"id": id, "name": "pad", "note": "hose", "brand": "a"}),
+        _ => json!({"id": id, "name": "hose", "note": "pad", "brand": "b"}),
+    });
+    let settings = json!({"searchableAttributes": ["name"], "filterableAttributes": ["brand"]});
+    let engine = TestEngine::with_index(settings, documents.collect());
+    let count_brands = || {
+        engine.run_search(json!({"q": "pad", "facets": ["brand"]})).unwrap()["facetDistribution"]["brand"].take()
+    };
+    for round in 0..30 {
+        for _ in 0..10 {
+            assert_eq!(count_brands(), json!({"a": 6000 - round * 10}));
+        }
+        engine.delete_documents(
+            INDEX_UID,
+            (round * 20..round * 20 + 20).collect::<Value>().to_string(),
+        );
+    }
+    engine.update_settings(INDEX_UID, &json!({"searchableAttributes": ["note"]}));
+    assert_eq!(count_brands(), json!({"b": 5700}));
+}

@@ -1,0 +1,105 @@
+//! Precomputed facet counts of large postings.
+//!
+//! An *anchor* is an immutable set of ordinals, such as the documents that contain a frequent word.
+//! A [`Snapshot`] is an anchor minus the documents that were deleted when it was taken, with a
+//! table of counts for each column that was asked for. Snapshots are built on first use and are
+//! exact for any version of the segment, because callers correct them by the difference.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use croaring::{Bitmap, Portable};
+use foldhash::HashMap;
+use parking_lot::RwLock;
+
+use super::Column;
+use crate::SegmentView;
+
+/// All snapshots are dropped after this many bytes per document of the segment were allocated.
+const MAX_BYTES_PER_DOCUMENT: usize = 6;
+
+/// Equal keys must denote equal sets for as long as the segment's columns live.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum AnchorKey {
+    AllDocuments,
+    Term(u64),
+    Posting { column_index: usize, code: u32 },
+}
+
+/// A set of ordinals that is likely to be mostly contained in the candidates.
+pub struct CountAnchor<'a> {
+    pub key: AnchorKey,
+    pub documents: &'a Bitmap,
+}
+
+#[derive(Default)]
+pub(super) struct AnchorStore {
+    snapshots: RwLock<HashMap<AnchorKey, Arc<Snapshot>>>,
+    allocated_bytes: AtomicUsize,
+}
+
+#[derive(Default)]
+pub(super) struct Snapshot {
+    /// The documents of the anchor that the tables do not count.
+    pub excluded: Bitmap,
+    /// The segment's live count when the snapshot was taken.
+    live_count: u32,
+    /// The estimated number of corrections that later deletes have caused so far.
+    correction_count: AtomicUsize,
+    /// The count of each code, by column index.
+    tables: RwLock<HashMap<usize, Arc<[u32]>>>,
+}
+
+impl AnchorStore {
+    /// Replaces a snapshot once its corrections have cost as much as a new one does.
+    pub fn get_snapshot(&self, segment: &SegmentView, anchor: &CountAnchor<'_>) -> Arc<Snapshot> {
+        let (anchor_size, document_count) =
+            (anchor.documents.cardinality() as usize, segment.document_count() as usize);
+        if self.allocated_bytes.load(Relaxed) > document_count * MAX_BYTES_PER_DOCUMENT {
+            self.allocated_bytes.store(0, Relaxed);
+            self.snapshots.write().clear();
+        }
+        if let Some(snapshot) = self.snapshots.read().get(&anchor.key) {
+            let deleted_count = snapshot.live_count.abs_diff(segment.live_count()) as usize;
+            let correction_count = anchor_size * deleted_count / document_count;
+            if snapshot.correction_count.fetch_add(correction_count, Relaxed) < anchor_size {
+                return snapshot.clone();
+            }
+        }
+        let mut excluded = anchor.documents.andnot(segment.live());
+        excluded.shrink_to_fit();
+        self.allocated_bytes
+            .fetch_add(excluded.get_serialized_size_in_bytes::<Portable>(), Relaxed);
+        let snapshot = Arc::new(Snapshot {
+            excluded,
+            live_count: segment.live_count(),
+            ..Snapshot::default()
+        });
+        self.snapshots.write().insert(anchor.key, snapshot.clone());
+        snapshot
+    }
+
+    pub fn get_table(
+        &self,
+        anchor: &CountAnchor<'_>,
+        snapshot: &Snapshot,
+        column: &Column,
+    ) -> Arc<[u32]> {
+        if let Some(table) = snapshot.tables.read().get(&column.index) {
+            return table.clone();
+        }
+        let mut counts = vec![0; column.get_code_count() as usize];
+        if anchor.key == AnchorKey::AllDocuments {
+            for (count, code) in counts.iter_mut().zip(0..) {
+                *count = column.count_postings(code..code + 1) as u32;
+            }
+        } else {
+            column.adjust_counts(anchor.documents, 1, &mut counts);
+        }
+        column.adjust_counts(&snapshot.excluded, -1, &mut counts);
+        let table: Arc<[u32]> = counts.into();
+        self.allocated_bytes.fetch_add(size_of_val(&*table), Relaxed);
+        snapshot.tables.write().insert(column.index, table.clone());
+        table
+    }
+}
