@@ -18,8 +18,8 @@ use super::{ClusterView, Consensus, Member};
 struct DescribeNode {
     sender_id: NodeId,
     sender_name: String,
-    /// The sender's address, if it leads a cluster.
-    leader_address: Option<String>,
+    sender_address: String,
+    is_sender_leader: bool,
 }
 
 impl Request for DescribeNode {
@@ -63,6 +63,7 @@ impl Shared {
     }
 
     fn describe_self(&self, request: DescribeNode) -> NodeDescription {
+        self.learn_address(request.sender_id, &request.sender_address);
         let mut discovery = self.discovery.lock();
         let cluster_id = self.endpoint.get_cluster_id();
         if cluster_id.is_none() && request.sender_name == self.config.get_founder_name() {
@@ -70,8 +71,8 @@ impl Shared {
         }
         // A node that is about to found a cluster must not be drawn into one that it does not list.
         let is_joining = cluster_id.is_some() || !self.config.join_addresses.is_empty();
-        if is_joining && request.leader_address.is_some() {
-            discovery.leader_address = request.leader_address;
+        if is_joining && request.is_sender_leader {
+            discovery.leader_address = Some(request.sender_address);
         }
         let header = self.stores.log.read_log(|log| log.header.clone());
         NodeDescription {
@@ -95,9 +96,12 @@ impl Shared {
         let request = DescribeNode {
             sender_id: view.node_id,
             sender_name: self.config.name.clone(),
-            leader_address: view.get_leading_term().map(|_| self.config.get_own_address().into()),
+            sender_address: self.config.get_own_address().to_owned(),
+            is_sender_leader: view.get_leading_term().is_some(),
         };
-        self.endpoint.call(address, &request, timeout).await
+        let peer = self.endpoint.call(address, &request, timeout).await?;
+        self.learn_address(peer.view.node_id, &peer.member.address);
+        Ok(peer)
     }
 
     /// Yields each address with its description, in order of arrival.

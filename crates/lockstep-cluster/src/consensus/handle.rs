@@ -1,5 +1,6 @@
 //! The interface through which the rest of the crate uses Raft.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use super::election::LastGrants;
 use super::snapshot_transfer::SnapshotTransfers;
 use super::storage::Stores;
 use super::types::{CommittedLeaderId, LogId, Raft};
-use super::{ClusterView, LogStatus};
+use super::{ClusterView, LogStatus, Member};
 use crate::{ClusterConfig, StartError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -53,6 +54,8 @@ pub(super) struct Shared {
     /// `None` until the cluster id and the vote floor are known, and during a restart.
     pub raft: RwLock<Option<Raft>>,
     pub view: watch::Sender<Arc<ClusterView>>,
+    /// The members as the log records them. Its lock orders the updates of `view`.
+    pub recorded_members: Mutex<BTreeMap<NodeId, Member>>,
     pub leaderless_since: Mutex<Option<Instant>>,
     /// The log that this node must reach before it campaigns, and that a candidate must reach to
     /// get its vote (I12). `None` once this node has caught up.
@@ -98,6 +101,7 @@ impl Consensus {
             endpoint,
             raft: RwLock::default(),
             view: watch::Sender::default(),
+            recorded_members: Mutex::default(),
             leaderless_since: Mutex::new(Some(Instant::now())),
             vote_floor: Mutex::default(),
             last_grants: Mutex::default(),
@@ -161,6 +165,11 @@ impl Consensus {
 
     pub fn watch_view(&self) -> watch::Receiver<Arc<ClusterView>> {
         self.shared.view.subscribe()
+    }
+
+    /// Whether the log holds exactly `member` as the record of `node_id`.
+    pub(crate) fn is_recorded(&self, node_id: NodeId, member: &Member) -> bool {
+        self.shared.recorded_members.lock().get(&node_id) == Some(member)
     }
 
     /// Returns the first view that satisfies `predicate`.

@@ -214,7 +214,10 @@ impl PeerClient {
         timeout: Duration,
     ) -> Result<M::Reply, RPCError<RaftTypes>> {
         let request = Addressed { target_id: self.target_id, message };
-        let response = self.shared.endpoint.call(&self.address, &request, timeout).await;
+        let view = self.shared.get_view();
+        let address =
+            view.members.get(&self.target_id).map_or(&self.address, |member| &member.address);
+        let response = self.shared.endpoint.call(address, &request, timeout).await;
         response.map_err(build_rpc_error)?.map_err(build_rpc_error)
     }
 }

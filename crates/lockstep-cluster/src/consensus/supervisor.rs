@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lockstep_types::NodeId;
 use openraft::Instant;
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{ServerState, SnapshotPolicy};
@@ -89,6 +90,23 @@ impl Shared {
         self.publish_view(ClusterView { node_id, role, term, ..Default::default() }, &membership);
     }
 
+    /// Dials the member `node_id` at `address` until the log records another address for it. If
+    /// most members move at once, they must reach each other before they can change the log.
+    /// While there is a leader, it decides instead, and refuses a second copy of a running node.
+    pub fn learn_address(&self, node_id: NodeId, address: &str) {
+        let _guard = self.recorded_members.lock();
+        let mut view = self.get_view();
+        if view.leader_id.is_none()
+            && view.members.get(&node_id).is_some_and(|member| member.address != address)
+        {
+            Arc::make_mut(&mut view)
+                .members
+                .entry(node_id)
+                .and_modify(|m| m.address = address.into());
+            self.view.send_replace(view);
+        }
+    }
+
     async fn start_raft(self: &Arc<Self>) -> Result<Raft, String> {
         let identity = self.stores.log.get_identity();
         let config = build_openraft_config(&self.config.raft).map_err(|error| error.to_string())?;
@@ -171,15 +189,24 @@ impl Shared {
 
     /// Completes `view` with `membership`, and publishes it if it differs from the current view.
     fn publish_view(&self, mut view: ClusterView, membership: &Membership) {
+        let mut recorded_members = self.recorded_members.lock();
         let current = self.get_view();
         let summarize = |view: &ClusterView| (view.node_id, view.role, view.term, view.leader_id);
         if summarize(&view) == summarize(&current)
-            && membership.nodes().eq(&current.members)
+            && membership.nodes().eq(&*recorded_members)
             && *membership.get_joint_config() == current.voter_sets
         {
             return;
         }
         view.members = membership.nodes().map(|(id, member)| (*id, member.clone())).collect();
+        let previous_members = std::mem::replace(&mut *recorded_members, view.members.clone());
+        for (id, member) in &mut view.members {
+            if *id == view.node_id {
+                member.address = self.config.get_own_address().to_owned();
+            } else if previous_members.get(id).is_some_and(|old| old.address == member.address) {
+                member.address = current.members[id].address.clone();
+            }
+        }
         view.voter_sets = membership.get_joint_config().clone();
         if view.leader_id.is_some() != current.leader_id.is_some() {
             *self.leaderless_since.lock() =

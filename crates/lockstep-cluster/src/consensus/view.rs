@@ -55,7 +55,8 @@ pub struct ClusterView {
     /// or when this node leads and no majority has answered for that long.
     pub leader_id: Option<NodeId>,
     /// Voters and learners of the newest membership entry in the log. Two ids share a name while
-    /// one replaces the other (I11). Lacks `node_id` until this node has joined.
+    /// one replaces the other (I11). Lacks `node_id` until this node has joined. A member that has
+    /// moved appears with its new address as soon as this node learns it.
     pub members: BTreeMap<NodeId, Member>,
     /// One set, or two during a joint configuration.
     pub voter_sets: Vec<BTreeSet<NodeId>>,

@@ -50,7 +50,7 @@ impl Node {
         loop {
             let view = self.consensus.get_view();
             self.consensus.record_admission().await;
-            if view.members.get(&view.node_id) == Some(&member) && view.leader_id.is_some() {
+            if self.consensus.is_recorded(view.node_id, &member) && view.leader_id.is_some() {
                 let is_waiting = member.is_voting && !view.is_voter(view.node_id);
                 let blocker = is_waiting.then(|| find_growth_blocker(&view, view.node_id));
                 self.consensus.set_membership_blocker(blocker.flatten());
@@ -84,7 +84,7 @@ impl Node {
         let Member { name, address, .. } = &member;
         let mut previous_ids = view.find_member_ids(name);
         let is_member = previous_ids.remove(&node_id);
-        if view.members.get(&node_id) == Some(&member) {
+        if self.consensus.is_recorded(node_id, &member) {
             return Ok(Admission::Admitted);
         } else if !is_member && was_admitted && !previous_ids.is_empty() {
             return Ok(Admission::Replaced);

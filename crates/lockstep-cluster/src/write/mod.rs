@@ -6,13 +6,14 @@ mod registration;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, StreamExt};
 use lockstep_tasks::{
     IdempotencyKey, MAX_TASK_RECORD_BYTES, RegisterTask, TaskOperation, TaskSummary,
 };
 use lockstep_types::{ApiError, Digest, ErrorCode, PayloadId, PayloadRef};
 pub(crate) use registration::PayloadIds;
 use registration::SubmitTask;
+use tokio::time::Instant;
 
 use crate::Node;
 
@@ -45,8 +46,12 @@ impl Node {
             self.replica.admit_write(0)?;
         }
         // The staged copies exist as long as `upload`, so a retry transfers nothing again.
+        let mut body_ended_at = Instant::now();
         let upload = match body {
-            Some(body) => Some(self.payloads.stage_upload(body).await?),
+            Some(body) => {
+                let body = body.inspect(|_| body_ended_at = Instant::now());
+                Some(self.payloads.stage_upload(body).await?)
+            }
             None => None,
         };
         let descriptor = upload.as_ref().map(|upload| upload.descriptor.clone());
@@ -61,7 +66,14 @@ impl Node {
             timestamp: 0,
         };
         check_record_size(&record)?;
-        self.call_leader(SubmitTask { record, upload: descriptor }, self.config.write_timeout).await
+        let mut retry_timeout = self.config.write_timeout;
+        if self.consensus.get_view().leader_id.is_none() {
+            // Staging has waited for copies on unreachable peers, and the refusal is due regardless.
+            let outage =
+                self.consensus.get_leaderless_duration() + self.config.raft.election_timeout;
+            retry_timeout = retry_timeout.saturating_sub(body_ended_at.elapsed().min(outage));
+        }
+        self.call_leader(SubmitTask { record, upload: descriptor }, retry_timeout).await
     }
 
     fn build_idempotency_key(

@@ -174,6 +174,17 @@ impl Cluster {
         Ok(node)
     }
 
+    /// Gives the stopped `node` a new peer address, and updates the arguments of every node.
+    pub fn change_peer_address(&mut self, node: usize) -> Result<()> {
+        let previous_entry = self.format_peer(node);
+        self.nodes[node].proxy_address = self.network.allocate_address()?;
+        let entry = self.format_peer(node);
+        for argument in self.nodes.iter_mut().flat_map(|node| &mut node.arguments) {
+            *argument = argument.replace(&previous_entry, &entry);
+        }
+        Ok(())
+    }
+
     /// Kills `node` permanently and excludes it from workloads and checks. It does not change the
     /// cluster's membership: run `cluster remove` for that.
     pub fn retire_node(&mut self, node: usize) {

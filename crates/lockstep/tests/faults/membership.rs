@@ -1,7 +1,7 @@
 //! I9 and I10: growth, replacement, read replicas, leadership transfer and rolling restarts.
 
 use anyhow::Result;
-use lockstep_verify::history::Failure;
+use lockstep_verify::history::{Availability, Failure};
 use lockstep_verify::{Cluster, WorkloadOptions};
 
 use crate::create_options;
@@ -90,6 +90,23 @@ async fn non_voting_replicas_serve_reads_and_never_lead() -> Result<()> {
     run_cluster_command(&cluster, 0, "remove", &name).await?;
     cluster.retire_node(replica);
     cluster.wait_until_all_vote().await?;
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn nodes_move_to_new_addresses() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let workload = cluster.start_workload(WorkloadOptions::default()).await?;
+    for (nodes, is_wiped) in [(&[1][..], false), (&[0], true), (&[0, 1, 2], false)] {
+        cluster.kill_nodes(nodes);
+        nodes.iter().try_for_each(|node| cluster.change_peer_address(*node))?;
+        if is_wiped {
+            cluster.wipe_disk(nodes[0])?;
+        }
+        cluster.recover_all()?;
+        cluster.wait_until_all_vote().await?;
+        workload.expect_availability(Availability::Majority, &cluster.list_clients()).await?;
+    }
     cluster.verify_workload(workload).await.map(drop)
 }
 

@@ -4,6 +4,7 @@ mod durable_file;
 mod log;
 mod log_store;
 mod record_file;
+mod state_lock;
 mod state_store;
 #[cfg(test)]
 mod tests;

@@ -10,17 +10,17 @@ use std::time::Duration;
 
 use futures::{Stream, TryStreamExt};
 use lockstep_runtime::{ClusterId, Priority, Runtime};
-use lockstep_tasks::{LogPosition, RecordChange, Reply, TaskState};
+use lockstep_tasks::{Command, LogPosition, RecordChange, Reply, TaskOperation, TaskState};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, watch};
 
 use super::durable_file::DurableFile;
 use super::encode_value;
 use super::record_file::{Records, StoreError};
+use super::state_lock::{StateLock, leave_executor};
 use crate::consensus::types::{
     Entry, LogId, RaftTypes, SnapshotMeta, StoredMembership, to_position,
 };
@@ -101,7 +101,7 @@ pub struct ExportedState {
 pub struct StateStore {
     pub(super) file: DurableFile,
     runtime: Runtime,
-    state: Arc<RwLock<AppliedState>>,
+    state: Arc<StateLock<AppliedState>>,
     /// Updated under the write lock of `state`.
     applied: watch::Sender<LogPosition>,
     /// A copy for the authentication of searches, which must not wait for `state`.
@@ -122,7 +122,7 @@ impl StateStore {
             applied: watch::Sender::new(state.get_position()),
             api_key_revision: state.tasks.api_key_revision().into(),
             synced: watch::Sender::new(state.header.meta.clone()),
-            state: Arc::new(RwLock::new(state)),
+            state: Arc::new(StateLock::new(state)),
             sync_requested: Notify::new(),
             last_export: Mutex::default(),
             state_machine_lock: Arc::default(),
@@ -202,10 +202,13 @@ impl StateStore {
             if self.read_state(|state| state.header.meta.last_log_id) == self.get_synced_log_id() {
                 continue;
             }
-            let (mut changes, header) = {
-                let mut state = self.state.write();
+            let state = self.state.clone();
+            let take_changes = move || {
+                let mut state = state.write();
                 (state.tasks.take_changes(), state.header.clone())
             };
+            let (mut changes, header) =
+                self.runtime.run_blocking(Priority::Foreground, take_changes).await;
             changes.push(header.to_record());
             self.file.commit_changes(changes, || self.dump_records()).await;
             self.synced.send_replace(header.meta);
@@ -272,12 +275,15 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<RaftTypes>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let reply = {
+            // Cancelation and deletion may visit a million tasks.
+            let is_long = matches!(&entry.payload, EntryPayload::Normal(Command::RegisterTask(task)) if !matches!(task.operation, TaskOperation::Index(_)));
+            let apply_entry = || {
                 let mut state = self.store.state.write();
                 let reply = state.apply_entry(entry);
                 self.store.publish_state(&state);
                 reply
             };
+            let reply = if is_long { leave_executor(apply_entry) } else { apply_entry() };
             if let Some(responder) = responder {
                 responder.send(reply);
             }

@@ -1,0 +1,69 @@
+# Empty, old and corrupt disks
+
+## Problem
+
+Raft assumes that a node remembers its votes and its log. A node that forgets either and keeps its id
+can vote twice in a term, or help to elect a leader that lacks an acknowledged task. Recovery must
+need no operator and no change of flags.
+
+## Empty or corrupt disk (I11)
+
+| Option | Verdict |
+| --- | --- |
+| openraft's `allow_log_reversion` | Restores replication, and adds no safety |
+| Keep the id and abstain until caught up | Stalls when every node restarts, and forgets promises |
+| **A new id that joins as a learner** | Ordinary Raft: the old id is a dead member |
+
+The id is a record in the log's file. Losing the log and losing the id are then one event, and no
+crash can separate them.
+
+The new id replaces the old one as soon as its log is current, without waiting for the index. A dead
+id contributes nothing, and a full-scale index takes minutes to copy. I9 still requires a majority of
+the new voters to hold the data, so wiping node after node cannot outrun the transfers. A node that
+enlarges the cluster does wait for its index.
+
+Corrupt files are renamed, not deleted, and a node that finds any remains of a cluster never confirms
+that it is empty. Otherwise one flipped bit would turn a one-node cluster into a new, empty one.
+
+## Formation (I10)
+
+With `Raft::initialize`, only the founder has log entry 0. If it is wiped after the others have
+adopted its cluster id, no node has a log and none may found another cluster. So the founder writes
+entry 0 itself, and each peer copies it when it adopts the id.
+
+A delayed reply from the founder's previous life could draw a peer into the old cluster after that
+peer has confirmed to the wiped founder that it is empty. A peer therefore discards the replies to any
+request that it sent before such a confirmation.
+
+## Old disk (I12)
+
+An old image passes every checksum, so each start asks the peers for their term and their last entry.
+
+- **The term is raised on disk before Raft starts**, as a vote for an id that no node has. The first
+  plan was to filter vote requests. That misses appends: the node could acknowledge entries of a
+  deposed leader that it had already voted out.
+- **The log floor only falls.** Peers under load are always a little ahead, so a floor that followed
+  them upward would never be reached. Learners do not count, because they cannot be elected with
+  their uncommitted entries.
+- **The voters are taken from the longest log among the replies**, because the node's own membership
+  is as old as its disk.
+- **The follower detects its own rollback.** Each append carries the last entry that the follower has
+  acknowledged in this term. A follower that lacks it takes a new id. Inferring a rollback on the
+  leader from conflict replies would have to tell it apart from reordered replies.
+
+If too few peers answer within 3 s, the node trusts its disk. Otherwise one restart with two of five
+nodes down would stop the cluster. The cost was measured as a write gap of 4.2 s when all five nodes
+were killed and only three restarted.
+
+## Full disk
+
+Freeing space takes log entries and a sync of the task store. Each node keeps a 16 MiB file that it
+deletes at the first `ENOSPC`, and payloads and indexes stop before the disk is full. If a store
+still cannot be written, the node keeps its id, retries, and neither leads nor campaigns.
+
+## Addresses
+
+Members dial the address in the log. Rereading the code showed that a cluster whose nodes all moved,
+or a single node on a new port, could then never change that log. Dialing by `--peers` instead would
+break the replacement of one host. Now a node without a leader learns addresses from its peers' own
+descriptions, by id. With a leader it does not, so a second copy of a running node is still refused.
