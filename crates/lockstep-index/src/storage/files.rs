@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +16,11 @@ use crate::Blob;
 
 const FILE_EXTENSION: &str = "index";
 const TEMPORARY_SUFFIX: &str = ".tmp";
-const IO_BUFFER_BYTES: usize = 256 << 10;
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+/// Files are written in aligned blocks of one huge page, so that the kernel can cache and map them
+/// as huge pages. Searches then take fewer TLB misses.
+const WRITE_BLOCK_BYTES: usize = 2 << 20;
 
 /// A complete, verified and memory-mapped file. It is not deleted while this value is shared.
 pub(crate) struct StoredFile {
@@ -68,8 +72,8 @@ impl FileStore {
     }
 
     pub(super) fn create_writer(&self) -> io::Result<FileWriter<'_>> {
-        let output = BufWriter::with_capacity(IO_BUFFER_BYTES, self.create_temporary_file()?);
-        Ok(FileWriter { store: self, output, hasher: blake3::Hasher::new() })
+        let (file, block) = (self.create_temporary_file()?, Vec::with_capacity(WRITE_BLOCK_BYTES));
+        Ok(FileWriter { store: self, file, block, hasher: blake3::Hasher::new() })
     }
 
     /// Maps the file `id`, first moving it from `source_path` unless the store already has it.
@@ -187,21 +191,33 @@ impl FileStore {
 /// Writes a new file, which ends with `FORMAT_VERSION`.
 pub(super) struct FileWriter<'a> {
     store: &'a FileStore,
-    output: BufWriter<NamedTempFile>,
+    file: NamedTempFile,
+    block: Vec<u8>,
     hasher: blake3::Hasher,
 }
 
 impl FileWriter<'_> {
-    pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.hasher.update(bytes);
-        self.output.write_all(bytes)
+    pub fn append_bytes(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while let Some(head) = bytes.split_off(..WRITE_BLOCK_BYTES - self.block.len()) {
+            self.block.extend_from_slice(head);
+            self.write_block()?;
+        }
+        self.block.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn write_block(&mut self) -> io::Result<()> {
+        self.hasher.update(&self.block);
+        self.file.write_all(&self.block)?;
+        self.block.clear();
+        Ok(())
     }
 
     /// Completes the file without fsync.
     pub fn finish(mut self) -> io::Result<Arc<StoredFile>> {
         self.append_bytes(&FORMAT_VERSION.to_le_bytes())?;
-        let file = self.output.into_inner()?;
-        self.store.register_file(finish_file_id(&self.hasher), file.path())
+        self.write_block()?;
+        self.store.register_file(finish_file_id(&self.hasher), self.file.path())
     }
 }
 
@@ -212,7 +228,7 @@ pub(super) fn finish_file_id(hasher: &blake3::Hasher) -> IndexFile {
 pub(super) fn hash_file(path: &Path, mut on_read: impl FnMut(usize)) -> io::Result<blake3::Hasher> {
     let mut file = File::open(path)?;
     let mut hasher = blake3::Hasher::new();
-    let mut buffer = vec![0; IO_BUFFER_BYTES];
+    let mut buffer = vec![0; READ_BUFFER_BYTES];
     loop {
         let length = file.read(&mut buffer)?;
         if length == 0 {
@@ -239,6 +255,9 @@ pub(super) fn remove_file_if_present(path: &Path) -> io::Result<()> {
 /// from waiting for the address space lock.
 fn populate_page_tables(map: &memmap2::Mmap) {
     const FAULT_AROUND_BYTES: usize = 64 << 10;
+    // The advice is optional: a kernel without transparent huge pages rejects it.
+    #[cfg(target_os = "linux")]
+    let _ = map.advise(memmap2::Advice::HugePage);
     for byte in map.iter().step_by(FAULT_AROUND_BYTES) {
         std::hint::black_box(*byte);
     }
@@ -250,12 +269,12 @@ fn populate_page_tables(map: &memmap2::Mmap) {
 pub(super) fn write_back_range(file: &File, range: std::ops::Range<u64>) -> io::Result<()> {
     use std::os::fd::AsRawFd;
 
-    const STEP_BYTES: usize = 1 << 20;
     let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    for offset in range.step_by(STEP_BYTES) {
+    for offset in range.step_by(WRITE_BLOCK_BYTES) {
         // SAFETY: the descriptor is open, and the call accesses no memory of this process.
-        if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, STEP_BYTES as _, flags) }
-            != 0
+        if unsafe {
+            libc::sync_file_range(file.as_raw_fd(), offset as _, WRITE_BLOCK_BYTES as _, flags)
+        } != 0
         {
             let error = io::Error::last_os_error();
             return if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) };
