@@ -40,6 +40,14 @@ async fn grow_cluster(initial_node_count: usize, final_node_count: usize) -> Res
     for _ in initial_node_count..final_node_count {
         cluster.join_node(0, &[])?;
     }
+    cluster.wait_until_fresh(&cluster.list_nodes()).await?;
+    if initial_node_count == 1 {
+        // I10: the new node serves as a learner until the only founder restarts with `--join`.
+        workload.expect_availability(Availability::Majority, &cluster.list_clients()).await?;
+        assert_eq!(cluster.get_client(1).get_json("/cluster").await?["role"], "learner");
+        cluster.add_arguments(0, &["--join", &cluster.get_peer_address(1).to_string()]);
+        cluster.restart_node(0)?;
+    }
     cluster.wait_until_all_vote().await?;
     workload.expect_availability(Availability::Majority, &cluster.list_clients()).await?;
     cluster.verify_workload(workload).await?;
