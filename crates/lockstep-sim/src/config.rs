@@ -31,10 +31,13 @@ pub fn create_peers(host_indexes: impl IntoIterator<Item = usize>) -> BTreeMap<S
 /// Returns the tunables that all hosts share, without a name and peers.
 pub fn generate_config(random: &SeededRandom) -> ClusterConfig {
     let choose_millis = |choices: &[u64]| Duration::from_millis(random.choose_item(choices));
+    let leader_lease = choose_millis(&[120, 250, 250]);
     ClusterConfig {
         membership_timeout: Duration::from_secs(5),
         max_task_history: random.choose_item(&[20, 50]),
         raft: RaftConfig {
+            leader_lease,
+            election_timeout: leader_lease + choose_millis(&[50, 400, 400]),
             state_sync_interval: choose_millis(&[300, 3000]),
             snapshot_chunk_bytes: random.choose_item(&[2 << 10, 1 << 20]),
             store_cache_bytes: 256 << 10,

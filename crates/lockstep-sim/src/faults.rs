@@ -251,6 +251,9 @@ impl FaultInjector {
                 host.config.raft.vote_floor_timeout = Duration::from_secs(3600);
             }
             Fault::CorruptFile => {
+                // A founder with a corrupt log cannot confirm that it is empty, and waits for an
+                // operator (I10).
+                checker.lock().list_voter_hosts().first()?;
                 let directories =
                     [RAFT_DIRECTORY, TASK_DIRECTORY, PAYLOAD_DIRECTORY, INDEX_DIRECTORY];
                 let directory = random.choose_item(&directories);

@@ -78,7 +78,7 @@ impl Host {
             disk: SimulatedDisk::default(),
             process: None,
             resume_at,
-            next_outage: Outage::default(),
+            next_outage: Outage { loses_power: true, ..Outage::default() },
             is_leaving: false,
             damaged_at_index: None,
             was_damaged: false,

@@ -39,7 +39,10 @@ impl Simulation {
         let hosts = (0..founder_count).map(|index| {
             let (name, peers) = (format_host_name(index), create_peers(0..founder_count));
             let config = ClusterConfig { name, peers, ..base_config.clone() };
-            Host::new(index, config, random.sample_millis(0..300))
+            let host = Host::new(index, config, random.sample_millis(0..300));
+            // Some founders crash while they create their files.
+            host.disk.schedule_crash(random.sample_bool(0.05).then(|| random.sample_range(0..100)));
+            host
         });
         Self {
             now: Duration::ZERO,

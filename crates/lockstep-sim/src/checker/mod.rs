@@ -70,6 +70,7 @@ impl Checker {
         let mut observation =
             observation.filter(|old| old.started_at == process.started_at).unwrap_or_default();
         observation.started_at = process.started_at;
+        observation.read.serving_since.get_or_insert(self.now);
         let _context = process.executor.runtime.enter();
         let view = node.consensus().get_view();
         if !Arc::ptr_eq(&view, &observation.view) {
@@ -91,7 +92,7 @@ impl Checker {
         self.check_deletions(host, node);
         if process.is_serving() {
             observation.read.running_step_count += u64::from(host.resume_at <= self.now);
-            self.check_search(node, process, &mut observation.read);
+            self.check_search(node, &process.engine, &mut observation.read);
         }
         if process.engine.take_installation_flag() {
             self.count_event("index snapshots installed");

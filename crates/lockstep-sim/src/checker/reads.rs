@@ -8,12 +8,13 @@ use std::time::Duration;
 use lockstep_cluster::Node;
 
 use super::Checker;
-use crate::engine::Version;
-use crate::host::{Process, STEP_DURATION};
+use crate::engine::{ModelEngine, Version};
+use crate::host::STEP_DURATION;
 
 #[derive(Default)]
 pub struct ReadObservation {
     version: Arc<Version>,
+    pub serving_since: Option<Duration>,
     pub running_step_count: u64,
     /// The step at which the node had applied a digest that contradicts its version.
     contradiction_step: Option<u64>,
@@ -23,10 +24,10 @@ impl Checker {
     pub(super) fn check_search(
         &mut self,
         node: &Node,
-        process: &Process,
+        engine: &ModelEngine,
         observation: &mut ReadObservation,
     ) {
-        let Some(version) = process.engine.get_version() else { return };
+        let Some(version) = engine.get_version() else { return };
         let Some(freshness) = node.replica().get_freshness(version.position.as_ref()) else {
             observation.contradiction_step = None;
             return;
@@ -36,9 +37,9 @@ impl Checker {
             freshness.stale || task_count >= finished_count,
             "I13: a fresh search lacks finished task {task_count}"
         );
-        // Only the wall clock can measure the age of a task from before the process started.
+        // Only the wall clock can measure the age of a task from before the node started.
         if let Some(time) = self.writes.find_acknowledgement_time(task_count as u64)
-            && (time > process.started_at || !self.has_wall_clock_errors)
+            && (Some(time) > observation.serving_since || !self.has_wall_clock_errors)
         {
             let (age, bound) = (self.now - time, Duration::from_millis(freshness.staleness_ms));
             assert!(
