@@ -127,7 +127,7 @@ async fn document_limits() -> Result<()> {
         &client,
         "/indexes/wide/documents",
         MAX_FIELD_COUNT,
-        "document_fields_limit_reached",
+        "malformed_payload",
         build_wide,
     )
     .await?;
