@@ -15,10 +15,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use lockstep_types::ErrorCode;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::HttpConfig;
 use crate::response::{ApiResult, api_error};
@@ -29,6 +30,19 @@ const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 /// a short stall is served.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_SMALL_RESPONSE_BYTES: usize = 1 << 20;
+const MAX_BUFFERED_RESPONSE_BYTES: usize = 1 << 30;
+
+struct LargeResponse {
+    body: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for LargeResponse {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
 
 struct WaitQueue {
     length: usize,
@@ -54,6 +68,8 @@ pub(crate) struct SearchAdmission {
     activity: Arc<SearchActivity>,
     queue: Mutex<WaitQueue>,
     max_waiting_searches: usize,
+    /// One permit for each byte of large responses.
+    response_bytes: Arc<Semaphore>,
     watchdog: Thread,
 }
 
@@ -84,6 +100,7 @@ impl SearchAdmission {
             activity,
             queue: Mutex::new(WaitQueue { length: 0, last_empty_time: Instant::now() }),
             max_waiting_searches: config.max_waiting_searches,
+            response_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_RESPONSE_BYTES)),
             watchdog: watchdog.thread().clone(),
         })
     }
@@ -111,6 +128,30 @@ impl SearchAdmission {
             Err(_) => Err(api_error!(
                 ErrorCode::TooManySearchRequests,
                 "This node is overloaded: the search did not start within {MAX_WAIT_DURATION:?}."
+            )),
+        }
+    }
+
+    /// Refuses a search that the queue would refuse, before it is parsed.
+    pub(crate) fn check_capacity(&self) -> ApiResult<()> {
+        if self.activity.permits.available_permits() == 0 {
+            self.enter_queue(Instant::now())?;
+        }
+        Ok(())
+    }
+
+    /// Counts a large response toward the limit of buffered responses until it has been sent.
+    pub(crate) fn admit_response(&self, body: Vec<u8>) -> ApiResult<Bytes> {
+        if body.len() <= MAX_SMALL_RESPONSE_BYTES {
+            return Ok(body.into());
+        }
+        let size_bytes = body.len().try_into().unwrap_or(u32::MAX);
+        match self.response_bytes.clone().try_acquire_many_owned(size_bytes) {
+            Ok(permit) => Ok(Bytes::from_owner(LargeResponse { body, _permit: permit })),
+            Err(_) => Err(api_error!(
+                ErrorCode::TooManySearchRequests,
+                "This node is overloaded: large responses that clients have not yet received \
+                 would exceed {MAX_BUFFERED_RESPONSE_BYTES} bytes."
             )),
         }
     }
@@ -151,5 +192,16 @@ mod tests {
         guards.truncate(1);
         assert_eq!(admission.count_waiting_searches(), 1);
         assert!(admission.enter_queue(start_time + MAX_BURST_DURATION).is_ok());
+    }
+
+    #[tokio::test]
+    async fn limits_the_total_size_of_large_responses() {
+        let admission = SearchAdmission::start(&HttpConfig::default(), Handle::current()).unwrap();
+        let admit = |size_bytes| admission.admit_response(vec![0; size_bytes]);
+        let unsent_response = admit(MAX_BUFFERED_RESPONSE_BYTES).unwrap();
+        assert!(admit(MAX_SMALL_RESPONSE_BYTES).is_ok());
+        assert!(admit(MAX_SMALL_RESPONSE_BYTES + 1).is_err());
+        drop(unsent_response);
+        assert!(admit(MAX_SMALL_RESPONSE_BYTES + 1).is_ok());
     }
 }

@@ -24,7 +24,7 @@ use crate::response::{ApiResult, api_error};
 
 pub(crate) const JSON_CONTENT_TYPE: &str = "application/json";
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-const DECOMPRESSED_CHUNK_BYTES: usize = 256 << 10;
+const DECOMPRESSED_CHUNK_BYTES: usize = 128 << 10;
 
 /// Returns the entry of `accepted_types` that the `Content-Type` header names.
 pub(crate) fn match_content_type(

@@ -4,11 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 /// Limit of the request line and headers.
-pub const MAX_HEADER_BYTES: usize = 256 << 10;
+pub const MAX_HEADER_BYTES: usize = 128 << 10;
 /// Limit of a JSON body that is not stored as a payload, such as a search.
 pub const MAX_REQUEST_BODY_BYTES: u64 = 1 << 20;
 /// Limit of a settings body.
-pub const MAX_SETTINGS_BODY_BYTES: u64 = 4 << 20;
+pub const MAX_SETTINGS_BODY_BYTES: u64 = lockstep_index::limits::MAX_SETTINGS_BYTES as u64;
 /// Limit of a list of document ids to delete.
 pub const MAX_ID_LIST_BODY_BYTES: u64 = 32 << 20;
 /// A body larger than this counts toward [`HttpConfig::max_concurrent_uploads`].

@@ -110,6 +110,7 @@ fn is_local_read(headers: &HeaderMap) -> ApiResult<bool> {
 }
 
 async fn parse_read(
+    api: &Api,
     request: &mut Request,
     parse: ReadParser,
 ) -> ApiResult<(Bytes, Option<MinTask>, ReadExecutor)> {
@@ -118,6 +119,7 @@ async fn parse_read(
         [] => Bytes::new(),
         _ => request.body.read_json_text(MAX_REQUEST_BODY_BYTES).await?,
     };
+    api.search_admission.check_capacity()?;
     let plan = parse(request, &body)?;
     Ok((body, resolve_min_task(request, &plan)?, plan.execute))
 }
@@ -133,7 +135,7 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
         }
         access => Ok(access?),
     };
-    let (body, mut min_task, execute) = match parse_read(request, parse).await {
+    let (body, mut min_task, execute) = match parse_read(api, request, parse).await {
         Ok(parsed) => parsed,
         Err(error) => return access.and(Err(error)),
     };
@@ -188,8 +190,9 @@ async fn read_locally(
     });
     drop(permit);
 
-    let mut response =
-        result.map_or_else(build_error_response, |json| build_response(JSON_CONTENT_TYPE, json));
+    let mut response = result
+        .and_then(|json| api.search_admission.admit_response(json))
+        .map_or_else(build_error_response, |json| build_response(JSON_CONTENT_TYPE, json));
     // Meilisearch answers 404 only for a missing index that the path names.
     if response.status() == StatusCode::NOT_FOUND && request.index_uid.is_empty() {
         *response.status_mut() = StatusCode::BAD_REQUEST;

@@ -5,7 +5,6 @@ use hyper::StatusCode;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
 use lockstep_types::{ApiError, ErrorCode};
 use serde::Serialize;
-use serde_json::{Value, json};
 
 pub(crate) type Response = hyper::Response<Bytes>;
 pub(crate) type ApiResult<T = Response> = Result<T, ApiError>;
@@ -63,14 +62,18 @@ pub(crate) fn build_error_response(error: ApiError) -> Response {
     response
 }
 
-pub(crate) fn render_error(error: &ApiError) -> Value {
+#[derive(Serialize)]
+pub(crate) struct ErrorObject<'a> {
+    message: &'a str,
+    code: &'static str,
+    r#type: &'static str,
+    link: String,
+}
+
+pub(crate) fn render_error(error: &ApiError) -> ErrorObject<'_> {
     let code = error.code.as_str();
-    json!({
-        "message": error.message,
-        "code": code,
-        "type": classify_error(error.code).1,
-        "link": format!("https://docs.meilisearch.com/errors#{code}"),
-    })
+    let link = ["https://docs.meilisearch.com/errors#", code].concat();
+    ErrorObject { message: &error.message, code, r#type: classify_error(error.code).1, link }
 }
 
 /// Returns the HTTP status and the `type` field of an error.

@@ -129,11 +129,7 @@ impl DocumentUpload<'_> {
         let chunk = self.body.read_chunk(self.max_bytes).await?;
         match &chunk {
             Some(chunk) => {
-                if chunk.len() as u64 > MAX_SMALL_BODY_BYTES {
-                    tokio::task::block_in_place(|| validator.push_chunk(chunk))?;
-                } else {
-                    validator.push_chunk(chunk)?;
-                }
+                validator.push_chunk(chunk)?;
                 self.validator = Some(validator);
             }
             None => drop(self.document_count.set(validator.finish()?)),
@@ -188,7 +184,10 @@ pub(crate) async fn submit_documents(
     let send_remaining_chunks = async move {
         while let Some(chunk) = upload.read_valid_chunk().await?
             && sender.send(chunk).await.is_ok()
-        {}
+        {
+            // Other connections of this worker wait for at most one chunk's validation.
+            tokio::task::yield_now().await;
+        }
         Ok(())
     };
     tokio::select! {

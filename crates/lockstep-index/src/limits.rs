@@ -22,4 +22,4 @@ pub const MAX_PAYLOAD_DOCUMENT_COUNT: u64 = 20_000_000;
 pub const MAX_PAYLOAD_BYTES: u64 = u32::MAX as u64;
 
 /// Largest settings patch, in bytes.
-pub const MAX_SETTINGS_BYTES: usize = 16 << 20;
+pub const MAX_SETTINGS_BYTES: usize = 4 << 20;

@@ -132,7 +132,7 @@ pub(super) async fn get_task_documents(
             "Task `{uid}` has more than {MAX_RESPONSE_BYTES} bytes of documents."
         )
     })?;
-    Ok(build_response(NDJSON_CONTENT_TYPE, lines))
+    Ok(build_response(NDJSON_CONTENT_TYPE, api.search_admission.admit_response(lines.into())?))
 }
 
 async fn submit_filter_task(

@@ -11,6 +11,8 @@ use super::parameter::{Parameter, visit_body, visit_query_pairs};
 use super::{DEFAULT_LIMIT, Freshness};
 use crate::ranking::{MatchingStrategy, SortCriterion};
 
+/// Longest `q`.
+const MAX_QUERY_BYTES: usize = 16 << 10;
 /// Longest highlight tag or crop marker. The response repeats it for every match.
 const MAX_TAG_BYTES: usize = 1024;
 
@@ -86,6 +88,10 @@ impl SearchRequest {
             |parameter: Parameter<'_>, code| parameter.read_optional(code, Parameter::read_strings);
         let options = &mut self.hit_options;
         match parameter.name {
+            "q" if parameter.value.as_str().is_some_and(|query| query.len() > MAX_QUERY_BYTES) => {
+                let cause = format!("expected at most {MAX_QUERY_BYTES} bytes");
+                return Err(parameter.create_value_error(InvalidSearchQ, &cause));
+            }
             "q" => {
                 self.query = parameter
                     .read_optional(InvalidSearchQ, Parameter::read_string)?

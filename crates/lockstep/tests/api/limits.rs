@@ -137,6 +137,8 @@ async fn document_limits() -> Result<()> {
 #[tokio::test]
 async fn search_limits() -> Result<()> {
     let (cluster, client) = start_capped_node(&[]).await?;
+    let build_query = |length| json!({"q": "a".repeat(length)}).to_string();
+    check_limit(&client, SEARCH_PATH, 16 << 10, "invalid_search_q", build_query).await?;
     let build_deep =
         |depth| json!({"filter": "(".repeat(depth) + "price = 8" + &")".repeat(depth)}).to_string();
     check_limit(&client, SEARCH_PATH, MAX_FILTER_DEPTH, "invalid_search_filter", build_deep)
