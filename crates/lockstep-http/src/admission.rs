@@ -86,10 +86,7 @@ impl SearchAdmission {
                 while let Some(activity) = weak_activity.upgrade() {
                     if activity.permits.available_permits() < permit_count {
                         // The woken worker steals queued tasks, then parks on the I/O driver.
-                        if !matches!(crate::SEARCH_PATH_VARIANT.as_str(), "no-watchdog" | "handoff")
-                        {
-                            http_runtime.spawn(async {});
-                        }
+                        http_runtime.spawn(async {});
                     } else if !activity.has_started_search.swap(false, Ordering::SeqCst) {
                         thread::park_timeout(Duration::from_secs(1));
                     }

@@ -95,7 +95,3 @@ impl Api {
         async { task.await.expect("a node operation panicked") }
     }
 }
-
-/// Selects an alternative search path for comparison: `no-watchdog`, `no-coalescing` or `handoff`.
-static SEARCH_PATH_VARIANT: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("SEARCH_PATH_VARIANT").unwrap_or_default());

@@ -183,9 +183,6 @@ async fn read_locally(
         Some(MinTask { uid, .. }) if last_task_uid < Some(uid) => {
             Err(api_error!(ErrorCode::MinTaskNotApplied, "This node has not applied task {uid}."))
         }
-        _ if *crate::SEARCH_PATH_VARIANT == "handoff" => tokio::task::block_in_place(|| {
-            execute(&ReadContext { api, request, access, version: &version, freshness })
-        }),
         _ => execute(&ReadContext { api, request, access, version: &version, freshness }),
     });
     drop(permit);

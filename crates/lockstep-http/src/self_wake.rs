@@ -33,9 +33,6 @@ impl Wake for WakeState {
 }
 
 pub(crate) async fn coalesce_self_wakes<F: Future>(future: F) -> F::Output {
-    if *crate::SEARCH_PATH_VARIANT == "no-coalescing" {
-        return future.await;
-    }
     let mut future = pin!(future);
     let state = Arc::new(WakeState::default());
     let waker = Waker::from(state.clone());
