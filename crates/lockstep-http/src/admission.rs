@@ -29,6 +29,8 @@ const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 /// How long after it was last empty the queue may exceed its limit, so that the burst that follows
 /// a short stall is served.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
+/// By what factor the queue may exceed its limit during a burst.
+const MAX_BURST_FACTOR: usize = 4;
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_SMALL_RESPONSE_BYTES: usize = 1 << 20;
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 1 << 30;
@@ -159,7 +161,8 @@ impl SearchAdmission {
         if queue.length == 0 {
             queue.last_empty_time = now;
         }
-        if queue.length < limit || now - queue.last_empty_time < MAX_BURST_DURATION {
+        let is_burst = now - queue.last_empty_time < MAX_BURST_DURATION;
+        if queue.length < if is_burst { limit * MAX_BURST_FACTOR } else { limit } {
             queue.length += 1;
             return Ok(WaitGuard(&self.queue));
         }
@@ -181,7 +184,8 @@ mod tests {
         let admission = SearchAdmission::start(&config, Handle::current()).unwrap();
         let start_time = Instant::now();
         let mut guards: Vec<_> =
-            (0..5).map(|_| admission.enter_queue(start_time).unwrap()).collect();
+            (0..2 * MAX_BURST_FACTOR).map(|_| admission.enter_queue(start_time).unwrap()).collect();
+        assert!(admission.enter_queue(start_time).is_err());
 
         let error = admission.enter_queue(start_time + MAX_BURST_DURATION).err().unwrap();
         assert_eq!(error.code, ErrorCode::TooManySearchRequests);

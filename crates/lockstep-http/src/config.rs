@@ -53,7 +53,7 @@ impl Default for HttpConfig {
             max_concurrent_uploads: 64,
             // More than one per core, so that the kernel preempts a slow search for fast ones.
             max_concurrent_searches: 2 * core_count,
-            max_waiting_searches: (64 * core_count).max(128),
+            max_waiting_searches: (32 * core_count).max(128),
             max_connections: 20_000,
             client_timeout: Duration::from_secs(30),
             // Longer than the idle timeouts of common load balancers and connection pools.
