@@ -1,6 +1,5 @@
 //! The OpenAPI document, generated from the route table.
 
-use hyper::StatusCode;
 use serde_json::{Map, Value, json};
 
 use crate::Api;
@@ -59,7 +58,7 @@ fn describe_parameter(location: &str, name: &str) -> Value {
 fn describe_operation(route: &Route) -> Value {
     let mut success = json!({"description": route.success_status.canonical_reason()});
     let mut header_names: &[&str] = &[];
-    if route.success_status == StatusCode::ACCEPTED {
+    if route.registers_task {
         success["content"] = describe_json_content("TaskSummary");
         header_names = &["Idempotency-Key"];
     } else if let Handler::Read(_) = route.handler {

@@ -40,6 +40,7 @@ pub(crate) struct Route {
     pub content_types: &'static [&'static str],
     /// The fields of a JSON object body.
     pub body_fields: &'static [&'static str],
+    pub registers_task: bool,
     pub success_status: StatusCode,
 }
 

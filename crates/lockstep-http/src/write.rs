@@ -77,6 +77,7 @@ fn abbreviate_details(mut details: Value, max_bytes: usize) -> String {
 
 fn start_submission<D: FnOnce() -> Value + Send + 'static>(
     api: &Api,
+    success_status: StatusCode,
     task: TaskRequest,
     payload: Option<BoxStream<'static, ApiResult<Bytes>>>,
     build_details: D,
@@ -87,7 +88,7 @@ fn start_submission<D: FnOnce() -> Value + Send + 'static>(
     let build_details_json = move || Some(abbreviate_details(build_details(), max_bytes));
     let submission = api
         .call_node(|node| async move { node.submit_task(task, payload, build_details_json).await });
-    async {
+    async move {
         let task = submission.await?;
         let summary = json!({
             "taskUid": task.uid,
@@ -96,7 +97,7 @@ fn start_submission<D: FnOnce() -> Value + Send + 'static>(
             "type": <&str>::from(task.task_type),
             "enqueuedAt": format_timestamp(task.enqueued_at),
         });
-        Ok(build_json_response(StatusCode::ACCEPTED, &summary))
+        Ok(build_json_response(success_status, &summary))
     }
 }
 
@@ -110,7 +111,7 @@ pub(crate) async fn submit_task(
 ) -> ApiResult {
     let task = build_task_request(request, operation)?;
     let payload = payload.map(|bytes| futures::stream::iter([Ok(bytes)]).boxed());
-    start_submission(api, task, payload, || details).await
+    start_submission(api, request.route.success_status, task, payload, || details).await
 }
 
 /// A document payload that is being received and validated.
@@ -180,7 +181,13 @@ pub(crate) async fn submit_documents(
     let payload = chunks.map(Ok).chain(completeness_check).boxed();
     let build_details =
         move || json!({"receivedDocuments": document_count.get(), "indexedDocuments": null});
-    let mut submission = pin!(start_submission(api, task, Some(payload), build_details));
+    let mut submission = pin!(start_submission(
+        api,
+        request.route.success_status,
+        task,
+        Some(payload),
+        build_details
+    ));
     let send_remaining_chunks = async move {
         while let Some(chunk) = upload.read_valid_chunk().await?
             && sender.send(chunk).await.is_ok()

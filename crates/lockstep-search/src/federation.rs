@@ -35,6 +35,9 @@ pub fn execute_multi_search(
         // Reopens the object.
         output.pop();
         write_member(output, "indexUid", &query.index_uid);
+        if let Some(request_uid) = &request.request_uid {
+            write_member(output, "requestUid", request_uid);
+        }
         output.push(b'}');
     }
     output.extend_from_slice(b"]}");

@@ -127,7 +127,8 @@ pub(crate) fn is_valid_action_pattern(pattern: &str) -> bool {
 
 /// Whether `pattern` grants any action to an index-scoped key.
 pub(crate) fn grants_index_action(pattern: &str) -> bool {
-    Action::iter().any(|action| !action.is_global() && action.is_granted_by(pattern))
+    pattern == "chatCompletions"
+        || Action::iter().any(|action| !action.is_global() && action.is_granted_by(pattern))
 }
 
 #[derive(Clone, Copy)]

@@ -10,7 +10,7 @@ use crate::dispatch::Request;
 use crate::response::{ApiResult, api_error, respond_ok};
 
 pub(super) const EXPERIMENTAL_FEATURES: &str = r#"{
-  "metrics": true, "logsRoute": false, "editDocumentsByFunction": false, "containsFilter": false,
+  "metrics": true, "logsRoute": false, "editDocumentsByFunction": false, "containsFilter": true,
   "dynamicSearchRules": false, "network": true, "getTaskDocumentsRoute": true,
   "taskQueueCompactionRoute": false, "compositeEmbedders": false, "chatCompletions": false,
   "multimodal": false, "foreignKeys": false

@@ -52,6 +52,7 @@ impl RouteTable {
             query_parameters: if is_read { MIN_TASK_PARAMETERS.to_vec() } else { Vec::new() },
             content_types: &[],
             body_fields: &[],
+            registers_task: false,
             success_status: StatusCode::OK,
         })
     }
@@ -75,6 +76,7 @@ impl Route {
 
     /// Describes a route that registers a task.
     fn with_task(&mut self, summary: impl Into<String>) -> &mut Self {
+        self.registers_task = true;
         self.with_summary(summary).with_status(StatusCode::ACCEPTED)
     }
 
@@ -217,9 +219,11 @@ fn add_task_routes(table: &mut RouteTable) {
         .with_summary("Get the documents of an unfinished task; also requires `documents.get`");
     table.add("POST /tasks/cancel", TasksCancel, call!(tasks::cancel_tasks))
         .with_task("Cancel the matching tasks that are in no batch yet")
+        .with_status(StatusCode::OK)
         .with_query(FILTER_PARAMETERS);
     table.add("DELETE /tasks", TasksDelete, call!(tasks::delete_tasks))
         .with_task("Delete the matching tasks, except enqueued ones")
+        .with_status(StatusCode::OK)
         .with_query(FILTER_PARAMETERS);
     table.add("GET /batches", TasksGet, call!(batches::list_batches))
         .with_summary("List the batches that contain a matching task")

@@ -92,6 +92,7 @@ pub(super) fn parse_search_query(request: &Request, _: &[u8]) -> ApiResult<ReadP
 
 pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan> {
     let mut searches = MultiSearchRequest::from_json(body)?;
+    searches.request_uid = Some(uuid::Uuid::new_v4().to_string());
     Ok(ReadPlan {
         min_task: searches.freshness,
         execute: Box::new(move |context| {

@@ -63,7 +63,7 @@ fn parse_set<T: Ord>(
     parse_element: impl Fn(&str) -> Result<T, String>,
 ) -> ApiResult<Option<BTreeSet<T>>> {
     let parse_list = |text: &str| {
-        let elements = text.split(',').filter(|element| *element != "*");
+        let elements = text.split(',').filter(|element| !matches!(*element, "" | "*"));
         let set = elements.map(parse_element).collect::<Result<_, _>>()?;
         Ok(text.split(',').all(|element| element != "*").then_some(set))
     };

@@ -15,6 +15,8 @@ pub struct MultiSearchRequest {
     /// The largest values given at the top level or in any query.
     pub freshness: Freshness,
     pub queries: Vec<IndexQuery>,
+    /// Written to each result of a request that is not federated.
+    pub request_uid: Option<String>,
     pub(crate) federation: Option<Federation>,
 }
 

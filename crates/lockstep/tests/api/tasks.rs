@@ -38,6 +38,7 @@ async fn each_operation_records_its_details() -> Result<()> {
         let batch = client.get_json(&format!("/batches/{}", task["batchUid"])).await?;
         assert_eq!((&batch["details"], &batch["duration"]), (&case[2], &task["duration"]));
     }
+    assert_eq!(client.send_json(Method::DELETE, "/tasks?uids=0", &json!({})).await?.status, 200);
     assert_error(&client.get("/tasks/0").await?, 404, "task_not_found");
     assert_eq!(
         collect_field(&client.get_json("/indexes").await?["results"], "primaryKey"),
@@ -59,6 +60,7 @@ async fn listings_filter_and_paginate() -> Result<()> {
             ("", &[2, 1, 0][..]),
             ("reverse=true&from=1", &[1, 2]),
             ("uids=0,2", &[2, 0]),
+            ("uids=", &[]),
             ("batchUids=1", &[1]),
             ("statuses=failed,canceled", &[2]),
             ("types=settingsUpdate,dumpCreation", &[0]),
@@ -79,7 +81,7 @@ async fn listings_filter_and_paginate() -> Result<()> {
     }
     for (query, code) in [
         ("statuses=done", "invalid_task_statuses"),
-        ("uids=", "invalid_task_uids"),
+        ("uids=x", "invalid_task_uids"),
         ("beforeStartedAt=today", "invalid_task_before_started_at"),
         ("status=failed", "bad_request"),
         ("", "missing_task_filters"),
