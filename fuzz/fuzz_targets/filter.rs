@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use lockstep_fuzz::{FuzzEngine, INDEX_UID};
-use lockstep_index::columns::{FieldView, SortDirection, TopRequest};
+use lockstep_index::columns::{FieldView, SortDirection, TopSelection};
 use lockstep_index::filter::Filter;
 use lockstep_types::{DocumentFormat, ErrorCode, WriteMethod};
 use serde_json::{Value, json};
@@ -50,9 +50,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
             assert_eq!(negation.bind_segment(segment).evaluate().xor(&matches), *segment.live());
         }
         let (field, direction) = (FieldView::new(segment, "b"), SortDirection::Descending);
-        if let Some(top) =
-            filter.traverse_top("b", TopRequest { count: 1, direction, keep_ties: false })
-        {
+        if let Some(top) = filter.traverse_top("b", &mut TopSelection::new(1, direction, false)) {
             let get_key = |ordinal| (field.get_sort_key(ordinal, direction), ordinal);
             assert!(top.is_subset(&matches));
             assert_eq!(top.iter().map(get_key).min(), matches.iter().map(get_key).min());

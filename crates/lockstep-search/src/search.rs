@@ -3,10 +3,9 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use croaring::Bitmap;
 use itertools::Itertools;
-use lockstep_index::columns::TopRequest;
-use lockstep_index::filter::{Filter, describe_filterable_attributes};
+use lockstep_index::columns::TopSelection;
+use lockstep_index::filter::{Filter, SplitFilter, describe_filterable_attributes};
 use lockstep_index::{IndexView, RankingRule, Settings, Version};
 use lockstep_types::{ApiError, ErrorCode};
 
@@ -95,7 +94,18 @@ pub(crate) fn rank_request<'a>(
                 filter_listing(index, filter, &request.sort, scope.hit_range.end);
             (Some(filters), Some(total_hits))
         }
-        filter => (filter.as_ref().map(|filter| filter.evaluate(index)), None),
+        Some(filter) => {
+            let segments = index.segments().iter();
+            (
+                Some(
+                    segments
+                        .map(|segment| filter.bind_segment(segment).evaluate_selective())
+                        .collect(),
+                ),
+                None,
+            )
+        }
+        None => (None, None),
     };
     let ranking_request = RankingRequest {
         query: &request.query,
@@ -123,7 +133,7 @@ fn filter_listing(
     filter: &Filter,
     sort: &[SortCriterion],
     hit_count: usize,
-) -> (Vec<Bitmap>, usize) {
+) -> (Vec<SplitFilter<'static>>, usize) {
     let settings = index.settings();
     let max_total_hits = settings.pagination.max_total_hits;
     let rules = &settings.ranking_rules;
@@ -131,20 +141,18 @@ fn filter_listing(
     let is_sort_first =
         rules[..first_custom_rule.unwrap_or(rules.len())].contains(&RankingRule::Sort);
 
+    let mut selection = sort.first().filter(|_| is_sort_first).map(|criterion| {
+        let keep_ties = sort.len() > 1 || first_custom_rule.is_some();
+        (&criterion.field, TopSelection::new(hit_count, criterion.get_direction(), keep_ties))
+    });
     let mut total_hits = 0;
     let filters = (index.segments().iter())
         .map(|segment| {
             let filter = filter.bind_segment(segment);
             let uncounted = max_total_hits.saturating_sub(total_hits);
-            let top = sort.first().filter(|_| is_sort_first).and_then(|criterion| {
-                let keep_ties = sort.len() > 1 || first_custom_rule.is_some();
-                let request = TopRequest {
-                    count: hit_count,
-                    direction: criterion.get_direction(),
-                    keep_ties,
-                };
-                filter.traverse_top(&criterion.field, request)
-            });
+            let top = selection
+                .as_mut()
+                .and_then(|(path, selection)| filter.traverse_top(path, selection));
             let counted = match top {
                 Some(_) => filter.evaluate_prefix(uncounted),
                 None if sort.is_empty() && first_custom_rule.is_none() => {
@@ -153,7 +161,7 @@ fn filter_listing(
                 None => filter.evaluate(),
             };
             total_hits += counted.cardinality() as usize;
-            top.unwrap_or(counted)
+            top.unwrap_or(counted).into()
         })
         .collect();
     (filters, total_hits.min(max_total_hits))

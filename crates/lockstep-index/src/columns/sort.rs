@@ -1,6 +1,7 @@
 //! Sort keys, and selection of the first documents in the order of a field.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use croaring::Bitmap;
@@ -13,7 +14,7 @@ use super::{Column, FieldView, Number, ValueKey, compact_ordinals};
 
 /// The number of postings that the first step of a traversal visits. Each step doubles it.
 const FIRST_STEP_SIZE: usize = 64;
-const MAX_STEP_SIZE: usize = 1024;
+const MAX_STEP_SIZE: usize = 512;
 /// Testing a posting against a bitmap costs as much as ranking this many candidates.
 const MEMBERSHIP_COST: usize = 4;
 
@@ -62,14 +63,34 @@ impl<'a> SortKey<'a> {
     }
 }
 
-/// Which documents a top selection must return.
-#[derive(Clone, Copy, Debug)]
-pub struct TopRequest {
-    pub count: usize,
-    pub direction: SortDirection,
-    /// Whether every document that ties with the last one is needed. Otherwise ties are broken by
-    /// ordinal.
-    pub keep_ties: bool,
+/// The search for the first documents in the order of a field, across runs and segments.
+pub struct TopSelection<'a> {
+    count: usize,
+    direction: SortDirection,
+    keep_ties: bool,
+    /// Upper bounds on the keys of the first `count` documents found so far.
+    key_bounds: BinaryHeap<SortKey<'a>>,
+}
+
+impl<'a> TopSelection<'a> {
+    /// With `keep_ties`, every document that ties with the last one is selected. Otherwise ties are
+    /// broken by ordinal.
+    pub fn new(count: usize, direction: SortDirection, keep_ties: bool) -> Self {
+        Self { count, direction, keep_ties, key_bounds: BinaryHeap::new() }
+    }
+
+    fn is_competitive(&self, key: SortKey<'a>) -> bool {
+        self.key_bounds.len() < self.count || Some(&key) <= self.key_bounds.peek()
+    }
+
+    fn record_documents(&mut self, key_bound: SortKey<'a>, document_count: usize) {
+        for _ in 0..document_count.min(self.count) {
+            self.key_bounds.push(key_bound);
+            if self.key_bounds.len() > self.count {
+                self.key_bounds.pop();
+            }
+        }
+    }
 }
 
 impl Column {
@@ -119,9 +140,9 @@ impl Column {
 
     /// Traverses the postings in sort order and returns a superset of the first documents that
     /// `retain` accepts, or `None` if that takes more than `budget` postings.
-    fn traverse_top(
-        &self,
-        request: TopRequest,
+    fn traverse_top<'a>(
+        &'a self,
+        selection: &mut TopSelection<'a>,
         bounds: Range<u32>,
         budget: &mut usize,
         retain: impl Fn(&mut [u32]) -> usize,
@@ -140,8 +161,14 @@ impl Column {
             if !self.layout.forward.is_multi_valued() {
                 codes = codes.start.max(bounds.start)..codes.end.min(bounds.end);
             }
-            while !codes.is_empty() && (top.cardinality() as usize) < request.count {
-                let step = self.take_step(&mut codes, step_size, request.direction);
+            while !codes.is_empty() {
+                let step = self.take_step(&mut codes, step_size, selection.direction);
+                let [lowest, highest] = [step.start, step.end - 1]
+                    .map(|code| SortKey::new(self.get_key(code), selection.direction));
+                if !selection.is_competitive(lowest.min(highest)) {
+                    return Some(top);
+                }
+                let previous_count = top.cardinality();
                 batch.clear();
                 batch.extend(self.iterate_lists(step.clone()));
                 test_batch(&mut batch, &mut top)?;
@@ -149,11 +176,17 @@ impl Column {
                     batch.resize(step_size, 0);
                     let mut cursor = bitmap.cursor();
                     let mut match_count = 0;
-                    while cursor.has_value() && (request.keep_ties || match_count < request.count) {
+                    while cursor.has_value()
+                        && (selection.keep_ties || match_count < selection.count)
+                    {
                         let length = cursor.read_many(&mut batch);
                         match_count += test_batch(&mut batch[..length], &mut top)?;
                     }
                 }
+                selection.record_documents(
+                    lowest.max(highest),
+                    (top.cardinality() - previous_count) as usize,
+                );
                 step_size = (step_size * 2).min(MAX_STEP_SIZE);
             }
         }
@@ -161,8 +194,7 @@ impl Column {
     }
 
     /// Reads the code of every candidate and returns a superset of the first ones with a value.
-    fn scan_top(&self, request: TopRequest, candidates: &Bitmap) -> Bitmap {
-        let TopRequest { count, direction, .. } = request;
+    fn scan_top(&self, count: usize, direction: SortDirection, candidates: &Bitmap) -> Bitmap {
         let get_key = |rank| self.get_key(self.get_rank(rank, direction));
         // Discards all but the first `count` entries and their ties, and returns the last rank.
         let truncate = |ranked: &mut Vec<(u32, u32)>| {
@@ -219,7 +251,7 @@ impl<'a> FieldView<'a> {
         direction: SortDirection,
         keep_ties: bool,
     ) -> Bitmap {
-        let request = TopRequest { count, direction, keep_ties };
+        let selection = &mut TopSelection::new(count, direction, keep_ties);
         let candidate_count = candidates.cardinality() as usize;
         if count == 0 {
             return Bitmap::new();
@@ -229,23 +261,29 @@ impl<'a> FieldView<'a> {
         let retain =
             |batch: &mut [u32]| compact_ordinals(batch, |ordinal| candidates.contains(ordinal));
         let budget = candidate_count / MEMBERSHIP_COST;
-        if self.estimate_traversal(count, candidate_count) <= budget
-            && let Some(top) = self.traverse_top(request, budget * 2, |_| 0..u32::MAX, retain)
+        if self.estimate_traversal(selection, candidate_count) <= budget
+            && let Some(top) = self.traverse_top(selection, budget * 2, |_| 0..u32::MAX, retain)
         {
             return top;
         }
         let mut top = Bitmap::new();
         for (column, candidates) in self.partition_by_column(candidates) {
-            top.or_inplace(&column.scan_top(request, &candidates));
+            top.or_inplace(&column.scan_top(count, direction, &candidates));
         }
         if (top.cardinality() as usize) < count { candidates.clone() } else { top }
     }
 
     /// The expected number of postings that precede the first `count` of `candidate_count`
     /// uniformly distributed candidates.
-    pub(crate) fn estimate_traversal(&self, count: usize, candidate_count: usize) -> usize {
+    pub(crate) fn estimate_traversal(
+        &self,
+        selection: &TopSelection<'_>,
+        candidate_count: usize,
+    ) -> usize {
         let document_count =
             self.iterate_runs().map(|(_, column)| column.layout.document_count).max();
+        // After other segments have filled the selection, at most about half of it changes.
+        let count = selection.count - selection.key_bounds.len() / 2;
         count.saturating_mul(document_count.unwrap_or(0) as usize) / candidate_count.max(1)
     }
 
@@ -254,15 +292,16 @@ impl<'a> FieldView<'a> {
     /// Each of those documents has a code in the range that `get_bounds` returns for its run.
     pub(crate) fn traverse_top(
         &self,
-        request: TopRequest,
+        selection: &mut TopSelection<'a>,
         mut budget: usize,
         get_bounds: impl Fn(usize) -> Range<u32>,
         retain: impl Fn(&mut [u32]) -> usize,
     ) -> Option<Bitmap> {
         let mut top = Bitmap::new();
-        for (run, column) in self.iterate_runs() {
+        // The largest run comes first, because it gives the tightest bound for the others.
+        for (run, column) in self.iterate_runs().rev() {
             top.or_inplace(&column.traverse_top(
-                request,
+                selection,
                 get_bounds(run),
                 &mut budget,
                 |batch| {
@@ -271,6 +310,6 @@ impl<'a> FieldView<'a> {
                 },
             )?);
         }
-        (top.cardinality() as usize >= request.count).then_some(top)
+        (!selection.is_competitive(SortKey::Missing)).then_some(top)
     }
 }

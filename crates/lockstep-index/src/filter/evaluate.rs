@@ -1,12 +1,30 @@
 //! Evaluates a filter in one segment, either to a bitmap or as a test on batches of ordinals.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use croaring::{Bitmap, BitmapView};
 
 use super::Expression;
 use crate::SegmentView;
-use crate::columns::{AnchorKey, BATCH_SIZE, CodeSet, FieldView, TopRequest, compact_ordinals};
+use crate::columns::{AnchorKey, BATCH_SIZE, CodeSet, FieldView, TopSelection, compact_ordinals};
+
+/// Conditions are deferred only while they accept at least this fraction of the documents.
+const MIN_DEFERRED_SELECTIVITY: f64 = 1.0 / 32.0;
+/// With fewer remaining documents, testing all of them once is cheaper than deferring.
+const MIN_DEFERRED_DOCUMENTS: u64 = 1024;
+
+/// A partly evaluated filter. It matches the members of `documents` that `deferred` accepts.
+pub struct SplitFilter<'a> {
+    pub documents: Cow<'a, Bitmap>,
+    pub deferred: Option<SegmentFilter<'a>>,
+}
+
+impl From<Bitmap> for SplitFilter<'_> {
+    fn from(documents: Bitmap) -> Self {
+        Self { documents: Cow::Owned(documents), deferred: None }
+    }
+}
 
 /// A filter whose literals are resolved to the codes of one segment.
 pub struct SegmentFilter<'a> {
@@ -47,6 +65,37 @@ impl<'a> SegmentFilter<'a> {
         self.root.select_documents(universe)
     }
 
+    /// Evaluates the selective conditions and defers the others, such as `stock > 0`, whose cost
+    /// would grow with the segment although a search visits only a few thousand documents.
+    pub fn evaluate_selective(self) -> SplitFilter<'a> {
+        let Self { segment, root } = self;
+        let mut operands = match root.operation {
+            Operation::And(operands) => operands,
+            _ => vec![root],
+        };
+        let mut documents = Cow::Borrowed(segment.live());
+        let mut selectivity = 1.0;
+        let deferrable = operands.iter().rev().take_while(|operand| {
+            selectivity *= operand.selectivity;
+            selectivity >= MIN_DEFERRED_SELECTIVITY
+        });
+        let first_deferrable = operands.len() - deferrable.count();
+        for index in 0..operands.len() {
+            if index >= first_deferrable && documents.cardinality() >= MIN_DEFERRED_DOCUMENTS {
+                let root = Node::from_conjunction(operands.split_off(index));
+                return SplitFilter { documents, deferred: Some(Self { segment, root }) };
+            }
+            documents = Cow::Owned(operands[index].select_documents(&documents));
+        }
+        SplitFilter { documents, deferred: None }
+    }
+
+    /// Removes the ordinals that do not match, whether or not they are live.
+    pub fn retain_matches(&self, ordinals: &mut Vec<u32>) {
+        let length = self.root.retain_matches(ordinals);
+        ordinals.truncate(length);
+    }
+
     /// Returns large postings that probably make up most of the matches, for facet counts.
     pub fn find_anchors(&self) -> Vec<(AnchorKey, BitmapView<'a>)> {
         let mut node = &self.root;
@@ -80,14 +129,14 @@ impl<'a> SegmentFilter<'a> {
 
     /// Returns live matching documents that include the first ones in the order of `path`, without
     /// evaluating the filter on the whole segment. Returns `None` if that would be no faster.
-    pub fn traverse_top(&self, path: &str, request: TopRequest) -> Option<Bitmap> {
+    pub fn traverse_top(&self, path: &str, selection: &mut TopSelection<'a>) -> Option<Bitmap> {
         let field = FieldView::new(self.segment, path);
         let match_count = (self.root.selectivity * f64::from(self.segment.live_count())) as usize;
-        if field.estimate_traversal(request.count, match_count) > match_count {
+        if field.estimate_traversal(selection, match_count) > match_count {
             return None;
         }
         let get_bounds = |run| self.root.get_code_bounds(path, run);
-        field.traverse_top(request, match_count * 2, get_bounds, |batch| {
+        field.traverse_top(selection, match_count * 2, get_bounds, |batch| {
             let length = self.root.retain_matches(batch);
             compact_ordinals(&mut batch[..length], |ordinal| self.segment.live().contains(ordinal))
         })
@@ -111,14 +160,7 @@ impl<'a> Node<'a> {
                 let operand = Self::new(operand, segment);
                 (1.0 - operand.selectivity, Operation::Not(Box::new(operand)))
             }
-            Expression::And(operands) => {
-                let mut operands = bind_operands(operands);
-                operands.sort_by(|left, right| left.selectivity.total_cmp(&right.selectivity));
-                (
-                    operands.iter().map(|operand| operand.selectivity).product(),
-                    Operation::And(operands),
-                )
-            }
+            Expression::And(operands) => return Self::from_conjunction(bind_operands(operands)),
             Expression::Or(operands) => {
                 let operands = bind_operands(operands);
                 let rejected: f64 =
@@ -127,6 +169,21 @@ impl<'a> Node<'a> {
             }
         };
         Self { selectivity, operation }
+    }
+
+    fn from_conjunction(operands: Vec<Self>) -> Self {
+        let mut flattened = Vec::with_capacity(operands.len());
+        for operand in operands {
+            match operand.operation {
+                Operation::And(nested) => flattened.extend(nested),
+                _ => flattened.push(operand),
+            }
+        }
+        flattened.sort_by(|left, right| left.selectivity.total_cmp(&right.selectivity));
+        Self {
+            selectivity: flattened.iter().map(|operand| operand.selectivity).product(),
+            operation: Operation::And(flattened),
+        }
     }
 
     /// Returns the range that holds the code of every match, if `sort_path` is single-valued in `run`.

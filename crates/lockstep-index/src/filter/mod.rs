@@ -12,7 +12,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde_json::Value;
 
 use self::condition::Condition;
-pub use self::evaluate::SegmentFilter;
+pub use self::evaluate::{SegmentFilter, SplitFilter};
 use crate::{FilterableFeatures, IndexView, SegmentView, Settings};
 
 /// Deepest nesting of parentheses and `NOT`.

@@ -35,6 +35,7 @@ use croaring::Bitmap;
 use distinct::DistinctFilter;
 use itertools::Itertools;
 use lockstep_index::columns::{SortDirection, SortKey};
+use lockstep_index::filter::SplitFilter;
 use lockstep_index::{IndexView, Settings, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, ErrorCode};
 use rules::{Cost, RuleSet};
@@ -79,7 +80,7 @@ pub struct RankingRequest<'a> {
     pub matching_strategy: MatchingStrategy,
     pub attributes_to_search_on: Option<&'a [String]>,
     /// For each segment, the live documents that pass the filter.
-    pub filters: Option<&'a [Bitmap]>,
+    pub filters: Option<&'a [SplitFilter<'a>]>,
     pub sort: &'a [SortCriterion],
     pub distinct: Option<&'a str>,
     pub score_threshold: Option<f64>,

@@ -6,6 +6,7 @@
 //! most scans end early, and grow geometrically.
 
 use croaring::Bitmap;
+use lockstep_index::filter::SegmentFilter;
 use lockstep_index::text::BLOCK_LENGTH;
 
 use super::batch::{Batch, MAX_BATCH_LENGTH};
@@ -22,6 +23,8 @@ const SMALL_RESULT_COUNT: usize = 16;
 pub(super) struct DocumentFilter<'a> {
     pub documents: &'a Bitmap,
     pub document_count: u64,
+    /// Conditions that members of `documents` must also satisfy. Only a [`Scan`] applies them.
+    pub deferred: Option<&'a SegmentFilter<'a>>,
 }
 
 #[derive(Clone, Copy)]
@@ -182,6 +185,9 @@ impl<'a> Scan<'a> {
         }
         if needs_filter {
             self.apply_filter();
+        }
+        if let Some(deferred) = self.filter.deferred {
+            deferred.retain_matches(self.batch.edit_ordinals());
         }
         let growth = if self.batch.get_ordinals().len() < SMALL_RESULT_COUNT { 4 } else { 2 };
         self.target_length = (self.target_length * growth).min(MAX_BATCH_LENGTH / 2);

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use croaring::Bitmap;
+use lockstep_index::filter::SegmentFilter;
 use lockstep_index::{IndexView, ProximityPrecision, SegmentView};
 
 use super::collector::Collector;
@@ -21,17 +22,23 @@ pub(super) struct SegmentState<'a> {
     /// The live documents that pass the filter and the negations.
     allowed: Cow<'a, Bitmap>,
     allowed_count: u64,
+    deferred: Option<&'a SegmentFilter<'a>>,
 }
 
 impl<'a> SegmentState<'a> {
     pub fn get_filter(&self) -> DocumentFilter<'_> {
-        DocumentFilter { documents: &self.allowed, document_count: self.allowed_count }
+        DocumentFilter {
+            documents: &self.allowed,
+            document_count: self.allowed_count,
+            deferred: self.deferred,
+        }
     }
 
     pub fn get_live_filter(&self) -> DocumentFilter<'a> {
         DocumentFilter {
             documents: self.view.live(),
             document_count: self.view.live_count().into(),
+            deferred: None,
         }
     }
 
@@ -68,15 +75,22 @@ impl<'a: 's, 's> Searcher<'a, 's> {
             .attributes_to_search_on
             .filter(|patterns| patterns.iter().all(|pattern| pattern != "*"));
         let fields = FieldSelection { settings: index.settings(), attributes_to_search_on };
+        let needs_bitmap =
+            query.term_count == 0 || request.needs_candidates || request.distinct.is_some();
         let create_state = |(number, view): (usize, &'s SegmentView)| {
-            let (allowed, allowed_count) = match request.filters {
-                Some(filters) => (&filters[number], filters[number].cardinality()),
-                None => (view.live(), view.live_count().into()),
-            };
+            let filter = request.filters.map(|filters| &filters[number]);
+            let mut allowed = Cow::Borrowed(filter.map_or(view.live(), |filter| &filter.documents));
+            let mut deferred = filter.and_then(|filter| filter.deferred.as_ref());
+            if let Some(conditions) = deferred.take_if(|_| needs_bitmap) {
+                allowed = Cow::Owned(conditions.select_documents(&allowed));
+            }
+            let allowed_count =
+                if filter.is_some() { allowed.cardinality() } else { view.live_count().into() };
             SegmentState {
                 view,
                 sources: SourceSet::new(view.text(), fields),
-                allowed: Cow::Borrowed(allowed),
+                allowed,
+                deferred,
                 allowed_count,
             }
         };

@@ -163,8 +163,15 @@ impl Scenario {
             })
         });
         let path = random.choose_item(&PATHS);
-        let body = json!({"q": query, "filter": filter, "facets": [path]});
-        check_facet(&engine.run_search(body.clone()).unwrap(), &matches, path, &body);
+        let mut body = json!({"q": query, "filter": filter, "sort": sort, "facets": [path]});
+        let faceted = engine.run_search(body.clone()).unwrap();
+        check_facet(&faceted, &matches, path, &body);
+
+        // Without facets, unselective conditions are tested during ranking instead of before it.
+        body["facets"].take();
+        let response = engine.run_search(body.clone()).unwrap();
+        assert_eq!(get_ids(&response["hits"]), get_ids(&faceted["hits"]), "{body}");
+        assert_eq!(response["estimatedTotalHits"], faceted["estimatedTotalHits"], "{body}");
     }
 }
 
