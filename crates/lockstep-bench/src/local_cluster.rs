@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::target::{Engine, Target, TargetOptions};
+use crate::target::{Target, TargetOptions};
 
 const MASTER_KEY: &str = "lockstep-bench-master-key";
 
@@ -54,7 +54,7 @@ impl LocalCluster {
             (0..nodes).map(|node| format!("n{node}={}", format_address(100 + node))).collect();
         let urls = (0..nodes).map(|node| format!("http://{}", format_address(node))).collect();
         let target_options =
-            TargetOptions { urls, master_key: Some(MASTER_KEY.into()), engine: Engine::Lockstep };
+            TargetOptions { urls, master_key: Some(MASTER_KEY.into()), ..TargetOptions::default() };
         let mut cluster =
             Self { target_options, processes: Vec::new(), data_directory: tempfile::tempdir()? };
         for node in 0..nodes {

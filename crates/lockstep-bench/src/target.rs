@@ -1,7 +1,7 @@
 //! The HTTP client of the system under test, with health checks and failover.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,14 +18,15 @@ const SEARCH_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(900);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Engine {
+    #[default]
     Lockstep,
     Meilisearch,
     Opensearch,
 }
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct TargetOptions {
     /// Base URLs of the nodes, separated by commas.
     #[arg(long, value_delimiter = ',', default_value = "http://127.0.0.1:7700")]
@@ -34,12 +35,18 @@ pub struct TargetOptions {
     pub master_key: Option<String>,
     #[arg(long, value_enum, default_value = "lockstep")]
     pub engine: Engine,
+    /// Send each search to the node with the fewest open searches. Use it for hosts of unequal
+    /// speed, where the slowest saturates first; the default, round robin, does not hide a slow
+    /// node (journal/full-scale.md).
+    #[arg(long)]
+    pub least_requests: bool,
 }
 
 #[derive(Clone)]
 pub struct Target {
     pub options: Arc<TargetOptions>,
     is_healthy: Arc<[AtomicBool]>,
+    open_search_counts: Arc<[AtomicU32]>,
     client: reqwest::Client,
 }
 
@@ -76,7 +83,8 @@ fn build_client() -> reqwest::Client {
 impl Target {
     pub fn new(options: TargetOptions) -> Self {
         let is_healthy = options.urls.iter().map(|_| AtomicBool::new(true)).collect();
-        Self { options: Arc::new(options), is_healthy, client: build_client() }
+        let open_search_counts = options.urls.iter().map(|_| AtomicU32::new(0)).collect();
+        Self { options: Arc::new(options), is_healthy, open_search_counts, client: build_client() }
     }
 
     /// Shares the health state but not the connections, for use on another thread.
@@ -138,14 +146,21 @@ impl Target {
             body["minTaskUid"] = uid.into();
         }
         let body = Bytes::from(serde_json::to_vec(&body)?);
-        let send_to = |node| {
-            send_request(
+        let send_to = async |node: usize| {
+            self.open_search_counts[node].fetch_add(1, Relaxed);
+            let result = send_request(
                 self.build_request(node, Method::POST, &path)
                     .body(body.clone())
                     .timeout(SEARCH_ATTEMPT_TIMEOUT),
             )
+            .await;
+            self.open_search_counts[node].fetch_sub(1, Relaxed);
+            result
         };
-        let node = self.select_node(number);
+        let candidate_count = if self.options.least_requests { self.is_healthy.len() } else { 1 };
+        let candidates = (number..).take(candidate_count).map(|number| self.select_node(number));
+        let node =
+            candidates.min_by_key(|node| self.open_search_counts[*node].load(Relaxed)).unwrap_or(0);
         let result = send_to(node).await;
         if result.is_err()
             && let Some(other) =

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use lockstep_bench::target::{Engine, Target, TargetOptions, fetch_json};
+use lockstep_bench::target::{Target, TargetOptions, fetch_json};
 use lockstep_bench::workload::{Catalog, Revision};
 use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
@@ -120,7 +120,7 @@ pub async fn run_cluster(options: DevOptions) -> Result<()> {
     let urls = (0..options.nodes)
         .map(|index| format!("http://{}", options.format_address(index)))
         .collect();
-    let target = Target::new(TargetOptions { urls, master_key, engine: Engine::Lockstep });
+    let target = Target::new(TargetOptions { urls, master_key, ..TargetOptions::default() });
     let result = tokio::select! {
         biased;
         () = termination => Ok(()),
