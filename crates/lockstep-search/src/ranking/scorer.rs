@@ -13,6 +13,10 @@ use crate::query::{Node, NodeKind, Query, TermMask};
 /// With more pairs of matches than this, proximity uses a hash join.
 const MAX_NESTED_LOOP_PAIRS: usize = 1024;
 
+/// A completion of a prefix this short is near the previous term only if it follows it. Meilisearch
+/// applies this rule to prefixes of up to 4 bytes that have at least 100 completions.
+const MAX_SHORT_PREFIX_BYTES: usize = 2;
+
 /// How a term of the index derives from a node, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum MatchClass {
@@ -331,7 +335,13 @@ impl<'a> Scorer<'a> {
             return 0;
         }
         let offset = u32::from(right.derivation.get_start_offset());
-        let may_swap = left.derivation.phrase_span == 0 && right.derivation.phrase_span == 0;
+        let node = &self.query.nodes[right.derivation.node as usize];
+        let is_short_prefix = right.derivation.class == MatchClass::Inexact
+            && node.is_prefix
+            && node.text.len() <= MAX_SHORT_PREFIX_BYTES;
+        let may_swap = left.derivation.phrase_span == 0
+            && right.derivation.phrase_span == 0
+            && !is_short_prefix;
         let penalty = (0..MAX_PROXIMITY_PENALTY as u32).find(|&gap| {
             left.positions.precedes(right.positions, offset + gap + 1)
                 || (may_swap && gap > 0 && right.positions.precedes(left.positions, gap))

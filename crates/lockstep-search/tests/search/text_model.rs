@@ -114,7 +114,8 @@ struct Match {
     start: usize,
     end: usize,
     ends_field: bool,
-    is_phrase: bool,
+    /// Proximity does not count if the match is swapped with its neighbor.
+    is_ordered: bool,
     is_exact: bool,
     typo_count: u64,
 }
@@ -127,7 +128,7 @@ impl Match {
             start: position,
             end: position,
             ends_field: is_last,
-            is_phrase: false,
+            is_ordered: false,
             is_exact,
             typo_count,
         }
@@ -143,7 +144,7 @@ fn match_phrase(
     let starts = tokens.iter().enumerate().filter(|(_, token)| token.rest.starts_with(words));
     let create_match = |(index, token): (usize, &Token<'_>)| Match {
         start: token.position,
-        is_phrase: true,
+        is_ordered: true,
         ..Match::from_token(&tokens[index + words.len() - 1], is_exact, typo_count)
     };
     starts.map(create_match).collect()
@@ -225,11 +226,12 @@ impl Model<'_> {
                 if typo_count <= max_typos
                     && !(is_derived && self.settings.field_without_typos == Some(token.field))
                 {
-                    matches.push(Match::from_token(
-                        token,
-                        !is_derived && token.text == text,
-                        typo_count,
-                    ));
+                    let is_exact = !is_derived && token.text == text;
+                    let is_ordered = is_prefix && text.len() <= 2 && !is_exact;
+                    matches.push(Match {
+                        is_ordered,
+                        ..Match::from_token(token, is_exact, typo_count)
+                    });
                 }
             }
             matches
@@ -323,7 +325,7 @@ impl Model<'_> {
             _ if left.field != right.field => 3,
             _ if self.settings.is_proximity_by_attribute => 0,
             distance @ 1..=3 => distance as u64 - 1,
-            distance @ -2..=-1 if !left.is_phrase && !right.is_phrase => distance.unsigned_abs(),
+            distance @ -2..=-1 if !left.is_ordered && !right.is_ordered => distance.unsigned_abs(),
             _ => 3,
         }
     }
