@@ -8,7 +8,7 @@
 //!
 //! A *suffix filter* is a 32-bit Bloom filter of the first bytes of the suffixes under a node.
 
-use super::encoding::{prefetch_bytes, read_u32, read_varint, write_u32, write_varint};
+use super::encoding::{prefetch_range, read_u32, read_varint, write_u32, write_varint};
 
 pub(super) const NO_COVER: u32 = u32::MAX;
 
@@ -323,7 +323,8 @@ impl<'a> Dictionary<'a> {
 
     #[inline]
     pub fn prefetch_node(&self, node: Node) {
-        prefetch_bytes(self.bytes, (node.pointer & !BUCKET_FLAG) as usize, 2);
+        let length = if node.pointer & BUCKET_FLAG == 0 { 256 } else { 128 };
+        prefetch_range(self.bytes, (node.pointer & !BUCKET_FLAG) as usize, length);
     }
 
     /// One step of [`Self::find_terms`].
@@ -369,7 +370,10 @@ impl<'a> Dictionary<'a> {
     ) -> Option<PostingsRange> {
         loop {
             match self.advance_lookup(node, key, is_prefix, &mut visit_prefix) {
-                Lookup::Child(child, _) => (node, key) = (child, &key[1..]),
+                Lookup::Child(child, _) => {
+                    self.prefetch_node(child);
+                    (node, key) = (child, &key[1..]);
+                }
                 Lookup::Finished(range) => return range,
             }
         }

@@ -12,16 +12,18 @@ pub(super) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
     u64::from_le_bytes(bytes[offset..offset + 8].try_into().expect("the slice has 8 bytes"))
 }
 
-/// Hints that `line_count` cache lines from `bytes[offset]` on will be read soon.
+/// Hints that `length` bytes from `bytes[offset]` on will be read soon.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-pub(super) fn prefetch_bytes(bytes: &[u8], offset: usize, line_count: usize) {
+pub(crate) fn prefetch_range(bytes: &[u8], offset: usize, length: usize) {
     #[cfg(target_arch = "x86_64")]
-    for line in 0..line_count {
+    for line in 0..length.div_ceil(64) + 1 {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: every x86-64 processor has SSE, and a prefetch accepts any address.
         unsafe {
-            _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(offset + line * 64).cast())
+            _mm_prefetch::<_MM_HINT_T0>(
+                bytes.as_ptr().wrapping_add(offset + (line * 64).min(length)).cast(),
+            )
         }
     }
 }

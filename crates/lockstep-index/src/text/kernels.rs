@@ -33,13 +33,13 @@ pub struct BlockMatch {
 }
 
 /// Searches the sorted, non-empty `block` for the strictly ascending `candidates`. Returns the
-/// number of `matches` written, and the number of candidates that do not exceed the block.
+/// number of `matches` written.
 #[inline]
 pub fn search_block(
     block: &[u32],
     candidates: &[u32],
     matches: &mut [BlockMatch; BLOCK_LENGTH],
-) -> (usize, usize) {
+) -> usize {
     #[cfg(target_arch = "x86_64")]
     if block.len() >= avx512::LANE_COUNT && avx512::is_available() {
         // SAFETY: the processor has the features that the function enables.
@@ -57,7 +57,7 @@ fn search_block_with(
     candidates: &[u32],
     matches: &mut [BlockMatch; BLOCK_LENGTH],
     find: impl Fn(u32) -> (usize, bool),
-) -> (usize, usize) {
+) -> usize {
     let last_ordinal = block[block.len() - 1];
     let (mut match_count, mut candidate) = (0, 0);
     while let Some(&ordinal) = candidates.get(candidate)
@@ -69,7 +69,7 @@ fn search_block_with(
         match_count += usize::from(is_found);
         candidate += 1;
     }
-    (match_count, candidate)
+    match_count
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -137,7 +137,7 @@ mod avx512 {
         block: &[u32],
         candidates: &[u32],
         matches: &mut [BlockMatch; BLOCK_LENGTH],
-    ) -> (usize, usize) {
+    ) -> usize {
         assert!(block.len() >= LANE_COUNT);
         let get_maximum =
             |group: usize| block[((group + 1) * LANE_COUNT).min(block.len()) - 1] as i32;
@@ -181,7 +181,7 @@ mod tests {
             block.sort_unstable();
             let candidates: Vec<u32> = (0..220).filter(|_| random.random()).collect();
             let mut matches = [BlockMatch::default(); BLOCK_LENGTH];
-            let (match_count, candidate_count) = search_block(&block, &candidates, &mut matches);
+            let match_count = search_block(&block, &candidates, &mut matches);
             let expected = (0..).zip(&candidates).filter_map(|(candidate, ordinal)| {
                 Some(BlockMatch {
                     candidate,
@@ -189,10 +189,6 @@ mod tests {
                 })
             });
             assert_eq!(matches[..match_count], expected.collect::<Vec<_>>());
-            assert_eq!(
-                candidate_count,
-                candidates.partition_point(|&ordinal| ordinal <= block[length - 1])
-            );
         }
     }
 }

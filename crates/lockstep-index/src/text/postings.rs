@@ -5,13 +5,15 @@
 //! followed by slot indexes relative to the smallest of the list. The occurrences of one document
 //! may span blocks.
 
+use std::ops::Range;
+
 use bitpacking::{BitPacker, BitPacker4x};
 
-use super::encoding::{read_u32, write_u32};
+use super::encoding::{prefetch_range, read_u32, write_u32};
 use super::kernels::{BLOCK_LENGTH, PADDED_BLOCK_BYTES, unpack_sorted};
 use super::{Occurrence, PositionSet, Slot};
 
-const DESCRIPTOR_BYTES: usize = 24;
+pub(super) const DESCRIPTOR_BYTES: usize = 24;
 const BLOCK_HEADER_BYTES: usize = 6;
 
 /// Bytes that hold the first `length` values of a block. The packer interleaves four 32-bit lanes.
@@ -146,6 +148,36 @@ impl<'a> PostingList<'a> {
         let header = &self.bytes[self.get_block_count() * 4 + block * BLOCK_HEADER_BYTES..]
             [..BLOCK_HEADER_BYTES];
         (&self.bytes[read_u32(header, 0) as usize..], header[4], header[5])
+    }
+
+    /// Starts loading the first block and its header, which precede a short list's other blocks.
+    #[inline]
+    pub fn prefetch_start(&self) {
+        self.prefetch_headers(0..1);
+        prefetch_range(
+            self.bytes,
+            self.get_block_count() * (4 + BLOCK_HEADER_BYTES),
+            BLOCK_LENGTH * 2,
+        );
+    }
+
+    /// Starts loading the last ordinals and headers of `blocks`.
+    #[inline]
+    pub fn prefetch_headers(&self, blocks: Range<usize>) {
+        prefetch_range(self.bytes, blocks.start * 4, blocks.len() * 4);
+        prefetch_range(
+            self.bytes,
+            self.get_block_count() * 4 + blocks.start * BLOCK_HEADER_BYTES,
+            blocks.len() * BLOCK_HEADER_BYTES,
+        );
+    }
+
+    /// Starts loading the ordinals of `block`, and with `includes_slots` its slot indexes.
+    #[inline]
+    pub fn prefetch_block(&self, block: usize, includes_slots: bool) {
+        let (packed, ordinal_bits, slot_bits) = self.read_block_header(block);
+        let bits = ordinal_bits + if includes_slots { slot_bits } else { 0 };
+        prefetch_range(packed, 0, get_packed_bytes(BLOCK_LENGTH, bits));
     }
 
     /// Returns the length of `block`. Later elements of `output` are unspecified.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::dictionary::{Dictionary, NO_COVER, Node, PostingsRange};
-use super::encoding::create_invalid_data_error;
+use super::encoding::{create_invalid_data_error, prefetch_range};
+use super::postings::DESCRIPTOR_BYTES;
 use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard};
 use super::shard_writer::read_cover;
 use super::term_documents::{TermDocumentCache, TermDocuments};
@@ -152,7 +153,26 @@ impl TextReader {
                 search.enter_node(dictionary, || root, u32::MAX, &state);
             }
         }
-        search.finish_lookups();
+        search.visit_matches();
+    }
+
+    /// Starts loading what [`Self::read_postings`] reads first.
+    #[inline]
+    pub fn prefetch_postings(&self, terms: TermRange) {
+        let PostingsRange { start, end, cover } = terms.postings;
+        if cover == NO_COVER
+            && let Some(shard) = self.get_shard(terms.shard_number as usize)
+        {
+            self.inline_format
+                .prefetch_occurrences(&self.bytes[shard.inline..], start.inline..end.inline);
+            if start.list < end.list {
+                prefetch_range(
+                    &self.bytes,
+                    shard.descriptors + start.list as usize * DESCRIPTOR_BYTES,
+                    (end.list - start.list) as usize * DESCRIPTOR_BYTES,
+                );
+            }
+        }
     }
 
     /// Reads the postings of `terms`: appends the inline occurrences, which are not sorted, to

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use serde::{Deserialize, Serialize};
 
 use super::dictionary::Node;
-use super::encoding::{create_invalid_data_error, get_index_bits, read_u64};
+use super::encoding::{create_invalid_data_error, get_index_bits, prefetch_range, read_u64};
 use super::{Occurrence, Slot};
 
 /// One shard per namespace and first byte.
@@ -75,6 +75,15 @@ impl InlineFormat {
             bits @ ..=57 => bits,
             _ => 64,
         }
+    }
+
+    pub fn prefetch_occurrences(self, bytes: &[u8], indexes: std::ops::Range<u32>) {
+        let entry_bits = self.get_entry_bits();
+        prefetch_range(
+            bytes,
+            indexes.start as usize * entry_bits / 8,
+            indexes.len().min(128) * entry_bits / 8,
+        );
     }
 
     pub fn write_occurrence(self, bytes: &mut Vec<u8>, index: u32, occurrence: Occurrence) {

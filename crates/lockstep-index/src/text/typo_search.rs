@@ -2,8 +2,10 @@
 //!
 //! Most trie nodes that the automaton reaches have no typo to spare, so only a few exact suffixes
 //! of the query word can match below them. Those are tested against the node's suffix filter, which
-//! lies in its parent. The ones that pass are looked up together, one trie level at a time, so that
+//! lies in its parent. Nodes are visited breadth first and prefetched when they are queued, so that
 //! their cache misses overlap.
+
+use std::collections::VecDeque;
 
 use super::dictionary::{Bucket, Dictionary, Lookup, Node, NodeContent, PostingsRange};
 use super::typos::{TypoAutomaton, TypoState};
@@ -20,16 +22,24 @@ pub(super) struct TypoSearch<'a, Visit> {
     automaton: &'a TypoAutomaton,
     visit: Visit,
     lookups: Vec<PendingLookup<'a>>,
+    /// Nodes that are reached with a typo to spare.
+    nodes: VecDeque<(Dictionary<'a>, Node, TypoState)>,
     /// The state after each byte of the current bucket entry, as far as the automaton got.
     states: Vec<TypoState>,
 }
 
 impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
     pub fn new(automaton: &'a TypoAutomaton, visit: Visit) -> Self {
-        Self { automaton, visit, lookups: Vec::new(), states: Vec::with_capacity(16) }
+        Self {
+            automaton,
+            visit,
+            lookups: Vec::with_capacity(16),
+            nodes: VecDeque::new(),
+            states: Vec::with_capacity(16),
+        }
     }
 
-    /// Matches the terms under `node`. Some are reported only by [`Self::finish_lookups`].
+    /// Queues the terms under `node`.
     #[inline(always)]
     pub fn enter_node(
         &mut self,
@@ -39,7 +49,9 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
         state: &TypoState,
     ) {
         let Some((mut positions, typo_count)) = state.get_exact_continuations() else {
-            return self.visit_node(dictionary, get_node(), *state);
+            let node = get_node();
+            dictionary.prefetch_node(node);
+            return self.nodes.push_back((dictionary, node, *state));
         };
         while positions != 0 {
             let (key, filter_bits) = self.automaton.get_suffix(positions.trailing_zeros());
@@ -52,7 +64,10 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
         }
     }
 
-    pub fn finish_lookups(mut self) {
+    pub fn visit_matches(mut self) {
+        while let Some((dictionary, node, state)) = self.nodes.pop_front() {
+            self.visit_node(dictionary, node, state);
+        }
         while !self.lookups.is_empty() {
             self.lookups.retain_mut(|lookup| {
                 let dictionary = lookup.dictionary;

@@ -68,24 +68,30 @@ impl Batch {
         self.retain_candidates(|_, ordinal| std::mem::replace(&mut previous, ordinal) != ordinal);
     }
 
-    /// Calls `visit(candidate index, index in block)` for each element of the sorted `block` that
-    /// equals a candidate. `first` is the first candidate that may occur in it. Returns the first
-    /// candidate that may occur in the next block.
+    /// The index of the first candidate from `start` on that is at least `ordinal`.
     #[inline]
-    pub fn join_block(
-        &mut self,
-        first: usize,
-        block: &[u32],
-        mut visit: impl FnMut(usize, usize),
-    ) -> usize {
+    pub fn find_candidate(&self, start: usize, ordinal: u32) -> usize {
+        let rest = &self.ordinals[start..];
+        start
+            + match rest.first_chunk::<16>() {
+                Some(chunk) if chunk[15] >= ordinal => {
+                    chunk.iter().map(|&other| u32::from(other < ordinal)).sum::<u32>() as usize
+                }
+                _ => rest.partition_point(|&other| other < ordinal),
+            }
+    }
+
+    /// Calls `visit(candidate index, offset in block)` for each element of the sorted `block` that
+    /// equals a candidate. `first` is the first candidate that may occur in it.
+    #[inline]
+    pub fn join_block(&mut self, first: usize, block: &[u32], mut visit: impl FnMut(usize, usize)) {
         let last_ordinal = block[block.len() - 1];
         let is_dense = self
             .ordinals
             .get(first + block.len() / BLOCK_SEARCH_COST + 4)
             .is_some_and(|&ordinal| ordinal <= last_ordinal);
         if !is_dense {
-            let (match_count, candidate_count) =
-                search_block(block, &self.ordinals[first..], &mut self.matches);
+            let match_count = search_block(block, &self.ordinals[first..], &mut self.matches);
             for found in &self.matches[..match_count] {
                 let (candidate, mut offset) =
                     (first + found.candidate as usize, found.offset as usize);
@@ -94,13 +100,8 @@ impl Batch {
                     offset += 1;
                     visit(candidate, offset);
                 }
-                if offset + 1 == block.len() {
-                    return candidate;
-                }
             }
-            return first + candidate_count;
-        }
-        if self.collisions.is_empty()
+        } else if self.collisions.is_empty()
             && block.len() * BATCH_SEARCH_COST < self.ordinals.len()
             && block.len() < BLOCK_LENGTH
         {
@@ -112,7 +113,6 @@ impl Batch {
         } else {
             self.join_by_table(block, visit);
         }
-        first + self.ordinals[first..].partition_point(|&ordinal| ordinal < last_ordinal)
     }
 
     fn join_by_table(&mut self, block: &[u32], mut visit: impl FnMut(usize, usize)) {

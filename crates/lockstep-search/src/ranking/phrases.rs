@@ -74,19 +74,15 @@ pub(super) fn find_phrase(
     while result.document_count < max_document_count && scan.advance_batch(&mut clauses) {
         for (clause, &(_, offset)) in word_clauses.iter().zip(&phrase.words) {
             word_starts.clear();
-            for &source in &clause.sources {
-                scan.visit_occurrences(source, |candidate, slot_index| {
-                    let slot = text.get_slots()[slot_index as usize];
-                    if let Some(start) = slot.position.checked_sub(offset) {
-                        word_starts.push((
-                            (candidate as u64) << 48
-                                | u64::from(slot.field) << 16
-                                | u64::from(start),
-                            slot_index,
-                        ));
-                    }
-                });
-            }
+            scan.visit_occurrences(&clause.sources, |_, candidate, slot_index| {
+                let slot = text.get_slots()[slot_index as usize];
+                if let Some(start) = slot.position.checked_sub(offset) {
+                    word_starts.push((
+                        (candidate as u64) << 48 | u64::from(slot.field) << 16 | u64::from(start),
+                        slot_index,
+                    ));
+                }
+            });
             word_starts.sort_by_key(|&(start, _)| start);
             if offset > 0 {
                 let mut previous = starts.iter().map(|&(start, _)| start).peekable();

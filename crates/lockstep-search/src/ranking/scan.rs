@@ -11,7 +11,8 @@ use lockstep_index::text::BLOCK_LENGTH;
 
 use super::batch::{Batch, MAX_BATCH_LENGTH};
 use super::clauses::{Clause, Conjunction};
-use super::sources::{Postings, Source, SourceSet};
+use super::cursors::Cursors;
+use super::sources::{Postings, SourceSet};
 
 /// A filter is read and joined, instead of probed, if it is at most this much larger than a batch.
 const FILTER_PROBE_COST: u64 = 8;
@@ -25,70 +26,6 @@ pub(super) struct DocumentFilter<'a> {
     pub document_count: u64,
     /// Conditions that members of `documents` must also satisfy. Only a [`Scan`] applies them.
     pub deferred: Option<&'a SegmentFilter<'a>>,
-}
-
-#[derive(Clone, Copy)]
-struct Cursor {
-    /// No earlier block contains an ordinal of the current batch or a later one.
-    block: usize,
-    decoded_block: usize,
-    decoded_length: usize,
-}
-
-#[derive(Default)]
-struct Cursors {
-    cursors: Vec<Cursor>,
-    blocks: Vec<[u32; BLOCK_LENGTH]>,
-}
-
-impl Cursors {
-    #[inline]
-    fn read_block<'a>(
-        &'a mut self,
-        set: &'a SourceSet<'_>,
-        index: usize,
-        block: usize,
-    ) -> &'a [u32] {
-        let source = &set.sources[index];
-        match source.postings {
-            Postings::Decoded(offset) => {
-                &set.decoded_ordinals[source.get_decoded_block(offset, block)]
-            }
-            Postings::List(list) => {
-                let cursor = &mut self.cursors[index];
-                if cursor.decoded_block != block {
-                    (cursor.decoded_block, cursor.decoded_length) =
-                        (block, list.decode_ordinals(block, &mut self.blocks[index]));
-                }
-                &self.blocks[index][..cursor.decoded_length]
-            }
-        }
-    }
-
-    /// Advances the cursor of source `index` to the first block that may contain `ordinal`.
-    #[inline]
-    fn advance_cursor(&mut self, set: &SourceSet<'_>, index: usize, ordinal: u32) -> usize {
-        let cursor = &mut self.cursors[index];
-        cursor.block = find_block(set, &set.sources[index], cursor.block, ordinal);
-        cursor.block
-    }
-}
-
-/// The first block from `start` on whose last ordinal is at least `ordinal`, by galloping search.
-#[inline]
-fn find_block(set: &SourceSet<'_>, source: &Source<'_>, mut start: usize, ordinal: u32) -> usize {
-    let block_count = source.get_block_count();
-    let is_before = |block| block < block_count && set.get_last_ordinal(source, block) < ordinal;
-    let mut step = 1;
-    while is_before(start + step - 1) {
-        start += step;
-        step *= 2;
-    }
-    while step > 1 {
-        step /= 2;
-        start = std::hint::select_unpredictable(is_before(start + step - 1), start + step, start);
-    }
-    start
 }
 
 /// Memory that successive scans reuse.
@@ -119,14 +56,7 @@ impl<'a> Scan<'a> {
         initial_length: usize,
     ) -> Self {
         let ScanBuffers { batch, cursors, is_matched } = buffers;
-        cursors.cursors.clear();
-        cursors.cursors.resize(
-            set.sources.len(),
-            Cursor { block: 0, decoded_block: usize::MAX, decoded_length: 0 },
-        );
-        if cursors.blocks.len() < set.sources.len() {
-            cursors.blocks.resize(set.sources.len(), [0; BLOCK_LENGTH]);
-        }
+        cursors.reset_cursors(set.sources.len());
         Self {
             set,
             filter,
@@ -197,23 +127,16 @@ impl<'a> Scan<'a> {
     fn read_clause(&mut self, clause: &Clause, start: u32, end: u32) {
         let ordinals = self.batch.edit_ordinals();
 
-        for index in clause.sources.iter().map(|&index| index as usize) {
-            for block in self.cursors.advance_cursor(self.set, index, start)
-                ..self.set.sources[index].get_block_count()
-            {
-                let mut block = self.cursors.read_block(self.set, index, block);
-                if block[0] < start {
-                    block = &block[block.partition_point(|&ordinal| ordinal < start)..];
-                }
-                if block[block.len() - 1] >= end {
-                    ordinals.extend_from_slice(
-                        &block[..block.partition_point(|&ordinal| ordinal < end)],
-                    );
-                    break;
-                }
-                ordinals.extend_from_slice(block);
+        self.cursors.request_range(self.set, &clause.sources, start..end);
+        self.cursors.visit_blocks(self.set, false, |_, mut block| {
+            if block[0] < start {
+                block = &block[block.partition_point(|&ordinal| ordinal < start)..];
             }
-        }
+            if block.last() >= Some(&end) {
+                block = &block[..block.partition_point(|&ordinal| ordinal < end)];
+            }
+            ordinals.extend_from_slice(block);
+        });
         self.batch.normalize_ordinals(start);
     }
 
@@ -221,11 +144,12 @@ impl<'a> Scan<'a> {
         let candidate_count = self.batch.get_ordinals().len();
         self.is_matched.clear();
         self.is_matched.resize(candidate_count, false);
-        for &index in &clause.sources {
-            join_source(self.set, self.cursors, self.batch, index as usize, |candidate, _, _| {
+        self.cursors.request_candidates(self.set, &clause.sources, self.batch);
+        self.cursors.visit_blocks(self.set, false, |request, block| {
+            self.batch.join_block(request.first_candidate as usize, block, |candidate, _| {
                 self.is_matched[candidate] = true
             });
-        }
+        });
         self.batch.retain_candidates(|index, _| self.is_matched[index]);
         clause.record_probe(candidate_count, self.batch.get_ordinals().len());
     }
@@ -244,64 +168,37 @@ impl<'a> Scan<'a> {
         self.is_matched.resize(ordinals.len(), false);
         let mut next_candidate = 0;
         visit_filter_blocks(self.filter.documents, first, last + 1, |block| {
-            next_candidate = self.batch.join_block(next_candidate, block, |candidate, _| {
+            next_candidate = self.batch.find_candidate(next_candidate, block[0]);
+            self.batch.join_block(next_candidate, block, |candidate, _| {
                 self.is_matched[candidate] = true
             });
         });
         self.batch.retain_candidates(|index, _| self.is_matched[index]);
     }
 
-    /// Calls `visit(candidate index, slot index)` for each occurrence of source `index` in the batch.
+    /// Calls `visit(source, candidate index, slot index)` for each occurrence of a candidate, in the
+    /// order of `sources`.
     #[inline]
-    pub fn visit_occurrences(&mut self, index: u32, mut visit: impl FnMut(usize, u32)) {
+    pub fn visit_occurrences(&mut self, sources: &[u32], mut visit: impl FnMut(u32, usize, u32)) {
         let set = self.set;
-        match set.sources[index as usize].postings {
-            Postings::Decoded(start) => join_source(
-                set,
-                self.cursors,
-                self.batch,
-                index as usize,
-                |candidate, block, offset| {
-                    visit(
-                        candidate,
-                        set.decoded_slot_indexes[start + block * BLOCK_LENGTH + offset],
-                    );
+        self.cursors.request_candidates(set, sources, self.batch);
+        self.cursors.visit_blocks(set, true, |request, ordinals| {
+            let (postings, block) =
+                (&set.sources[request.source as usize].postings, request.block as usize);
+            self.batch.join_block(
+                request.first_candidate as usize,
+                ordinals,
+                |candidate, offset| {
+                    let slot_index = match postings {
+                        Postings::Decoded(start) => {
+                            set.decoded_slot_indexes[start + block * BLOCK_LENGTH + offset]
+                        }
+                        Postings::List(list) => list.get_slot_index(block, offset),
+                    };
+                    visit(request.source, candidate, slot_index);
                 },
-            ),
-            Postings::List(list) => join_source(
-                set,
-                self.cursors,
-                self.batch,
-                index as usize,
-                |candidate, block, offset| {
-                    visit(candidate, list.get_slot_index(block, offset));
-                },
-            ),
-        }
-    }
-}
-
-/// Calls `visit(candidate index, block, offset in block)` for each occurrence of source `index` in
-/// `batch`.
-#[inline]
-fn join_source(
-    set: &SourceSet<'_>,
-    cursors: &mut Cursors,
-    batch: &mut Batch,
-    index: usize,
-    mut visit: impl FnMut(usize, usize, usize),
-) {
-    let Some(&first_ordinal) = batch.get_ordinals().first() else { return };
-    let source = &set.sources[index];
-    let mut block = cursors.advance_cursor(set, index, first_ordinal);
-    let mut next_candidate = 0;
-    while block < source.get_block_count() {
-        let ordinals = cursors.read_block(set, index, block);
-        next_candidate = batch.join_block(next_candidate, ordinals, |candidate, offset| {
-            visit(candidate, block, offset)
+            );
         });
-        let Some(&ordinal) = batch.get_ordinals().get(next_candidate) else { return };
-        block = find_block(set, source, block + 1, ordinal);
     }
 }
 

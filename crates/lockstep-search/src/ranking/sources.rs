@@ -151,6 +151,7 @@ impl<'a> SourceSet<'a> {
     pub fn add_terms(&mut self, derivation: Derivation, scope: FieldScope, terms: &[TermRange]) {
         let first_source = self.sources.len();
         let mut lists = Vec::new();
+        terms.iter().for_each(|&range| self.text.prefetch_postings(range));
         for &range in terms {
             self.text.read_postings(range, &mut self.pending_occurrences, &mut lists);
             let is_frequent =
@@ -161,6 +162,7 @@ impl<'a> SourceSet<'a> {
                 self.frequent_terms.push((derivation.node, range));
             }
             for list in lists.drain(..) {
+                list.prefetch_start();
                 let is_duplicate = self.sources[..first_source].iter().any(|source| {
                     let other = source.summary.derivation;
                     (other.node, other.phrase_span) == (derivation.node, derivation.phrase_span) && matches!(source.postings, Postings::List(other) if other.is_same_list(&list))

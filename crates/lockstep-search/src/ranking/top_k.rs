@@ -72,21 +72,19 @@ impl BatchScorer {
         self.candidates.clear();
         self.candidates.resize(scan.batch.get_ordinals().len(), (self.salt, NO_LINK));
         self.links.clear();
+        self.link_counts.clear();
         self.link_counts.resize(set.sources.len(), 0);
-        for &source in sources.iter().rev() {
+        scan.visit_occurrences(sources, |source, candidate, slot_index| {
             let derivation = set.sources[source as usize].summary.derivation;
             let identity = u64::from(derivation.node) << 50
                 | (derivation.class as u64) << 48
                 | u64::from(derivation.phrase_span) << 32;
-            let first_new_link = self.links.len();
-            scan.visit_occurrences(source, |candidate, slot_index| {
-                let (hash, first_link) = &mut self.candidates[candidate];
-                *hash = hash.wrapping_add(mix_bits(identity | u64::from(slot_index)));
-                let next = std::mem::replace(first_link, self.links.len() as u32);
-                self.links.push(Link { next, source, slot_index });
-            });
-            self.link_counts[source as usize] = self.links.len() - first_new_link;
-        }
+            let (hash, first_link) = &mut self.candidates[candidate];
+            *hash = hash.wrapping_add(mix_bits(identity | u64::from(slot_index)));
+            let next = std::mem::replace(first_link, self.links.len() as u32);
+            self.links.push(Link { next, source, slot_index });
+            self.link_counts[source as usize] += 1;
+        });
     }
 
     /// The matches of a candidate of the last gathered batch, ordered by node.
@@ -103,6 +101,7 @@ impl BatchScorer {
             });
             next = link.next;
         }
+        self.matches.reverse();
         &self.matches
     }
 
