@@ -7,11 +7,9 @@ use std::hash::BuildHasher;
 use std::io::{self, Write};
 
 use foldhash::HashMap;
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
-use rayon::prelude::*;
+use foldhash::fast::FixedState;
 
-use super::section::{SHARD_COUNT, SectionTables, SectionWriter, Shard};
+use super::section::{SHARD_COUNT, SectionTables, Shard, write_section};
 use super::shard_writer::ShardWriter;
 use super::tokenizer::HARD_SEPARATOR_DISTANCE;
 use super::{
@@ -21,8 +19,9 @@ use super::{
 /// [`Slot::is_last`] is set in fields of at most this many words.
 const MAX_EXACT_FIELD_WORDS: u32 = 12;
 
-/// Smaller sections are written on the calling thread.
-const MIN_PARALLEL_OCCURRENCES: usize = 50_000;
+/// The limits of [`TermInterner::recent_terms`], which should fit in the level 2 cache.
+const MIN_RECENT_TERMS: usize = 1 << 6;
+const MAX_RECENT_TERMS: usize = 1 << 15;
 
 /// A field registered with one [`TextBuilder`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +57,7 @@ impl FieldState {
 /// Bytes of a term that fit in [`Term::sort_key`].
 const SORT_KEY_BYTES: usize = 7;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Term {
     /// The namespace and the first bytes, big-endian and zero-padded. Terms contain no zero byte.
     sort_key: u64,
@@ -80,47 +79,60 @@ impl Term {
     }
 }
 
+/// Assigns identifiers to terms. A rare term may get several, ascending with its occurrences:
+/// sorting unites them for less than a complete hash table costs in cache misses.
 struct TermInterner {
-    table: HashTable<Term>,
+    terms: Vec<Term>,
+    /// A direct-mapped cache of `terms`.
+    recent_terms: Vec<Term>,
     tails: Vec<u8>,
-    hasher: RandomState,
 }
 
 impl TermInterner {
     #[inline]
     fn intern_term(&mut self, namespace: Namespace, text: &[u8]) -> u32 {
-        let Self { table, tails, hasher } = self;
+        let Self { terms, recent_terms, tails } = self;
         let (head, tail) = text.split_at(text.len().min(SORT_KEY_BYTES));
-        let sort_key = head.iter().fold(namespace as u64, |key, &byte| key << 8 | u64::from(byte))
-            << (8 * (SORT_KEY_BYTES - head.len()));
-        let compute_hash = |sort_key: u64, tail: &[u8]| {
-            if tail.is_empty() {
-                hasher.hash_one(sort_key)
-            } else {
-                hasher.hash_one((sort_key, tail))
-            }
-        };
-        let hash = compute_hash(sort_key, tail);
-        let is_equal = |term: &Term| {
-            term.sort_key == sort_key
-                && if tail.is_empty() {
-                    term.tail_offset == 0
-                } else {
-                    term.get_tail(tails) == tail
-                }
-        };
-        if let Some(term) = table.find(hash, is_equal) {
-            return term.value;
+        let sort_key = (namespace as u64) << 56 | load_big_endian(head) >> 8;
+        let hash = FixedState::default()
+            .hash_one((sort_key, load_big_endian(&tail[tail.len().saturating_sub(8)..])));
+        let index = hash as usize & (recent_terms.len() - 1);
+        let recent = recent_terms[index];
+        if recent.sort_key == sort_key
+            && (tail.is_empty() && recent.tail_offset == 0 || recent.get_tail(tails) == tail)
+        {
+            return recent.value;
         }
-        let mut term = Term { sort_key, tail_offset: 0, value: table.len() as u32 };
+        let mut term = Term { sort_key, tail_offset: 0, value: terms.len() as u32 };
         if !tail.is_empty() {
             term.tail_offset =
-                u32::try_from(tails.len()).expect("the distinct terms of one chunk fit in 4 GiB");
+                u32::try_from(tails.len()).expect("the terms of one chunk fit in 4 GiB");
             tails.push(tail.len() as u8);
             tails.extend_from_slice(tail);
         }
-        table.insert_unique(hash, term, |term| compute_hash(term.sort_key, term.get_tail(tails)));
+        terms.push(term);
+        // Part numbers rarely repeat.
+        if namespace == Namespace::Words {
+            recent_terms[index] = term;
+        }
+        if recent_terms.len() < terms.len().min(MAX_RECENT_TERMS) {
+            recent_terms.extend_from_within(..);
+        }
         term.value
+    }
+}
+
+/// Up to 8 bytes as a big-endian integer, padded with zeros at the end.
+#[inline]
+fn load_big_endian(bytes: &[u8]) -> u64 {
+    let shift_byte = |index: usize| u64::from(bytes[index]) << (56 - 8 * index);
+    match (bytes.first_chunk(), bytes.last_chunk()) {
+        (Some(&first), Some(&last)) => {
+            u64::from(u32::from_be_bytes(first)) << 32
+                | u64::from(u32::from_be_bytes(last)) << (64 - 8 * bytes.len())
+        }
+        _ if bytes.is_empty() => 0,
+        _ => shift_byte(0) | shift_byte(bytes.len() / 2) | shift_byte(bytes.len() - 1),
     }
 }
 
@@ -152,9 +164,9 @@ impl TextBuilder {
             document_fields: Vec::new(),
             slots: Vec::new(),
             terms: TermInterner {
-                table: HashTable::new(),
+                terms: Vec::new(),
+                recent_terms: vec![Term::default(); MIN_RECENT_TERMS],
                 tails: vec![0],
-                hasher: RandomState::default(),
             },
             entries: Vec::new(),
             document_ends: Vec::new(),
@@ -233,12 +245,8 @@ impl TextBuilder {
     }
 
     pub fn finish(self) -> TextRun {
-        let tails = self.terms.tails;
-        let mut terms: Vec<Term> = self.terms.table.into_iter().collect();
-        terms.sort_unstable_by_key(|term| term.sort_key);
-        for group in terms.chunk_by_mut(|left, right| left.sort_key == right.sort_key) {
-            group.sort_unstable_by_key(|term| term.get_tail(&tails));
-        }
+        let TermInterner { mut terms, tails, .. } = self.terms;
+        terms.sort_by_key(|term| term.sort_key);
 
         let mut offsets = vec![0u32; terms.len()];
         self.entries.iter().for_each(|&(term, _)| offsets[term as usize] += 1);
@@ -268,7 +276,7 @@ impl TextBuilder {
     }
 }
 
-/// The occurrences of a chunk of documents, sorted by term.
+/// The occurrences of a chunk of documents, sorted by [`Term::sort_key`].
 pub struct TextRun {
     document_count: u32,
     field_names: Vec<String>,
@@ -279,6 +287,13 @@ pub struct TextRun {
 }
 
 impl TextRun {
+    fn iterate_shard_numbers(&self) -> impl Iterator<Item = usize> {
+        let get_number = |index| self.terms.get(index).map(Term::get_shard_number);
+        std::iter::successors(get_number(0), move |&number| {
+            get_number(self.find_shard_terms(number).end)
+        })
+    }
+
     fn find_shard_terms(&self, shard_number: usize) -> std::ops::Range<usize> {
         let find_start =
             |number| self.terms.partition_point(|term| term.get_shard_number() < number);
@@ -292,18 +307,14 @@ pub fn write_text(runs: &[TextRun], output: &mut impl Write) -> io::Result<()> {
         runs.iter().map(|run| (&run.field_names[..], &run.slots[..])).collect();
     let (tables, slot_maps) =
         SectionTables::unite(runs.iter().map(|run| run.document_count).sum(), &input_tables);
-    let build = |number| Some((number, build_shard(runs, &slot_maps, &tables, number)?));
-    let shards: Vec<_> =
-        if runs.iter().map(|run| run.occurrences.len()).sum::<usize>() < MIN_PARALLEL_OCCURRENCES {
-            (0..SHARD_COUNT).filter_map(build).collect()
-        } else {
-            (0..SHARD_COUNT).into_par_iter().with_max_len(1).filter_map(build).collect()
-        };
-    let mut section = SectionWriter::new(output);
-    for (number, shard) in shards {
-        section.write_shard(number, shard)?;
-    }
-    section.finish(tables)
+    let shard_numbers = runs.iter().flat_map(TextRun::iterate_shard_numbers);
+    write_section(
+        &tables,
+        shard_numbers,
+        SHARD_COUNT,
+        |number| build_shard(runs, &slot_maps, &tables, number),
+        output,
+    )
 }
 
 fn build_shard(
@@ -320,9 +331,7 @@ fn build_shard(
                 .map(|index| (run.terms[index].sort_key, run_index as u32, index as u32)),
         );
     }
-    if entries.is_empty() {
-        return None;
-    }
+
     entries.sort_by_key(|entry| entry.0);
     let get_tail = |&(_, run_index, term_index): &(u64, u32, u32)| {
         let run = &runs[run_index as usize];

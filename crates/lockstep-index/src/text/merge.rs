@@ -1,10 +1,12 @@
-//! Merges text sections, one shard at a time.
+//! Merges text sections, a few shards at a time.
 
 use std::io::{self, Write};
 
-use super::section::{SHARD_COUNT, SectionTables, SectionWriter, Shard};
+use super::section::{SectionTables, Shard, write_section};
 use super::shard_writer::ShardWriter;
 use super::{Occurrence, TermRange, TextReader, sort_by_ordinal};
+
+const CONCURRENT_SHARD_COUNT: usize = 8;
 
 pub struct TextMergeInput<'a> {
     pub reader: &'a TextReader,
@@ -13,7 +15,7 @@ pub struct TextMergeInput<'a> {
 }
 
 /// Writes the section of a segment with `document_count` documents. Memory use is proportional to
-/// the largest shard.
+/// the largest shards.
 pub fn merge_text(
     inputs: &[TextMergeInput<'_>],
     document_count: u32,
@@ -24,13 +26,14 @@ pub fn merge_text(
         .map(|input| (input.reader.get_field_names(), input.reader.get_slots()))
         .collect();
     let (tables, slot_maps) = SectionTables::unite(document_count, &input_tables);
-    let mut section = SectionWriter::new(output);
-    for shard_number in 0..SHARD_COUNT {
-        if let Some(shard) = merge_shard(inputs, &slot_maps, &tables, shard_number) {
-            section.write_shard(shard_number, shard)?;
-        }
-    }
-    section.finish(tables)
+    let shard_numbers = inputs.iter().flat_map(|input| input.reader.iterate_shard_numbers());
+    write_section(
+        &tables,
+        shard_numbers,
+        CONCURRENT_SHARD_COUNT,
+        |number| merge_shard(inputs, &slot_maps, &tables, number),
+        output,
+    )
 }
 
 fn merge_shard(
@@ -46,9 +49,7 @@ fn merge_shard(
             cursors.extend(terms.advance().map(|postings| (terms, postings, input, slot_map)));
         }
     }
-    if cursors.is_empty() {
-        return None;
-    }
+
     let mut writer = ShardWriter::new(tables, shard_number);
     let (mut term, mut merged, mut occurrences, mut lists) =
         (Vec::new(), Vec::new(), Vec::new(), Vec::new());

@@ -5,7 +5,7 @@
 //! and synonyms change without reindexing.
 //!
 //! Terms are partitioned into *shards* by [`Namespace`] and first byte. Shards are independent,
-//! so a build writes them in parallel and a merge holds one at a time. A shard contains:
+//! so a build writes them in parallel and a merge holds a few at a time. A shard contains:
 //!
 //! - a burst trie from terms to ranges of the next two arrays (`dictionary`);
 //! - the *inline occurrences* of rare terms, fixed-width and in term order, so that all rare
@@ -17,7 +17,9 @@
 //! Readers trust the bytes: the segment's checksum is verified before they are opened.
 
 mod builder;
+mod cache;
 mod dictionary;
+mod document_set;
 mod encoding;
 mod kernels;
 mod merge;
@@ -28,7 +30,6 @@ mod reader;
 mod section;
 mod shard_writer;
 mod synonyms;
-mod term_documents;
 #[cfg(test)]
 mod tests;
 mod tokenizer;
@@ -36,6 +37,8 @@ mod typo_search;
 mod typos;
 
 pub use builder::{TextBuilder, TextField, TextRun, write_text};
+pub use cache::TermDocuments;
+pub use document_set::DocumentSetBuilder;
 pub use kernels::{BLOCK_LENGTH, BlockMatch, search_block};
 pub use merge::{TextMergeInput, merge_text};
 pub use occurrence::{Occurrence, PositionSet, Slot, radix_sort_by_key, sort_by_ordinal};
@@ -45,7 +48,6 @@ pub use part_numbers::{
 pub use postings::PostingList;
 pub use reader::{Namespace, TermRange, TextReader};
 pub use synonyms::SynonymMap;
-pub use term_documents::TermDocuments;
 pub use tokenizer::{
     HARD_SEPARATOR_DISTANCE, MAX_WORD_BYTES, Token, TokenKind, Tokenizer, TokenizerOptions,
     normalize_text, push_normalized,

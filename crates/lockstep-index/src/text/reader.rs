@@ -1,16 +1,15 @@
 //! Zero-copy access to a text section.
 
 use std::io;
-use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::cache::Caches;
 use super::dictionary::{Dictionary, NO_COVER, Node, PostingsRange};
 use super::encoding::{create_invalid_data_error, prefetch_range};
 use super::postings::DESCRIPTOR_BYTES;
 use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard};
 use super::shard_writer::read_cover;
-use super::term_documents::{TermDocumentCache, TermDocuments};
 use super::typo_search::TypoSearch;
 use super::{Occurrence, PostingList, Slot, TypoAutomaton};
 
@@ -44,7 +43,7 @@ pub struct TextReader {
     inline_format: InlineFormat,
     /// For each shard number, its index in `footer.shards`, or `u16::MAX`.
     shard_indexes: Box<[u16; SHARD_COUNT]>,
-    term_documents: TermDocumentCache,
+    pub(super) caches: Caches,
 }
 
 impl TextReader {
@@ -62,7 +61,7 @@ impl TextReader {
             inline_format: footer.tables.get_inline_format(),
             footer,
             shard_indexes,
-            term_documents: TermDocumentCache::default(),
+            caches: Caches::new(),
         })
     }
 
@@ -79,6 +78,10 @@ impl TextReader {
     #[inline]
     pub fn get_slots(&self) -> &[Slot] {
         &self.footer.tables.slots
+    }
+
+    pub(super) fn iterate_shard_numbers(&self) -> impl Iterator<Item = usize> {
+        self.footer.shards.iter().map(|&(number, _)| number.into())
     }
 
     #[inline]
@@ -122,14 +125,8 @@ impl TextReader {
         }
     }
 
-    /// The documents that contain one of `terms` in any field, deleted ones included. Cached.
-    pub fn get_term_documents(&self, terms: TermRange) -> Arc<TermDocuments> {
-        self.term_documents.get_or_decode(self, terms)
-    }
-
-    /// Calls `visit` with the words that match with at least one typo, and the typo count. The
-    /// ranges of a prefix automaton also contain the words below them that match with fewer typos.
-    pub fn visit_typo_matches(
+    /// Calls `visit` with each element of [`Self::get_typo_matches`].
+    pub(super) fn visit_typo_matches(
         &self,
         automaton: &TypoAutomaton,
         mut visit: impl FnMut(TermRange, u8),

@@ -9,12 +9,16 @@ use serde::{Deserialize, Serialize};
 use super::dictionary::Node;
 use super::encoding::{create_invalid_data_error, get_index_bits, prefetch_range, read_u64};
 use super::{Occurrence, Slot};
+use crate::parallel::map_in_parallel;
 
 /// One shard per namespace and first byte.
 pub(super) const SHARD_COUNT: usize = 512;
 
 /// Offsets within a shard have 31 bits.
 const MAX_SHARD_PART_BYTES: usize = 1 << 31;
+
+/// Smaller sections are written on the calling thread.
+const MIN_PARALLEL_DOCUMENT_COUNT: u32 = 500;
 
 /// The tables that all shards of a section share.
 #[derive(Serialize, Deserialize)]
@@ -130,8 +134,8 @@ pub(super) struct Shard<Part> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Footer {
-    pub tables: SectionTables,
+pub(super) struct Footer<Tables = SectionTables> {
+    pub tables: Tables,
     /// The shards that have terms, ordered by shard number.
     pub shards: Vec<(u16, Shard<usize>)>,
 }
@@ -153,46 +157,51 @@ impl Footer {
     }
 }
 
-pub(super) struct SectionWriter<'a> {
-    output: &'a mut dyn Write,
-    length: usize,
-    shards: Vec<(u16, Shard<usize>)>,
-}
-
-impl<'a> SectionWriter<'a> {
-    pub fn new(output: &'a mut dyn Write) -> Self {
-        Self { output, length: 0, shards: Vec::new() }
-    }
-
-    pub fn write_shard(&mut self, number: usize, shard: Shard<Vec<u8>>) -> io::Result<()> {
-        let offsets = Shard {
-            root: shard.root,
-            dictionary: self.write_part(&shard.dictionary)?,
-            inline: self.write_part(&shard.inline)?,
-            covers: self.write_part(&shard.covers)?,
-            descriptors: self.write_part(&shard.descriptors)?,
-            bodies: self.write_part(&shard.bodies)?,
-        };
-        self.shards.push((number as u16, offsets));
-        Ok(())
-    }
-
-    fn write_part(&mut self, part: &[u8]) -> io::Result<usize> {
+/// Writes the shards `shard_numbers`, which may repeat, and the footer. Builds up to `window_length`
+/// shards at a time on the current rayon pool.
+pub(super) fn write_section(
+    tables: &SectionTables,
+    shard_numbers: impl Iterator<Item = usize>,
+    window_length: usize,
+    build_shard: impl Fn(usize) -> Option<Shard<Vec<u8>>> + Sync,
+    output: &mut dyn Write,
+) -> io::Result<()> {
+    let mut length = 0;
+    let mut write_part = |part: Vec<u8>| {
         if part.len() >= MAX_SHARD_PART_BYTES {
             return Err(io::Error::other(format!(
                 "text shard part of {} bytes exceeds the limit of {MAX_SHARD_PART_BYTES}",
                 part.len()
             )));
         }
-        self.output.write_all(part)?;
-        self.length += part.len();
-        Ok(self.length - part.len())
+        output.write_all(&part)?;
+        length += part.len();
+        Ok(length - part.len())
+    };
+    let mut shard_numbers: Vec<_> = shard_numbers.collect();
+    shard_numbers.sort_unstable();
+    shard_numbers.dedup();
+    let mut shards = Vec::with_capacity(shard_numbers.len());
+    for window in shard_numbers.chunks(if tables.document_count < MIN_PARALLEL_DOCUMENT_COUNT {
+        1
+    } else {
+        window_length
+    }) {
+        let built = map_in_parallel(window.to_vec(), |number| io::Result::Ok(build_shard(number)))?;
+        for (&number, shard) in window.iter().zip(built) {
+            let Some(shard) = shard else { continue };
+            let offsets = Shard {
+                root: shard.root,
+                dictionary: write_part(shard.dictionary)?,
+                inline: write_part(shard.inline)?,
+                covers: write_part(shard.covers)?,
+                descriptors: write_part(shard.descriptors)?,
+                bodies: write_part(shard.bodies)?,
+            };
+            shards.push((number as u16, offsets));
+        }
     }
-
-    pub fn finish(self, tables: SectionTables) -> io::Result<()> {
-        let footer = postcard::to_stdvec(&Footer { tables, shards: self.shards })
-            .map_err(io::Error::other)?;
-        self.output.write_all(&footer)?;
-        self.output.write_all(&(footer.len() as u32).to_le_bytes())
-    }
+    let footer = postcard::to_stdvec(&Footer { tables, shards }).map_err(io::Error::other)?;
+    output.write_all(&footer)?;
+    output.write_all(&(footer.len() as u32).to_le_bytes())
 }

@@ -3,6 +3,9 @@
 //! A typo is an insertion, deletion, substitution or transposition of characters. A typo in the
 //! first character counts as two.
 
+use std::sync::Arc;
+
+use super::cache::TypoKey;
 use super::dictionary::{FILTERED_SUFFIX_BYTES, compute_filter_bits};
 
 /// Longer words match without typos.
@@ -12,7 +15,7 @@ pub struct TypoAutomaton {
     /// Bit `n + 1` of a character's mask is set if it is character `n` of the word.
     ascii_masks: [u64; 128],
     other_masks: Vec<(u32, u64)>,
-    word: Box<[u8]>,
+    word: Arc<[u8]>,
     /// For each character and the end of the word, its offset and the filter bits of the rest.
     suffixes: Vec<(usize, u32)>,
     final_bit: u64,
@@ -131,6 +134,10 @@ impl TypoAutomaton {
             }
         }
         best.or(self.get_typo_count(&state))
+    }
+
+    pub(super) fn create_cache_key(&self) -> TypoKey {
+        (self.word.clone(), self.max_typos, self.is_prefix)
     }
 
     pub(super) fn allows_first_character_typo(&self) -> bool {

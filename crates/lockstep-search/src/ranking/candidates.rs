@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use croaring::Bitmap;
-use lockstep_index::text::TermDocuments;
+use lockstep_index::text::{DocumentSetBuilder, PositionSet, TermDocuments};
 
 use super::expansion::ANY_TYPO_COUNT;
 use super::planner::{create_term_clauses, select_sources};
 use super::rules::NO_MATCH;
 use super::scan::Scan;
 use super::searcher::Searcher;
-use super::sources::SourceSet;
-use crate::query::{Query, TermMask};
+use super::sources::{Postings, SourceSet};
+use crate::query::{NodeKind, Query, TermMask};
 
 /// The matching documents of one segment.
 #[derive(Clone, Default)]
@@ -32,21 +32,25 @@ fn unite_sources(
     let frequent_terms = set.frequent_terms.iter().filter(|(node, _)| is_node_selected(*node));
     let frequent_terms: Vec<_> =
         frequent_terms.map(|&(_, terms)| set.text.get_term_documents(terms)).collect();
-    let mut parts = Vec::new();
-    for source in set
+    let sources = set
         .sources
         .iter()
-        .filter(|source| !source.is_frequent && is_node_selected(source.summary.derivation.node))
-    {
-        let mut part = Bitmap::new();
-        set.find_block(source, |block| {
-            part.add_many(block);
-            false
-        });
-        parts.push(part);
-    }
+        .filter(|source| !source.is_frequent && is_node_selected(source.summary.derivation.node));
+    let ordinal_count = sources.clone().map(|source| u64::from(source.occurrence_count)).sum();
+    let rare_documents = (ordinal_count > 0).then(|| {
+        let mut builder = DocumentSetBuilder::new(set.text.get_document_count(), ordinal_count);
+        for source in sources {
+            match &source.postings {
+                Postings::List(list) => builder.add_list(list),
+                &Postings::Decoded(offset) => builder.add_ordinals(
+                    &set.decoded_ordinals[offset..][..source.occurrence_count as usize],
+                ),
+            }
+        }
+        builder.finish()
+    });
     let parts: Vec<&Bitmap> =
-        frequent_terms.iter().map(|term| &term.documents).chain(&parts).collect();
+        frequent_terms.iter().map(|term| &term.documents).chain(&rare_documents).collect();
     let documents = match parts[..] {
         [] => Bitmap::new(),
         [part] => part.and(universe),
@@ -139,12 +143,34 @@ impl Searcher<'_, '_> {
         }
         // The sources that are already expanded often suffice to reach the cap.
         let mut counts = vec![None; self.segments.len()];
-        if allowed_count >= max_count && self.update_counts(&mut counts, max_count) == max_count {
+        if allowed_count >= max_count
+            && (self.compute_min_count() >= max_count as u64
+                || self.update_counts(&mut counts, max_count) == max_count)
+        {
             return max_count;
         }
         let is_union = self.is_union();
         self.expand_nodes(ANY_TYPO_COUNT, |terms| !is_union || terms & mandatory_terms != 0);
         self.update_counts(&mut counts, max_count)
+    }
+
+    /// A lower bound on the number of matching documents, from the lengths of the sources alone.
+    fn compute_min_count(&self) -> u64 {
+        let segment_counts = self.segments.iter().map(|segment| {
+            let counts = segment.sources.sources.iter().filter_map(|source| {
+                let node = &self.query.nodes[source.summary.derivation.node as usize];
+                // A list of words has a document at most once per position.
+                let positions = source.summary.positions.positions;
+                let is_bounded = matches!(source.postings, Postings::List(_))
+                    && positions >> PositionSet::MAX_POSITION == 0;
+                (is_bounded && node.kind == NodeKind::Word && self.term_sets.contains(&node.terms))
+                    .then(|| source.occurrence_count / positions.count_ones())
+            });
+            let excluded_count =
+                u64::from(segment.view.document_count()) - segment.get_filter().document_count;
+            u64::from(counts.max().unwrap_or(0)).saturating_sub(excluded_count)
+        });
+        segment_counts.sum()
     }
 
     /// `counts` holds each segment's source count and candidate count from an earlier call.

@@ -28,6 +28,18 @@ pub(super) struct SortedSegment<'a> {
     pub sort_fields: Vec<FieldView<'a>>,
 }
 
+impl SortedSegment<'_> {
+    /// Whether document `ordinal` is older than `hit`. Within a segment, this reads no sequence.
+    #[inline]
+    pub fn precedes_hit(&self, ordinal: u32, hit: &RankedHit<'_>) -> bool {
+        if hit.segment == self.index {
+            ordinal < hit.ordinal
+        } else {
+            self.view.get_sequence(ordinal) < hit.sequence
+        }
+    }
+}
+
 impl<'a, 'r> Collector<'a, 'r> {
     /// `capacity` is at least 1.
     pub fn new(
@@ -73,13 +85,14 @@ impl<'a, 'r> Collector<'a, 'r> {
         self.hits.peek().filter(|_| self.hits.len() >= self.capacity)
     }
 
-    /// A document with at least `min_sequence` is accepted only if its cost is below the result.
+    /// A document is accepted only if its cost is below the result. `may_precede` tells whether the
+    /// document may be older than a hit.
     #[inline]
-    pub fn get_cost_limit(&self, min_sequence: u64) -> Cost {
+    pub fn get_cost_limit(&self, may_precede: impl FnOnce(&RankedHit<'a>) -> bool) -> Cost {
         let limit =
             self.get_last_hit().map_or(NO_MATCH, |last| match self.rules.sort_rules.first() {
                 Some(rule) => ((last.cost >> rule.shift) + 1) << rule.shift,
-                None => last.cost + Cost::from(min_sequence < last.sequence),
+                None => last.cost + Cost::from(may_precede(last)),
             });
         limit.min(self.least_rejected_cost)
     }

@@ -120,10 +120,8 @@ impl Searcher<'_, '_> {
         max_document_count: usize,
     ) -> PhraseOccurrences {
         let segment = &self.segments[segment];
-        let SourceSet { text, fields, .. } = segment.sources;
         find_phrase(
-            text,
-            fields,
+            &segment.sources,
             segment.get_live_filter(),
             phrase,
             max_document_count,
@@ -190,11 +188,11 @@ impl Searcher<'_, '_> {
         };
         let mut terms: [Vec<TermRange>; 2] = Default::default();
         for set in self.segments.iter_mut().map(|segment| &mut segment.sources) {
-            set.text.visit_typo_matches(&automaton, |range, typo_count| {
+            for &(range, typo_count) in set.text.get_typo_matches(&automaton).iter() {
                 if typo_count >= min_typos {
                     terms[typo_count as usize - 1].push(range);
                 }
-            });
+            }
             for (terms, class) in terms.iter_mut().zip([MatchClass::OneTypo, MatchClass::TwoTypos])
             {
                 set.add_terms(

@@ -1,6 +1,7 @@
 //! Finds the occurrences of a phrase in one segment.
 
-use lockstep_index::text::{Namespace, Occurrence, TextReader};
+use croaring::Bitmap;
+use lockstep_index::text::{Namespace, Occurrence, TermRange, TextReader};
 
 use super::clauses::{Clause, Conjunction};
 use super::positions::Positions;
@@ -16,25 +17,53 @@ pub(super) struct PhraseOccurrences {
     pub document_count: usize,
 }
 
-/// Stops early, with an incomplete result, once `max_document_count` documents are found.
+/// Finds `phrase` in the live documents and the searched fields of `segment`. May stop early, with
+/// an incomplete result, once `max_document_count` documents are found.
 pub(super) fn find_phrase(
-    text: &TextReader,
-    fields: FieldSelection<'_>,
-    filter: DocumentFilter<'_>,
+    segment: &SourceSet<'_>,
+    live: DocumentFilter<'_>,
     phrase: &Phrase,
     max_document_count: usize,
     buffers: &mut ScanBuffers,
 ) -> PhraseOccurrences {
+    let SourceSet { text, fields, .. } = *segment;
+    let find_word = |(word, offset): &(String, u16)| {
+        Some((text.find_terms(Namespace::Words, word, false)?, *offset))
+    };
+    let Some(words) = phrase.words.iter().map(find_word).collect::<Option<Vec<_>>>() else {
+        return PhraseOccurrences::default();
+    };
+    if max_document_count < usize::MAX || fields.attributes_to_search_on.is_some() {
+        return scan_phrase(text, fields, live, &words, max_document_count, buffers);
+    }
+    let all_occurrences = text.get_phrase_occurrences(&words, || {
+        let document_count = text.get_document_count();
+        let all = DocumentFilter {
+            documents: &Bitmap::from_range(0..document_count),
+            document_count: document_count.into(),
+        };
+        scan_phrase(text, fields, all, &words, usize::MAX, buffers).occurrences
+    });
+    let mut occurrences = all_occurrences.to_vec();
+    occurrences.retain(|occurrence| live.documents.contains(occurrence.ordinal));
+    PhraseOccurrences {
+        document_count: occurrences.chunk_by(|left, right| left.ordinal == right.ordinal).count(),
+        occurrences,
+    }
+}
+
+fn scan_phrase(
+    text: &TextReader,
+    fields: FieldSelection<'_>,
+    filter: DocumentFilter<'_>,
+    words: &[(TermRange, u16)],
+    max_document_count: usize,
+    buffers: &mut ScanBuffers,
+) -> PhraseOccurrences {
     let mut result = PhraseOccurrences::default();
-    let terms: Option<Vec<_>> = phrase
-        .words
-        .iter()
-        .map(|(word, _)| text.find_terms(Namespace::Words, word, false))
-        .collect();
-    let Some(terms) = terms else { return result };
     let mut set = SourceSet::new(text, fields);
     let mut word_sources = Vec::new();
-    for (node, term) in (0..).zip(terms) {
+    for (node, &(term, _)) in (0..).zip(words) {
         let start = set.sources.len();
         set.add_terms(
             Derivation { node, class: MatchClass::Exact, phrase_span: 0 },
@@ -46,7 +75,7 @@ pub(super) fn find_phrase(
 
     // Keep the sources whose summaries allow the previous and the next word beside them.
     let is_adjacent = |word: usize, left: &Source<'_>, right: &Source<'_>| {
-        let distance = phrase.words[word + 1].1 - phrase.words[word].1;
+        let distance = words[word + 1].1 - words[word].1;
         left.summary.field == right.summary.field
             && left.summary.positions.precedes(right.summary.positions, distance.into())
     };
@@ -72,7 +101,7 @@ pub(super) fn find_phrase(
     let (mut starts, mut word_starts) = (Vec::<(u64, u32)>::new(), Vec::new());
     let mut scan = Scan::new(&set, filter, buffers, max_document_count.saturating_mul(16));
     while result.document_count < max_document_count && scan.advance_batch(&mut clauses) {
-        for (clause, &(_, offset)) in word_clauses.iter().zip(&phrase.words) {
+        for (clause, &(_, offset)) in word_clauses.iter().zip(words) {
             word_starts.clear();
             scan.visit_occurrences(&clause.sources, |_, candidate, slot_index| {
                 let slot = text.get_slots()[slot_index as usize];

@@ -197,7 +197,7 @@ impl<'a, 's> Searcher<'a, 's> {
             };
             let mut cost_floor = scorer.get_base_cost();
             for &typo_limit in typo_limits {
-                if collector.get_cost_limit(0) <= cost_floor {
+                if collector.get_cost_limit(|_| true) <= cost_floor {
                     return;
                 }
                 // Above the ceiling, a derivation that is not expanded yet could lower a cost.

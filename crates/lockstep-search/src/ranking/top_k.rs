@@ -123,6 +123,7 @@ pub(super) struct Workspace {
     pub scan_buffers: ScanBuffers,
     pub batch_scorer: BatchScorer,
     planner: Planner,
+    competitive: Vec<(Cost, u32)>,
 }
 
 impl Workspace {
@@ -143,7 +144,7 @@ impl Workspace {
         let lower_bound = self.planner.compute_lower_bound(set, scorer, &sources);
 
         let get_cost_limit = |collector: &Collector<'_, '_>, ordinal| {
-            collector.get_cost_limit(segment.view.get_sequence(ordinal)).min(cost_ceiling)
+            collector.get_cost_limit(|hit| segment.precedes_hit(ordinal, hit)).min(cost_ceiling)
         };
         if lower_bound >= cost_ceiling || lower_bound >= get_cost_limit(collector, 0) {
             return;
@@ -157,7 +158,7 @@ impl Workspace {
         let (mut rejected_count, mut learning_threshold) = (0, sources.len() * LEARNING_FACTOR);
         self.batch_scorer.invalidate_cache();
         while scan.next_ordinal < document_count {
-            let mut cost_limit = get_cost_limit(collector, scan.next_ordinal);
+            let cost_limit = get_cost_limit(collector, scan.next_ordinal);
             if lower_bound >= cost_limit {
                 return;
             }
@@ -194,15 +195,38 @@ impl Workspace {
                 continue;
             }
             self.batch_scorer.gather_occurrences(set, &mut scan, &sources);
+            self.competitive.clear();
             for (candidate, &ordinal) in scan.batch.get_ordinals().iter().enumerate() {
                 let cost = self.batch_scorer.get_cost(set, scorer, candidate);
                 if cost < cost_limit {
-                    collector.offer_document(segment, ordinal, cost);
-                    cost_limit = get_cost_limit(collector, ordinal);
+                    self.competitive.push((cost, ordinal));
                 } else {
                     rejected_count += 1;
                 }
             }
+            offer_documents(&mut self.competitive, segment, collector);
+        }
+    }
+}
+
+/// Offers the cheapest documents first, so that few of the others enter the heap.
+fn offer_documents<'a>(
+    documents: &mut [(Cost, u32)],
+    segment: &SortedSegment<'a>,
+    collector: &mut Collector<'a, '_>,
+) {
+    if documents.len() > collector.capacity {
+        documents.select_nth_unstable(collector.capacity);
+    }
+    // These loads are independent, so their cache misses overlap.
+    let sequences = documents
+        .iter()
+        .take(collector.capacity)
+        .map(|&(_, ordinal)| segment.view.get_sequence(ordinal));
+    std::hint::black_box(sequences.fold(0, u64::wrapping_add));
+    for &mut (cost, ordinal) in documents {
+        if cost < collector.get_cost_limit(|hit| segment.precedes_hit(ordinal, hit)) {
+            collector.offer_document(segment, ordinal, cost);
         }
     }
 }
