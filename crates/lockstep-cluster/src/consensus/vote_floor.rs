@@ -101,7 +101,9 @@ impl Shared {
     }
 }
 
-/// Whether `own_id` and the voters that did not respond form no majority of any voter set.
+/// Whether `own_id` and the voters that did not respond are fewer than half of each voter set.
+/// Exactly half is not enough: openraft adds or removes one voter without a joint configuration,
+/// so half of an even set may have committed entries in a successor that no responder has seen.
 fn intersects_every_quorum(
     voter_sets: &[BTreeSet<NodeId>],
     own_id: NodeId,
@@ -111,7 +113,7 @@ fn intersects_every_quorum(
         && voter_sets.iter().all(|voters| {
             let unknown: Vec<_> =
                 voters.iter().filter(|id| **id == own_id || !responders.contains(id)).collect();
-            unknown.len() <= voters.len() / 2 || unknown == [&own_id]
+            unknown.len() * 2 < voters.len() || unknown == [&own_id]
         })
 }
 
@@ -132,6 +134,7 @@ mod tests {
         assert!(!check_responders(&[&[1, 2, 3, 4, 5]], &[1, 2, 3, 9]));
         assert!(check_responders(&[&[1, 2, 3, 4, 5]], &[2, 3, 4]));
         assert!(!check_responders(&[&[1, 2, 3], &[1, 4, 5]], &[2, 3, 4]));
+        assert!(!check_responders(&[&[1, 2, 3, 4]], &[2, 3]));
         assert!(!check_responders(&[], &[2, 3]));
     }
 }
