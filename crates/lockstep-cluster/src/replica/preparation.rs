@@ -85,13 +85,14 @@ impl Replica {
             return false;
         }
         let Ok(content) = self.read_payload(payload).await else { return false };
-        let entry = (payload.id, content.clone());
+        // Recorded first, so that discarding an older payload with the same bytes spares it.
+        self.prepared_payloads.lock().push((payload.id, content.clone()));
         let result = self
             .call_engine(Priority::Background, move |engine| {
                 engine.prepare_task(&operation, &content)
             })
             .await;
-        self.prepared_payloads.lock().push(entry);
+
         result
             .inspect_err(|error| tracing::warn!(%error, %payload.id, "preparation failed"))
             .is_ok()
