@@ -48,7 +48,7 @@ impl Default for ReplicaConfig {
             max_lag_behind_agreement: Duration::from_secs(30),
             forward_timeout: Duration::from_millis(250),
             min_preparation_bytes: 64 << 10,
-            preparation_timeout: Duration::from_secs(60),
+            preparation_timeout: Duration::from_secs(300),
             max_batch_attempts: 3,
             checkpoint_interval: Duration::from_secs(3),
             retention_interval: Duration::from_secs(1),

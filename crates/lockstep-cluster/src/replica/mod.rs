@@ -81,6 +81,8 @@ pub struct Replica {
     scrub_lock: tokio::sync::Mutex<()>,
     /// Kept until they are applied, because hashing 300 MB again would delay later tasks.
     prepared_payloads: Mutex<Vec<(PayloadId, VerifiedPayload)>>,
+    /// By index uid, on the leader.
+    preparation_locks: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>>,
     forwarding: reads::Forwarding,
     transfer_source: Mutex<transfer_source::TransferSource>,
     leader: Mutex<Option<leader::LeaderState>>,
@@ -119,6 +121,7 @@ impl Replica {
             checkpoint_lock: Default::default(),
             scrub_lock: Default::default(),
             prepared_payloads: Default::default(),
+            preparation_locks: Default::default(),
             forwarding: Default::default(),
             transfer_source: Default::default(),
             leader: Default::default(),

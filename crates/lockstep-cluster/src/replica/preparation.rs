@@ -12,13 +12,15 @@ use lockstep_runtime::{Lane, Priority, Request};
 use lockstep_tasks::PayloadStatus;
 use lockstep_types::{IndexOperation, NodeId, PayloadRef, TaskUid, VerifiedPayload};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, timeout_at};
 
 use super::Replica;
 
-/// How often the wait is reconsidered, since a dead replica's lease expires without an event. It
-/// is also the least time that a minority gets after the majority is done.
+/// How often the wait is reconsidered, since a dead replica's lease expires without an event.
 const HOLDER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+const MIN_SERIALIZED_PAYLOAD_BYTES: u64 = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Preparation {
@@ -39,13 +41,51 @@ impl Replica {
     /// Has all replicas prepare a stored payload before its `RegisterTask` is proposed. Returns at
     /// once for a small task. Otherwise waits for every lease holder, but at most twice as long as
     /// a majority took, and at most `preparation_timeout`.
-    pub async fn prepare_on_all_replicas(&self, operation: &IndexOperation, payload: PayloadRef) {
+    ///
+    /// Bulk tasks and settings changes of one index are prepared one after the other: revalidating
+    /// one against another would take seconds in the applier. The caller therefore holds the returned
+    /// guard until the task is registered.
+    #[must_use]
+    pub async fn prepare_on_all_replicas(
+        &self,
+        operation: &IndexOperation,
+        payload: PayloadRef,
+    ) -> Option<OwnedMutexGuard<()>> {
         let timeout = self.config.preparation_timeout;
-        let is_expensive = payload.size_bytes >= self.config.min_preparation_bytes
-            || matches!(operation, IndexOperation::UpdateSettings { .. });
-        if !is_expensive || timeout.is_zero() {
-            return;
+        let is_larger = |size_bytes: u64| {
+            payload.size_bytes >= size_bytes
+                || matches!(operation, IndexOperation::UpdateSettings { .. })
+        };
+        if !is_larger(self.config.min_preparation_bytes) || timeout.is_zero() {
+            return None;
         }
+        let deadline = Instant::now() + timeout;
+        let guard = match operation.index_uid().filter(|_| is_larger(MIN_SERIALIZED_PAYLOAD_BYTES))
+        {
+            Some(index_uid) => Some(
+                timeout_at(deadline, self.get_preparation_lock(index_uid).lock_owned())
+                    .await
+                    .ok()?,
+            ),
+            None => None,
+        };
+        self.wait_for_preparations(operation, payload, deadline).await;
+        guard
+    }
+
+    fn get_preparation_lock(&self, index_uid: &str) -> Arc<tokio::sync::Mutex<()>> {
+        let mut locks = self.preparation_locks.lock();
+        locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+        locks.entry(index_uid.to_owned()).or_default().clone()
+    }
+
+    async fn wait_for_preparations(
+        &self,
+        operation: &IndexOperation,
+        payload: PayloadRef,
+        mut deadline: Instant,
+    ) {
+        let timeout = self.config.preparation_timeout;
         let preceding_task_uid = self.consensus.read_state(|state| state.last_task_uid());
         let request = &Preparation { operation: operation.clone(), payload, preceding_task_uid };
         let view = self.consensus.get_view();

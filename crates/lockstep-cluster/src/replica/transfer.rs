@@ -298,7 +298,9 @@ impl Replica {
         let mut next_offset = Some(*stored_bytes);
         let requests = std::iter::from_fn(|| {
             let offset = next_offset?;
-            let length = round.reader.chunk_bytes.load(Relaxed).min(file.size_bytes - offset);
+            // Appends that are aligned to 2 MiB get huge pages in the page cache.
+            let chunk_bytes = round.reader.chunk_bytes.load(Relaxed).next_power_of_two();
+            let length = (chunk_bytes - offset % chunk_bytes).min(file.size_bytes - offset);
             next_offset = Some(offset + length).filter(|end| *end < file.size_bytes);
             let request = ReadChunk { file, offset, length };
             let read = round.reader.clone().read_chunk(member.address.clone(), request);

@@ -99,7 +99,7 @@ impl Node {
         let deadline = deadline + request.estimate_store_duration();
         let store = self.store_and_prepare_payload(id, upload, &mut record, deadline);
         let result = match self.consensus.run_while_leading(term, store).await {
-            Some(Ok(())) => self.propose_task(term, record).await,
+            Some(Ok(_preparation_guard)) => self.propose_task(term, record).await,
             Some(Err(error)) => Err(error),
             None => Err(ConsensusError::NotLeader.into()),
         };
@@ -115,7 +115,7 @@ impl Node {
         upload: &UploadDescriptor,
         record: &mut RegisterTask,
         store_deadline: Instant,
-    ) -> Result<(), AttemptError> {
+    ) -> Result<Option<tokio::sync::OwnedMutexGuard<()>>, AttemptError> {
         let voter_sets: Vec<_> = self.read_state(|state| {
             record.membership_epoch = state.membership_epoch();
             state.get_required_voter_sets().into_iter().collect()
@@ -129,10 +129,8 @@ impl Node {
             .map_err(|_| AttemptError::from_transient_cause("storing the payload timed out"))?
             .map_err(|error| AttemptError::Retryable(error.into()))?;
         record.payload = Some(payload);
-        if let TaskOperation::Index(operation) = &record.operation {
-            self.replica.prepare_on_all_replicas(operation, payload).await;
-        }
-        Ok(())
+        let TaskOperation::Index(operation) = &record.operation else { return Ok(None) };
+        Ok(self.replica.prepare_on_all_replicas(operation, payload).await)
     }
 
     /// Appends `StartBatch` directly behind the task, so that both commit in one round.
