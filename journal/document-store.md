@@ -1,0 +1,34 @@
+# The document store
+
+## Problem
+
+60 million documents of 400 bytes must fit a 24 GB disk together with text, columns, payloads and merge output, so the whole index has about 320 bytes a document. Every search reads 20 documents, and every price change reads one for the digest. The prototype offered a poor choice (365-byte documents): FSST at 185 bytes and 3.7 µs for 20, or zstd with a dictionary at 131 bytes and 16.3 µs.
+
+## Compressors
+
+`experiments/document-codecs`, on 750,000 generated parts of 397 bytes, one core, one run. "Random" includes the cache misses of an 80 MB array.
+
+| Compressor | Bytes | Training | Encode, MB/s | Decode in order / random, ns |
+| --- | --- | --- | --- | --- |
+| FSST | 211 | 3 ms | 187 | 213 / 891 |
+| zstd 1, 64 KiB dictionary | 162 | 587 ms | 125 | 950 / 1,678 |
+| zstd 3, 112 KiB dictionary | 151 | 612 ms | 100 | 918 / 1,660 |
+| OnPair, 12-bit codes, 8,000 samples | 126 | 104 ms | 243 | 100 / 778 |
+| OnPair, 14 bits, 8,000 samples | 114 | 85 ms | 268 | 104 / 688 |
+| **OnPair, 14 bits, 32,000 samples** | **111** | 391 ms | 356 | 69 / 506 |
+| OnPair, 16 bits, 32,000 samples | 110 | 346 ms | 198 | 101 / 612 |
+| OnPair, 16 bits, 100,000 samples | 108 | 2 s | 220 | 103 / 527 |
+
+The OnPair times leave out bit unpacking. On a real catalog of 6,461 hard drives the order was the same (FSST 48 bytes, zstd 37, OnPair 19-24), although that sample was the whole file.
+
+The plan had been zstd, trading speed for size. OnPair, which the research had not tried, was both the smallest and the fastest, so there was no trade. 16-bit codes gain 1-3 bytes and quadruple a dictionary that each of 40 indexes keeps in cache, so codes have at most 14 bits. Raising the sample cap from 3 to 12 MB took the index of 750,000 documents from 0.889 to 0.880 of the JSON. Segments under 1 MiB are not compressed: training would take longer than the rest of a small task.
+
+## Ids
+
+An FST of ids would store every id a second time. Every caller of a lookup reads the document anyway, so the table holds only a 32-bit word per document (ordinal plus at least 10 bits of hash) and the document confirms the match: 4.5 bytes, and one needless read in about 130 lookups on the largest segments. Offsets and sequences take 2 and 1 bytes as distances from a base per 64 documents.
+
+## Parsing
+
+Numbers must keep their digits, which rules out parsers that build a tree of `f64`. One pass validates and canonicalizes a document, and borrows the input if it is canonical already. Upload validation runs at 500-570 MB/s on one core. Property tests compare it with `serde_json`, and a fuzz target covers it together with indexing.
+
+Trying files as users save them showed two silent misreads in CSV, both fixed: a space after each comma stayed in the values, and `PRICE:NUMBER` became a string column with that name. The `csv` parser joins an unclosed quote with all following rows without an error, so cells are checked for that separately. A title row is refused and not skipped: it cannot be told from a one-column file with an unquoted comma.
