@@ -29,6 +29,10 @@ const PREPARATION_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// Large merges with less input have a worker of their own, and never wait for the largest ones.
 const MEDIUM_MERGE_BYTES: u64 = 128 << 20;
 
+/// Deferral spares merges that rewrite less than the total size divided by this. They add little
+/// to a transfer, and without them searches would slow down while it lasts.
+const DEFERRED_MERGE_DIVISOR: u64 = 128;
+
 #[derive(Clone, Copy)]
 pub(super) enum Priority {
     Normal = 0,
@@ -141,7 +145,7 @@ impl BackgroundThreads {
                 Some(range) => {
                     merge.is_large()
                         && range.contains(&input_bytes)
-                        && !shared.merges.defers_large_merges.load(Ordering::Relaxed)
+                        && !shared.is_merge_deferred(input_bytes)
                 }
                 None => !merge.is_large(),
             };
@@ -176,6 +180,14 @@ impl Drop for BackgroundThreads {
 }
 
 impl Shared {
+    fn is_merge_deferred(&self, input_bytes: u64) -> bool {
+        self.merges.defers_large_merges.load(Ordering::Relaxed)
+            && self.version.load_full().is_some_and(|version| {
+                let sizes = version.indexes.values().map(|index| index.get_stats().index_bytes);
+                input_bytes * DEFERRED_MERGE_DIVISOR >= sizes.sum()
+            })
+    }
+
     pub(super) fn run_pending_merges(
         &self,
         pool: &ThreadPool,

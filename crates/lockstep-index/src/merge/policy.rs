@@ -19,10 +19,13 @@ pub(crate) const PATCH_GARBAGE_WEIGHT: u64 = 1;
 const GARBAGE_RATIO: u64 = 8;
 
 /// A group merges with all smaller ones unless it is this many times larger than their sum.
-const GROUP_SIZE_RATIO: u64 = 4;
+/// Every search pays for every segment, so small groups merge eagerly (journal/merges.md).
+const SMALL_GROUP_SIZE_RATIO: u64 = 32;
+const LARGE_GROUP_SIZE_RATIO: u64 = 8;
+const MIN_LARGE_GROUP_COUNT: u64 = 500_000;
 
-/// Number of groups below `tail_document_count` that triggers their merge.
-const TAIL_GROUP_COUNT: usize = 3;
+/// Lowers `tail_document_count` for large documents, since every write rewrites the tail.
+const MAX_TAIL_BYTES: u64 = 2 << 20;
 
 const MAX_SUPERSEDED_COUNT: u32 = 3;
 
@@ -39,7 +42,7 @@ pub struct MergePolicy {
 
 impl Default for MergePolicy {
     fn default() -> Self {
-        Self { max_merge_bytes: 1280 << 20, large_merge_bytes: 8 << 20, tail_document_count: 1024 }
+        Self { max_merge_bytes: 1536 << 20, large_merge_bytes: 8 << 20, tail_document_count: 4096 }
     }
 }
 
@@ -87,17 +90,18 @@ pub(crate) fn plan_merges(index: &mut IndexView, policy: &MergePolicy) {
         (index.metadata.totals.document_bytes / index.document_count().max(1)).max(1);
     let max_count =
         (policy.max_merge_bytes / document_bytes).min(MAX_SEGMENT_DOCUMENT_COUNT.into());
+    let min_large_count = policy.large_merge_bytes / document_bytes;
+    let tail_count = policy.tail_document_count.min(MAX_TAIL_BYTES / document_bytes);
     let mut smaller_count = index.document_count();
     for (position, (_, size)) in groups.iter().enumerate() {
         smaller_count -= size.live_count;
-        let is_due = if size.live_count < policy.tail_document_count {
-            groups.len() - position >= TAIL_GROUP_COUNT
-        } else {
-            size.live_count <= smaller_count * GROUP_SIZE_RATIO
+        let is_due = match size.live_count {
+            count if count < tail_count => smaller_count > 0,
+            count @ ..MIN_LARGE_GROUP_COUNT => count <= smaller_count * SMALL_GROUP_SIZE_RATIO,
+            count => count <= smaller_count * LARGE_GROUP_SIZE_RATIO,
         };
         let has_garbage = size.garbage_weight * GARBAGE_RATIO
-            >= size.live_count.max(policy.tail_document_count) * DELETE_GARBAGE_WEIGHT;
-        let min_large_count = policy.large_merge_bytes / document_bytes;
+            >= size.live_count.max(tail_count / 4) * DELETE_GARBAGE_WEIGHT;
         if (is_due || has_garbage) && size.live_count + smaller_count <= max_count {
             return unite_groups(index, &groups[position..], min_large_count);
         }
