@@ -156,7 +156,9 @@ impl Searcher<'_, '_> {
 
     /// A lower bound on the number of matching documents, from the lengths of the sources alone.
     fn compute_min_count(&self) -> u64 {
-        let segment_counts = self.segments.iter().map(|segment| {
+        let segments =
+            self.segments.iter().filter(|segment| segment.get_filter().deferred.is_none());
+        let segment_counts = segments.map(|segment| {
             let counts = segment.sources.sources.iter().filter_map(|source| {
                 let node = &self.query.nodes[source.summary.derivation.node as usize];
                 // A list of words has a document at most once per position.

@@ -174,3 +174,14 @@ fn a_query_over_the_work_budget_is_degraded_but_filtered() {
         (&json!(true), &json!(1))
     );
 }
+
+#[test]
+fn total_of_a_frequent_word_respects_an_unselective_filter() {
+    let create_document = |id: u64| json!({"id": id, "text": if id < 1200 { "pad" } else { "hose" }, "stock": id % 6000});
+    let engine = TestEngine::with_index(
+        json!({"filterableAttributes": ["stock"]}),
+        (0..30_000).map(create_document).collect(),
+    );
+    let response = engine.run_search(json!({"q": "pad", "filter": "stock >= 1100"})).unwrap();
+    assert_eq!(response["estimatedTotalHits"], 100);
+}
