@@ -128,7 +128,7 @@ impl Target {
         fetch_json(request).await.ok()?["lastAppliedTaskUid"].as_u64()
     }
 
-    /// Sends a search, and once more to another node if the first attempt fails.
+    /// Retries on the next healthy node: once after a refusal, and after every transport error.
     pub async fn send_search(
         &self,
         number: u64,
@@ -161,12 +161,18 @@ impl Target {
         let candidates = (number..).take(candidate_count).map(|number| self.select_node(number));
         let node =
             candidates.min_by_key(|node| self.open_search_counts[*node].load(Relaxed)).unwrap_or(0);
-        let result = send_to(node).await;
-        if result.is_err()
-            && let Some(other) =
-                (1..3).map(|step| self.select_node(number + step)).find(|other| *other != node)
+        let mut result = send_to(node).await;
+        let node_count = self.is_healthy.len();
+        let other_nodes = (1..node_count).map(|step| (node + step) % node_count);
+        for (retry_count, other) in
+            other_nodes.filter(|other| self.is_healthy[*other].load(Relaxed)).enumerate()
         {
-            return send_to(other).await;
+            match &result {
+                Err(error) if retry_count == 0 || error.is::<reqwest::Error>() => {
+                    result = send_to(other).await
+                }
+                _ => break,
+            }
         }
         result
     }

@@ -18,7 +18,7 @@ use lockstep_types::PayloadId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-const NODE_COUNT: u64 = 5;
+const REPLICA_COUNT: u64 = 5;
 const SMALL_PAYLOAD_INTERVAL: Duration = Duration::from_millis(5);
 
 struct LimitedNetwork {
@@ -54,7 +54,7 @@ async fn time_write(store: &PayloadStore, id: PayloadId, chunks: Vec<Bytes>) -> 
     let chunks: Vec<_> = chunks.into_iter().map(Ok).collect();
     let started_at = Instant::now();
     let upload = store.stage_upload(futures::stream::iter(chunks)).await;
-    let voters = [(0..NODE_COUNT).collect()];
+    let voters = [(0..REPLICA_COUNT).collect()];
     store.store_on_majority(id, &upload.unwrap().descriptor, &voters).await.unwrap();
     started_at.elapsed()
 }
@@ -77,7 +77,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let megabytes_per_second: f64 = std::env::args().nth(1).unwrap_or("inf".into()).parse()?;
     let (root, idle_times) = (tempfile::tempdir()?, Arc::default());
     let (mut stores, mut addresses) = (Vec::new(), BTreeMap::new());
-    for id in 0..NODE_COUNT {
+    for id in 0..REPLICA_COUNT {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         addresses.insert(id, listener.local_addr()?.to_string());
         let mut runtime = create_runtime(listener, Some("benchmark"))?;

@@ -1,10 +1,12 @@
 //! The `lockstep cluster` commands that administer a running cluster.
 
+use std::io::Write;
+
 use anyhow::{Result, ensure};
 use reqwest::Method;
 use serde_json::json;
 
-use super::status::print_status;
+use super::status::write_status;
 use super::{Client, ConnectionOptions};
 use crate::serve::recovery::{RecoveryOptions, recover_cluster};
 
@@ -47,13 +49,14 @@ pub enum ClusterCommand {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
+    let mut output = std::io::stdout();
     match command {
         ClusterCommand::Status { json, connection } => {
             let status = Client::new(connection)?.call_route(Method::GET, "/cluster", None).await?;
             if json {
-                println!("{status:#}");
+                writeln!(output, "{status:#}")?;
             } else {
-                print_status(&serde_json::from_value(status)?);
+                write_status(&mut output, &serde_json::from_value(status)?)?;
             }
         }
         ClusterCommand::Verify { connection } => {
@@ -62,15 +65,23 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
             for member in report["members"].as_array().into_iter().flatten() {
                 let name = member["name"].as_str().unwrap_or_default();
                 match (member["error"].as_str(), member["digest"].as_str()) {
-                    (Some(error), _) => println!("{name}: FAILED: {error}"),
-                    (None, Some(digest)) => {
-                        println!("{name}: task {}, digest {digest}", member["lastAppliedTaskUid"])
+                    (Some(error), _) => {
+                        writeln!(output, "{name}: FAILED: {error}")?;
                     }
-                    (None, None) => println!("{name}: no task applied"),
+                    (None, Some(digest)) => {
+                        writeln!(
+                            output,
+                            "{name}: task {}, digest {digest}",
+                            member["lastAppliedTaskUid"]
+                        )?;
+                    }
+                    (None, None) => {
+                        writeln!(output, "{name}: no task applied")?;
+                    }
                 }
             }
             ensure!(report["verified"] == true, "not every node was verified");
-            println!("Every node matches the log.");
+            writeln!(output, "Every node matches the log.")?;
         }
         ClusterCommand::Remove { name, connection } => {
             let encoded_name =
@@ -78,20 +89,20 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
             Client::new(connection)?
                 .call_route(Method::DELETE, &format!("/cluster/members/{encoded_name}"), None)
                 .await?;
-            println!("Removed {name}.");
+            writeln!(output, "Removed {name}.")?;
         }
         ClusterCommand::TransferLeader { name, connection } => {
             let result = Client::new(connection)?
                 .call_route(Method::POST, "/cluster/transfer-leader", Some(json!({"target": name})))
                 .await?;
-            println!("The leader is {}.", result["leader"].as_str().unwrap_or_default());
+            writeln!(output, "The leader is {}.", result["leader"].as_str().unwrap_or_default())?;
         }
         ClusterCommand::Recover(options) => recover_cluster(*options).await?,
         ClusterCommand::FailTask { task_uid, connection } => {
             Client::new(connection)?
                 .call_route(Method::POST, "/cluster/fail-task", Some(json!({"taskUid": task_uid})))
                 .await?;
-            println!("Task {task_uid} is marked as failed.");
+            writeln!(output, "Task {task_uid} is marked as failed.")?;
         }
     }
     Ok(())

@@ -1,5 +1,6 @@
 //! The table of `lockstep cluster status`.
 
+use std::io::{self, Write};
 use std::time::Duration;
 
 use comfy_table::Table;
@@ -36,15 +37,16 @@ fn describe_activity(replica: &ReplicaStatus) -> String {
     }
 }
 
-pub(super) fn print_status(status: &ClusterStatus) {
+pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
     let ClusterStatus { node, members, replication } = status;
     let leader = node.leader.as_deref().unwrap_or("none (writes are refused)");
-    println!(
+    writeln!(
+        output,
         "View of {}: leader {leader}, term {}, last task {}\n",
         node.name,
         node.term,
         format_task_uid(node.last_registered_task_uid)
-    );
+    )?;
 
     let mut table = Table::new();
     table.load_preset(comfy_table::presets::NOTHING);
@@ -83,13 +85,14 @@ pub(super) fn print_status(status: &ClusterStatus) {
         }
         table.add_row(row);
     }
-    println!("{}\n", table.trim_fmt());
+    writeln!(output, "{}\n", table.trim_fmt())?;
 
-    println!(
+    writeln!(
+        output,
         "Retained payloads: {} of {}",
         DecimalBytes(replication.retained_bytes),
         DecimalBytes(replication.retention_budget_bytes)
-    );
+    )?;
     for (label, message) in [
         ("Oldest unfinished batch", &replication.blockers.batch),
         ("Retention floor", &replication.blockers.retention_floor),
@@ -97,7 +100,8 @@ pub(super) fn print_status(status: &ClusterStatus) {
         ("Storage", &node.storage_error),
     ] {
         if let Some(message) = message {
-            println!("{label}: {message}");
+            writeln!(output, "{label}: {message}")?;
         }
     }
+    Ok(())
 }
