@@ -97,7 +97,6 @@ impl Replica {
             );
         }
         let started_at = Instant::now();
-        let mut deadline = started_at + timeout;
         let mut prepared_count = 0;
         while Instant::now() < deadline
             && (pending.contains(&view.node_id)
