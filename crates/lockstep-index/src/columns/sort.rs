@@ -16,7 +16,7 @@ use super::{Column, FieldView, Number, ValueKey, compact_ordinals};
 const FIRST_STEP_SIZE: usize = 64;
 const MAX_STEP_SIZE: usize = 512;
 /// Testing a posting against a bitmap costs as much as ranking this many candidates.
-const MEMBERSHIP_COST: usize = 4;
+const MEMBERSHIP_COST: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SortDirection {
@@ -70,13 +70,21 @@ pub struct TopSelection<'a> {
     keep_ties: bool,
     /// Upper bounds on the keys of the first `count` documents found so far.
     key_bounds: BinaryHeap<SortKey<'a>>,
+    /// The total size of the segments that were traversed.
+    traversed_document_count: usize,
 }
 
 impl<'a> TopSelection<'a> {
     /// With `keep_ties`, every document that ties with the last one is selected. Otherwise ties are
     /// broken by ordinal.
     pub fn new(count: usize, direction: SortDirection, keep_ties: bool) -> Self {
-        Self { count, direction, keep_ties, key_bounds: BinaryHeap::new() }
+        Self {
+            count,
+            direction,
+            keep_ties,
+            key_bounds: BinaryHeap::new(),
+            traversed_document_count: 0,
+        }
     }
 
     fn is_competitive(&self, key: SortKey<'a>) -> bool {
@@ -280,11 +288,19 @@ impl<'a> FieldView<'a> {
         selection: &TopSelection<'_>,
         candidate_count: usize,
     ) -> usize {
-        let document_count =
-            self.iterate_runs().map(|(_, column)| column.layout.document_count).max();
-        // After other segments have filled the selection, at most about half of it changes.
-        let count = selection.count - selection.key_bounds.len() / 2;
-        count.saturating_mul(document_count.unwrap_or(0) as usize) / candidate_count.max(1)
+        let document_count = self.get_document_count();
+        // The segment holds only its share of the first documents of all segments so far.
+        let share =
+            document_count as f64 / (document_count + selection.traversed_document_count) as f64;
+        (selection.count as f64 * share * document_count as f64 / candidate_count.max(1) as f64)
+            as usize
+    }
+
+    fn get_document_count(&self) -> usize {
+        self.iterate_runs()
+            .map(|(_, column)| column.layout.document_count as usize)
+            .max()
+            .unwrap_or(0)
     }
 
     /// Like [`Self::select_top`] for the documents that `retain` moves to the front of a batch.
@@ -310,6 +326,7 @@ impl<'a> FieldView<'a> {
                 },
             )?);
         }
+        selection.traversed_document_count += self.get_document_count();
         (!selection.is_competitive(SortKey::Missing)).then_some(top)
     }
 }

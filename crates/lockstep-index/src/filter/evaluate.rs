@@ -14,6 +14,9 @@ const MIN_DEFERRED_SELECTIVITY: f64 = 1.0 / 32.0;
 /// With fewer remaining documents, testing all of them once is cheaper than deferring.
 const MIN_DEFERRED_DOCUMENTS: u64 = 1024;
 
+/// The cost of finding and ranking one match by evaluating the filter, in postings traversed.
+const EVALUATION_PROBES_PER_MATCH: usize = 16;
+
 /// A partly evaluated filter. It matches the members of `documents` that `deferred` accepts.
 pub struct SplitFilter<'a> {
     pub documents: Cow<'a, Bitmap>,
@@ -57,7 +60,14 @@ impl<'a> SegmentFilter<'a> {
 
     /// Returns the live matching documents.
     pub fn evaluate(&self) -> Bitmap {
-        self.select_documents(self.segment.live())
+        self.evaluate_range(0..self.segment.document_count())
+    }
+
+    /// Deletes are applied last, because a range intersects with a posting much faster than they do.
+    fn evaluate_range(&self, ordinals: Range<u32>) -> Bitmap {
+        let mut documents = self.select_documents(&Bitmap::from_range(ordinals));
+        documents.and_inplace(self.segment.live());
+        documents
     }
 
     /// Returns the matching documents of `universe`.
@@ -120,8 +130,7 @@ impl<'a> SegmentFilter<'a> {
         let (mut documents, mut start) = (Bitmap::new(), 0);
         while (documents.cardinality() as usize) < count && start < document_count {
             let end = start.saturating_add(range_length).min(document_count);
-            let universe = Bitmap::from_range(start..end).and(self.segment.live());
-            documents.or_inplace(&self.root.select_documents(&universe));
+            documents.or_inplace(&self.evaluate_range(start..end));
             (start, range_length) = (end, range_length.saturating_mul(4));
         }
         documents
@@ -132,11 +141,12 @@ impl<'a> SegmentFilter<'a> {
     pub fn traverse_top(&self, path: &str, selection: &mut TopSelection<'a>) -> Option<Bitmap> {
         let field = FieldView::new(self.segment, path);
         let match_count = (self.root.selectivity * f64::from(self.segment.live_count())) as usize;
-        if field.estimate_traversal(selection, match_count) > match_count {
+        let budget = match_count * EVALUATION_PROBES_PER_MATCH;
+        if field.estimate_traversal(selection, match_count) > budget {
             return None;
         }
         let get_bounds = |run| self.root.get_code_bounds(path, run);
-        field.traverse_top(selection, match_count * 2, get_bounds, |batch| {
+        field.traverse_top(selection, budget * 2, get_bounds, |batch| {
             let length = self.root.retain_matches(batch);
             compact_ordinals(&mut batch[..length], |ordinal| self.segment.live().contains(ordinal))
         })
