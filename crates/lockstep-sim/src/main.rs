@@ -8,6 +8,9 @@ use clap::Parser;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use tracing_subscriber::fmt::format::Writer;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates a Lockstep cluster under faults. RAYON_NUM_THREADS limits the parallelism.
 #[derive(Parser)]
 struct Arguments {
