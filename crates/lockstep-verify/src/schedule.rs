@@ -51,8 +51,12 @@ pub enum Round {
     /// A majority is killed or paused, and then a survivor restarts.
     MajorityLoss,
     KillAll,
+    /// Every disk fills up, and then a node restarts.
+    FillAllDisks,
     /// Short overlapping crashes, pauses and link failures on any number of nodes.
     RapidFaults,
+    /// Rapid faults while a minority recovers from empty or corrupt disks.
+    InterruptedRejoin,
     /// A node joins during a node fault, and then a node is removed.
     Membership,
     TransferLeader,
@@ -84,7 +88,9 @@ pub async fn run_schedule(
     let result = schedule.run_rounds().await;
     schedule.cluster.check_processes()?;
     schedule.cluster.attach_status(result).await?;
-    schedule.cluster.verify_workload(schedule.workload).await
+    let report = schedule.cluster.verify_workload(schedule.workload).await?;
+    cluster.verify_payload_deletion().await?;
+    Ok(report)
 }
 
 struct Schedule<'a> {
@@ -189,6 +195,25 @@ impl Schedule<'_> {
                 self.expect_availability(Availability::Majority, majority).await?;
             }
             Round::RapidFaults => self.inject_rapid_faults(&nodes).await?,
+            Round::InterruptedRejoin => {
+                for &node in minority {
+                    // The delay stretches each step of the rejoin, so that faults hit all of them.
+                    let delay = self.choose_duration(100);
+                    self.cluster.delay_node(node, delay);
+                    let fault = self.choose_item(&[NodeFault::WipeDisk, NodeFault::FlipBits]);
+                    self.inject_fault(node, fault).await?;
+                }
+                self.sleep_up_to(1000).await;
+                self.inject_rapid_faults(&nodes).await?;
+            }
+            Round::FillAllDisks => {
+                for &node in &nodes {
+                    self.cluster.limit_disk(node, self.random.random_range(0..200_000))?;
+                }
+                self.sleep_up_to(8000).await;
+                self.cluster.restart_node(nodes[0])?;
+                self.sleep_up_to(2000).await;
+            }
             Round::Membership => self.change_membership(nodes[0]).await?,
             Round::TransferLeader => {
                 for &node in &nodes {

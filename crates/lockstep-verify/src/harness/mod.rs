@@ -372,6 +372,19 @@ impl Cluster {
         Ok(report)
     }
 
+    /// F1 and F3: once writes and faults have ended, every node deletes every payload.
+    pub async fn verify_payload_deletion(&mut self) -> Result<()> {
+        let result = wait_until("all payloads are deleted", async || {
+            let nodes = self.list_nodes().into_iter();
+            let files: Vec<_> = nodes.flat_map(|node| self.list_files(node, "payloads")).collect();
+            ensure!(files.is_empty(), "{} remain, such as {:?}", files.len(), files[0]);
+            Ok(())
+        })
+        .await;
+        self.is_verified &= result.is_ok();
+        self.attach_status(result).await
+    }
+
     /// Returns the directory that holds the logs and, after a failure, the history.
     pub fn get_log_directory(&self) -> &Path {
         &self.directory
