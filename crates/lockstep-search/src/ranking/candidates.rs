@@ -9,7 +9,7 @@ use super::expansion::ANY_TYPO_COUNT;
 use super::planner::{create_term_clauses, select_sources};
 use super::rules::NO_MATCH;
 use super::scan::Scan;
-use super::searcher::Searcher;
+use super::searcher::{Searcher, SegmentState};
 use super::sources::{Postings, SourceSet};
 use crate::query::{NodeKind, Query, TermMask};
 
@@ -130,6 +130,36 @@ impl Searcher<'_, '_> {
         (0..segment_count).map(find_segment_candidates).collect()
     }
 
+    /// If counting to `max_count` is likely to visit all matches of a filtered search, does so first
+    /// and allows only those, so that passes do not join the filter again. Returns their number.
+    pub fn restrict_to_candidates(&mut self, max_count: usize) -> Option<usize> {
+        let mandatory_terms = self.get_mandatory_terms();
+        let is_mandatory = |terms: TermMask| terms & mandatory_terms != 0;
+        let estimate_count = |segment: &SegmentState<'_>| {
+            let sources = segment.sources.sources.iter().filter(|source| {
+                is_mandatory(self.query.nodes[source.summary.derivation.node as usize].terms)
+            });
+            let occurrence_count: u64 =
+                sources.map(|source| u64::from(source.occurrence_count)).sum();
+            occurrence_count * segment.get_filter().document_count
+                / u64::from(segment.view.document_count().max(1))
+        };
+        if mandatory_terms == 0
+            || !self.is_union()
+            || self.segments.iter().map(estimate_count).sum::<u64>() / 2 > max_count as u64
+        {
+            return None;
+        }
+        self.expand_nodes(ANY_TYPO_COUNT, is_mandatory);
+        let mut count = 0;
+        for number in 0..self.segments.len() {
+            let mut documents = Bitmap::new();
+            count += self.visit_candidates(number, usize::MAX, |batch| documents.add_many(batch));
+            self.segments[number].set_allowed_documents(documents);
+        }
+        Some(count)
+    }
+
     /// The number of matching documents, or `max_count` if there are more.
     pub fn count_candidates(&mut self, max_count: usize) -> usize {
         let mandatory_terms = self.get_mandatory_terms();
@@ -224,8 +254,12 @@ impl Searcher<'_, '_> {
             .map(|&terms| self.create_scorer(terms))
             .collect();
         let batch_scorer = &mut self.workspace.batch_scorer;
-        let mut scan =
-            Scan::new(set, segment.get_filter(), &mut self.workspace.scan_buffers, max_count);
+        let mut scan = Scan::new(
+            set,
+            segment.get_filter(),
+            &mut self.workspace.scan_buffers,
+            max_count.saturating_add(max_count / 4),
+        );
         let mut count = 0;
         while count < max_count && scan.advance_batch(&mut clauses) {
             if needs_path {

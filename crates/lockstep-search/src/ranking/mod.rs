@@ -238,6 +238,9 @@ fn run_search<'a>(
             }
         }
     } else {
+        let may_restrict = request.filters.is_some() && !request.needs_candidates;
+        let known_total =
+            may_restrict.then(|| searcher.restrict_to_candidates(request.max_total_hits)).flatten();
         if hit_count > 0 {
             let mut collector = Collector::new(searcher.rules, hit_count, is_acceptable);
             searcher.collect_hits(&mut collector);
@@ -247,7 +250,7 @@ fn run_search<'a>(
             let total_hits = if is_complete(&hits) {
                 hits.len()
             } else {
-                searcher.count_candidates(request.max_total_hits)
+                known_total.unwrap_or_else(|| searcher.count_candidates(request.max_total_hits))
             };
             return (hits, total_hits, None);
         } else if !is_complete(&hits) {
