@@ -5,10 +5,9 @@
 //! A *bucket* holds a term count and front-coded
 //! suffixes, each with the size of its postings. Postings are in term order, so a node's terms own
 //! one contiguous range.
-//!
-//! A *suffix filter* is a 32-bit Bloom filter of the first bytes of the suffixes under a node.
 
 use super::encoding::{prefetch_range, read_u32, read_varint, write_u32, write_varint};
+use super::suffix_filter::FULL_FILTER;
 
 pub(super) const NO_COVER: u32 = u32::MAX;
 
@@ -18,17 +17,6 @@ const BUCKET_FLAG: u32 = 1 << 31;
 const HAS_COVER_FLAG: u8 = 0x40;
 const HAS_FILTERS_FLAG: u8 = 0x80;
 const FIELD_WIDTHS: [usize; 4] = [0, 1, 2, 4];
-
-/// The number of bytes of a suffix that its filter bits depend on.
-pub(super) const FILTERED_SUFFIX_BYTES: usize = 3;
-
-#[inline]
-pub(super) fn compute_filter_bits(suffix: &[u8]) -> u32 {
-    let key =
-        suffix.iter().take(FILTERED_SUFFIX_BYTES).fold(1, |key, &byte| key << 8 | u32::from(byte));
-    let hash = key.wrapping_mul(0x9E37_79B1);
-    1 << (hash >> 27) | 1 << (hash >> 22 & 31)
-}
 
 /// Bucket entry header: suffix length in bits 0-3, shared length in bits 4-6. The largest value of
 /// either means that the length follows as a varint.
@@ -175,7 +163,7 @@ impl Branch<'_> {
             .as_chunks()
             .0
             .get(index)
-            .map_or(u32::MAX, |bytes| u32::from_le_bytes(*bytes))
+            .map_or(FULL_FILTER, |bytes| u32::from_le_bytes(*bytes))
     }
 
     #[inline(always)]

@@ -29,6 +29,7 @@ mod postings;
 mod reader;
 mod section;
 mod shard_writer;
+mod suffix_filter;
 mod synonyms;
 #[cfg(test)]
 mod tests;

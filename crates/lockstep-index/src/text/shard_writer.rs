@@ -4,11 +4,12 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use super::dictionary::{NO_COVER, Node, Offsets, compute_filter_bits, write_branch, write_bucket};
+use super::dictionary::{NO_COVER, Node, Offsets, write_branch, write_bucket};
 use super::encoding::{read_u32, write_u32};
 use super::occurrence::convert_counts_to_offsets;
 use super::postings::PostingsWriter;
 use super::section::{InlineFormat, SectionTables, Shard};
+use super::suffix_filter::build_suffix_filter;
 use super::{MIN_PART_NUMBER_KEY_BYTES, Namespace, Occurrence, Slot, sort_by_ordinal};
 
 /// Fewer occurrences of a term in a field are stored inline.
@@ -197,11 +198,7 @@ impl<'a> ShardWriter<'a> {
             let suffixes = self.terms[first..=first + count]
                 .windows(2)
                 .map(|pair| &self.term_bytes[pair[0].text_end + depth + 1..pair[1].text_end]);
-            suffix_filters.extend(
-                is_word.then(|| {
-                    suffixes.fold(0, |filter, suffix| filter | compute_filter_bits(suffix))
-                }),
-            );
+            suffix_filters.extend(is_word.then(|| build_suffix_filter(suffixes)));
             children.push((label, child));
             first += count;
         }

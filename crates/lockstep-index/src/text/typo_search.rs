@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use super::dictionary::{Bucket, Dictionary, Lookup, Node, NodeContent, PostingsRange};
+use super::suffix_filter::FilterKey;
 use super::typos::{TypoAutomaton, TypoState};
 
 struct PendingLookup<'a> {
@@ -33,8 +34,8 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
         Self {
             automaton,
             visit,
-            lookups: Vec::with_capacity(16),
-            nodes: VecDeque::new(),
+            lookups: Vec::with_capacity(256),
+            nodes: VecDeque::with_capacity(32),
             states: Vec::with_capacity(16),
         }
     }
@@ -54,8 +55,8 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
             return self.nodes.push_back((dictionary, node, *state));
         };
         while positions != 0 {
-            let (key, filter_bits) = self.automaton.get_suffix(positions.trailing_zeros());
-            if suffix_filter & filter_bits == filter_bits {
+            let (key, filter_key) = self.automaton.get_suffix(positions.trailing_zeros());
+            if filter_key.passes_filter(suffix_filter) {
                 let node = get_node();
                 dictionary.prefetch_node(node);
                 self.lookups.push(PendingLookup { dictionary, node, key, typo_count });
@@ -79,8 +80,8 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
                 ) {
                     Lookup::Child(child, suffix_filter) => {
                         (lookup.node, lookup.key) = (child, &lookup.key[1..]);
-                        let filter_bits = self.automaton.get_filter_bits(lookup.key);
-                        let may_match = suffix_filter & filter_bits == filter_bits;
+                        let filter_key = FilterKey::new(lookup.key, self.automaton.is_prefix);
+                        let may_match = filter_key.passes_filter(suffix_filter);
                         if may_match {
                             dictionary.prefetch_node(child);
                         }

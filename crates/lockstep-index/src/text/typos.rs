@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::cache::TypoKey;
-use super::dictionary::{FILTERED_SUFFIX_BYTES, compute_filter_bits};
+use super::suffix_filter::FilterKey;
 
 /// Longer words match without typos.
 const MAX_CHARACTER_COUNT: usize = 62;
@@ -16,8 +16,8 @@ pub struct TypoAutomaton {
     ascii_masks: [u64; 128],
     other_masks: Vec<(u32, u64)>,
     word: Arc<[u8]>,
-    /// For each character and the end of the word, its offset and the filter bits of the rest.
-    suffixes: Vec<(usize, u32)>,
+    /// For each character and the end of the word, its offset and the filter key of the rest.
+    suffixes: Vec<(usize, FilterKey)>,
     final_bit: u64,
     max_typos: u8,
     pub(super) first_byte: u8,
@@ -89,26 +89,16 @@ impl TypoAutomaton {
         }
         let offsets = word.char_indices().map(|(offset, _)| offset).chain([word.len()]);
         automaton.suffixes = offsets
-            .map(|offset| (offset, automaton.get_filter_bits(&automaton.word[offset..])))
+            .map(|offset| (offset, FilterKey::new(&automaton.word[offset..], is_prefix)))
             .collect();
         Some(automaton)
     }
 
-    /// The bits that the suffix filter of a node has if `key` matches under it.
+    /// The word after `character_count` characters, and its filter key.
     #[inline]
-    pub(super) fn get_filter_bits(&self, key: &[u8]) -> u32 {
-        if self.is_prefix && key.len() < FILTERED_SUFFIX_BYTES {
-            0
-        } else {
-            compute_filter_bits(key)
-        }
-    }
-
-    /// The word after `character_count` characters, and its filter bits.
-    #[inline]
-    pub(super) fn get_suffix(&self, character_count: u32) -> (&[u8], u32) {
-        let (offset, filter_bits) = self.suffixes[character_count as usize];
-        (&self.word[offset..], filter_bits)
+    pub(super) fn get_suffix(&self, character_count: u32) -> (&[u8], FilterKey) {
+        let (offset, filter_key) = self.suffixes[character_count as usize];
+        (&self.word[offset..], filter_key)
     }
 
     /// Whether `byte` is an ASCII character that can only be a substitution or an insertion.

@@ -7,7 +7,7 @@ use lockstep_index::text::{
 };
 use lockstep_index::{Settings, is_path_within, matches_attribute_pattern};
 
-use super::scorer::{Derivation, Match};
+use super::scorer::{Derivation, Match, MatchClass};
 
 /// If a derivation has more lists than this, the short ones are decoded and merged.
 const MAX_UNMERGED_LISTS: usize = 8;
@@ -106,6 +106,8 @@ pub(super) struct SourceSet<'a> {
     pub frequent_terms: Vec<(u16, TermRange)>,
     /// Occurrences that the next call of `add_pending_occurrences` turns into sources.
     pub pending_occurrences: Vec<Occurrence>,
+    pending_lists: Vec<PostingList<'a>>,
+    field_buffer: Vec<(usize, PositionSet)>,
 }
 
 impl<'a> SourceSet<'a> {
@@ -113,11 +115,13 @@ impl<'a> SourceSet<'a> {
         Self {
             text,
             fields,
-            sources: Vec::new(),
-            decoded_ordinals: Vec::new(),
-            decoded_slot_indexes: Vec::new(),
+            sources: Vec::with_capacity(32),
+            decoded_ordinals: Vec::with_capacity(256),
+            decoded_slot_indexes: Vec::with_capacity(256),
             frequent_terms: Vec::new(),
-            pending_occurrences: Vec::new(),
+            pending_occurrences: Vec::with_capacity(128),
+            pending_lists: Vec::new(),
+            field_buffer: Vec::new(),
         }
     }
 
@@ -150,7 +154,7 @@ impl<'a> SourceSet<'a> {
     /// Adds the postings of `terms`. Better derivations of the node must be added first.
     pub fn add_terms(&mut self, derivation: Derivation, scope: FieldScope, terms: &[TermRange]) {
         let first_source = self.sources.len();
-        let mut lists = Vec::new();
+        let mut lists = std::mem::take(&mut self.pending_lists);
         terms.iter().for_each(|&range| self.text.prefetch_postings(range));
         for &range in terms {
             self.text.read_postings(range, &mut self.pending_occurrences, &mut lists);
@@ -180,8 +184,9 @@ impl<'a> SourceSet<'a> {
                 }
             }
         }
+        self.pending_lists = lists;
         if self.sources.len() - first_source > MAX_UNMERGED_LISTS
-            && (terms.len() > 1 || derivation.class != super::scorer::MatchClass::Exact)
+            && (terms.len() > 1 || derivation.class != MatchClass::Exact)
         {
             for source in self.sources.extract_if(first_source.., |source| {
                 source.occurrence_count < MAX_MERGED_LIST_LENGTH
@@ -202,7 +207,9 @@ impl<'a> SourceSet<'a> {
         sort_by_ordinal(&mut self.pending_occurrences);
         let slots = self.text.get_slots();
         // For each field, the occurrence count and then the next offset to write at.
-        let mut fields = vec![(0, PositionSet::default()); self.text.get_field_names().len()];
+        let mut fields = std::mem::take(&mut self.field_buffer);
+        fields.clear();
+        fields.resize(self.text.get_field_names().len(), Default::default());
         for occurrence in &self.pending_occurrences {
             let slot = slots[occurrence.slot_index as usize];
             let (count, positions) = &mut fields[slot.field as usize];
@@ -231,6 +238,7 @@ impl<'a> SourceSet<'a> {
             self.decoded_slot_indexes[*offset] = occurrence.slot_index;
             *offset += 1;
         }
+        self.field_buffer = fields;
     }
 
     fn create_summary(
