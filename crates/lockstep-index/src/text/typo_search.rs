@@ -49,19 +49,17 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
         suffix_filter: u32,
         state: &TypoState,
     ) {
-        let Some((mut positions, typo_count)) = state.get_exact_continuations() else {
-            let node = get_node();
-            dictionary.prefetch_node(node);
-            return self.nodes.push_back((dictionary, node, *state));
-        };
-        while positions != 0 {
-            let (key, filter_key) = self.automaton.get_suffix(positions.trailing_zeros());
+        let is_exact = self.automaton.visit_continuations(state, |key, filter_key, typo_count| {
             if filter_key.passes_filter(suffix_filter) {
                 let node = get_node();
                 dictionary.prefetch_node(node);
                 self.lookups.push(PendingLookup { dictionary, node, key, typo_count });
             }
-            positions &= positions - 1;
+        });
+        if !is_exact {
+            let node = get_node();
+            dictionary.prefetch_node(node);
+            self.nodes.push_back((dictionary, node, *state));
         }
     }
 

@@ -3,6 +3,7 @@
 //! A typo is an insertion, deletion, substitution or transposition of characters. A typo in the
 //! first character counts as two.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::cache::TypoKey;
@@ -18,6 +19,9 @@ pub struct TypoAutomaton {
     word: Arc<[u8]>,
     /// For each character and the end of the word, its offset and the filter key of the rest.
     suffixes: Vec<(usize, FilterKey)>,
+    /// For each character but the last, the rest of the word from it on without the next character.
+    transposed_suffixes: Vec<(Range<usize>, FilterKey)>,
+    transposed_bytes: Vec<u8>,
     final_bit: u64,
     max_typos: u8,
     pub(super) first_byte: u8,
@@ -43,14 +47,6 @@ impl TypoState {
         self.pending_bytes == 0
     }
 
-    /// If no typo is left to spare, returns a bit for each number of characters after which the rest
-    /// of the word completes a match, and the typo count of those matches.
-    #[inline]
-    pub fn get_exact_continuations(&self) -> Option<(u64, u8)> {
-        (self.rows[1] | self.transpositions[0] == 0 && self.is_at_character_boundary())
-            .then_some((self.rows[0], self.max_typos))
-    }
-
     /// Restricts the state to matches with fewer than `typo_count` typos.
     #[inline]
     pub fn restrict_below(mut self, typo_count: u8) -> Option<Self> {
@@ -72,6 +68,8 @@ impl TypoAutomaton {
             other_masks: Vec::new(),
             word: word.as_bytes().into(),
             suffixes: Vec::new(),
+            transposed_suffixes: Vec::new(),
+            transposed_bytes: Vec::new(),
             final_bit: 1,
             max_typos: max_typos.min(2),
             first_byte: *word.as_bytes().first()?,
@@ -91,14 +89,43 @@ impl TypoAutomaton {
         automaton.suffixes = offsets
             .map(|offset| (offset, FilterKey::new(&automaton.word[offset..], is_prefix)))
             .collect();
+        let (word, bytes) = (word.as_bytes(), &mut automaton.transposed_bytes);
+        bytes.reserve(word.len() * automaton.suffixes.len() / 2);
+        let transpose_suffix = |window: &[(usize, FilterKey)]| {
+            let start = bytes.len();
+            bytes.extend_from_slice(&word[window[0].0..window[1].0]);
+            bytes.extend_from_slice(&word[window[2].0..]);
+            (start..bytes.len(), FilterKey::new(&bytes[start..], is_prefix))
+        };
+        automaton.transposed_suffixes =
+            automaton.suffixes.windows(3).map(transpose_suffix).collect();
         Some(automaton)
     }
 
-    /// The word after `character_count` characters, and its filter key.
-    #[inline]
-    pub(super) fn get_suffix(&self, character_count: u32) -> (&[u8], FilterKey) {
-        let (offset, filter_key) = self.suffixes[character_count as usize];
-        (&self.word[offset..], filter_key)
+    /// If `state` has no typo to spare, calls `visit` with each byte string that completes a match, its
+    /// filter key and the typo count, and returns `true`.
+    #[inline(always)]
+    pub(super) fn visit_continuations<'a>(
+        &'a self,
+        state: &TypoState,
+        mut visit: impl FnMut(&'a [u8], FilterKey, u8),
+    ) -> bool {
+        if state.rows[1] != 0 || !state.is_at_character_boundary() {
+            return false;
+        }
+        let (mut positions, mut transpositions) = (state.rows[0], state.transpositions[0] >> 2);
+        while positions != 0 {
+            let (offset, filter_key) = self.suffixes[positions.trailing_zeros() as usize];
+            visit(&self.word[offset..], filter_key, state.max_typos);
+            positions &= positions - 1;
+        }
+        while transpositions != 0 {
+            let (range, filter_key) =
+                &self.transposed_suffixes[transpositions.trailing_zeros() as usize];
+            visit(&self.transposed_bytes[range.clone()], *filter_key, state.max_typos);
+            transpositions &= transpositions - 1;
+        }
+        true
     }
 
     /// Whether `byte` is an ASCII character that can only be a substitution or an insertion.
