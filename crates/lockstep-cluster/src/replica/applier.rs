@@ -18,6 +18,7 @@ use super::{ApplierPhase, Replica};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const SLOW_BATCH_DURATION: Duration = Duration::from_millis(100);
 const CONCURRENT_PAYLOAD_READS: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
@@ -203,6 +204,7 @@ impl Replica {
         attempts: Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
         let PlannedBatch { session_nonce, batch, engine_version, tasks, .. } = plan;
+        let started_at = self.get_time();
         let inputs = stream::iter(tasks).map(|task| self.read_task_input(task));
         let tasks = inputs.buffered(CONCURRENT_PAYLOAD_READS).try_collect().await?;
         let input = BatchInput { uid: batch.uid, engine_version, tasks };
@@ -211,6 +213,10 @@ impl Replica {
                 attempts.run_attempt(batch, || engine.apply_batch(&input))
             })
             .await;
+        let elapsed = self.get_time() - started_at;
+        if elapsed >= SLOW_BATCH_DURATION {
+            tracing::info!(batch.uid, ?elapsed, "a batch delayed the tasks behind it");
+        }
         if let Err(error @ EngineError::Corrupt(_)) = &result {
             self.record_corruption(error);
             self.restore_after_fault(batch.uid);

@@ -16,10 +16,13 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
 
 use super::Replica;
+use super::inspection::join_member_names;
 
 /// How often the wait is reconsidered, since a dead replica's lease expires without an event.
 const HOLDER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A replica that is not ready blocks its small tasks, which is worse than a late bulk task.
+const MAX_MINORITY_SLOWDOWN: u32 = 4;
 const MIN_SERIALIZED_PAYLOAD_BYTES: u64 = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -39,7 +42,7 @@ impl Request for Preparation {
 
 impl Replica {
     /// Has all replicas prepare a stored payload before its `RegisterTask` is proposed. Returns at
-    /// once for a small task. Otherwise waits for every lease holder, but at most twice as long as
+    /// once for a small task. Otherwise waits for every lease holder, but at most four times as long as
     /// a majority took, and at most `preparation_timeout`.
     ///
     /// Bulk tasks and settings changes of one index are prepared one after the other: revalidating
@@ -98,16 +101,25 @@ impl Replica {
         }
         let started_at = Instant::now();
         let mut prepared_count = 0;
-        while Instant::now() < deadline
-            && (pending.contains(&view.node_id)
-                || self.forwarding.targets.lock().iter().any(|id| pending.contains(id)))
+        while pending.contains(&view.node_id)
+            || self.forwarding.targets.lock().iter().any(|id| pending.contains(id))
         {
+            if Instant::now() >= deadline {
+                let (members, elapsed) = (join_member_names(&view, &pending), started_at.elapsed());
+                tracing::info!(
+                    members,
+                    ?elapsed,
+                    "registering a task that some members have not prepared"
+                );
+                return;
+            }
             let next_reply = tokio::time::timeout(HOLDER_CHECK_INTERVAL, calls.next()).await;
             if let Ok(Some((id, reply))) = next_reply {
                 pending.remove(id);
                 prepared_count += usize::from(reply == Ok(true));
                 if prepared_count > view.members.len() / 2 {
-                    deadline = deadline.min(Instant::now() + started_at.elapsed());
+                    deadline =
+                        deadline.min(started_at + started_at.elapsed() * MAX_MINORITY_SLOWDOWN);
                 }
             }
         }

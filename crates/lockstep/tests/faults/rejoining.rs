@@ -147,3 +147,26 @@ async fn replay_slower_than_the_update_stream_converges_through_newer_checkpoint
     cluster.verify_workload(workload).await?;
     Ok(())
 }
+
+#[tokio::test]
+async fn transfer_needs_no_room_for_two_copies() -> Result<()> {
+    let arguments = ["--retention-budget-bytes", "1000000", "--checkpoint-interval-ms", "200"];
+    let mut cluster =
+        Cluster::start(create_options().with_node_count(3).with_arguments(&arguments)).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let (writer, node) = (cluster.get_client(leader), cluster.list_other_nodes(&[leader])[0]);
+    writer.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..50_000)).await?;
+    let index_bytes =
+        wait_for_status_number(&cluster, node, "/replica/indexBytes", |bytes| bytes > 0).await?;
+    cluster.kill_node(node);
+    writer.run_task(Method::DELETE, "/indexes/catalog", &serde_json::Value::Null).await?;
+    let last_uid =
+        writer.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(50_000..100_000)).await?;
+    wait_for_status_number(&cluster, leader, RETENTION_FLOOR, |floor| floor > last_uid).await?;
+
+    cluster.limit_disk(node, index_bytes / 2)?;
+    cluster.start_node(node)?;
+    wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid == last_uid).await?;
+    assert!(cluster.read_log(node)?.contains("deleting the old index files"));
+    cluster.verify_convergence().await
+}
