@@ -34,7 +34,10 @@ const RELAY_TIMEOUT_FACTOR: u32 = 3;
 pub(crate) struct StagedUpload {
     pub file: Arc<StagedFile>,
     /// `None` except on the origin. It is marked as changed whenever a member makes progress.
-    pub tracker: Option<watch::Sender<Tracker>>,
+    tracker: Option<watch::Sender<Tracker>>,
+    /// Received chunks that wait for earlier ones to be appended, by offset. Relaying only from the
+    /// file would move one chunk at a time whenever the members' order differs between chunks.
+    unwritten_chunks: watch::Sender<BTreeMap<u64, Bytes>>,
 }
 
 #[derive(Default)]
@@ -45,6 +48,28 @@ pub(crate) struct Tracker {
 }
 
 impl StagedUpload {
+    pub fn new(writer: &StagedWriter, tracker: Option<watch::Sender<Tracker>>) -> Arc<Self> {
+        Arc::new(Self { file: writer.file.clone(), tracker, unwritten_chunks: Default::default() })
+    }
+
+    fn publish_chunk(&self, offset: u64, chunk: Bytes) {
+        self.unwritten_chunks.send_modify(|chunks| {
+            *chunks = chunks.split_off(&self.file.get_written_bytes());
+            chunks.insert(offset, chunk);
+        });
+    }
+
+    async fn read_chunk(&self, offset: u64, length: u32) -> Result<Bytes, PayloadError> {
+        let mut chunks = self.unwritten_chunks.subscribe();
+        tokio::select! {
+            biased;
+            Ok(chunks) = chunks.wait_for(|chunks| chunks.contains_key(&offset)) => {
+                Ok(chunks[&offset].clone())
+            }
+            result = self.file.read_range(offset, length) => result,
+        }
+    }
+
     /// Fails on a restarted origin, which may have joined its own upload as a member.
     pub fn get_tracker(&self) -> Result<&watch::Sender<Tracker>, PayloadError> {
         self.tracker.as_ref().ok_or(PayloadError::Unavailable)
@@ -66,9 +91,14 @@ impl PayloadStore {
         let mut uploads = self.shared.uploads.lock();
         let upload = uploads.entry(announcement.upload_id).or_insert_with(|| {
             let writer = self.create_staged_writer(self.shared.config.disk_reserve_bytes);
-            let upload = Arc::new(StagedUpload { file: writer.file.clone(), tracker: None });
+            let upload = StagedUpload::new(&writer, None);
             let origin_read_time = Mutex::default();
-            let copy = Arc::new(UploadCopy { store: self.clone(), announcement, origin_read_time });
+            let copy = Arc::new(UploadCopy {
+                store: self.clone(),
+                upload: upload.clone(),
+                announcement,
+                origin_read_time,
+            });
             tokio::spawn(async move {
                 let Err(error) = copy.copy_and_hold(writer).await;
                 tracing::debug!(%error, "releasing a staged upload");
@@ -90,7 +120,7 @@ impl PayloadStore {
     pub(crate) async fn handle_read(&self, request: ReadChunk) -> Result<Bytes, PayloadError> {
         let ReadChunk { source, offset, length } = request;
         match source {
-            ChunkSource::Upload(id) => self.get_upload(id)?.file.read_range(offset, length).await,
+            ChunkSource::Upload(id) => self.get_upload(id)?.read_chunk(offset, length).await,
             ChunkSource::Payload(id) => {
                 Ok(self.shared.files.read_range(id, offset, length).await?)
             }
@@ -100,6 +130,7 @@ impl PayloadStore {
 
 struct UploadCopy {
     store: PayloadStore,
+    upload: Arc<StagedUpload>,
     announcement: AnnounceUpload,
     origin_read_time: Mutex<Duration>,
 }
@@ -111,7 +142,15 @@ impl UploadCopy {
         writer: StagedWriter,
     ) -> Result<std::convert::Infallible, PayloadError> {
         let AnnounceUpload { upload_id, origin_address, chunk_bytes } = &self.announcement;
-        download_file(writer, *chunk_bytes, |offset| self.clone().read_chunk(offset)).await?;
+        download_file(writer, *chunk_bytes, |offset| {
+            let copy = self.clone();
+            async move {
+                let chunk = copy.fetch_chunk(offset).await?;
+                copy.upload.publish_chunk(offset, chunk.clone());
+                Ok(chunk)
+            }
+        })
+        .await?;
         let config = &self.store.shared.config;
         let member_id = self.store.get_members().local_id;
         let report = ReportUpload { upload_id: *upload_id, member_id };
@@ -121,7 +160,7 @@ impl UploadCopy {
         }
     }
 
-    async fn read_chunk(self: Arc<Self>, offset: u64) -> Result<Bytes, PayloadError> {
+    async fn fetch_chunk(&self, offset: u64) -> Result<Bytes, PayloadError> {
         let (store, config) = (&self.store, &self.store.shared.config);
         let (upload_id, origin) = (self.announcement.upload_id, &self.announcement.origin_address);
         let relay_address = store.get_members().local_address.clone();

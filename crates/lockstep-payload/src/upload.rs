@@ -56,7 +56,7 @@ impl PayloadStore {
         };
         let mut writer = self.create_staged_writer(config.disk_reserve_bytes);
         let (tracker, progress) = watch::channel(Tracker::default());
-        let upload = Arc::new(StagedUpload { file: writer.file.clone(), tracker: Some(tracker) });
+        let upload = StagedUpload::new(&writer, Some(tracker));
         let release = self.publish_upload(&announcement, upload.clone(), progress.clone());
         while !chunk.is_empty() {
             // Appends grow, because each waits for a thread, which takes long on a busy node.
