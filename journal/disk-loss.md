@@ -51,9 +51,22 @@ An old image passes every checksum, so each start asks the peers for their term 
   acknowledged in this term. A follower that lacks it takes a new id. Inferring a rollback on the
   leader from conflict replies would have to tell it apart from reordered replies.
 
+**A bug that lost committed entries.** The survey first ended once the node and the silent voters
+were no majority, which for four voters meant two replies. Simulator seed 10665 broke that: openraft
+goes from four voters to three without a joint configuration, so two nodes committed entries, and one
+of them was rolled back to the four-voter membership and asked the other two. We had assumed that
+every change passes through a majority of the old set. The silent voters and the node must now be
+fewer than half.
+
 If too few peers answer within 3 s, the node trusts its disk. Otherwise one restart with two of five
 nodes down would stop the cluster. The cost was measured as a write gap of 4.2 s when all five nodes
 were killed and only three restarted.
+
+The floor has no timeout while its peers answer. In simulator seed 11899 that cost 90 s without a
+leader: one node was paused, and the node with the longest log reached only a node that had just
+restarted. The extra entries were uncommitted, but the restarted node would see exactly the same after
+a rollback that lost acknowledged tasks. We kept the stall. Copying the longer log from that peer
+would be both safe and live, and is not built.
 
 ## Full disk
 
@@ -61,9 +74,19 @@ Freeing space takes log entries and a sync of the task store. Each node keeps a 
 deletes at the first `ENOSPC`, and payloads and indexes stop before the disk is full. If a store
 still cannot be written, the node keeps its id, retries, and neither leads nor campaigns.
 
+Because the log outlasts the payload store, a leader can have a Raft majority and no payload majority.
+In simulator seed 11216 a full leader reached only two of four healthy followers, and no write
+succeeded for 90 s. The first fix handed over after 8 s of failed payload writes. Its test then showed
+the wider problem: with or without a full disk, the two cut-off followers served no write. A leader
+now hands over to any voter that reaches more voters than it does.
+
 ## Addresses
 
 Members dial the address in the log. Rereading the code showed that a cluster whose nodes all moved,
 or a single node on a new port, could then never change that log. Dialing by `--peers` instead would
 break the replacement of one host. Now a node without a leader learns addresses from its peers' own
 descriptions, by id. With a leader it does not, so a second copy of a running node is still refused.
+
+That change introduced a hang, found by starting a node on a new port while another joined. After a
+membership entry the leader waited for its view to equal the log's records, which it never did while
+the view held a newer address. It now compares only ids.

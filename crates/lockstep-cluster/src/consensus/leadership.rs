@@ -14,7 +14,8 @@ pub(crate) enum MembershipChange {
     /// Adds a learner, or updates the record of a member.
     SetMember(NodeId, Member),
     RemoveLearners(BTreeSet<NodeId>),
-    /// Passes through a joint configuration. The caller has prepared the change (I9).
+    /// Uses a joint configuration unless all old and new majorities intersect. The caller has
+    /// prepared the change (I9).
     SetVoters {
         voters: BTreeSet<NodeId>,
         keeps_removed_as_learners: bool,
@@ -45,7 +46,8 @@ impl Consensus {
             let state = &self.shared.stores.state;
             let applied = state.read_state(|state| state.header.meta.last_membership.clone());
             let view = self.wait_for_view(|view| {
-                applied.nodes().eq(&view.members) && *applied.get_joint_config() == view.voter_sets
+                applied.nodes().map(|(id, _)| id).eq(view.members.keys())
+                    && *applied.get_joint_config() == view.voter_sets
             });
             Some(view.await)
         };

@@ -128,7 +128,7 @@ impl Node {
         Ok(Admission::Admitted)
     }
 
-    async fn is_running_at(&self, node_id: NodeId, address: &str) -> bool {
+    pub(super) async fn is_running_at(&self, node_id: NodeId, address: &str) -> bool {
         self.consensus.describe_peer(address).await.is_ok_and(|peer| peer.view.node_id == node_id)
     }
 

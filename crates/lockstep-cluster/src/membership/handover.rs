@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use lockstep_runtime::{Lane, Request};
 use lockstep_types::NodeId;
@@ -18,8 +19,8 @@ use crate::consensus::ClusterView;
 const SAMPLE_COUNT: usize = 3;
 /// The number of consecutive checks in which most voters must fail to connect to the leader.
 const UNREACHABLE_CHECK_COUNT: u32 = 2;
-/// The number of consecutive checks in which another voter must be faster than the leader.
-const SLOW_CHECK_COUNT: u32 = 3;
+/// The number of consecutive checks in which another voter must have the better network.
+const COMPARISON_CHECK_COUNT: u32 = 3;
 /// How many times faster than the leader that voter must reach a majority.
 const MIN_SPEEDUP: u32 = 3;
 
@@ -42,8 +43,22 @@ impl Request for ProbeAddress {
     const LANE: Lane = Lane::Control;
 }
 
+#[derive(Serialize, Deserialize)]
+struct CountReachableVoters;
+
+impl Request for CountReachableVoters {
+    type Response = usize;
+    const SERVICE: &'static str = "membership.count_reachable_voters";
+    const LANE: Lane = Lane::Control;
+}
+
 impl Node {
     pub(super) fn register_handover_services(self: &Arc<Self>) {
+        let node = self.clone();
+        self.endpoint.register_service(move |CountReachableVoters| {
+            let node = node.clone();
+            async move { node.count_reachable_voters().await }
+        });
         let consensus = self.consensus.clone();
         self.endpoint.register_service(move |ProbeAddress(address)| {
             let consensus = consensus.clone();
@@ -85,8 +100,10 @@ impl Node {
                     ("this node cannot write its stores", None, 1)
                 } else if self.is_unreachable_for_majority(&view).await {
                     ("most voters cannot connect to this node", None, UNREACHABLE_CHECK_COUNT)
+                } else if let Some(id) = self.find_better_connected_voter(&view).await {
+                    ("another voter reaches more voters", Some(id), COMPARISON_CHECK_COUNT)
                 } else if let Some(id) = self.find_faster_voter(&view).await {
-                    ("another voter reaches a majority faster", Some(id), SLOW_CHECK_COUNT)
+                    ("another voter reaches a majority faster", Some(id), COMPARISON_CHECK_COUNT)
                 } else {
                     failed_check_count = 0;
                     continue;
@@ -123,6 +140,33 @@ impl Node {
         false
     }
 
+    /// In a partial partition the leader can keep a bare majority. The voters that it does not reach
+    /// then serve no write, and one full disk among the others stops all writes.
+    async fn find_better_connected_voter(&self, view: &ClusterView) -> Option<NodeId> {
+        let responsive = self.consensus.list_responsive_members();
+        if view.list_other_voters().all(|(id, _)| responsive.contains_key(&id)) {
+            return None;
+        }
+        let timeout = self.config.raft.call_timeout;
+        let candidates = view.list_other_voters().filter(|(id, _)| responsive.contains_key(id));
+        let counts = join_all(candidates.map(|(id, member)| async move {
+            Some((
+                self.endpoint.call(&member.address, &CountReachableVoters, timeout).await.ok()?,
+                id,
+            ))
+        }));
+        let (counts, own_count) = join(counts, self.count_reachable_voters()).await;
+        let (count, id) = counts.into_iter().flatten().max()?;
+        (count > own_count).then_some(id)
+    }
+
+    async fn count_reachable_voters(&self) -> usize {
+        let view = self.consensus.get_view();
+        let probes =
+            view.list_other_voters().map(|(id, member)| self.is_running_at(id, &member.address));
+        join_all(probes).await.into_iter().filter(|is_running| *is_running).count()
+    }
+
     async fn find_faster_voter(&self, view: &ClusterView) -> Option<NodeId> {
         let limit = self.config.raft.slow_leader_round_trip;
         let own_round_trip =
@@ -131,8 +175,7 @@ impl Node {
         let measurements = view.list_other_voters().map(|(id, member)| async move {
             Some((self.endpoint.call(&member.address, &MeasureRoundTrip, timeout).await.ok()??, id))
         });
-        let (round_trip, id) =
-            futures::future::join_all(measurements).await.into_iter().flatten().min()?;
+        let (round_trip, id) = join_all(measurements).await.into_iter().flatten().min()?;
         (round_trip * MIN_SPEEDUP < own_round_trip).then_some(id)
     }
 

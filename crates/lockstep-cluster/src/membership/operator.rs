@@ -50,8 +50,18 @@ impl LeaderRequest for RemoveMember {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct TransferLeadership {
     target: Option<String>,
-    /// Without a target, the leader of any later term fulfills the request.
     original_term: u64,
+}
+
+/// Without a `target`, the leader of any later term fulfills the request.
+fn is_transferred(target: Option<&str>, original_term: u64, leader: &str, term: u64) -> bool {
+    target.map_or(term > original_term, |target| target == leader)
+}
+
+fn build_transfer_error() -> ApiError {
+    let message =
+        "No eligible voter took over leadership in time: it must be reachable and current.";
+    ApiError::new(ErrorCode::ReplicaUnavailable, message)
 }
 
 impl LeaderRequest for TransferLeadership {
@@ -66,7 +76,7 @@ impl LeaderRequest for TransferLeadership {
         _deadline: Instant,
     ) -> Result<String, AttemptError> {
         let own_name = &node.config.name;
-        if self.target.as_ref().map_or(term > self.original_term, |target| target == own_name) {
+        if is_transferred(self.target.as_deref(), self.original_term, own_name, term) {
             return Ok(own_name.clone());
         }
         let view = node.consensus.get_view();
@@ -76,8 +86,7 @@ impl LeaderRequest for TransferLeadership {
         };
         node.consensus.transfer_leadership(term, self.target.map(find_voter).transpose()?).await;
         // After a transfer, the new leader answers the next attempt.
-        let message = "Leadership was not transferred: no eligible voter is reachable and current.";
-        Err(AttemptError::Retryable(ApiError::new(ErrorCode::ReplicaUnavailable, message)))
+        Err(AttemptError::Retryable(build_transfer_error()))
     }
 }
 
@@ -99,6 +108,19 @@ impl Node {
     pub async fn transfer_leadership(&self, target: Option<&str>) -> Result<String, ApiError> {
         let original_term = self.consensus.get_view().term;
         let request = TransferLeadership { target: target.map(str::to_owned), original_term };
-        self.call_leader(request, self.config.write_timeout).await
+        match self.call_leader(request, self.config.write_timeout).await {
+            Err(error) if error.code != ErrorCode::BadRequest => {
+                // The last attempt may have succeeded with no time left to confirm it.
+                let view = self.consensus.get_view();
+                let leader = view.get_leader().map(|leader| leader.name.clone());
+                leader
+                    .filter(|name| is_transferred(target, original_term, name, view.term))
+                    .ok_or_else(|| match error.code {
+                        ErrorCode::NoQuorum => error,
+                        _ => build_transfer_error(),
+                    })
+            }
+            result => result,
+        }
     }
 }

@@ -135,6 +135,18 @@ async fn nodes_with_full_disks_resume_when_space_returns() -> Result<()> {
 }
 
 #[tokio::test]
+async fn full_leader_that_reaches_a_bare_majority_hands_over() -> Result<()> {
+    let (mut cluster, workload) = start_cluster_with_history().await?;
+    let leader = cluster.wait_for_leader().await?;
+    let followers = cluster.list_other_nodes(&[leader]);
+    cluster.fill_disk(leader)?;
+    cluster.partition_nodes(&[leader], &followers[..2]);
+    let clients: Vec<_> = followers.iter().map(|node| cluster.get_client(*node)).collect();
+    workload.expect_availability(Availability::Majority, &clients).await?;
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
 async fn all_nodes_are_killed_at_once() -> Result<()> {
     let (mut cluster, workload) = start_cluster_with_history().await?;
     for _ in 0..3 {
