@@ -163,9 +163,8 @@ pub fn parse_read(query: &Query, response: &Response) -> Result<Option<ReadRespo
         (400, "invalid_search_filter" | "invalid_search_facets" | "invalid_search_sort") => {
             Answer::IndexNotConfigured
         }
-        (_, code) => {
-            let needs_retry_after = code == "min_task_not_applied";
-            ensure!(!needs_retry_after || has_retry_after(response), "{code} without Retry-After");
+        (status, code) => {
+            ensure!(status != 503 || has_retry_after(response), "{code} without Retry-After");
             return Ok(None);
         }
     };
