@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 
 use lockstep_types::EngineError;
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::ThreadPool;
 
+use super::priority::create_background_pool;
 use super::{Shared, catch_failures};
 use crate::merge::{MergedSegment, PendingMerge, partition_inputs, pin_merge_inputs};
 use crate::segment::{GroupId, SegmentBuilder};
 use crate::{IndexView, SegmentView, Version};
 
+const MERGE_THREAD_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const FAILED_MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -32,35 +34,6 @@ const MEDIUM_MERGE_BYTES: u64 = 128 << 20;
 /// Deferral spares merges that rewrite less than the total size divided by this. They add little
 /// to a transfer, and without them searches would slow down while it lasts.
 const DEFERRED_MERGE_DIVISOR: u64 = 128;
-
-#[derive(Clone, Copy)]
-pub(super) enum Priority {
-    Normal = 0,
-    Low = 10,
-    Lowest = 19,
-}
-
-/// A `thread_count` of 0 means one thread for each core.
-pub(super) fn create_pool(
-    name: &'static str,
-    thread_count: usize,
-    priority: Priority,
-) -> io::Result<ThreadPool> {
-    let set_priority = move |_| {
-        // Only Linux applies a nice value to one thread instead of the whole process.
-        if cfg!(target_os = "linux")
-            && let Err(error) = rustix::process::nice(priority as i32)
-        {
-            tracing::warn!(%error, name, "cannot lower the thread priority");
-        }
-    };
-    ThreadPoolBuilder::new()
-        .num_threads(thread_count)
-        .thread_name(move |_| name.to_owned())
-        .start_handler(set_priority)
-        .build()
-        .map_err(io::Error::other)
-}
 
 #[derive(Default)]
 pub(super) struct MergeControl {
@@ -101,14 +74,12 @@ impl BackgroundThreads {
             thread::park_timeout(POLL_INTERVAL * 5);
         })?;
         if shared.options.merges_in_background {
-            for _ in 0..2 {
-                let pool = create_pool("index-merge", 3, Priority::Lowest)?;
-                background.spawn_merge_worker(pool, Some(MEDIUM_MERGE_BYTES..u64::MAX))?;
+            for input_bytes in
+                [MEDIUM_MERGE_BYTES..u64::MAX, MEDIUM_MERGE_BYTES..u64::MAX, 0..MEDIUM_MERGE_BYTES]
+            {
+                background.spawn_merge_worker(Some(input_bytes))?;
             }
-            let pool = create_pool("index-merge", 2, Priority::Low)?;
-            background.spawn_merge_worker(pool, Some(0..MEDIUM_MERGE_BYTES))?;
-            // Small merges make searches cheaper, so a search overload must not starve them.
-            background.spawn_merge_worker(create_pool("index-tail", 1, Priority::Normal)?, None)?;
+            background.spawn_merge_worker(None)?;
         }
         Ok(background)
     }
@@ -132,14 +103,10 @@ impl BackgroundThreads {
     }
 
     /// The worker runs the large merges whose input size is in `large_input_bytes`, or else the
-    /// small merges. It builds on `pool`, and takes locks only at its own, normal priority.
-    fn spawn_merge_worker(
-        &mut self,
-        pool: ThreadPool,
-        large_input_bytes: Option<Range<u64>>,
-    ) -> io::Result<()> {
+    /// small merges. It takes the publish lock only at its own, normal priority.
+    fn spawn_merge_worker(&mut self, large_input_bytes: Option<Range<u64>>) -> io::Result<()> {
         let mut retry_time = Instant::now();
-        self.spawn_loop("index-schedule", move |shared| {
+        self.spawn_loop("index-merge", move |shared| {
             let accepts = |merge: &PendingMerge, input_bytes| match &large_input_bytes {
                 _ if Instant::now() < retry_time => false,
                 Some(range) => {
@@ -152,7 +119,14 @@ impl BackgroundThreads {
             let Some(job) = MergeJob::claim(shared, accepts) else {
                 return thread::park_timeout(POLL_INTERVAL);
             };
-            let result = catch_failures(|| job.run(&pool, &mut || job.wait_for_preparations()));
+            let result = catch_failures(|| {
+                // Small merges make searches cheaper, so a search overload must not starve them.
+                let pool = job
+                    .merge
+                    .is_large()
+                    .then(|| create_background_pool("index-merge", MERGE_THREAD_COUNT));
+                job.run(pool.transpose()?.as_ref(), &mut || job.wait_for_preparations())
+            });
             let _guard = result.is_err().then(|| shared.publish_lock.lock());
             if let Err(error) = result
                 && !job.is_cancelled()
@@ -196,7 +170,7 @@ impl Shared {
         let _guard = self.merges.drain_lock.lock();
         while self.get_published_version()?.has_pending_merges() {
             match MergeJob::claim(self, |_, _| true) {
-                Some(job) => job.run(pool, before_install)?,
+                Some(job) => job.run(Some(pool), before_install)?,
                 None => thread::sleep(PREPARATION_POLL_INTERVAL),
             }
         }
@@ -299,10 +273,13 @@ impl<'a> MergeJob<'a> {
         }
     }
 
-    fn run(&self, pool: &ThreadPool, before_install: &mut dyn FnMut()) -> io::Result<()> {
+    fn run(&self, pool: Option<&ThreadPool>, before_install: &mut dyn FnMut()) -> io::Result<()> {
         let start = Instant::now();
         let builder = SegmentBuilder::new(&self.shared.files, &self.input);
-        let mut outputs = pool.install(|| self.build_outputs())?;
+        let mut outputs = match pool {
+            Some(pool) => pool.install(|| self.build_outputs())?,
+            None => self.build_outputs()?,
+        };
         before_install();
         // Catching up without the lock leaves only the changes made meanwhile for the locked pass.
         for _ in 0..2 {

@@ -4,6 +4,7 @@ mod background;
 mod checkpoint;
 mod manifest;
 mod preparations;
+mod priority;
 mod scrub;
 
 use std::io;
@@ -19,9 +20,10 @@ use lockstep_types::{
 use parking_lot::{Mutex, ReentrantMutex};
 use rayon::ThreadPool;
 
-use self::background::{BackgroundThreads, MergeControl, Priority, create_pool};
+use self::background::{BackgroundThreads, MergeControl};
 use self::checkpoint::Retention;
 use self::preparations::PreparationCache;
+use self::priority::{create_background_pool, create_foreground_pool};
 use crate::storage::FileStore;
 use crate::update::{TaskApplier, prepare_task};
 use crate::{MergePolicy, Version};
@@ -29,7 +31,10 @@ use crate::{MergePolicy, Version};
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
 const MIN_PARALLEL_PAYLOAD_BYTES: usize = 32 << 10;
 
-/// Payloads of this size are prepared one at a time, which bounds memory, and at low priority.
+/// Preparations that read this much JSON run at low priority.
+const MIN_BACKGROUND_INPUT_BYTES: u64 = 1 << 20;
+
+/// Payloads of this size are prepared one at a time, which bounds memory.
 const MIN_BULK_PAYLOAD_BYTES: usize = 32 << 20;
 
 /// Tunables of one engine. None affects answers, task outcomes or digests.
@@ -109,7 +114,7 @@ impl Engine {
             corruption: Mutex::default(),
         });
         Ok(Self {
-            foreground_pool: create_pool("index-apply", thread_count, Priority::Normal)?,
+            foreground_pool: create_foreground_pool("index-apply", thread_count)?,
             bulk_preparation_lock: Mutex::default(),
             background: BackgroundThreads::start(&shared)?,
             shared,
@@ -216,19 +221,27 @@ impl IndexEngine for Engine {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
+        let Shared { files, options, preparations, .. } = &*self.shared;
         let prepare = || match self.get_version() {
-            Some(version) => prepare_task(&self.shared.files, &version, operation, &payload.bytes),
+            Some(version) => prepare_task(files, &version, operation, &payload.bytes),
             None => Ok(None),
         };
-        let is_bulk = get_payload_size(payload) >= MIN_BULK_PAYLOAD_BYTES;
+        let payload_bytes = get_payload_size(payload);
+        let input_bytes = match (operation, self.get_version()) {
+            (IndexOperation::UpdateSettings { index_uid, .. }, Some(version)) => {
+                version.get_index(index_uid).map_or(0, |index| index.get_stats().document_bytes)
+            }
+            _ => payload_bytes as u64,
+        };
         catch_failures(|| {
-            self.shared.preparations.prepare_once(operation, payload.hash, || {
-                if !is_bulk && !matches!(operation, IndexOperation::UpdateSettings { .. }) {
+            preparations.prepare_once(operation, payload.hash, || {
+                if input_bytes < MIN_BACKGROUND_INPUT_BYTES {
                     return self.foreground_pool.install(prepare);
                 }
-                let _guard = is_bulk.then(|| self.bulk_preparation_lock.lock());
-                let thread_count = self.shared.options.indexing_thread_count;
-                create_pool("index-bulk", thread_count, Priority::Low)?.install(prepare)
+                let _guard = (payload_bytes >= MIN_BULK_PAYLOAD_BYTES)
+                    .then(|| self.bulk_preparation_lock.lock());
+                create_background_pool("index-prepare", options.indexing_thread_count)?
+                    .install(prepare)
             })
         })
     }
@@ -294,7 +307,7 @@ impl IndexEngine for Engine {
 
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
         catch_failures(|| {
-            create_pool("index-scrub", 1, Priority::Lowest)?.install(|| self.shared.scrub_state())
+            create_background_pool("index-scrub", 1)?.install(|| self.shared.scrub_state())
         })
     }
 

@@ -7,10 +7,13 @@ use std::time::{Duration, Instant};
 use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
+use super::priority::is_idle_class_starved;
 use crate::update::Preparation;
 
 /// A preparation that is neither applied nor discarded is dropped after this time.
 const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);
+
+const STARVATION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Locked while the preparation runs.
 type Slot = Arc<Mutex<Option<Arc<Preparation>>>>;
@@ -52,13 +55,20 @@ impl PreparationCache {
         Ok(())
     }
 
-    /// Removes the preparation of `task`, and waits for it if it is still running.
+    /// Removes the preparation of `task`, and waits for it if it is still running. On a saturated
+    /// machine the wait ends early, because the caller does the work sooner at its own priority.
     pub fn take_preparation(&self, task: &TaskInput) -> Option<Arc<Preparation>> {
         let mut entries = self.entries.lock();
         let position = find_entry(&entries, task.operation.as_ref()?, task.payload.as_ref()?.hash)?;
         let slot = entries.swap_remove(position).slot;
         drop(entries);
-        let preparation = slot.lock().clone();
+        let preparation = loop {
+            match slot.try_lock_for(STARVATION_CHECK_INTERVAL) {
+                Some(preparation) => break preparation.clone(),
+                None if is_idle_class_starved() => break None,
+                None => {}
+            }
+        };
         self.used_slots.lock().push(slot);
         preparation
     }
