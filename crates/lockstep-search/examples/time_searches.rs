@@ -7,14 +7,14 @@ mod harness;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use harness::TestEngine;
 use lockstep_bench::workload::{Catalog, Change, Random, Revision};
 use lockstep_index::Version;
 use lockstep_search::*;
-use lockstep_types::{ApiError, IndexEngine, WriteMethod};
+use lockstep_types::{ApiError, IndexEngine, IndexOperation, WriteMethod};
 use serde_json::{Value, json};
 
 #[global_allocator]
@@ -44,6 +44,9 @@ struct Options {
     /// Prints this many of the slowest requests.
     #[arg(long, default_value_t = 0)]
     slowest: usize,
+    /// Times a deletion by each of these filters instead. The data directory keeps its documents.
+    #[arg(long)]
+    delete: Vec<String>,
 }
 
 fn load_catalog(engine: &TestEngine, catalog: &Catalog, update_count: u64) {
@@ -145,6 +148,22 @@ fn execute_request(
     }
 }
 
+fn time_deletions(engine: &TestEngine, uid: &str, filters: &[String]) {
+    let count_documents = || engine.get_version().get_index(uid).unwrap().document_count();
+    for filter in filters {
+        let (previous_count, start_time) = (count_documents(), Instant::now());
+        engine.apply_task(
+            IndexOperation::DeleteDocumentsByFilter { index_uid: uid.into() },
+            json!(filter).to_string(),
+        );
+        println!(
+            "{:10.1?} {:8} documents: {filter}",
+            start_time.elapsed(),
+            previous_count - count_documents()
+        );
+    }
+}
+
 fn get_thread_cpu_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }
@@ -168,6 +187,10 @@ fn main() {
         "{} bytes per document; segments (live, all): {sizes:?}",
         index.get_stats().index_bytes / size
     );
+
+    if !options.delete.is_empty() {
+        return time_deletions(&engine, &uid, &options.delete);
+    }
 
     let generate_request = |number| {
         if options.worst_cases {

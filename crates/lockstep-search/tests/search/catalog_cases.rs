@@ -217,3 +217,21 @@ fn facet_counts_of_frequent_words_follow_deletes_and_reindexing() {
     engine.update_settings(INDEX_UID, &json!({"searchableAttributes": ["note"]}));
     assert_eq!(count_brands(), json!({"b": 5700}));
 }
+
+#[test]
+fn partial_updates_keep_dotted_keys_that_share_a_prefix() {
+    let settings = json!({"searchableAttributes": ["name"], "filterableAttributes": ["value"], "sortableAttributes": ["value"]});
+    let documents =
+        (0..20).map(|id| json!({"id": id, "value": {"eur": id}, "value.eur": 100 + id}));
+    let engine = TestEngine::with_index(settings, documents.collect());
+    let patches = json!([{"id": 0, "value": 50}, {"id": 1, "value.eur": 60}]);
+    engine.write_documents(INDEX_UID, WriteMethod::Update, patches.to_string());
+    assert_filters(
+        &engine,
+        &[
+            ("value = 50 AND value.eur = 100", &[0]),
+            ("value.eur = 1 AND value.eur = 60", &[1]),
+            ("value.eur IN [0, 101]", &[]),
+        ],
+    );
+}
