@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use lockstep_index::columns::{
-    AnchorKey, ColumnCounts, CountAnchor, FieldView, Number, ValueCount, ValueKey, count_values,
+    ColumnCounts, CountAnchor, FieldView, Number, ValueCount, ValueKey, count_values,
     list_column_paths,
 };
 use lockstep_index::filter::{Filter, describe_filterable_attributes};
@@ -101,7 +101,7 @@ pub(crate) fn count_columns<'a, 'b>(
             .filter(|_| terms.is_empty())
             .map(|filter| filter.bind_segment(segment).find_anchors());
         let anchors: Vec<_> = (terms.iter())
-            .map(|term| CountAnchor { key: AnchorKey::Term(term.key), documents: &term.documents })
+            .map(|term| CountAnchor { key: term.key, documents: &term.documents })
             .chain(
                 postings
                     .iter()

@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 
 use super::Column;
 use crate::SegmentView;
+use crate::text::TermRange;
 
 /// All snapshots are dropped after this many bytes per document of the segment were allocated.
 const MAX_BYTES_PER_DOCUMENT: usize = 6;
@@ -22,7 +23,7 @@ const MAX_BYTES_PER_DOCUMENT: usize = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AnchorKey {
     AllDocuments,
-    Term(u64),
+    Terms { section_id: u64, terms: TermRange },
     Posting { column_index: usize, code: u32 },
 }
 

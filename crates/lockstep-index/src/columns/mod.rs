@@ -31,6 +31,6 @@ pub use count::{ColumnCounts, ValueCount, count_values};
 pub use field::{FieldView, list_column_paths};
 pub use overlay::{ColumnOverlay, OverlayPatch};
 pub(crate) use select::{BATCH_SIZE, compact_ordinals};
-pub use sort::{SortDirection, SortKey, TopSelection};
+pub use sort::{SortBound, SortDirection, SortKey, TopSelection};
 pub(crate) use value::is_quantity;
 pub use value::{ColumnValue, Number, ValueKey, normalize_facet_text};

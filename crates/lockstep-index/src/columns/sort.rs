@@ -10,7 +10,7 @@ use super::column::FIRST_VALUE_CODE;
 use super::forward::CodeIterator;
 use super::packed::find_partition_point;
 use super::select::{BATCH_SIZE, visit_batches};
-use super::{Column, FieldView, Number, ValueKey, compact_ordinals};
+use super::{CodeSet, Column, FieldView, Number, ValueKey, compact_ordinals};
 
 /// The number of postings that the first step of a traversal visits. Each step doubles it.
 const FIRST_STEP_SIZE: usize = 64;
@@ -60,6 +60,28 @@ impl<'a> SortKey<'a> {
             Self::AscendingString(text) | Self::DescendingString(Reverse(text)) => text.into(),
             Self::Missing => serde_json::Value::Null,
         }
+    }
+}
+
+/// The documents of one segment that sort no later than some key.
+pub struct SortBound<'a> {
+    field: &'a FieldView<'a>,
+    codes: Vec<CodeSet>,
+}
+
+impl SortBound<'_> {
+    /// An upper bound on their number.
+    pub fn estimate_matches(&self) -> u64 {
+        self.field.estimate_matches(&self.codes) as u64
+    }
+
+    pub fn select_documents(&self, universe: &Bitmap) -> Bitmap {
+        self.field.select_documents(&self.codes, universe)
+    }
+
+    pub fn retain_matches(&self, ordinals: &mut Vec<u32>) {
+        let length = self.field.retain_matches(&self.codes, ordinals);
+        ordinals.truncate(length);
     }
 }
 
@@ -246,6 +268,31 @@ impl<'a> FieldView<'a> {
             Some(column.get_key(column.get_rank(rank, direction)))
         });
         key.map_or(SortKey::Missing, |key| SortKey::new(key, direction))
+    }
+
+    /// Returns the condition that a document's sort key is at most `key`, or `None` if every key is.
+    pub fn resolve_bound(
+        &'a self,
+        key: SortKey<'_>,
+        direction: SortDirection,
+    ) -> Option<SortBound<'a>> {
+        let resolve = |column: &Column| {
+            let is_within = |code| SortKey::new(column.get_key(code), direction) <= key;
+            let ranges =
+                [column.get_numeric_codes(), column.get_string_codes()].map(
+                    |codes| match direction {
+                        SortDirection::Ascending => {
+                            codes.start..find_partition_point(codes, is_within)
+                        }
+                        SortDirection::Descending => {
+                            find_partition_point(codes.clone(), |code| !is_within(code))..codes.end
+                        }
+                    },
+                );
+            CodeSet::new(ranges.into())
+        };
+        (key != SortKey::Missing)
+            .then(|| SortBound { field: self, codes: self.resolve_codes(resolve) })
     }
 
     /// Returns a subset of `candidates` that contains their first `count` documents in sort order.

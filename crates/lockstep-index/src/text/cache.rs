@@ -11,6 +11,7 @@ use croaring::{Bitmap, Portable};
 use quick_cache::{OptionsBuilder, Weighter};
 
 use super::{DocumentSetBuilder, Occurrence, TermRange, TextReader, TypoAutomaton};
+use crate::columns::AnchorKey;
 
 /// In a smaller section, computing an entry is about as fast as caching it.
 const MIN_DOCUMENT_COUNT: u32 = 2048;
@@ -26,8 +27,8 @@ const MIN_BUDGETED_DOCUMENT_COUNT: u32 = 100_000;
 const ENTRY_OVERHEAD_BYTES: u64 = 160;
 
 pub struct TermDocuments {
-    /// Unique in the process, because facet count tables outlive a reindexed text section.
-    pub key: u64,
+    /// Stays the same when the entry is evicted and decoded again.
+    pub key: AnchorKey,
     pub documents: Bitmap,
 }
 
@@ -87,6 +88,8 @@ impl<Key: Hash + Eq, Value: ?Sized, const BYTES_PER_DOCUMENT: u64>
 pub(super) type TypoKey = (Arc<[u8]>, u8, bool);
 
 pub(super) struct Caches {
+    /// Unique in the process, because facet count tables outlive a reindexed text section.
+    section_id: u64,
     term_documents: LazyCache<TermRange, TermDocuments, TERM_DOCUMENTS_BYTES>,
     typo_matches: LazyCache<TypoKey, [(TermRange, u8)], TYPO_MATCHES_BYTES>,
     phrase_occurrences: LazyCache<Vec<(TermRange, u16)>, [Occurrence], PHRASE_OCCURRENCES_BYTES>,
@@ -94,7 +97,9 @@ pub(super) struct Caches {
 
 impl Caches {
     pub fn new() -> Self {
+        static NEXT_SECTION_ID: AtomicU64 = AtomicU64::new(0);
         Self {
+            section_id: NEXT_SECTION_ID.fetch_add(1, Ordering::Relaxed),
             term_documents: LazyCache(OnceLock::new()),
             typo_matches: LazyCache(OnceLock::new()),
             phrase_occurrences: LazyCache(OnceLock::new()),
@@ -108,8 +113,7 @@ impl TextReader {
         self.caches.term_documents.get_or_compute(self.get_document_count(), terms, || {
             let documents = self.decode_documents(terms);
             let byte_count = documents.get_serialized_size_in_bytes::<Portable>();
-            static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-            let key = NEXT_KEY.fetch_add(1, Ordering::Relaxed);
+            let key = AnchorKey::Terms { section_id: self.caches.section_id, terms };
             (Arc::new(TermDocuments { key, documents }), byte_count)
         })
     }

@@ -3,7 +3,7 @@
 use std::collections::BinaryHeap;
 
 use lockstep_index::SegmentView;
-use lockstep_index::columns::{FieldView, SortKey};
+use lockstep_index::columns::{FieldView, SortBound, SortKey};
 
 use super::RankedHit;
 use super::rules::{Cost, NO_MATCH, RuleSet};
@@ -19,6 +19,25 @@ pub(super) struct Collector<'a, 'r> {
     earlier_sequences: Vec<u64>,
     /// Holds the sort keys of a candidate until it is accepted.
     sort_keys: Vec<(Cost, SortKey<'a>)>,
+}
+
+/// A document that costs at least `min_cost` is accepted only if it is within `bound`.
+pub(super) struct SortThreshold<'a> {
+    pub min_cost: Cost,
+    key: SortKey<'a>,
+    pub bound: SortBound<'a>,
+}
+
+impl SortThreshold<'_> {
+    /// Removes the pairs of a cost and an ordinal that lose by the first sort rule.
+    pub fn retain_competitive(&self, documents: &mut Vec<(Cost, u32)>) {
+        let mut within = documents.iter().map(|&(_, ordinal)| ordinal).collect();
+        self.bound.retain_matches(&mut within);
+        let mut within = within.into_iter().peekable();
+        documents.retain(|(cost, ordinal)| {
+            within.next_if_eq(ordinal).is_some() || *cost < self.min_cost
+        });
+    }
 }
 
 /// A segment with its columns for each sort rule.
@@ -97,19 +116,25 @@ impl<'a, 'r> Collector<'a, 'r> {
         limit.min(self.least_rejected_cost)
     }
 
-    /// If the first sort rule decides among documents that cost at least `lower_bound`, returns a
-    /// predicate that rejects the ordinals that lose by it.
-    pub fn create_sort_filter(
+    /// Updates `threshold` if the last hit has changed under the rules up to the first sort rule.
+    pub fn update_sort_threshold<'s>(
         &self,
-        segment: &SortedSegment<'a>,
-        lower_bound: Cost,
-    ) -> Option<impl Fn(u32) -> bool> {
-        let (rule, &(leading_cost, last_key)) =
-            self.rules.sort_rules.first().zip(self.get_last_hit()?.sort_keys.first())?;
-        let direction = rule.criterion.get_direction();
-        (lower_bound >> rule.shift >= leading_cost).then_some(move |ordinal| {
-            segment.sort_fields[0].get_sort_key(ordinal, direction) <= last_key
-        })
+        segment: &'s SortedSegment<'a>,
+        threshold: &mut Option<SortThreshold<'s>>,
+    ) {
+        let Some(&(leading_cost, key)) = self.get_last_hit().and_then(|hit| hit.sort_keys.first())
+        else {
+            return;
+        };
+        let rule = &self.rules.sort_rules[0];
+        let min_cost = leading_cost << rule.shift;
+        if threshold
+            .as_ref()
+            .is_none_or(|previous| (previous.min_cost, previous.key) != (min_cost, key))
+        {
+            let bound = segment.sort_fields[0].resolve_bound(key, rule.criterion.get_direction());
+            *threshold = bound.map(|bound| SortThreshold { min_cost, key, bound });
+        }
     }
 
     /// Returns whether the document was accepted.

@@ -38,7 +38,8 @@ pub(super) struct ScanBuffers {
 
 pub(super) struct Scan<'a> {
     set: &'a SourceSet<'a>,
-    filter: DocumentFilter<'a>,
+    /// May be narrowed between batches.
+    pub filter: DocumentFilter<'a>,
     pub batch: &'a mut Batch,
     cursors: &'a mut Cursors,
     is_matched: &'a mut Vec<bool>,

@@ -12,6 +12,10 @@ use super::scan::{DocumentFilter, Scan, ScanBuffers};
 use super::scorer::{Match, Scorer};
 use super::sources::SourceSet;
 
+/// The documents within the sort bound drive the scan once they are this many times fewer than the
+/// remaining candidates.
+const SORT_DRIVER_COST: u64 = 16;
+
 const COST_CACHE_LENGTH: usize = 512;
 
 /// Planning costs about as much as this many candidates per source.
@@ -152,19 +156,32 @@ impl Workspace {
         let mut clauses =
             create_pass_clauses(set, scorer, &sources, costs.start > scorer.get_base_cost());
         let document_count = segment.view.document_count();
+        let mut sort_threshold = None;
+        // Once few documents are within the sort bound, a second scan visits those, and this one
+        // continues only for costs below `sorted_cost`, which win whatever their sort key.
+        let (mut sorted_documents, mut sorted_cost) = (None, Cost::MAX);
         let mut scan =
             Scan::new(set, filter, &mut self.scan_buffers, collector.capacity.saturating_mul(4));
         let mut planned_limit = cost_ceiling;
         let (mut rejected_count, mut learning_threshold) = (0, sources.len() * LEARNING_FACTOR);
         self.batch_scorer.invalidate_cache();
         while scan.next_ordinal < document_count {
-            let cost_limit = get_cost_limit(collector, scan.next_ordinal);
+            let cost_limit = get_cost_limit(collector, scan.next_ordinal).min(sorted_cost);
             if lower_bound >= cost_limit {
-                return;
+                break;
             }
             let driver_count = clauses.get_max_document_count().min(filter.document_count);
             let remaining_count = driver_count * u64::from(document_count - scan.next_ordinal)
                 / u64::from(document_count);
+            collector.update_sort_threshold(segment, &mut sort_threshold);
+            if let (Some(threshold), None) = (&sort_threshold, &sorted_documents)
+                && threshold.bound.estimate_matches() * SORT_DRIVER_COST < remaining_count
+            {
+                let mut documents = threshold.bound.select_documents(filter.documents);
+                documents.remove_range(..scan.next_ordinal);
+                (sorted_documents, sorted_cost) = (Some(documents), threshold.min_cost);
+                continue;
+            }
             if remaining_count > sources.len() as u64 * PLANNING_COST {
                 if cost_limit < planned_limit {
                     self.planner.refine_clauses(set, scorer, &sources, cost_limit, &mut clauses);
@@ -186,10 +203,12 @@ impl Workspace {
                 }
             }
             if !scan.advance_batch(&mut clauses) {
-                return;
+                break;
             }
-            if let Some(is_competitive) = collector.create_sort_filter(segment, lower_bound) {
-                scan.batch.retain_candidates(|_, ordinal| is_competitive(ordinal));
+            if let Some(threshold) = &sort_threshold
+                && lower_bound >= threshold.min_cost
+            {
+                threshold.bound.retain_matches(scan.batch.edit_ordinals());
             }
             if scan.batch.get_ordinals().is_empty() {
                 continue;
@@ -204,7 +223,18 @@ impl Workspace {
                     rejected_count += 1;
                 }
             }
+            if let Some(threshold) = &sort_threshold {
+                threshold.retain_competitive(&mut self.competitive);
+            }
+            if let Some(documents) = &sorted_documents {
+                self.competitive.retain(|&(_, ordinal)| !documents.contains(ordinal));
+            }
             offer_documents(&mut self.competitive, segment, collector);
+        }
+        if let Some(documents) = &sorted_documents {
+            let filter =
+                DocumentFilter { documents, document_count: documents.cardinality(), ..filter };
+            self.collect_segment(segment, set, filter, scorer, costs, collector);
         }
     }
 }

@@ -123,12 +123,13 @@ impl Scenario {
             .collect();
         let mut matches: Vec<_> =
             self.documents.iter().filter(|document| predicate(document)).collect();
-        matches.sort_by_cached_key(|document| {
+        let compute_keys = |document: &Value| {
             criteria
                 .iter()
                 .map(|(path, direction)| compute_sort_key(document, path, direction))
                 .collect_vec()
-        });
+        };
+        matches.sort_by_cached_key(|document| compute_keys(document));
         let sort =
             criteria.iter().map(|(path, direction)| format!("{path}:{direction}")).collect_vec();
         let (offset, limit) =
@@ -166,6 +167,16 @@ impl Scenario {
         let mut body = json!({"q": query, "filter": filter, "sort": sort, "facets": [path]});
         let faceted = engine.run_search(body.clone()).unwrap();
         check_facet(&faceted, &matches, path, &body);
+
+        if matches!(query, "p" | "pad") {
+            // All matches tie under the rules that precede `sort`.
+            let actual = faceted["hits"].as_array().unwrap().iter().map(compute_keys).collect_vec();
+            assert_eq!(
+                actual,
+                matches.iter().copied().take(20).map(compute_keys).collect_vec(),
+                "{body}"
+            );
+        }
 
         // Without facets, unselective conditions are tested during ranking instead of before it.
         body["facets"].take();
