@@ -10,6 +10,9 @@ const EXACT_FLOAT_LIMIT: f64 = 9_007_199_254_740_992.0;
 /// Integers up to this magnitude (2^64) are exact in a [`Number`].
 const EXACT_INTEGER_LIMIT: f64 = 18_446_744_073_709_551_616.0;
 
+/// Longest numeric string, without its sign.
+const MAX_DECIMAL_LENGTH: usize = 19;
+
 /// A totally ordered number that represents every `f64`, `i64` and `u64` exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Number {
@@ -103,17 +106,15 @@ pub fn normalize_facet_text(text: &str) -> String {
     }
 }
 
-/// Whether `text` matches `-?[0-9]+(\.[0-9]+)?`. An exponent, as in `1E5`, denotes a part number.
+/// Whether `text` matches `-?[0-9]+(\.[0-9]+)?`. An exponent, as in `1E5`, or more digits than a
+/// [`Number`] distinguishes, denotes an identifier.
 fn is_decimal(text: &str) -> bool {
-    let mut parts = text.strip_prefix('-').unwrap_or(text).splitn(2, '.');
-    parts.all(|part| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit()))
+    let magnitude = text.strip_prefix('-').unwrap_or(text);
+    let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+    magnitude.len() <= MAX_DECIMAL_LENGTH && magnitude.splitn(2, '.').all(is_digits)
 }
 
-/// Whether equality by numeric value is safe for `text`. It is not for identifiers: digits with
-/// leading zeros, or more digits than a [`Number`] distinguishes.
+/// Whether equality by numeric value is safe for `text`. Leading zeros denote an identifier.
 pub(crate) fn is_quantity(text: &str) -> bool {
-    let integer_part = text.trim_start_matches('-').split('.').next().unwrap_or_default();
-    is_decimal(text)
-        && integer_part.len() <= 19
-        && (integer_part == "0" || !integer_part.starts_with('0'))
+    is_decimal(text) && !matches!(text.trim_start_matches('-').as_bytes(), [b'0', b'0'..=b'9', ..])
 }
