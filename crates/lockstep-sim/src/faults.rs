@@ -257,12 +257,12 @@ impl FaultInjector {
                 let directories =
                     [RAFT_DIRECTORY, TASK_DIRECTORY, PAYLOAD_DIRECTORY, INDEX_DIRECTORY];
                 let directory = random.choose_item(&directories);
-                let path = host.disk.lock_image().flip_bit(directory, random)?;
-                tracing::info!(path, "bit flipped");
-                // The databases are verified only at startup.
+                // redb may abort the process, here the simulator, if a file changes under it.
                 if directories[..2].contains(&directory) || random.sample_bool(0.5) {
                     host.stop_process(*now, outage, random);
                 }
+                let path = host.disk.lock_image().flip_bit(directory, random)?;
+                tracing::info!(path, "bit flipped");
             }
             _ => {
                 let wrong_content = compute_hash(&random.generate_u64().to_le_bytes());

@@ -43,14 +43,17 @@ thread_local! {
 pub fn run_seed(seed: u64) -> Result<RunSummary, String> {
     install_panic_hook();
     // A new thread starts with fresh thread-local state in every library.
-    let thread = std::thread::Builder::new().stack_size(16 << 20).spawn(move || {
-        POSITION.set(Some(Default::default()));
-        let summary = panic::catch_unwind(|| simulation::Simulation::new(seed).run_to_end());
-        match (FIRST_PANIC.take(), summary) {
-            (None, Ok(summary)) => Ok(summary),
-            (message, _) => Err(message.unwrap_or_default()),
-        }
-    });
+    let thread = std::thread::Builder::new()
+        .name(format!("seed {seed}"))
+        .stack_size(16 << 20)
+        .spawn(move || {
+            POSITION.set(Some(Default::default()));
+            let summary = panic::catch_unwind(|| simulation::Simulation::new(seed).run_to_end());
+            match (FIRST_PANIC.take(), summary) {
+                (None, Ok(summary)) => Ok(summary),
+                (message, _) => Err(message.unwrap_or_default()),
+            }
+        });
     thread.expect("cannot start a thread").join().expect("the thread catches its panics")
 }
 
@@ -65,14 +68,17 @@ fn install_panic_hook() {
     INSTALLATION.call_once(|| {
         let default_hook = panic::take_hook();
         panic::set_hook(Box::new(move |info| {
-            if POSITION.get().is_none() {
+            let first_panic = FIRST_PANIC.with_borrow(Clone::clone);
+            if let Some(message) = &first_panic {
+                // A second panic may abort the process before the first is returned.
+                eprintln!("first panic: {message}");
+            }
+            if POSITION.get().is_none() || first_panic.is_some() {
                 return default_hook(info);
             }
             let location = info.location().map(ToString::to_string).unwrap_or_default();
             let message = info.payload_as_str().unwrap_or("panic");
-            FIRST_PANIC.with_borrow_mut(|first| {
-                first.get_or_insert(format!("{}: {message} ({location})", format_position()));
-            });
+            FIRST_PANIC.set(Some(format!("{}: {message} ({location})", format_position())));
         }));
     });
 }

@@ -67,13 +67,21 @@ impl Simulation {
         faults.heal_faults(&mut self);
         if let Some(majority) = faults.impair_minority(&mut self) {
             let task_count = self.checker.lock().get_task_count();
-            self.run_until(&workload, |simulation| {
+            let result = self.run_until(&workload, |simulation| {
                 simulation.check_progress(&majority, task_count)
             });
-            self.checker.lock().count_event("runs with a lasting minority fault");
+            self.checker.lock().count_event(match result {
+                Ok(()) => "runs with progress during a lasting minority fault",
+                Err(_) if self.is_blocked_by_vote_floor(&majority) => {
+                    "runs blocked by a vote floor"
+                }
+                Err(reason) => panic!("liveness with an impaired minority: {reason}"),
+            });
             faults.heal_faults(&mut self);
         }
-        self.run_until(&workload, Self::check_convergence);
+        if let Err(reason) = self.run_until(&workload, Self::check_convergence) {
+            panic!("liveness after healing: {reason}");
+        }
 
         let (mut checker, router) = (self.checker.lock(), self.router.lock());
         checker.check_final_state(&self.hosts);
@@ -103,20 +111,26 @@ impl Simulation {
             for index in (first_index..self.hosts.len()).chain(0..first_index) {
                 POSITION.set(Some((self.now, index)));
                 self.hosts[index].run_step(self.now, &self.router, &self.random);
-                assert!(FIRST_PANIC.with_borrow(Option::is_none), "a task panicked");
+                if FIRST_PANIC.with_borrow(Option::is_some) {
+                    std::panic::resume_unwind(Box::new("a task panicked"));
+                }
                 self.checker.lock().check_host(&self.hosts[index], &self.hosts);
             }
         }
     }
 
     /// Runs until a new write is acknowledged and `condition` holds.
-    fn run_until(&mut self, workload: &Workload, condition: impl Fn(&Self) -> Result<(), String>) {
+    fn run_until(
+        &mut self,
+        workload: &Workload,
+        condition: impl Fn(&Self) -> Result<(), String>,
+    ) -> Result<(), String> {
         let (started_at, task_count) = (self.now, self.checker.lock().get_task_count());
         loop {
             let has_write =
                 self.checker.lock().writes.find_acknowledgement_time(task_count).is_some();
             let reason = match condition(self) {
-                Ok(()) if has_write => return,
+                Ok(()) if has_write => return Ok(()),
                 Err(reason) if has_write => reason,
                 _ => {
                     workload.start_probe_write(self);
@@ -127,7 +141,7 @@ impl Simulation {
                 for node in self.hosts.iter().filter_map(Host::get_node) {
                     tracing::error!(status = ?node.get_node_status());
                 }
-                panic!("liveness: after {PROGRESS_TIMEOUT:?}, {reason}");
+                return Err(format!("after {PROGRESS_TIMEOUT:?}, {reason}"));
             }
             workload.run_operator(self);
             self.run_steps(OPERATOR_INTERVAL, |_| {});
@@ -142,6 +156,29 @@ impl Simulation {
             node.replica().is_fresh() && finished.is_some_and(|last| last.task_uid >= task_uid)
         });
         has_progress.then_some(()).ok_or("a connected majority finished no task".into())
+    }
+
+    /// I12 keeps a restarted voter from voting while it reaches a peer with a longer log, even one
+    /// that cannot win an election: it cannot tell that state from a rollback of its own disk.
+    fn is_blocked_by_vote_floor(&self, majority: &[usize]) -> bool {
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            self.hosts.iter().partition(|host| majority.contains(&host.index));
+        let get_last_index =
+            |host: &&Host| host.get_node()?.consensus().get_log_status().last_index;
+        let get_leader_id = |host: &&Host| host.get_node()?.consensus().get_view().leader_id;
+        let blocked_links = &self.router.lock().blocked_links;
+        let reaches_restarted_voter = |peer: &Host| {
+            inside.iter().any(|host| {
+                let links = [(host.index, peer.index), (peer.index, host.index)];
+                host.start_count > 1 && !links.iter().any(|link| blocked_links.contains(link))
+            })
+        };
+        inside.iter().all(|host| get_leader_id(host).is_none())
+            && outside.iter().any(|peer| {
+                peer.resume_at <= self.now
+                    && reaches_restarted_voter(peer)
+                    && get_last_index(peer) > inside.iter().filter_map(get_last_index).max()
+            })
     }
 
     /// Succeeds when every member is fresh and current in the intended membership, and the

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use lockstep_cluster::TaskRequest;
-use lockstep_tasks::{TaskFilter, TaskOperation};
+use lockstep_tasks::{ApiKey, ApiKeyChange, TaskFilter, TaskOperation};
 use lockstep_types::{ApiError, DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
 
 use crate::checker::{PAYLOAD_MARKER, Write};
@@ -54,6 +54,7 @@ impl Workload {
                 let uid = simulation.checker.lock().get_task_count().saturating_sub(1);
                 host.spawn_operation(|node| async move { node.fail_task(uid).await });
             }
+            32..34 => start_api_key_change(simulation, host),
             _ => start_write(simulation, host, self.generate_operation(simulation)),
         }
     }
@@ -173,6 +174,28 @@ fn create_body_stream(
         chunk
     });
     chunks.boxed()
+}
+
+fn start_api_key_change(simulation: &Simulation, host: &Host) {
+    let uid = simulation.now.as_millis().to_string();
+    let key = ApiKey {
+        uid: uid.clone(),
+        name: None,
+        description: None,
+        actions: Vec::new(),
+        indexes: Vec::new(),
+        expires_at: None,
+        created_at: 0,
+        updated_at: 0,
+    };
+    let (checker, disk) = (simulation.checker.clone(), host.disk.clone());
+    host.spawn_operation(|node| async move {
+        if node.update_api_key(ApiKeyChange::Create(key.into())).await.is_ok()
+            && !disk.has_crashed()
+        {
+            checker.lock().last_created_key_uid = Some(uid);
+        }
+    });
 }
 
 fn start_task_read(simulation: &Simulation, host: &Host) {

@@ -103,6 +103,9 @@ impl Replica {
             if !replies.values().all(|reply| *reply == Ok(true)) {
                 std::future::pending().await
             }
+            // A member that was just removed is not asked, and may still hold its last lease.
+            let expires_at = self.activity.lock().members_changed_at.max(self.started_at) + timeout;
+            tokio::time::sleep(expires_at.saturating_sub(self.get_time())).await;
         };
         tokio::time::timeout(timeout, confirmation).await.ok();
     }
@@ -172,6 +175,7 @@ impl Replica {
         let mut interval = tokio::time::interval(self.config.lease_renewal_interval);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut requests = FuturesUnordered::new();
+        let mut previous_view = view.borrow().clone();
         let mut newest_requested_at = Duration::ZERO;
         loop {
             tokio::select! {
@@ -184,7 +188,14 @@ impl Replica {
                     }
                 }
                 _ = interval.tick() => requests.push(self.request_lease()),
-                Ok(()) = view.changed() => requests.push(self.request_lease()),
+                Ok(()) = view.changed() => {
+                    let current_view = view.borrow().clone();
+                    if !previous_view.members.keys().eq(current_view.members.keys()) {
+                        self.activity.lock().members_changed_at = self.get_time();
+                    }
+                    previous_view = current_view;
+                    requests.push(self.request_lease());
+                }
             }
         }
     }

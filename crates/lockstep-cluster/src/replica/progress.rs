@@ -83,6 +83,7 @@ pub(super) struct Activity {
     /// The batch at which the state last proved divergent or corrupt.
     pub last_fault_batch: Option<BatchUid>,
     pub are_bulk_writes_throttled: bool,
+    pub members_changed_at: Duration,
     /// From the leader's last reply. The local log may be behind it.
     pub leader_finished_batch_count: u64,
 }

@@ -38,6 +38,8 @@ pub struct Checker {
     /// The wrong record contents of injected divergences.
     pub injected_contents: BTreeSet<Digest>,
     pub has_wall_clock_errors: bool,
+    /// Creation takes the same path as revocation, and is simpler to check.
+    pub last_created_key_uid: Option<String>,
     history: tasks::TaskHistory,
     storage: storage::StorageHistory,
     observations: BTreeMap<usize, Observation>,

@@ -37,6 +37,10 @@ impl Checker {
             freshness.stale || task_count >= finished_count,
             "I13: a fresh search lacks finished task {task_count}"
         );
+        if let Some(uid) = self.last_created_key_uid.as_ref().filter(|_| !freshness.stale) {
+            let has_key = node.read_state(|state| state.api_keys().any(|key| key.uid == *uid));
+            assert!(has_key, "I13: a fresh node lacks an acknowledged API key change");
+        }
         // Only the wall clock can measure the age of a task from before the node started.
         if let Some(time) = self.writes.find_acknowledgement_time(task_count as u64)
             && (Some(time) > observation.serving_since || !self.has_wall_clock_errors)

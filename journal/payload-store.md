@@ -1,0 +1,85 @@
+# Payload store
+
+## Problem
+
+A task is proposed only after a majority has fsynced its payload (I6). Payloads range from a few
+kilobytes (97% of tasks, 25 ms acknowledgement target) to 300 MB. Between two test hosts, one TCP
+stream carries 60 MB/s, a node's link 107 MB/s, and a disk writes 220 MB/s.
+
+## Who sends a large payload
+
+Roofline for 300 MB on five nodes, limited by the busiest link:
+
+| Option | Bytes out of the busiest node | Time |
+| --- | --- | --- |
+| Receiving node to leader, leader to three others (the first design) | 900 MB | 8.4 s |
+| Receiving node to all four | 1,200 MB | 11.2 s |
+| Chain | 300 MB | 2.8 s |
+
+A client on one stream needs 5 s, so only a chain finishes when the upload does.
+
+A fixed push chain needs failure detection and repair, and one slow member slows every member
+behind it. A chain that the origin reorders every 250 ms by progress was designed and dropped: on
+uniformly slow links every reordering cancels chunks in flight, and nothing completes. The chosen
+chain is pulled. Each member asks the origin where to read each chunk and is sent to the last member
+that asked. A dead member never asks and a slow one asks last, so neither needs detecting. A relay
+that takes longer than 200 ms plus three origin reads is bypassed. The download loop also serves
+repair. The cost is one more round trip a chunk, hidden by six 256 KiB chunks in flight; the
+bandwidth-delay product is 214 KB.
+
+`cargo run --release -p lockstep-payload --example benchmark -- 107` runs five stores in one
+process with TLS, each limited to 107 MB/s, and writes a 3 KB payload every 5 ms during the large
+one. All five shared three cores and one virtual ext4 disk without a journal, on a shared machine.
+The first three rows were run alternately, the last afterward with other work starting.
+
+| Variant | 300 MB on a majority, each run | Slowest small payload meanwhile |
+| --- | --- | --- |
+| Fan-out from the origin | 11.3, 11.3, 11.2 s | 53, 16, 16 ms |
+| Chain that relays from the file, one fsync at the end | 7.4, 6.1, 3.3 s | 249, 181, 288 ms |
+| The same with writeback of 1 MiB at a time | 10.1, 6.4, 5.8 s | 26, 25, 18 ms |
+| The same, relaying from memory (current) | 4.8, 3.4, 3.9, 4.3, 3.4 s | 33, 56, 36, 36, 22 ms |
+
+Paced writeback by itself cuts the worst stall of a small payload tenfold. The writer never waits for
+it, so a slow disk on the origin delays neither the client nor the members, which read from the page
+cache.
+
+Wrong guess: the chain's spread of 3 to 10.6 s was first blamed on the busy machine, and appends were
+batched to save thread handoffs. The spread remained on a quiet machine. The members' order can
+differ from chunk to chunk, and a member relayed a chunk only after appending all earlier ones, so
+the chain could degenerate to one chunk in flight, exactly the rate of fan-out. Members now relay a
+chunk as soon as they receive it.
+
+## When a payload gets its id
+
+The first design had the leader issue an id before the first byte. An id is fenced by its term, so
+a leader change at byte 299,000,000 meant sending everything again, and an id stayed open for as
+long as a client cared to stall, with the origin's crash needing a timeout to close it.
+
+Now a body is staged under a random name, with no leader involved. The leader issues the id at the
+end, and each member hard-links its staged file. A retry under a new leader costs one round trip,
+and an id is open only inside one function on the leader. Staged files may be deleted by timeout
+because the log never names them; payloads are still deleted only by the log's rule (I7). The data
+directory must support hard links.
+
+## Small payloads
+
+Up to 128 KiB travel inside the store request: one round trip. The leader's disk is one vote among
+five, so a slow leader disk does not set the latency, and the applier reads the bytes from memory
+while the write is in progress.
+
+| Layout | Syncs | Verdict |
+| --- | --- | --- |
+| Temporary file, fsync, rename, fsync the directory | Two journal commits | Not built |
+| Final name, fsync, fsync the directory | One journal commit on ext4 | Chosen |
+| The same with the two syncs overlapped on two threads | The same | Built and removed: p50 1.6, 4.0 and 3.5 ms against 3.8, 2.6 and 1.8 ms, so no gain on this disk |
+| Shared append-only file | One, shared by concurrent writes | Not built: needs an index, recovery and compaction, for 7 to 67 tasks a second |
+
+The cost of the chosen layout is that a crash can leave a torn file under a valid name. A file that
+is found at startup therefore does not count as held until it has been hashed and fsynced.
+
+## Bugs
+
+- Staged files were never deleted on some members (simulator seeds 123, 1518 and 2234). A restarted
+  origin that was asked to store its own lost upload joined it as a member, asked itself for chunks,
+  and then told every other member that the next chunk had not arrived yet. Only the process that
+  received the body now answers as the origin.
