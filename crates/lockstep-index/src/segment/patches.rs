@@ -7,6 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
@@ -164,9 +165,12 @@ impl PatchStack {
         let generation = self.get_generation() + 1;
         let absorbed =
             self.layers[kept_count..].iter().rev().flat_map(|layer| layer.iterate_after(0));
-        let entries =
-            merge_entries(patches.iter().map(|&patch| (patch, generation)).chain(absorbed));
-        let layer = Layer::build(writer, entries.into_iter())?;
+        let entries = patches
+            .iter()
+            .map(|&patch| (patch, generation))
+            .merge_by(merge_entries(absorbed), |new, old| new.0.ordinal <= old.0.ordinal)
+            .dedup_by(|left, right| left.0.ordinal == right.0.ordinal);
+        let layer = Layer::build(writer, entries)?;
         self.layers.truncate(kept_count);
         self.layers.push(layer);
         Ok(())

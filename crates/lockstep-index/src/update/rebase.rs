@@ -20,7 +20,7 @@ use crate::totals::TotalsDelta;
 use crate::{DocumentAddress, IndexView, SegmentView};
 
 /// Changed documents that one thread compares with the payload at a time.
-const CHUNK_LENGTH: usize = 4096;
+const CHUNK_LENGTH: usize = 1024;
 
 pub(crate) struct PreparedWrite {
     payload: KeyedPayload,
@@ -66,19 +66,13 @@ impl PreparedWrite {
 
         let mut delta = self.delta.clone();
         let mut conflict_ordinals = vec![Bitmap::new(); result.segments.len()];
-        let mut mark = |address: DocumentAddress| {
-            conflict_ordinals[address.segment_index].add(address.ordinal)
-        };
-        let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
-        for &representative in &conflicts {
-            let id = payload.get_id(payload.read_document(representative, converter, combined));
-            if let Some(address) = result.load_document(id, stored) {
-                delta.remove_document(stored);
-                mark(address);
-            }
-            if let Some(address) = base.load_document(id, stored) {
-                delta.add_document(stored);
-                mark(address);
+        let revert = |conflicts| io::Result::Ok(self.revert_conflicts(conflicts));
+        for (reversal, addresses) in
+            map_in_parallel(conflicts.chunks(CHUNK_LENGTH).collect(), revert)?
+        {
+            delta.add_delta(&reversal);
+            for address in addresses {
+                conflict_ordinals[address.segment_index].add(address.ordinal);
             }
         }
 
@@ -110,6 +104,23 @@ impl PreparedWrite {
 
         delta.add_delta(&write_documents(files, index, payload, &conflicts)?);
         finish_write(index, payload, &delta)
+    }
+
+    /// Returns the delta that cancels the prepared writes of `conflicts`, and their addresses before
+    /// and after those writes.
+    fn revert_conflicts(&self, conflicts: &[u32]) -> (TotalsDelta, Vec<DocumentAddress>) {
+        let Self { payload, base, result, .. } = self;
+        let (mut delta, mut addresses) = (TotalsDelta::default(), Vec::new());
+        let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
+        for &representative in conflicts {
+            let id = payload.get_id(payload.read_document(representative, converter, combined));
+            addresses.extend(
+                result.load_document(id, stored).inspect(|_| delta.remove_document(stored)),
+            );
+            addresses
+                .extend(base.load_document(id, stored).inspect(|_| delta.add_document(stored)));
+        }
+        (delta, addresses)
     }
 
     /// Returns the representatives of the conflicts, ascending.

@@ -26,6 +26,9 @@ use crate::{IndexView, SegmentView, apply_patch, infer_primary_key};
 /// Documents that one thread resolves at a time.
 const CHUNK_LENGTH: usize = 2048;
 
+/// Segments that a task with millions of documents changes at a time, which bounds its memory.
+const BULK_CONCURRENT_SEGMENT_COUNT: usize = 2;
+
 pub(super) struct WriteRequest<'a> {
     payload: &'a SharedBytes,
     format: DocumentFormat,
@@ -109,12 +112,19 @@ pub(super) fn write_documents(
     let resolutions = map_in_parallel(chunks, |chunk| resolver.resolve_documents(chunk))?;
 
     let builder = SegmentBuilder::new(files, index);
-    let mut segments = map_in_parallel(
-        index.segments.iter().enumerate().collect(),
-        |(segment_index, segment)| {
-            change_segment(builder, segment.clone(), segment_index, &resolutions)
-        },
-    )?;
+    let is_bulk = representatives.len() > MAX_SEGMENT_DOCUMENT_COUNT as usize;
+    let concurrent_count = if is_bulk { BULK_CONCURRENT_SEGMENT_COUNT } else { usize::MAX };
+    let mut segments = Vec::with_capacity(index.segments.len() + 1);
+    for segment_indexes in Vec::from_iter(0..index.segments.len()).chunks(concurrent_count) {
+        segments.extend(map_in_parallel(segment_indexes.to_vec(), |segment_index| {
+            change_segment(
+                builder,
+                index.segments[segment_index].clone(),
+                segment_index,
+                &resolutions,
+            )
+        })?);
+    }
 
     let mut delta = TotalsDelta::default();
     let (mut insertions, mut rewrites) = (Vec::new(), Vec::new());
