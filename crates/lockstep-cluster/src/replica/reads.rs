@@ -16,6 +16,9 @@ use super::freshness::add_drift_margin;
 use super::progress::count_tasks;
 use super::{Freshness, Replica};
 
+/// How far the leader's wall clock may be ahead of this node's in a staleness estimate.
+const WALL_CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(1);
+
 /// Answers a forwarded read from local state, without forwarding it again.
 pub type ReadHandler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
@@ -61,7 +64,7 @@ impl Replica {
             self.consensus.read_state(|state| Some(state.get_task(task_uid)?.enqueued_at));
         let wall_time = self.runtime.clock.get_wall_time_micros();
         let age = Duration::from_micros(wall_time.saturating_sub(enqueued_at.unwrap_or(0)));
-        age.max(add_drift_margin(self.get_time() - self.started_at))
+        (age + WALL_CLOCK_SKEW_ALLOWANCE).max(add_drift_margin(self.get_time() - self.started_at))
     }
 
     /// Whether the node holds a usable read lease (`/health/fresh`).
