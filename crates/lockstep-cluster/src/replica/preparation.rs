@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
 
-use super::Replica;
 use super::inspection::join_member_names;
+use super::{ApplierPhase, Replica};
 
 /// How often the wait is reconsidered, since a dead replica's lease expires without an event.
 const HOLDER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,6 +40,12 @@ impl Request for Preparation {
     const LANE: Lane = Lane::Control;
 }
 
+/// Whether the task may change a large part of its index.
+fn is_bulk_task(operation: &IndexOperation, payload: PayloadRef) -> bool {
+    payload.size_bytes >= MIN_SERIALIZED_PAYLOAD_BYTES
+        || matches!(operation, IndexOperation::UpdateSettings { .. })
+}
+
 impl Replica {
     /// Has all replicas prepare a stored payload before its `RegisterTask` is proposed. Returns at
     /// once for a small task. Otherwise waits for every lease holder, but at most four times as long as
@@ -55,16 +61,13 @@ impl Replica {
         payload: PayloadRef,
     ) -> Option<OwnedMutexGuard<()>> {
         let timeout = self.config.preparation_timeout;
-        let is_larger = |size_bytes: u64| {
-            payload.size_bytes >= size_bytes
-                || matches!(operation, IndexOperation::UpdateSettings { .. })
-        };
-        if !is_larger(self.config.min_preparation_bytes) || timeout.is_zero() {
+        let is_bulk = is_bulk_task(operation, payload);
+        if (!is_bulk && payload.size_bytes < self.config.min_preparation_bytes) || timeout.is_zero()
+        {
             return None;
         }
         let deadline = Instant::now() + timeout;
-        let guard = match operation.index_uid().filter(|_| is_larger(MIN_SERIALIZED_PAYLOAD_BYTES))
-        {
+        let guard = match operation.index_uid().filter(|_| is_bulk) {
             Some(index_uid) => Some(
                 timeout_at(deadline, self.get_preparation_lock(index_uid).lock_owned())
                     .await
@@ -127,12 +130,9 @@ impl Replica {
 
     pub(super) async fn handle_preparation(self: Arc<Self>, request: Preparation) -> bool {
         let Preparation { operation, payload, preceding_task_uid } = request;
-        let is_current = match preceding_task_uid {
-            Some(uid) => self.wait_for_task(uid, self.config.lease_duration).await.is_ok(),
-            None => true,
-        };
-        // A replica that is catching up would hold the preparation for its whole backlog.
-        if !is_current && !self.is_fresh() {
+        if let Some(uid) = preceding_task_uid
+            && !self.wait_for_preceding_task(uid, is_bulk_task(&operation, payload)).await
+        {
             return false;
         }
         let Ok(content) = self.read_payload(payload).await else { return false };
@@ -147,6 +147,22 @@ impl Replica {
         result
             .inspect_err(|error| tracing::warn!(%error, %payload.id, "preparation failed"))
             .is_ok()
+    }
+
+    /// A preparation against an older version makes the applier slower, so a backlog would feed
+    /// itself. A bulk task waits for as long as this replica is fresh and applying, which also
+    /// slows its sender. Any other task is left unprepared after one lease period.
+    async fn wait_for_preceding_task(&self, task_uid: TaskUid, is_bulk: bool) -> bool {
+        let deadline = Instant::now() + self.config.preparation_timeout;
+        loop {
+            if self.wait_for_task(task_uid, self.config.lease_duration).await.is_ok() {
+                return true;
+            }
+            let is_applying = self.activity.lock().phase == ApplierPhase::Applying;
+            if !(is_bulk && is_applying && self.is_fresh() && Instant::now() < deadline) {
+                return false;
+            }
+        }
     }
 
     pub(super) async fn read_payload(

@@ -22,6 +22,9 @@ use crate::{DocumentAddress, IndexView, SegmentView};
 /// Changed documents that one thread compares with the payload at a time.
 const CHUNK_LENGTH: usize = 1024;
 
+/// Indexing one document costs about as much as comparing this many changed ones.
+const MAX_CHANGES_PER_DOCUMENT: u64 = 12;
+
 pub(crate) struct PreparedWrite {
     payload: KeyedPayload,
     base: IndexView,
@@ -47,11 +50,26 @@ impl PreparedWrite {
     pub(super) fn is_valid_for(&self, index: &IndexView, request: &WriteRequest) -> bool {
         let base = &self.base;
         (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
+            && self.is_rebase_cheaper(index)
             && base.schema.has_same_text(&index.schema)
             && base.schema.has_same_columns(&index.schema)
             && request
                 .select_primary_key(index, &self.payload.documents)
                 .is_ok_and(|primary_key| primary_key == base.metadata.primary_key)
+    }
+
+    /// After a bulk task or a large merge, repeating a small write is faster than rebasing it.
+    fn is_rebase_cheaper(&self, index: &IndexView) -> bool {
+        let estimate_changes = |segment: &SegmentView| match self.base.find_segment(segment) {
+            Some(old) => {
+                segment.metadata.garbage_weight.saturating_sub(old.metadata.garbage_weight)
+                    / PATCH_GARBAGE_WEIGHT
+            }
+            None => segment.live_count().into(),
+        };
+        let document_count = self.payload.representatives.len().max(CHUNK_LENGTH) as u64;
+        index.segments.iter().map(estimate_changes).sum::<u64>()
+            <= document_count * MAX_CHANGES_PER_DOCUMENT
     }
 
     /// Has the effect and the result of `WriteRequest::apply_to`.
