@@ -15,7 +15,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 pub(crate) use builder::{MAX_SEGMENT_DOCUMENT_COUNT, MAX_TEXT_BUILD_BYTES, SegmentBuilder};
-use croaring::{Bitmap, Portable};
+use croaring::{Bitmap, Bitset, Portable};
 pub(crate) use keys::hash_document_id;
 pub(crate) use patches::{Generation, Patch, PatchStack};
 use serde::{Deserialize, Serialize};
@@ -51,13 +51,20 @@ impl<Reader> OpenSection<Reader> {
 pub(crate) struct LiveSet {
     bitmap: Bitmap,
     count: u32,
+    /// Built by the first search that needs it.
+    bitset: OnceLock<Bitset>,
     /// Serialized by the first checkpoint that needs it.
     section: OnceLock<Arc<Section>>,
 }
 
 impl LiveSet {
     pub fn new(bitmap: Bitmap) -> Arc<Self> {
-        Arc::new(Self { count: bitmap.cardinality() as u32, bitmap, section: OnceLock::new() })
+        Arc::new(Self {
+            count: bitmap.cardinality() as u32,
+            bitmap,
+            bitset: OnceLock::new(),
+            section: OnceLock::new(),
+        })
     }
 
     pub fn open(section: Arc<Section>) -> io::Result<Arc<Self>> {
@@ -119,6 +126,11 @@ impl SegmentView {
 
     pub fn live(&self) -> &Bitmap {
         &self.live.bitmap
+    }
+
+    /// The live ordinals in a form that is faster to probe.
+    pub fn get_live_bitset(&self) -> &Bitset {
+        self.live.bitset.get_or_init(|| self.live().to_bitset().expect("allocation succeeds"))
     }
 
     pub fn live_count(&self) -> u32 {

@@ -87,6 +87,19 @@ impl Searcher<'_, '_> {
         unions.map(|union| union.documents.cardinality()).sum()
     }
 
+    /// Expands the mandatory terms, and clears `may_match` of the segments that lack one for certain or
+    /// have no allowed document.
+    pub fn exclude_segments(&mut self, max_typo_count: u8) {
+        let mandatory_terms = self.get_mandatory_terms();
+        self.expand_nodes(max_typo_count, |terms| terms & mandatory_terms != 0);
+        let scorer = self.create_scorer(mandatory_terms);
+        for segment in &mut self.segments {
+            let summaries = segment.sources.sources.iter().map(|source| &source.summary);
+            segment.may_match = segment.get_filter().document_count > 0
+                && (max_typo_count != ANY_TYPO_COUNT || scorer.covers_required_terms(summaries));
+        }
+    }
+
     /// The terms that every matching document covers.
     fn get_mandatory_terms(&self) -> TermMask {
         self.term_sets[self.term_sets.len() - 1]

@@ -187,7 +187,12 @@ impl Searcher<'_, '_> {
             return;
         };
         let mut terms: [Vec<TermRange>; 2] = Default::default();
-        for set in self.segments.iter_mut().map(|segment| &mut segment.sources) {
+        for set in self
+            .segments
+            .iter_mut()
+            .filter(|segment| segment.may_match)
+            .map(|segment| &mut segment.sources)
+        {
             for &(range, typo_count) in set.text.get_typo_matches(&automaton).iter() {
                 if typo_count >= min_typos {
                     terms[typo_count as usize - 1].push(range);

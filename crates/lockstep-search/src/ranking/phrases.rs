@@ -41,6 +41,7 @@ pub(super) fn find_phrase(
         let all = DocumentFilter {
             documents: &Bitmap::from_range(0..document_count),
             document_count: document_count.into(),
+            words: None,
             deferred: None,
         };
         scan_phrase(text, fields, all, &words, usize::MAX, buffers).occurrences

@@ -17,6 +17,9 @@ use super::sources::{Postings, SourceSet};
 /// A filter is read and joined, instead of probed, if it is at most this much larger than a batch.
 const FILTER_PROBE_COST: u64 = 8;
 
+/// A flat filter precedes the clauses if it excludes more than one in this many documents.
+const EARLY_FILTER_RATIO: u64 = 8;
+
 /// Batches with fewer results than this grow faster.
 const SMALL_RESULT_COUNT: usize = 16;
 
@@ -24,6 +27,8 @@ const SMALL_RESULT_COUNT: usize = 16;
 pub(super) struct DocumentFilter<'a> {
     pub documents: &'a Bitmap,
     pub document_count: u64,
+    /// `documents` as a flat array of bits, if that is available.
+    pub words: Option<&'a [u64]>,
     /// Conditions that members of `documents` must also satisfy. Only a [`Scan`] applies them.
     pub deferred: Option<&'a SegmentFilter<'a>>,
 }
@@ -74,6 +79,14 @@ impl<'a> Scan<'a> {
     pub fn advance_batch(&mut self, conjunction: &mut Conjunction) -> bool {
         let document_count = self.set.text.get_document_count();
         let driver_count = conjunction.get_max_document_count().min(self.filter.document_count);
+        if let Some(words) = self.filter.words {
+            // A bulk task can delete long runs of documents.
+            let empty_word_count =
+                words.iter().skip(self.next_ordinal as usize / 64).position(|&word| word != 0);
+            let Some(empty_word_count) = empty_word_count else { return false };
+            self.next_ordinal =
+                self.next_ordinal.max((self.next_ordinal / 64 + empty_word_count as u32) * 64);
+        }
         if self.next_ordinal >= document_count || driver_count == 0 {
             return false;
         }
@@ -95,6 +108,14 @@ impl<'a> Scan<'a> {
             needs_filter = false;
         } else {
             self.read_clause(&clauses[0], start, end);
+            let excluded_count = u64::from(document_count) - self.filter.document_count;
+            if self.filter.words.is_some()
+                && excluded_count * EARLY_FILTER_RATIO > u64::from(document_count)
+            {
+                self.apply_filter();
+                needs_filter = false;
+            }
+            self.batch.normalize_ordinals(start);
             clauses = &mut clauses[1..];
         }
         // Clustered postings can put far more candidates in the range than the average predicts.
@@ -125,6 +146,7 @@ impl<'a> Scan<'a> {
         true
     }
 
+    /// Appends the ordinals of `clause` in `start..end` to the batch, unsorted.
     fn read_clause(&mut self, clause: &Clause, start: u32, end: u32) {
         let ordinals = self.batch.edit_ordinals();
 
@@ -138,7 +160,6 @@ impl<'a> Scan<'a> {
             }
             ordinals.extend_from_slice(block);
         });
-        self.batch.normalize_ordinals(start);
     }
 
     fn apply_clause(&mut self, clause: &mut Clause) {
@@ -156,6 +177,11 @@ impl<'a> Scan<'a> {
     }
 
     fn apply_filter(&mut self) {
+        if let Some(words) = self.filter.words {
+            return self.batch.retain_candidates(|_, ordinal| {
+                words.get(ordinal as usize / 64).unwrap_or(&0) >> (ordinal % 64) & 1 != 0
+            });
+        }
         let ordinals = self.batch.get_ordinals();
         let (Some(&first), Some(&last)) = (ordinals.first(), ordinals.last()) else { return };
         let expected_count = self.filter.document_count * u64::from(last - first)

@@ -22,6 +22,8 @@ pub(super) struct SegmentState<'a> {
     /// The live documents that pass the filter and the negations.
     allowed: Cow<'a, Bitmap>,
     allowed_count: u64,
+    /// `false` once it is known that no allowed document matches. Typos are then not looked up.
+    pub may_match: bool,
     deferred: Option<&'a SegmentFilter<'a>>,
 }
 
@@ -30,14 +32,23 @@ impl<'a> SegmentState<'a> {
         DocumentFilter {
             documents: &self.allowed,
             document_count: self.allowed_count,
+            words: (self.allowed_count == u64::from(self.view.live_count()))
+                .then(|| self.get_live_words())
+                .flatten(),
             deferred: self.deferred,
         }
+    }
+
+    fn get_live_words(&self) -> Option<&'a [u64]> {
+        (self.view.live_count() < self.view.document_count())
+            .then(|| self.view.get_live_bitset().as_slice())
     }
 
     pub fn get_live_filter(&self) -> DocumentFilter<'a> {
         DocumentFilter {
             documents: self.view.live(),
             document_count: self.view.live_count().into(),
+            words: self.get_live_words(),
             deferred: None,
         }
     }
@@ -89,6 +100,7 @@ impl<'a: 's, 's> Searcher<'a, 's> {
             SegmentState {
                 view,
                 sources: SourceSet::new(view.text(), fields),
+                may_match: true,
                 allowed,
                 deferred,
                 allowed_count,
@@ -206,6 +218,9 @@ impl<'a, 's> Searcher<'a, 's> {
                 } else {
                     scorer.get_base_cost() + (u64::from(typo_limit) + 1) * typo_unit
                 };
+                if typo_limit > 0 && set_index == 0 {
+                    self.exclude_segments(typo_limit);
+                }
                 self.expand_nodes(typo_limit, |terms| terms & !required_terms == 0);
                 collector.start_pass();
                 for (number, (segment, view)) in
