@@ -11,7 +11,7 @@ use super::batch::Batch;
 use super::sources::{Postings, Source, SourceSet};
 
 /// The number of blocks between the one being prefetched and the one being read.
-const PREFETCH_DISTANCE: usize = 12;
+const PREFETCH_DISTANCE: usize = 24;
 
 /// At most this many block headers are prefetched for each candidate that probes a list.
 const PREFETCHED_HEADERS_PER_CANDIDATE: usize = 32;

@@ -1,7 +1,8 @@
 //! Finds the occurrences of a phrase in one segment.
 
 use croaring::Bitmap;
-use lockstep_index::text::{Namespace, Occurrence, TermRange, TextReader};
+use foldhash::HashMap;
+use lockstep_index::text::{Namespace, Occurrence, PositionSet, TermRange, TextReader};
 
 use super::clauses::{Clause, Conjunction};
 use super::positions::Positions;
@@ -76,16 +77,20 @@ fn scan_phrase(
     }
 
     // Keep the sources whose summaries allow the previous and the next word beside them.
-    let is_adjacent = |word: usize, left: &Source<'_>, right: &Source<'_>| {
-        let distance = words[word + 1].1 - words[word].1;
-        left.summary.field == right.summary.field
-            && left.summary.positions.precedes(right.summary.positions, distance.into())
-    };
-    let iterate_sources = |word: usize| set.sources[word_sources[word].clone()].iter();
-    let is_usable = |word: usize, source: &Source<'_>| {
-        (word == 0 || iterate_sources(word - 1).any(|left| is_adjacent(word - 1, left, source)))
-            && (word + 1 == word_sources.len()
-                || iterate_sources(word + 1).any(|right| is_adjacent(word, source, right)))
+    let mut positions: HashMap<(usize, u32), PositionSet> = HashMap::default();
+    for Source { summary, .. } in &set.sources {
+        positions
+            .entry((summary.derivation.node.into(), summary.field))
+            .or_default()
+            .insert_all(summary.positions);
+    }
+    let is_usable = |word: usize, Source { summary, .. }: &Source<'_>| {
+        let get_positions =
+            |word| positions.get(&(word, summary.field)).copied().unwrap_or_default();
+        let get_distance = |word: usize| u32::from(words[word + 1].1 - words[word].1);
+        (word == 0 || get_positions(word - 1).precedes(summary.positions, get_distance(word - 1)))
+            && (word + 1 == words.len()
+                || summary.positions.precedes(get_positions(word + 1), get_distance(word)))
     };
     let create_clause = |word: usize| {
         Clause::new(

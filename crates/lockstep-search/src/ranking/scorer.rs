@@ -72,6 +72,7 @@ pub(super) struct Scorer<'a> {
     /// The terms that a field must start with to match exactly. Zero if no field can.
     exact_terms: TermMask,
     path_ends: Vec<PathEnd>,
+    field_terms: Vec<(u32, TermMask, bool)>,
 }
 
 impl<'a> Scorer<'a> {
@@ -93,6 +94,7 @@ impl<'a> Scorer<'a> {
             required_terms,
             exact_terms,
             path_ends: Vec::new(),
+            field_terms: Vec::new(),
         }
     }
 
@@ -181,11 +183,12 @@ impl<'a> Scorer<'a> {
 
     /// Zero if a field equals the exact terms, one if a field contains them all and each occurs at
     /// its query position, otherwise two.
-    fn compute_exact_attribute_penalty<P: Positions>(&self, matches: &[Match<P>]) -> u64 {
+    fn compute_exact_attribute_penalty<P: Positions>(&mut self, matches: &[Match<P>]) -> u64 {
+        let Self { query, exact_terms, .. } = *self;
         let exact_matches = matches.iter().filter_map(|found| {
-            let node = &self.query.nodes[found.derivation.node as usize];
+            let node = &query.nodes[found.derivation.node as usize];
             let is_exact = found.derivation.class == MatchClass::Exact && node.is_original();
-            (is_exact && node.terms & self.exact_terms != 0).then_some((found, node))
+            (is_exact && node.terms & exact_terms != 0).then_some((found, node))
         });
         let aligned = exact_matches
             .clone()
@@ -193,20 +196,22 @@ impl<'a> Scorer<'a> {
         if aligned.fold(0, |terms, (_, node)| terms | node.terms) != self.exact_terms {
             return 2;
         }
-        let (mut penalty, mut checked_field) = (2, None);
-        for (last, last_node) in
-            exact_matches.clone().filter(|(_, node)| node.terms > self.exact_terms / 2)
-        {
-            let ends_field = last.positions.is_last_at(last_node.last_position);
-            if checked_field.replace(last.field) == Some(last.field) && !ends_field {
-                continue;
-            }
-            let in_field = exact_matches.clone().filter(|(found, _)| found.field == last.field);
-            if in_field.fold(0, |terms, (_, node)| terms | node.terms) == self.exact_terms {
-                penalty = penalty.min(u64::from(!ends_field));
-            }
-        }
-        penalty
+        // For each field, the terms that it contains, and whether the last one ends it.
+        self.field_terms.clear();
+        self.field_terms.extend(exact_matches.map(|(found, node)| {
+            let is_last_term = node.terms > exact_terms / 2;
+            (
+                found.field,
+                node.terms,
+                is_last_term && found.positions.is_last_at(node.last_position),
+            )
+        }));
+        self.field_terms.sort_unstable_by_key(|&(field, ..)| field);
+        let fields = self.field_terms.chunk_by(|left, right| left.0 == right.0);
+        let complete_fields = fields.filter(|entries| {
+            entries.iter().fold(0, |terms, entry| terms | entry.1) == exact_terms
+        });
+        complete_fields.flatten().map(|&(.., ends_field)| u64::from(!ends_field)).min().unwrap_or(2)
     }
 
     /// The worst class that `rule` considers: `typo` and `exactness` hide all but a node's best

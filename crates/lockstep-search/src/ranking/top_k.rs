@@ -18,7 +18,8 @@ const SORT_DRIVER_COST: u64 = 16;
 
 const COST_CACHE_LENGTH: usize = 512;
 
-/// Planning costs about as much as this many candidates per source.
+/// Planning costs about as much as this many candidates per source, and grows quadratically with
+/// very many sources.
 const PLANNING_COST: u64 = 8;
 
 /// A clause is learned after this many scored candidates per source were not competitive, and again
@@ -161,7 +162,7 @@ impl Workspace {
         // continues only for costs below `sorted_cost`, which win whatever their sort key.
         let (mut sorted_documents, mut sorted_cost) = (None, Cost::MAX);
         let mut scan =
-            Scan::new(set, filter, &mut self.scan_buffers, collector.capacity.saturating_mul(4));
+            Scan::new(set, filter, &mut self.scan_buffers, collector.capacity.saturating_mul(2));
         let mut planned_limit = cost_ceiling;
         let (mut rejected_count, mut learning_threshold) = (0, sources.len() * LEARNING_FACTOR);
         self.batch_scorer.invalidate_cache();
@@ -182,7 +183,8 @@ impl Workspace {
                 (sorted_documents, sorted_cost) = (Some(documents), threshold.min_cost);
                 continue;
             }
-            if remaining_count > sources.len() as u64 * PLANNING_COST {
+            let source_count = sources.len() as u64;
+            if remaining_count > source_count * PLANNING_COST.max(source_count / PLANNING_COST) {
                 if cost_limit < planned_limit {
                     self.planner.refine_clauses(set, scorer, &sources, cost_limit, &mut clauses);
                     planned_limit = cost_limit;

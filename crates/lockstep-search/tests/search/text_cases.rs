@@ -185,3 +185,12 @@ fn total_of_a_frequent_word_respects_an_unselective_filter() {
     let response = engine.run_search(json!({"q": "pad", "filter": "stock >= 1100"})).unwrap();
     assert_eq!(response["estimatedTotalHits"], 100);
 }
+
+#[test]
+fn words_match_across_many_fields() {
+    let create_document = |id: u64| json!({"id": id, "a": {format!("k{id}"): if id == 7777 { "x y" } else { "x y z" }}});
+    let engine = TestEngine::with_index(json!({}), (0..20_000).map(create_document).collect());
+    for query in ["x y", "\"x y\""] {
+        assert_eq!(engine.search_ids(json!({"q": query, "limit": 3})), [7777, 0, 1]);
+    }
+}
