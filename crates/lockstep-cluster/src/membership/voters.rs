@@ -19,7 +19,7 @@ fn collect_voters(view: &ClusterView) -> BTreeSet<NodeId> {
 /// Returns the voters once `node_id` has the role that it asks for and has replaced every other id
 /// of its name.
 fn compute_requested_voters(view: &ClusterView, node_id: NodeId) -> BTreeSet<NodeId> {
-    let member = &view.members[&node_id];
+    let Some(member) = view.members.get(&node_id) else { return collect_voters(view) };
     let mut voters = &collect_voters(view) - &view.find_member_ids(&member.name);
     voters.extend(member.is_voting.then_some(node_id));
     voters
@@ -71,8 +71,7 @@ impl Node {
         let current_voters = collect_voters(&view);
         let mut members = self.consensus.list_responsive_members();
         members.retain(|_, log_index| *log_index >= Some(caught_up_index));
-        let ids = members.into_keys().chain([view.node_id]);
-        for id in ids.filter(|id| view.members.contains_key(id)) {
+        for id in members.into_keys().chain([view.node_id]) {
             let voters = compute_requested_voters(&view, id);
             if voters == current_voters || voters.is_empty() {
                 continue;
@@ -187,6 +186,11 @@ mod tests {
         assert_eq!(find_growth_blocker(&build_view(&["d", "e"], 4), 4), None);
         let blocker = find_growth_blocker(&build_view(&["d", "e", "f"], 5), 5).unwrap();
         assert!(blocker.contains("6 voters") && blocker.contains("`a`, `b`, `c`"), "{blocker}");
+    }
+
+    #[test]
+    fn id_that_the_view_lacks_has_no_blocker() {
+        assert_eq!(find_growth_blocker(&build_view(&[], 3), 9), None);
     }
 
     #[test]
