@@ -1,0 +1,57 @@
+# Merges and background work
+
+Unless stated otherwise, figures come from `measure_engine` (an example of lockstep-bench) on 8 cores of a shared machine.
+
+## Identical files without blocking
+
+A snapshot transfer of 17 GB must survive a change of source, so large files have to be identical on all replicas. A merge of 3 million documents takes 29 s of CPU and must not delay a batch.
+
+| Option | Verdict |
+| --- | --- |
+| Each replica merges when it likes | Not built: no large file would be shared |
+| The leader logs merge plans, and every replica installs the result at a given batch | Not built: the slowest merge would block that batch |
+| **Plan from replicated counts, pin the inputs, install whenever done** | Chosen |
+
+The policy works on groups of segments that a plan unites at once, so later plans do not depend on whether a merge has run. The bytes of a segment depend only on its documents, so a replica that skips an intermediate merge still writes the same final files. A test compares an eager replica with one that prepares, restarts and merges late. Reindexing 1.5 million documents under a new stop word and back also gave the original text file.
+
+Two flaws in the first version, both found by reading:
+
+- A plan that replaced a running merge cancelled it. Price lists arriving faster than a merge runs would have cancelled every attempt. After three cancellations a merge now completes, at the cost of identical files until the next one.
+- Checkpoints were taken only after new batches, so an idle replica kept the inputs of its last merges. The engine now recommits the same batch.
+
+Rejected without building: reusing the text section when a merge only folds in patches. It would save about half of that merge, but it keeps deleted documents, so the output would depend on whether the previous merge had finished.
+
+## How many segments
+
+**Wrong guess:** that small segments are nearly free, as in the prototype (205 µs against 232 µs with eleven of them). With all ranking rules, each one cost about 85 µs. Mean of the search mix on 1.5 million documents, three alternating runs on a loaded machine, before later work on ranking:
+
+| State | Segments | µs |
+| --- | --- | --- |
+| Fresh | 1 | 563, 526, 614 |
+| After 1,000 tasks: size ratio 4, tail merged at 3 segments | 5 | 847, 806, 831 |
+| After 1,000 tasks: **ratio 32, tail merged at 2** | 3 | 644, 678, 643 |
+
+The final policy spent 0.38 s on the merges of those 1,000 tasks. The ratio is 8 from 500,000 documents, where a rewrite takes seconds. Segments stop at 4 million documents: 6.5 million would save about half a segment per search on the reference catalog, but two such merges beside a bulk task would not fit in 4 GiB of heap (an estimate; a merge of 3 million peaks at 1.1 GB).
+
+## Priority
+
+One node on 6 cores, 750,000 documents, 6,000 searches/s for 12 s with one 300 MB task, two alternating runs:
+
+| Bulk and merge threads | Search p99, ms | p99.9, ms | Bulk task visible, s |
+| --- | --- | --- | --- |
+| nice 10 and 19 | 9.0, 9.3 | 18.3, 20.1 | 3.9, 4.0 |
+| **`SCHED_IDLE`** | 4.1, 3.8 | 7.5, 6.4 | 4.1, 3.4 |
+
+An unprivileged thread cannot leave the idle class, and there it would starve on a saturated machine. So each job first probes for spare CPU time (10 ms) and falls back to nice 10, and the applier stops waiting for a starved preparation. The table was measured without the probe.
+
+## Bulk indexing
+
+300 MB in 3 s on 8 cores allows 32 µs of CPU per document. Parsing at 550 MB/s, compression at 300 MB/s and about 45 hash table updates put the floor near 5 µs. The build takes 17 µs, over half of it in the text index, and up to a quarter of it in the kernel clearing fresh pages.
+
+| Change | Gain |
+| --- | --- |
+| Text chunks of 2 MB instead of 8 MB | CPU 13.2, 14.4 s against 16.1, 18.8 s. Chunks of 1 MB: 16.4, 16.6 s |
+| Columns built in parallel chunks | A new column on 3 million documents: 5.1 s against 10.4 s (single runs, loaded machine) |
+| Converted CSV and spaced JSON kept instead of converted five times | Not measured |
+| Two segments at a time, and no copy of new patches | Heap for 20 million price changes: 2.8 GB against 3.7 GB |
+| Files written in aligned blocks of 2 MiB | 97% of the index mapped with huge pages, against none |
