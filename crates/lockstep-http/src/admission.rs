@@ -5,20 +5,20 @@
 //!
 //! - The runtime has more workers than there are search permits, so a worker is always free to
 //!   read, queue and refuse requests.
-//! - A watchdog wakes such a worker while searches run. Without it, tokio leaves the I/O driver
+//! - A watchdog wakes such a worker during a slow search. Without it, tokio leaves the I/O driver
 //!   unpolled when the worker that last polled it is busy and all others are parked.
 //! - A queue that stays above its limit refuses new searches at once.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lockstep_types::ErrorCode;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use tokio::runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::HttpConfig;
@@ -31,6 +31,15 @@ const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
 /// By what factor the queue may exceed its limit during a burst.
 const MAX_BURST_FACTOR: usize = 4;
+/// By what factor the limit shrinks under sustained overload, when a longer queue adds latency and
+/// no throughput.
+const SHEDDING_DIVISOR: usize = 8;
+/// A refusal keeps the shrunken limit for this many admissions, so it lasts while more than one
+/// search in five is refused.
+const SHEDDING_ADMISSIONS_PER_REFUSAL: usize = 4;
+/// While no permit is free, the spare worker reads requests in batches at this interval instead of
+/// preempting a search for each one.
+const SATURATED_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_SMALL_RESPONSE_BYTES: usize = 1 << 20;
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 1 << 30;
@@ -66,51 +75,76 @@ struct SearchActivity {
     has_started_search: AtomicBool,
 }
 
-pub(crate) struct SearchAdmission {
+pub struct SearchAdmission {
     activity: Arc<SearchActivity>,
     queue: Mutex<WaitQueue>,
     max_waiting_searches: usize,
+    /// The number of further admissions for which the shrunken limit applies.
+    shedding_admission_count: AtomicUsize,
     /// One permit for each byte of large responses.
     response_bytes: Arc<Semaphore>,
     watchdog: Thread,
 }
 
-impl SearchAdmission {
-    pub(crate) fn start(config: &HttpConfig, http_runtime: Handle) -> io::Result<Self> {
-        let permit_count = config.max_concurrent_searches;
-        let activity = Arc::new(SearchActivity {
-            permits: Semaphore::new(permit_count),
-            has_started_search: AtomicBool::new(false),
-        });
-        let weak_activity = Arc::downgrade(&activity);
-        let watchdog =
-            thread::Builder::new().name("http-watchdog".to_owned()).spawn(move || {
-                while let Some(activity) = weak_activity.upgrade() {
-                    if activity.permits.available_permits() < permit_count {
-                        // The woken worker steals queued tasks, then parks on the I/O driver.
-                        http_runtime.spawn(async {});
-                    } else if !activity.has_started_search.swap(false, Ordering::SeqCst) {
-                        thread::park_timeout(Duration::from_secs(1));
-                    }
-                    thread::sleep(WATCHDOG_INTERVAL);
-                }
-            })?;
-        Ok(Self {
-            activity,
-            queue: Mutex::new(WaitQueue { length: 0, last_empty_time: Instant::now() }),
-            max_waiting_searches: config.max_waiting_searches,
-            response_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_RESPONSE_BYTES)),
-            watchdog: watchdog.thread().clone(),
+/// Builds the runtime that serves HTTP and executes searches, and its admission control.
+pub fn build_http_runtime(config: &HttpConfig) -> io::Result<(Runtime, SearchAdmission)> {
+    let permit_count = config.max_concurrent_searches;
+    let activity = Arc::new(SearchActivity {
+        permits: Semaphore::new(permit_count),
+        has_started_search: AtomicBool::new(false),
+    });
+    let parked_activity = activity.clone();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .thread_name("http")
+        .worker_threads(permit_count + 1)
+        // Polling one task can take a whole search, so the default of 61 polls is too long.
+        .event_interval(8)
+        .global_queue_interval(4)
+        .on_thread_park(move || {
+            if parked_activity.permits.available_permits() == 0 {
+                thread::sleep(SATURATED_POLL_INTERVAL);
+            }
         })
-    }
+        .enable_all()
+        .build()?;
+    let http_runtime = runtime.handle().clone();
+    let weak_activity = Arc::downgrade(&activity);
+    let watchdog = thread::Builder::new().name("http-watchdog".to_owned()).spawn(move || {
+        while let Some(activity) = weak_activity.upgrade() {
+            // A worker that starts searches also polls the I/O driver.
+            if !activity.has_started_search.swap(false, Relaxed) {
+                if activity.permits.available_permits() < permit_count {
+                    // The woken worker steals queued tasks, then parks on the I/O driver.
+                    http_runtime.spawn(async {});
+                } else {
+                    thread::park_timeout(Duration::from_secs(1));
+                }
+            }
+            thread::sleep(WATCHDOG_INTERVAL);
+        }
+    })?;
+    let admission = SearchAdmission {
+        activity,
+        queue: Mutex::new(WaitQueue { length: 0, last_empty_time: Instant::now() }),
+        max_waiting_searches: config.max_waiting_searches,
+        shedding_admission_count: AtomicUsize::new(0),
+        response_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_RESPONSE_BYTES)),
+        watchdog: watchdog.thread().clone(),
+    };
+    Ok((runtime, admission))
+}
 
+impl SearchAdmission {
     /// Waits for the permission to block the current worker thread with one search.
     pub(crate) async fn acquire_permit(&self) -> ApiResult<SemaphorePermit<'_>> {
         let permit = match self.activity.permits.try_acquire() {
             Ok(permit) => permit,
             Err(_) => self.wait_for_permit().await?,
         };
-        self.activity.has_started_search.store(true, Ordering::Relaxed);
+        let _ = self
+            .shedding_admission_count
+            .try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+        self.activity.has_started_search.store(true, Relaxed);
         // Makes a system call only if the watchdog is parked.
         self.watchdog.unpark();
         Ok(permit)
@@ -161,12 +195,21 @@ impl SearchAdmission {
         if queue.length == 0 {
             queue.last_empty_time = now;
         }
-        let is_burst = now - queue.last_empty_time < MAX_BURST_DURATION;
-        if queue.length < if is_burst { limit * MAX_BURST_FACTOR } else { limit } {
+        let max_length = if self.shedding_admission_count.load(Relaxed) > 0 {
+            limit.div_ceil(SHEDDING_DIVISOR)
+        } else if now - queue.last_empty_time < MAX_BURST_DURATION {
+            limit * MAX_BURST_FACTOR
+        } else {
+            limit
+        };
+        if queue.length < max_length {
             queue.length += 1;
             return Ok(WaitGuard(&self.queue));
         }
         drop(queue);
+        self.shedding_admission_count.update(Relaxed, Relaxed, |count| {
+            (count + SHEDDING_ADMISSIONS_PER_REFUSAL).min(2 * limit)
+        });
         Err(api_error!(
             ErrorCode::TooManySearchRequests,
             "This node is overloaded: it has reached `--max-waiting-searches` ({limit})."
@@ -178,26 +221,34 @@ impl SearchAdmission {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn admits_a_burst_and_refuses_a_standing_queue() {
-        let config = HttpConfig { max_waiting_searches: 2, ..HttpConfig::default() };
-        let admission = SearchAdmission::start(&config, Handle::current()).unwrap();
+    #[test]
+    fn queue_limit_follows_bursts_and_overload() {
+        const LIMIT: usize = 16;
+        let config = HttpConfig { max_waiting_searches: LIMIT, ..HttpConfig::default() };
+        let (_runtime, admission) = build_http_runtime(&config).unwrap();
+        let fill_queue =
+            |now| Vec::from_iter(std::iter::from_fn(|| admission.enter_queue(now).ok()));
         let start_time = Instant::now();
-        let mut guards: Vec<_> =
-            (0..2 * MAX_BURST_FACTOR).map(|_| admission.enter_queue(start_time).unwrap()).collect();
-        assert!(admission.enter_queue(start_time).is_err());
 
-        let error = admission.enter_queue(start_time + MAX_BURST_DURATION).err().unwrap();
-        assert_eq!(error.code, ErrorCode::TooManySearchRequests);
+        let mut guards = fill_queue(start_time);
+        assert_eq!(admission.count_waiting_searches(), LIMIT * MAX_BURST_FACTOR);
 
         guards.truncate(1);
-        assert_eq!(admission.count_waiting_searches(), 1);
-        assert!(admission.enter_queue(start_time + MAX_BURST_DURATION).is_ok());
+        guards.extend(fill_queue(start_time));
+        assert_eq!(admission.count_waiting_searches(), LIMIT / SHEDDING_DIVISOR);
+
+        guards.clear();
+        for _ in 0..2 * LIMIT {
+            assert!(futures::executor::block_on(admission.acquire_permit()).is_ok());
+        }
+        guards.push(admission.enter_queue(start_time).unwrap());
+        guards.extend(fill_queue(start_time + MAX_BURST_DURATION));
+        assert_eq!(admission.count_waiting_searches(), LIMIT);
     }
 
-    #[tokio::test]
-    async fn limits_the_total_size_of_large_responses() {
-        let admission = SearchAdmission::start(&HttpConfig::default(), Handle::current()).unwrap();
+    #[test]
+    fn limits_the_total_size_of_large_responses() {
+        let (_runtime, admission) = build_http_runtime(&HttpConfig::default()).unwrap();
         let admit = |size_bytes| admission.admit_response(vec![0; size_bytes]);
         let unsent_response = admit(MAX_BUFFERED_RESPONSE_BYTES).unwrap();
         assert!(admit(MAX_SMALL_RESPONSE_BYTES).is_ok());

@@ -30,9 +30,10 @@ use lockstep_index::Engine;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+pub use admission::{SearchAdmission, build_http_runtime};
 pub use config::{HttpConfig, TlsFiles};
 pub use openapi::build_openapi_document;
-pub use server::{Server, build_http_runtime};
+pub use server::Server;
 
 /// The state that all requests share.
 pub struct Api {
@@ -41,7 +42,7 @@ pub struct Api {
     engine: Arc<Engine>,
     cluster_runtime: Handle,
     authenticator: auth::Authenticator,
-    search_admission: admission::SearchAdmission,
+    search_admission: SearchAdmission,
     upload_permits: Arc<Semaphore>,
     metrics: metrics::Metrics,
     is_shutting_down: AtomicBool,
@@ -51,13 +52,14 @@ impl Api {
     /// Call it inside the runtime from [`build_http_runtime`]. `cluster_runtime` drives `node`.
     pub fn new(
         config: HttpConfig,
+        search_admission: SearchAdmission,
         node: Arc<Node>,
         engine: Arc<Engine>,
         cluster_runtime: Handle,
     ) -> io::Result<Arc<Self>> {
         let api = Arc::new(Self {
             authenticator: auth::Authenticator::new(config.master_key.clone(), node.clone()),
-            search_admission: admission::SearchAdmission::start(&config, Handle::current())?,
+            search_admission,
             upload_permits: Arc::new(Semaphore::new(config.max_concurrent_uploads)),
             metrics: metrics::Metrics::new(),
             is_shutting_down: AtomicBool::new(false),

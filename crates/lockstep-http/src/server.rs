@@ -36,19 +36,6 @@ const IDLE_CLOSE_DELAY: Duration = Duration::from_millis(250);
 /// How long a connection above `max_connections` may take to send the request that is refused.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Builds the runtime that serves HTTP and executes searches. It has more workers than concurrent
-/// searches, so that one is always free to answer, queue or refuse other requests.
-pub fn build_http_runtime(config: &HttpConfig) -> io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_multi_thread()
-        .thread_name("http")
-        .worker_threads(config.max_concurrent_searches + 1)
-        // Polling one task can take a whole search, so the default of 61 polls is too long.
-        .event_interval(8)
-        .global_queue_interval(4)
-        .enable_all()
-        .build()
-}
-
 fn load_tls_acceptor(files: &TlsFiles) -> io::Result<TlsAcceptor> {
     let describe_error = |path: &std::path::Path, error| {
         io::Error::other(format!("cannot read the PEM file {}: {error}", path.display()))
@@ -74,7 +61,7 @@ pub struct Server {
 }
 
 impl Server {
-    /// Call it inside the runtime from [`build_http_runtime`].
+    /// Call it inside the runtime from [`crate::build_http_runtime`].
     pub fn bind(address: SocketAddr, config: &HttpConfig) -> io::Result<Self> {
         let tls_acceptor = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

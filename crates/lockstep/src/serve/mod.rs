@@ -45,7 +45,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     // Background threads can write until the process exits, so only the exit releases the lock.
     std::mem::forget(lock_data_directory(&cluster.data_directory)?);
 
-    let http_runtime = build_http_runtime(&http)?;
+    let (http_runtime, search_admission) = build_http_runtime(&http)?;
     let _context = http_runtime.enter();
     let termination = listen_for_termination()?;
     let server = Server::bind(http_address, &http)
@@ -65,7 +65,8 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
             lockstep_runtime::system::create_runtime(peer_listener, cluster_secret.as_deref())?;
         anyhow::Ok(Node::start(cluster, runtime, engine.clone()).await?)
     })?;
-    let api = Api::new(http, node.clone(), engine, cluster_runtime.handle().clone())?;
+    let api =
+        Api::new(http, search_admission, node.clone(), engine, cluster_runtime.handle().clone())?;
     cluster_runtime.block_on(node.wait_for_startup());
     let (name, version) = (&node.config().name, env!("CARGO_PKG_VERSION"));
     tracing::info!(name, version, %http_address, %peer_address, "node started");
