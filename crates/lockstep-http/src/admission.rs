@@ -73,14 +73,15 @@ struct SearchActivity {
     permits: Semaphore,
     /// Set by every search and cleared by every watchdog tick.
     has_started_search: AtomicBool,
+    /// The number of further admissions for which the shrunken limit applies. Reset when the node
+    /// is idle, because bursts of searches would otherwise sustain it.
+    shedding_admission_count: AtomicUsize,
 }
 
 pub struct SearchAdmission {
     activity: Arc<SearchActivity>,
     queue: Mutex<WaitQueue>,
     max_waiting_searches: usize,
-    /// The number of further admissions for which the shrunken limit applies.
-    shedding_admission_count: AtomicUsize,
     /// One permit for each byte of large responses.
     response_bytes: Arc<Semaphore>,
     watchdog: Thread,
@@ -92,6 +93,7 @@ pub fn build_http_runtime(config: &HttpConfig) -> io::Result<(Runtime, SearchAdm
     let activity = Arc::new(SearchActivity {
         permits: Semaphore::new(permit_count),
         has_started_search: AtomicBool::new(false),
+        shedding_admission_count: AtomicUsize::new(0),
     });
     let parked_activity = activity.clone();
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -117,6 +119,7 @@ pub fn build_http_runtime(config: &HttpConfig) -> io::Result<(Runtime, SearchAdm
                     // The woken worker steals queued tasks, then parks on the I/O driver.
                     http_runtime.spawn(async {});
                 } else {
+                    activity.shedding_admission_count.store(0, Relaxed);
                     thread::park_timeout(Duration::from_secs(1));
                 }
             }
@@ -127,7 +130,7 @@ pub fn build_http_runtime(config: &HttpConfig) -> io::Result<(Runtime, SearchAdm
         activity,
         queue: Mutex::new(WaitQueue { length: 0, last_empty_time: Instant::now() }),
         max_waiting_searches: config.max_waiting_searches,
-        shedding_admission_count: AtomicUsize::new(0),
+
         response_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_RESPONSE_BYTES)),
         watchdog: watchdog.thread().clone(),
     };
@@ -142,6 +145,7 @@ impl SearchAdmission {
             Err(_) => self.wait_for_permit().await?,
         };
         let _ = self
+            .activity
             .shedding_admission_count
             .try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
         self.activity.has_started_search.store(true, Relaxed);
@@ -195,7 +199,7 @@ impl SearchAdmission {
         if queue.length == 0 {
             queue.last_empty_time = now;
         }
-        let max_length = if self.shedding_admission_count.load(Relaxed) > 0 {
+        let max_length = if self.activity.shedding_admission_count.load(Relaxed) > 0 {
             limit.div_ceil(SHEDDING_DIVISOR)
         } else if now - queue.last_empty_time < MAX_BURST_DURATION {
             limit * MAX_BURST_FACTOR
@@ -207,7 +211,7 @@ impl SearchAdmission {
             return Ok(WaitGuard(&self.queue));
         }
         drop(queue);
-        self.shedding_admission_count.update(Relaxed, Relaxed, |count| {
+        self.activity.shedding_admission_count.update(Relaxed, Relaxed, |count| {
             (count + SHEDDING_ADMISSIONS_PER_REFUSAL).min(2 * limit)
         });
         Err(api_error!(
