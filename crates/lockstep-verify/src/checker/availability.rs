@@ -14,6 +14,8 @@ const KEY_REUSE_ERRORS: &[(u16, &str)] = &[(422, "idempotency_key_reused")];
 const READ_ERRORS: &[(u16, &str)] =
     &[(503, "replica_unavailable"), (503, "too_many_search_requests")];
 const MIN_TASK_ERRORS: &[(u16, &str)] = &[(503, "min_task_not_applied")];
+/// The default `minTaskTimeoutMs`, less 10% for clock drift.
+const MIN_TASK_WAIT_MICROS: u64 = 900_000;
 
 fn is_covered<T>(exchange: &Exchange<T>, expectation: &Expectation) -> bool {
     exchange.sent_at >= expectation.start
@@ -85,7 +87,10 @@ impl Checker<'_> {
             }
         }
         for read in &history.reads {
-            let min_task_errors = read.request.min_task_uid.map(|_| MIN_TASK_ERRORS);
+            let has_waited =
+                read.exchange.received_at - read.exchange.sent_at >= MIN_TASK_WAIT_MICROS;
+            let min_task_errors =
+                (read.request.min_task_uid.is_some() && has_waited).then_some(MIN_TASK_ERRORS);
             self.check_error(&read.exchange, &[READ_ERRORS, min_task_errors.unwrap_or_default()]);
         }
         for exchange in &history.task_reads {

@@ -309,3 +309,15 @@ fn rejects_contract_violations() {
         history.writes[2].attempts[0].result = create_error(307, "");
     });
 }
+
+#[test]
+fn allows_min_task_refusal_only_after_timeout() {
+    for (duration, expected) in [(SECOND, &[][..]), (SECOND / 2, &[Check::Contract])] {
+        assert_violations(expected, |history| {
+            let Read { request, exchange } = &mut history.reads[0];
+            request.min_task_uid = Some(3);
+            exchange.result = create_error(503, "min_task_not_applied");
+            exchange.received_at = exchange.sent_at + duration;
+        });
+    }
+}
