@@ -16,43 +16,16 @@ use super::packed::{PackedArray, PackedLayout, find_partition_point};
 
 /// A column is sparse when fewer than one in this many documents have the field.
 const SPARSE_RATIO: usize = 8;
-const ROWS_PER_BUCKET: usize = 8;
 /// The largest bit width of a span's length. Each column uses the width that makes it smallest.
 const MAX_LENGTH_BITS: usize = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ForwardLayout {
-    /// In a dense column, rows are ordinals.
-    sparse_rows: Option<SparseRows<PackedLayout>>,
+    /// The ordinal of each row of a sparse column. In a dense column, rows are ordinals.
+    row_ordinals: Option<PackedLayout>,
     slots: PackedLayout,
     /// The overflow array and the bit width of span lengths of a multi-valued column.
     spans: Option<(PackedLayout, usize)>,
-}
-
-/// The rows of a sparse column, with a directory that replaces most of a binary search.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct SparseRows<Array> {
-    ordinals: Array,
-    /// The range of rows for each value of `ordinal >> bucket_bits`.
-    buckets: Array,
-    bucket_bits: u32,
-}
-
-impl SparseRows<PackedLayout> {
-    fn write(section: &mut Vec<u8>, ordinals: &[u32], document_count: u32) -> Self {
-        let bucket_bits =
-            (document_count as usize * ROWS_PER_BUCKET / ordinals.len().max(1)).ilog2();
-        let mut row = 0;
-        let first_rows = (0..=(document_count >> bucket_bits) + 1).map(|bucket| {
-            row += ordinals[row..]
-                .iter()
-                .take_while(|&&ordinal| ordinal >> bucket_bits < bucket)
-                .count();
-            row as u64
-        });
-        let buckets = PackedLayout::write(section, ordinals.len() as u64, first_rows);
-        Self { ordinals: PackedLayout::write_slice(section, ordinals), buckets, bucket_bits }
-    }
 }
 
 fn is_same_row(left: &Entry, right: &Entry) -> bool {
@@ -105,7 +78,7 @@ impl ForwardLayout {
             entries.chunk_by(is_same_row).map(|row| row[0].ordinal).collect();
         let is_multi_valued = ordinals.len() < entries.len();
         let is_sparse = ordinals.len() * SPARSE_RATIO < document_count as usize;
-        let sparse_rows = is_sparse.then(|| SparseRows::write(section, &ordinals, document_count));
+        let row_ordinals = is_sparse.then(|| PackedLayout::write_slice(section, &ordinals));
         if !is_sparse {
             ordinals.clear();
             ordinals.extend(0..document_count);
@@ -120,20 +93,20 @@ impl ForwardLayout {
         if !is_multi_valued {
             let codes = rows.map(|row| row.first().map_or(MISSING_CODE, |entry| entry.code).into());
             let slots = PackedLayout::write(section, u64::from(code_count - 1), codes);
-            return Self { sparse_rows, slots, spans: None };
+            return Self { row_ordinals, slots, spans: None };
         }
         let length_bits = choose_length_bits(entries, code_count);
         let mut overflow = Vec::new();
         let slots: Vec<_> = rows.map(|row| encode_spans(row, length_bits, &mut overflow)).collect();
         Self {
-            sparse_rows,
+            row_ordinals,
             slots: PackedLayout::write_slice(section, &slots),
             spans: Some((PackedLayout::write_slice(section, &overflow), length_bits)),
         }
     }
 
     pub fn is_sparse(&self) -> bool {
-        self.sparse_rows.is_some()
+        self.row_ordinals.is_some()
     }
 
     pub fn is_multi_valued(&self) -> bool {
@@ -144,11 +117,7 @@ impl ForwardLayout {
     pub fn open<'a>(&self, section: &'a [u8]) -> ForwardArray<'a> {
         ForwardArray {
             row_count: self.slots.length as u32,
-            sparse_rows: self.sparse_rows.map(|rows| SparseRows {
-                ordinals: rows.ordinals.open(section),
-                buckets: rows.buckets.open(section),
-                bucket_bits: rows.bucket_bits,
-            }),
+            row_ordinals: self.row_ordinals.map(|ordinals| ordinals.open(section)),
             slots: self.slots.open(section),
             spans: self.spans.map(|(overflow, length_bits)| (overflow.open(section), length_bits)),
         }
@@ -158,7 +127,7 @@ impl ForwardLayout {
 #[derive(Clone, Copy)]
 pub(super) struct ForwardArray<'a> {
     row_count: u32,
-    sparse_rows: Option<SparseRows<PackedArray<'a>>>,
+    row_ordinals: Option<PackedArray<'a>>,
     slots: PackedArray<'a>,
     spans: Option<(PackedArray<'a>, usize)>,
 }
@@ -175,7 +144,7 @@ impl<'a> ForwardArray<'a> {
     /// Iterates over the ordinal and the codes of every row.
     pub fn iterate_rows(self) -> impl Iterator<Item = (u32, CodeIterator<'a>)> {
         (0..self.row_count as usize).map(move |row| {
-            let ordinal = self.sparse_rows.map_or(row, |rows| rows.ordinals.get(row));
+            let ordinal = self.row_ordinals.map_or(row, |ordinals| ordinals.get(row));
             (ordinal as u32, self.decode_slot(self.slots.get(row)))
         })
     }
@@ -184,18 +153,26 @@ impl<'a> ForwardArray<'a> {
     #[inline]
     pub fn read_slots<'b>(self, ordinals: &[u32], buffer: &'b mut [usize]) -> &'b [usize] {
         let slots = &mut buffer[..ordinals.len()];
-        let Some(sparse_rows) = self.sparse_rows else {
+        let Some(row_ordinals) = self.row_ordinals else {
             for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
                 *slot = self.slots.get(ordinal as usize);
             }
             return slots;
         };
-        let get_ordinal = |row: u32| sparse_rows.ordinals.get(row as usize) as u32;
+        let get_ordinal = |row: u32| row_ordinals.get(row as usize) as u32;
+        let (mut row, mut previous_ordinal) = (0, u32::MAX);
         for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
-            let rows = sparse_rows.buckets.get_range((ordinal >> sparse_rows.bucket_bits) as usize);
-            let rows = rows.start as u32..rows.end as u32;
-            let row = find_partition_point(rows.clone(), |row| get_ordinal(row) < ordinal);
-            let has_row = row < rows.end && get_ordinal(row) == ordinal;
+            let mut rows = 0..self.row_count;
+            if std::mem::replace(&mut previous_ordinal, ordinal) < ordinal {
+                // Exponential search from the previous row.
+                rows = row..row + 4;
+                while rows.end < self.row_count && get_ordinal(rows.end) < ordinal {
+                    rows = rows.end..rows.end + 4 * rows.len() as u32;
+                }
+                rows.end = rows.end.min(self.row_count);
+            }
+            row = find_partition_point(rows, |row| get_ordinal(row) < ordinal);
+            let has_row = row < self.row_count && get_ordinal(row) == ordinal;
             *slot = if has_row { self.slots.get(row as usize) } else { MISSING_CODE as usize };
         }
         slots
