@@ -33,6 +33,9 @@ struct Options {
     /// Update tasks to apply after loading a new index. The reference workload has 400 a minute.
     #[arg(long, default_value_t = 0)]
     updates: u64,
+    /// Changes the price of one in this many documents, and times the version before any merge.
+    #[arg(long)]
+    price_change_step: Option<usize>,
     #[arg(long, default_value_t = 20_000)]
     searches: usize,
     /// Times only this kind of request.
@@ -74,6 +77,18 @@ fn load_catalog(engine: &TestEngine, catalog: &Catalog, update_count: u64) {
     }
     engine.engine.run_pending_merges(|| {}).unwrap();
     engine.engine.commit_checkpoint(&engine.engine.create_checkpoint().unwrap().unwrap()).unwrap();
+}
+
+fn change_prices(engine: &TestEngine, catalog: &Catalog, step: usize) {
+    let patches = (0..catalog.compute_index_size(0)).step_by(step).map(|id| {
+        let (cents, stock) = catalog.generate_price(0, id, u64::MAX);
+        json!({"id": id, "price": cents as f64 / 100.0, "stock": stock})
+    });
+    engine.write_documents(
+        &Catalog::get_index_uid(0),
+        WriteMethod::Update,
+        patches.collect::<Value>().to_string(),
+    );
 }
 
 fn generate_worst_case(catalog: &Catalog, size: u64, number: u64) -> (&'static str, Value) {
@@ -174,6 +189,9 @@ fn main() {
     let engine = TestEngine::open(options.data_dir.as_deref());
     if engine.get_version().position.is_none() {
         load_catalog(&engine, catalog, options.updates);
+    }
+    if let Some(step) = options.price_change_step {
+        change_prices(&engine, catalog, step);
     }
     let (version, uid, size) =
         (engine.get_version(), Catalog::get_index_uid(0), catalog.compute_index_size(0));

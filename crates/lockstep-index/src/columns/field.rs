@@ -1,6 +1,7 @@
 //! One field of one segment, read through the overlay.
 
 use std::borrow::Cow;
+use std::cmp::Reverse;
 
 use croaring::{Bitmap, BitmapView};
 
@@ -150,8 +151,20 @@ impl<'a> FieldView<'a> {
     }
 
     /// Iterates over the index and the column of each run that has a column.
-    pub(super) fn iterate_runs(&self) -> impl DoubleEndedIterator<Item = (usize, &'a Column)> {
+    pub(super) fn iterate_runs(&self) -> impl Iterator<Item = (usize, &'a Column)> {
         (0..=self.layers.len()).filter_map(|run| Some((run, self.get_column(run)?)))
+    }
+
+    /// Like [`Self::iterate_runs`], in descending order of the estimated number of documents.
+    pub(super) fn list_runs_by_size(&self) -> Vec<(usize, &'a Column)> {
+        let sizes = self.layers.iter().map(|(layer, _)| layer.documents.cardinality());
+        let mut runs: Vec<_> = self.iterate_runs().collect();
+        runs.sort_by_cached_key(|&(run, column)| {
+            let get_base_size =
+                || u64::from(column.layout.document_count).saturating_sub(sizes.clone().sum());
+            Reverse(sizes.clone().nth(run).unwrap_or_else(get_base_size))
+        });
+        runs
     }
 
     /// Returns the members of `documents` that belong to each layer.

@@ -362,7 +362,7 @@ impl<'a> FieldView<'a> {
     ) -> Option<Bitmap> {
         let mut top = Bitmap::new();
         // The largest run comes first, because it gives the tightest bound for the others.
-        for (run, column) in self.iterate_runs().rev() {
+        for (run, column) in self.list_runs_by_size() {
             top.or_inplace(&column.traverse_top(
                 selection,
                 get_bounds(run),
