@@ -1,0 +1,91 @@
+# Fault harness and history checker
+
+The promises need evidence that does not depend on reading the implementation. The checker and its
+model were written from the requirements and the API contract, before the server ran, by an author
+of no cluster code.
+
+## Decisions
+
+The rejected options in this section were reasoned about, not built.
+
+**Checking.** A general linearizability checker searches over orders, which is exponential in the
+number of writes with an unknown outcome. Here the server publishes its order (task uids) and every
+answer names its position. So the checker takes the order from the final listing, checks it against
+real time, and replays it once. `customMetadata` identifies writes that were never acknowledged.
+Routes without it (settings, swap, index deletion) always use an idempotency key and are retried
+until acknowledged. A refused write is never retried, or its absence could not be required.
+
+**Load.** Closed-loop clients all end up blocked on a paused node, and then nothing tests the
+others. The load is open loop. That also leaves requests in a paused node's socket buffers, which
+it answers at the moment when its lease has silently expired.
+
+**Partitions without root.** Network namespaces with firewall rules need privileges. A proxy must
+know who dials it, because a member advertises one address to all peers. Looking up the source port
+in `/proc` costs a scan for each connection and races with short connections. Clock skew and full
+disks needed an `LD_PRELOAD` library anyway, so it also binds each node's outgoing sockets to a
+loopback address of its own. The binary under test is unmodified.
+
+A proxy that keeps listening for a dead node turns "connection refused" (certainly not sent) into a
+reset (unknown), which would leave the 503 path untested. So a proxy stops with its node. A blocked
+link holds bytes and delivers them after healing, like TCP retransmission: old requests arrive late.
+
+**Ports.** Each cluster takes a random /24 in 127.0.0.0/8, so no other test takes the port of a
+stopped node.
+
+## Bugs found in the server
+
+| Symptom | Frequency | Cause | Fix |
+| --- | --- | --- | --- |
+| No follower acknowledged a write and no batch finished for 120 s, with a majority connected | Seed 6; one earlier timeout whose logs were lost looked the same | Connections *to* the leader were rejected while its own worked. Heartbeats flowed, so Raft saw no fault, but followers dial the leader for writes, leases and reports | The leader hands over when most voters cannot connect to it |
+| `stale: false` with `stalenessMs` 889, lacking a task acknowledged 915 ms earlier | 5 of 65 runs | After a restart, a replica could hold a usable lease before it had applied any task count that a lease reply named. It then still used the wall clock estimate, and its own or the leader's clock was skewed. The manual had widened the API's exception to match | A fresh answer requires an observed bound |
+| `POST /cluster/transfer-leader` answered 500 `write_outcome_unknown` although the target had become leader | 4 of 177 runs | The request timed out during elections, 1 ms after the node had seen the target take over | The route reports success when the target leads |
+| `stale: true` with `stalenessMs` up to 3 ms too low, with no injected skew | 3 of 187,826 reads, on separate hosts only | The estimate after a restart subtracts the leader's timestamp from the local clock with no slack. The leader's clock was about 15 ms ahead. One machine has one clock, so local runs cannot show it | The estimate adds 1 s for clock differences |
+| A panic ended a node's admission task | 1 run | A rolled-back node took a new id while another node was rejoining. The task looked that id up in an older membership view | The lookup allows for a view that lacks the id |
+
+Wrong guess: we expected the first failures in snapshot transfer and disk loss. No run lost a write
+or returned wrong hits. A symmetric partition, or a one-way block of all bytes, does not expose the
+first bug: it needs a fault that depends on who opened the connection.
+
+## Sensitivity
+
+Eight defects were switched on one at a time in a temporary build, for two 60 s schedules each
+(seeds 1 and 2). The simulator catches all of them, because it sees disks and internal state.
+
+| Defect | Runs that caught it | By |
+| --- | --- | --- |
+| Ignore `minTaskUid` | 2 | `MinTaskUid` |
+| Finish a batch without the lease holders | 2 | `StaleFlag` (45 and 9 reads) |
+| Take a timestamp from the local clock | 2 | `ListingAgreement`, `Durability`, `Idempotency` |
+| Drop idempotency keys from the snapshot | 1 | Two nodes diverged and never became fresh |
+| Apply a batch twice after a restart | 0 | |
+| Delete payloads on the leader's progress | 0 | |
+| Acknowledge before the payload is on a majority | 0 | |
+| Let a wiped node keep its id | 0 | |
+
+We did not trace the four misses. The likely reasons: a second mechanism repairs the damage before a
+client sees it (digest comparison, snapshot restore, the vote floor), and on loopback a payload
+reaches every node before the log entry does. A passing black-box run is therefore weak evidence
+for any single one of these mechanisms.
+
+The first `minTaskUid` defect removed only the wait, and passed: a second comparison in the HTTP
+layer refused those reads, and a refusal is always safe. That exposed a gap in the checker, which now
+rejects a refusal that comes before the timeout.
+
+## Errors in the tests
+
+Each of the first three corrections was checked by someone other than its author.
+
+- The checker required 404 for a missing index in a multi-search. Meilisearch answers 400 there. It
+  now requires exactly 400 on that route and 404 on the others.
+- The schedule required a leadership transfer to succeed at the first attempt. It got 503 during
+  elections on a machine with a load average of 200. It now retries a 503 and requires success.
+- A test expected a one-node cluster to promote a second node with no change of flags, which I10
+  forbids. It now requires a fresh learner, and two voters after the founder restarts with `--join`.
+- One recording on separate hosts was void. The restart script took the zombie of a process killed
+  by power loss for a running node, so three nodes stayed down and there was no final state.
+
+## Unexplained
+
+In one run a node ended with SIGKILL that the harness had not sent. The kernel logged no
+out-of-memory kill, the server contains no code that sends that signal, and other jobs shared the
+machine. The run counts as failed.
