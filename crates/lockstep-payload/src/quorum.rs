@@ -26,7 +26,10 @@ impl PayloadStore {
         let peers = members.peer_addresses.iter().map(|(id, address)| (*id, Some(address.clone())));
         let (sender, mut results) = mpsc::unbounded_channel();
         let mut candidates = BTreeSet::new();
-        for (member_id, address) in peers.chain(members.local_id.map(|id| (id, None))) {
+        let mut targets: Vec<_> = peers.chain(members.local_id.map(|id| (id, None))).collect();
+        // Voters come first, so that their fsyncs overlap the sends to non-voting members.
+        targets.sort_by_key(|(id, _)| !voter_sets.iter().any(|voters| voters.contains(id)));
+        for (member_id, address) in targets {
             candidates.insert(member_id);
             let request = StorePayload { member_id, payload, content: upload.content.clone() };
             let (store, sender) = (self.clone(), sender.clone());

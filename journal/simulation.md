@@ -1,0 +1,106 @@
+# Deterministic simulation and protocol models
+
+## Problem
+
+The promises must hold under combinations of faults that a real-process test reaches a few times an
+hour and cannot repeat. The simulator runs the production cluster, payload and task code, with
+openraft and redb, for about 30 simulated seconds in 0.4 s of CPU time.
+
+## Design
+
+| Option | Verdict |
+| --- | --- |
+| madsim | Not tried: it replaces tokio in every dependency |
+| turmoil | Not tried: it simulates byte streams, so it cannot duplicate or reorder messages, and its hosts cannot crash inside a blocking job |
+| One tokio runtime for all nodes | Cannot drop or pause the tasks of one node |
+| One paused tokio runtime for each process, stepped 5 ms at a time | Chosen. This is turmoil's scheduling in about 200 lines. A pause omits steps, and a crash drops the runtime |
+
+- A crash can be scheduled for any disk operation. The disk image is captured there, and whatever
+  the process writes, sends or answers in the rest of its step is discarded.
+- Each seed enables a random subset of the faults and draws its own limits and timeouts, so that no
+  fault always masks another.
+- Searches are not sampled. After every step the checker evaluates what each node would answer, a
+  paused node included.
+- Durability is checked on the disks, not through its consequences. A missing payload fsync fails at
+  the first write, without waiting for a power loss at the right moment.
+- The index engine is a model with one record for each task. So I14 is checked only as far as the
+  cluster decides it; the engine's own property tests cover the rest.
+
+Reproducibility failed twice. tokio wakes watch receivers in an order drawn from its own generator,
+which only an unstable API seeds (hence `.cargo/config.toml`); that was found by reading. Then seeds
+repeated exactly one at a time but not in parallel: tokio drops tasks in an order that depends on
+process-wide task ids, and their destructors woke other hosts and drew random numbers.
+
+### Limits of the fault model
+
+- At most a minority has lost data at once, and a rolled-back node never reaches the timeout after
+  which it would trust its disk (I12). A host that ever lost data is excused from the durability
+  checks for the rest of its run.
+- No file is corrupted before the cluster forms. Such a founder refuses to confirm that it is empty,
+  and waits for an operator (seed 1887).
+- After a restart, the staleness of a task from before the restart comes from the wall clock until
+  the node has caught up once. That case is not checked in runs with wall clock errors.
+- The two redb files are corrupted only while their process is stopped. A bit that flips in an open
+  database can make redb panic inside a destructor, which aborts the process (seed 21100). On a real
+  node that is a crash, and the next start quarantines the file.
+- A failed fsync keeps its pages dirty, which Linux does not guarantee.
+- The TCP transport, the HTTP layer, read forwarding and backups are not simulated.
+- A seed reproduces a run only on the commit that produced it. The list of failed seeds is therefore
+  extra coverage, not a set of regression tests.
+
+## Bugs found
+
+| Seeds | Symptom | Cause and fix |
+| --- | --- | --- |
+| 10665 | Committed entries lost | openraft goes from four voters to three without a joint configuration, and two of the three committed entries. One of them was rolled back and surveyed the other two of the old four, which counted as enough. A survey now needs answers from more than half of the voters |
+| 664, 2819 | A wrong digest was logged | After `FailTask`, a replica compared only its oldest unfinished batch with the new revision. It applied later batches on the outdated version and reported them under the new revision. It now checks its newest batch, and applies nothing until it has restored |
+| 20118 and 42 more in 2,000 | A key change was acknowledged while a fresh node lacked it | Only current members were asked, and a member that had just been removed still held its lease. The wait now lasts one lease period past a membership change |
+| 2, 21, 83 and more | `stalenessMs` up to 4% too low | The bound by process uptime had no margin for clock drift |
+| 123, 1518, 2234 | Staged files never deleted | A restarted origin copied its lost upload from itself ([payload-store.md](payload-store.md)) |
+| 11899 | No leader although a majority was connected | A restarted voter's vote floor stayed at the uncommitted tail of a peer that it could reach but that could never win. Not fixed: the voter sees exactly what it would see after a rollback, so voting would trade data for time. The liveness check exempts and counts this state |
+| 11216, 17264 | No write although four of five nodes were healthy | A leader with a full disk that reached two followers had a Raft majority and no payload majority, and never stepped down. It now hands over leadership |
+
+The last two appeared only after a phase was added in which a minority stays impaired and the rest
+must make progress. Healing every fault at once had hidden them.
+
+The checker was wrong five times: an added host's clock started at zero; a restart within one step
+was missed (752, 985); a step could end between applying a digest and comparing it (699); a batch
+below the floor has no digest to compare with (3154); and an unsynced write undid a bit flip (437).
+
+## Defects introduced on purpose
+
+Each was a patch in a temporary copy, run on seeds 0 to 39. None exists in any committed code.
+
+| Defect | Caught by | Failing seeds |
+| --- | --- | --- |
+| Acknowledge when one node has the payload | I6: no majority of disks holds it | 36 |
+| Skip the payload's fsync | I6 | 40 |
+| Skip the payload directory's fsync | I6 | 40 |
+| Skip redb's fsync | No convergence (27), P2: nodes disagree on a task (1) | 28 |
+| Delete payloads once their batch is finished | I8: deleted above the floor | 40 |
+| Reuse payload ids, with the state machine's closed ids removed too | No convergence | 40 |
+| Apply the checkpoint's last batch again after a restart | I3: batch out of order (29), no convergence (3) | 32 |
+| Take `enqueuedAt` from the local clock | P2: nodes disagree on a task | 40 |
+| Ignore `minTaskUid` | P3: the wait ends early | 29 |
+| Finish a batch without waiting for lease holders | I13: a fresh search lacks a finished task | 31 |
+| A new leader does not wait out earlier leases | I13 | 14 |
+| A wiped node keeps its id, and so its vote | I11: id reused | 14 |
+| Drop idempotency keys from the Raft snapshot | P1: a write is registered twice | 5 |
+| No vote floor | I12: two leaders in a term (1), I5: early read barrier (1) | 2 of 600 |
+| Change voters without waiting for their data | I9 (4), I6 (1) | 5 of 600 |
+
+The last two need a long run: the 40 seeds of the test suite would usually miss them.
+
+## Exhaustive models
+
+`tests/verification/models/` in `lockstep-sim` has three stateright models. They are written
+from the protocol, share no code with it, and take Raft as given. Each test also removes every rule
+in turn and requires a counterexample.
+
+| Model | Bounds | States | Rules shown necessary |
+| --- | --- | --- | --- |
+| Registration and orphans | 3 nodes, 2 terms, 2 ids | 345,826 | 4 |
+| Retention floor with membership change | 4 nodes, 2 batches, 1 abort | 786,250 | 5 |
+| Read leases | 1 replica, 1 restart, 2 leaders, 2 batches | 1,886,005 | 6 |
+
+They found no design error.
