@@ -1,0 +1,71 @@
+# Columns, filters and sorting
+
+The prototype scanned plain columns. Facets (576 µs) and sorting (683 µs) were its slowest query kinds at 1.5 million documents, and both grow linearly. Facets are in [facets.md](facets.md).
+
+Times are thread CPU time from `examples/time_searches.rs` in `lockstep-search` (profile `profiling`, no LTO), on generated catalogs after 4,000 update tasks. The machine was shared, and one binary varied by a factor of two over minutes, so only alternating runs are comparable. Ranges cover three alternating runs unless stated. An "off" run disables one mechanism in a temporary build.
+
+## Roofline
+
+On this machine a dependent cache miss costs 265-460 ns and an overlapped one about 16 ns, so cost is the number of documents probed, provided that the probes overlap. Sorting a filter of selectivity `s` needs `20 / s` probes in value order, or about `4 s N` to evaluate and scan it. The worst `s` costs `sqrt(80 N)` probes: 175 µs at 1.5 million documents and 550 µs at 15 million. Counting up to `maxTotalHits` adds about 4,500 probes (70 µs) at any size.
+
+## Format
+
+Each column has a sorted dictionary, a bit-packed forward array and postings. Both directions are needed for the square root above.
+
+| Forward array of a multi-valued field | Bytes per document, five columns |
+| --- | --- |
+| Offsets and one code per value | 33.4 |
+| **Spans of consecutive codes, a single span inline** | 27.5 |
+| None (estimate, not built: a facet would read every posting) | 24 |
+
+The gain depends on arrays that are consecutive in sort order, as model years are.
+
+Columns with many numbers also store eight cumulative bitsets (1 byte per document), so a range reads at most a sixteenth of the postings per bound. A text search with two ranges evaluated eagerly takes 1,520-2,047 µs with them and 4,415-6,153 µs without.
+
+## Each change by itself
+
+Mean µs per request.
+
+| Change | Request | Documents | Off or before | On or after |
+| --- | --- | --- | --- | --- |
+| Test the filter while traversing the sort order; count only to the cap | Filtered and sorted | 1.5M | 632-733 | 99-198 |
+| | | 15M | 6,549-7,132 | 655-794 |
+| Defer unselective conditions to the text scan | Text with two ranges | 1.5M | 1,604-1,774 | 944-1,095 |
+| | | 15M | 13,053-14,274 | 3,141-3,737 |
+| | Text with `IN` of 1,000 | 1.5M | 5,500-6,049 | 2,781-3,425 |
+| Share the bound between segments and layers | Filtered and sorted | 1.5M | 301-423 | 299-368 |
+| Plan across segments, apply deletes last, mimalloc for CRoaring (measured together, two runs) | Filtered and sorted | 15M | 1,089-1,542 | 772-939 |
+| Test sort keys in batches, and let the bound drive the scan (two runs) | Text, sorted | 15M | 10,189-13,310 | 5,983-8,049 |
+| The same, as a second scan | Text, sorted | 15M | 9,829-14,254 | 4,165-5,631 |
+| Traverse the largest run first | Filtered and sorted, all prices in the overlay | 1.5M | 3,669-4,386 | 684-764 |
+| Prefetch the stored documents of a page | Mix | 1.5M | 338-351 | 335-353 |
+
+The second scan cut the slowest sorted text search from 187-331 ms to 15-19 ms. The first version waited until no document could have a better text cost than the last hit. That lower bound is loose, so for `brake pad` it never happened. Now one scan looks only for better text costs, and another only at documents within the sort bound.
+
+The prefetch gains nothing measurable on a 350 µs search; its expected gain is 9 µs.
+
+## Overlay
+
+A hash map or a copy-on-write array makes updates cheap, but every filter and sort would then scan all updated documents. Instead, a batch of updates becomes a small column of the same format, and layers merge at a size ratio of 8. The other two were not built.
+
+`examples/time_columns.rs`, price and stock, wall time of one run, while the overlay grows to 470,000 documents:
+
+| Update | Time |
+| --- | --- |
+| 50 changes | mean 144 µs, p50 78 µs, p99 1.3 ms, maximum 24 ms |
+| 200,000 changes on one thread | 81 ms on an empty overlay, 139 ms on the large one |
+
+The goal of staying under 1 ms at any size holds on average only: a task that triggers a large layer merge pays for it. Capping merges would make the layer count, and so every read, grow linearly.
+
+In one run, the filtered and sorted search took 205 µs with almost no overlay, 208 µs with 3% of prices in it, 333 µs with 11% and 393 µs with 33%.
+
+## Failures and bugs
+
+- Row lookups in sparse layers were 44% of a profile, so a bucket directory looked like a sure gain. It measured 358-497 µs against 389-451 µs for exponential search. It is in commit `9e31bc2` and was removed.
+- `andnot_inplace` of two array containers is scalar in CRoaring and took 23% of a sorted search that subtracted overlay layers. Layers now have a bitset prefilter, and the remaining subtractions use `andnot`.
+- Planning each segment alone made the sort cost nearly linear (2.4 ms at 15 million), because each of five segments found evaluation cheaper than a full page of its own.
+- Digit strings of any length first counted as numbers. Identifiers of 20 or more digits then rounded to one float and tied in ranges and sorting. They are text now.
+
+## Remaining linear costs
+
+A selective conjunction intersects whole postings. `CONTAINS` and facet search read the dictionary. With `facets` or `distinct`, every condition is evaluated on the whole segment. The condition limit is the only bound on a filter's work.

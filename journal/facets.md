@@ -1,0 +1,33 @@
+# Exact facet counts
+
+Facets count every document that matches the first query word: 127,000 on average in the prototype at 1.5 million documents, where a column scan took 576 µs a search. Counts must be exact, so sampling is out. The method of measurement is in [columns.md](columns.md).
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Scan the forward array | Kept for small sets. Linear |
+| Intersect the candidates with every value's posting | Not built. Reads the whole column |
+| Store counts for each frequent word at build time | Not built. Needs disk space for every pair of word and facet, and a rebuild of both sections when either changes |
+| **Compute those counts on first use and correct them by the difference** | Chosen |
+
+An anchor is an immutable posting: a frequent word, a filter value or the whole segment. Its count table is exact for every version, because a search adds the candidates outside the anchor and subtracts the anchor's documents that are deleted, filtered out or updated. It stores no search result, but it is in-memory state: the first search for a word pays a full scan. The figures follow a warmup with other queries of the same distribution.
+
+| Mean µs, three alternating runs | Documents | Scan | Anchors |
+| --- | --- | --- | --- |
+| Text with two facets | 1.5M | 938-1,054 | 519-559 |
+| | 15M | 6,667-10,676 | 2,834-3,430 |
+| Text with a multi-valued facet | 1.5M | 2,709-3,548 | 632-871 |
+| One category with two facets | 1.5M | 224-257 | 74-91 |
+| No query, two facets | 1.5M | 7,752-8,074 | 60-79 |
+
+Subtracting deleted documents would be linear too, so a table excludes those that were deleted when it was built. It is rebuilt once later corrections have cost as much as a rebuild. This was not measured by itself.
+
+## Bugs
+
+- Tables live with the columns, and anchor keys were numbered by each text section. A change of `searchableAttributes` rebuilds the text and keeps the columns, so a word could get another word's counts. The property tests missed it because they changed no settings; it was found by reading the reindexing code. Keys now include the section's identity, and a regression test fails without it.
+- The first fix gave each decoded bitmap a new key, so evicting a bitmap also orphaned its tables. Keys now name the terms.
+
+## What is left
+
+Probes are sublinear, but building the candidate bitmap and comparing it with the anchor are still linear passes: about a fifth of a facet search at 15 million documents, and nearly all of the 2.3 ms of a search without a query. Avoiding them needs candidates that stay implicit and a log of deletes. The estimated gain was 2-4% of the search mix, so it was not built. A facet with 100,000 distinct values, such as price, gains little from tables of that length.
