@@ -12,6 +12,9 @@ use tokio::time::timeout;
 use crate::messages::{StorePayload, StoreStatus, UploadContent};
 use crate::{PayloadError, PayloadStore, UploadDescriptor, compute_hash};
 
+/// Moves the messages to non-voters into the time in which the voters sync.
+const NON_VOTER_DELAY: std::time::Duration = std::time::Duration::from_millis(1);
+
 impl PayloadStore {
     /// Stores `upload` as `id` on every member, and returns once a majority of each of
     /// `voter_sets` has fsynced it (I6). After an error the caller closes `id`.
@@ -33,8 +36,12 @@ impl PayloadStore {
             candidates.insert(member_id);
             let request = StorePayload { member_id, payload, content: upload.content.clone() };
             let (store, sender) = (self.clone(), sender.clone());
+            let is_voter = voter_sets.iter().any(|voters| voters.contains(&member_id));
             // The task outlives this call, so that the minority receives the payload too.
             tokio::spawn(async move {
+                if !is_voter {
+                    tokio::time::sleep(NON_VOTER_DELAY).await;
+                }
                 let _ = sender.send((member_id, store.store_on_member(address, request).await));
             });
         }

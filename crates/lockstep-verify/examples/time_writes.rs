@@ -44,6 +44,9 @@ struct Arguments {
     seconds: u32,
     #[arg(long, default_value_t = 3)]
     repeats: u32,
+    /// Non-voting nodes beside the five voters.
+    #[arg(long, default_value_t = 0)]
+    read_replicas: usize,
     /// All faults by default.
     faults: Vec<Fault>,
 }
@@ -105,9 +108,13 @@ async fn read_term(client: &Client) -> Result<u64> {
     client.get_json("/cluster").await?["term"].as_u64().context("/cluster has no term")
 }
 
+fn count_sent_bytes(cluster: &Cluster, node: usize) -> u64 {
+    cluster.list_nodes().into_iter().map(|peer| cluster.get_transferred_bytes(node, peer)).sum()
+}
+
 async fn time_fault(cluster: &mut Cluster, fault: Fault, arguments: &Arguments) -> Result<()> {
     cluster.recover_all()?;
-    cluster.wait_until_all_vote().await?;
+    cluster.wait_until_fresh(&cluster.list_nodes()).await?;
     let leader = cluster.wait_for_leader().await?;
     let follower = cluster.list_other_nodes(&[leader])[0];
     let affected_nodes = match fault {
@@ -119,6 +126,7 @@ async fn time_fault(cluster: &mut Cluster, fault: Fault, arguments: &Arguments) 
     let clients: Vec<_> = nodes.iter().map(|node| cluster.get_client(*node)).collect();
     clients[0].run_task(Method::PUT, "/indexes/parts/documents", &json!([{"id": 0}])).await?;
     let first_term = read_term(&clients[0]).await?;
+    let first_sent_bytes = count_sent_bytes(cluster, leader);
     let interval = Duration::from_secs(60) / arguments.writes_per_minute;
     let write_count = arguments.seconds * arguments.writes_per_minute / 60;
     let summary = tokio::spawn(time_writes(clients.clone(), interval, write_count));
@@ -144,7 +152,9 @@ async fn time_fault(cluster: &mut Cluster, fault: Fault, arguments: &Arguments) 
         Fault::TerminatedLeader => cluster.terminate_node(leader).await?,
     }
     let summary = summary.await?;
-    println!("{fault:?}: {summary}, {} new terms", read_term(&clients[0]).await? - first_term);
+    let term_count = read_term(&clients[0]).await? - first_term;
+    let sent_kilobytes = (count_sent_bytes(cluster, leader) - first_sent_bytes) / 1000;
+    println!("{fault:?}: {summary}, {term_count} new terms, {sent_kilobytes} kB from the leader");
     Ok(())
 }
 
@@ -154,6 +164,9 @@ async fn main() -> Result<()> {
     let faults =
         if arguments.faults.is_empty() { Fault::value_variants() } else { &arguments.faults };
     let mut cluster = Cluster::start(ClusterOptions::new(&arguments.binary)).await?;
+    for _ in 0..arguments.read_replicas {
+        cluster.join_node(0, &["--non-voting"])?;
+    }
     println!("Times are [p50, p99, max] in milliseconds.");
     for _ in 0..arguments.repeats {
         for fault in faults {

@@ -192,7 +192,14 @@ impl RaftNetworkFactory<RaftTypes> for RaftNetwork {
             target_id,
             address: member.address.clone(),
             acknowledgement: self.acknowledgements.entry(target_id).or_default().clone(),
+            next_heartbeat_at: None,
+            delivered_commit: None,
         }
+    }
+
+    async fn new_heartbeat_client(&mut self, target_id: NodeId, member: &Member) -> PeerClient {
+        let client = self.new_client(target_id, member).await;
+        PeerClient { next_heartbeat_at: Some(tokio::time::Instant::now()), ..client }
     }
 }
 
@@ -201,6 +208,11 @@ pub(super) struct PeerClient {
     target_id: NodeId,
     address: String,
     acknowledgement: Acknowledgement,
+    /// The earliest time of the next heartbeat to a read replica. `None` unless the client sends
+    /// heartbeats.
+    next_heartbeat_at: Option<tokio::time::Instant>,
+    /// The last entry that a read replica holds and knows to be committed.
+    delivered_commit: Option<LogId>,
 }
 
 pub(super) fn build_rpc_error(error: impl std::error::Error + 'static) -> RPCError<RaftTypes> {
@@ -220,15 +232,38 @@ impl PeerClient {
         let response = self.shared.endpoint.call(address, &request, timeout).await;
         response.map_err(build_rpc_error)?.map_err(build_rpc_error)
     }
-}
 
-impl RaftNetworkV2<RaftTypes> for PeerClient {
-    type SnapshotData = SnapshotData;
-
-    async fn append_entries(
+    /// No quorum contains a read replica, so its messages yield to those of the voters. It gets an
+    /// entry after the commit, in one message instead of two, and no heartbeat for each read index.
+    async fn append_to_read_replica(
         &mut self,
+        mut request: AppendEntriesRequest<RaftTypes>,
+    ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
+        let heartbeat_interval = self.shared.config.raft.heartbeat_interval;
+        if let Some(next_heartbeat_at) = &mut self.next_heartbeat_at {
+            tokio::time::sleep_until(*next_heartbeat_at).await;
+            *next_heartbeat_at = tokio::time::Instant::now() + heartbeat_interval * 2;
+        } else if let Some(last) = request.entries.last().map(|entry| entry.log_id) {
+            let mut applied = self.shared.stores.state.watch_applied();
+            // A position of a later term may belong to a log that has replaced these entries.
+            let term = request.vote.leader_id.term;
+            let committed =
+                applied.wait_for(|position| position.term == term && position.index >= last.index);
+            if tokio::time::timeout(heartbeat_interval, committed).await.is_ok() {
+                request.leader_commit = request.leader_commit.max(Some(last));
+            }
+        } else if self.delivered_commit.is_some() && self.delivered_commit == request.prev_log_id {
+            return Ok(Ok(request.prev_log_id));
+        }
+        let leader_commit = request.leader_commit;
+        let result = self.send_entries(request).await?;
+        self.delivered_commit = result.as_ref().map_or(None, |matched| leader_commit.min(*matched));
+        Ok(result)
+    }
+
+    async fn send_entries(
+        &self,
         request: AppendEntriesRequest<RaftTypes>,
-        _option: RPCOption,
     ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
         let config = &self.shared.config.raft;
         // openraft sends the next heartbeat only after this one has ended.
@@ -248,6 +283,25 @@ impl RaftNetworkV2<RaftTypes> for PeerClient {
             }
             AppendReply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         })
+    }
+}
+
+impl RaftNetworkV2<RaftTypes> for PeerClient {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<RaftTypes>,
+        _option: RPCOption,
+    ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
+        let view = self.shared.get_view();
+        let is_non_voting =
+            view.members.get(&self.target_id).is_some_and(|member| !member.is_voting);
+        if is_non_voting && !view.is_voter(self.target_id) {
+            self.append_to_read_replica(request).await
+        } else {
+            self.send_entries(request).await
+        }
     }
 
     async fn vote(
