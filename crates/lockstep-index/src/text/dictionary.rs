@@ -7,7 +7,7 @@
 //! one contiguous range.
 
 use super::encoding::{prefetch_range, read_u32, read_varint, write_u32, write_varint};
-use super::suffix_filter::FULL_FILTER;
+use super::suffix_filter::{FULL_FILTER, FilterKey};
 
 pub(super) const NO_COVER: u32 = u32::MAX;
 
@@ -315,7 +315,7 @@ impl<'a> Dictionary<'a> {
         prefetch_range(self.bytes, (node.pointer & !BUCKET_FLAG) as usize, length);
     }
 
-    /// One step of [`Self::find_terms`].
+    /// One step of [`Self::find_terms`] and of [`Self::visit_prefix_terms`].
     #[inline(always)]
     pub fn advance_lookup(
         &self,
@@ -346,24 +346,34 @@ impl<'a> Dictionary<'a> {
         }
     }
 
-    /// Finds the term `key` under `node`, or with `is_prefix` all terms that start with it. For each
-    /// term that is a proper prefix of `key`, calls `visit_prefix` with the number of bytes after it.
+    /// Finds the term `key` under `node`, or with `is_prefix` all terms that start with it.
     #[inline]
     pub fn find_terms(
         &self,
         mut node: Node,
         mut key: &[u8],
         is_prefix: bool,
-        mut visit_prefix: impl FnMut(usize),
     ) -> Option<PostingsRange> {
         loop {
-            match self.advance_lookup(node, key, is_prefix, &mut visit_prefix) {
-                Lookup::Child(child, _) => {
-                    self.prefetch_node(child);
-                    (node, key) = (child, &key[1..]);
+            match self.advance_lookup(node, key, is_prefix, |_| {}) {
+                Lookup::Child(child, suffix_filter)
+                    if FilterKey::new(&key[1..], is_prefix).passes_filter(suffix_filter) =>
+                {
+                    (node, key) = (child, &key[1..])
                 }
+                Lookup::Child(..) => return None,
                 Lookup::Finished(range) => return range,
             }
+            self.prefetch_node(node);
+        }
+    }
+
+    /// For each term under `node` that is a proper prefix of `key`, calls `visit` with the number of
+    /// bytes after it.
+    pub fn visit_prefix_terms(&self, mut node: Node, mut key: &[u8], mut visit: impl FnMut(usize)) {
+        while let Lookup::Child(child, _) = self.advance_lookup(node, key, false, &mut visit) {
+            self.prefetch_node(child);
+            (node, key) = (child, &key[1..]);
         }
     }
 

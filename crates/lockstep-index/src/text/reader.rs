@@ -112,7 +112,7 @@ impl TextReader {
         let (&first_byte, suffix) = text.as_bytes().split_first()?;
         let shard_number = namespace.get_shard_number(first_byte);
         let (dictionary, root) = self.get_dictionary(shard_number)?;
-        let postings = dictionary.find_terms(root, suffix, is_prefix, |_| {})?;
+        let postings = dictionary.find_terms(root, suffix, is_prefix)?;
         Some(TermRange { shard_number: shard_number as u16, postings })
     }
 
@@ -122,7 +122,7 @@ impl TextReader {
             && let Some((dictionary, root)) =
                 self.get_dictionary(Namespace::Words.get_shard_number(first_byte))
         {
-            dictionary.find_terms(root, suffix, false, |remaining| visit(text.len() - remaining));
+            dictionary.visit_prefix_terms(root, suffix, |remaining| visit(text.len() - remaining));
         }
     }
 

@@ -17,7 +17,7 @@ const MIN_LIST_LENGTH: usize = 64;
 /// A slot gets its own list if it has this many occurrences and this share of its field's.
 const MIN_SLOT_LIST_LENGTH: u32 = 512;
 const SLOT_LIST_SHARE_DIVISOR: u32 = 8;
-const MAX_WORD_BUCKET_TERMS: usize = 32;
+const MAX_WORD_BUCKET_TERMS: usize = 12;
 /// Part numbers get no typo search, so their buckets favor size over lookup time.
 const MAX_PART_NUMBER_BUCKET_TERMS: usize = 192;
 
