@@ -12,6 +12,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -158,12 +159,12 @@ int unlinkat(int directory_fd, const char *path, int flags) {
 int unlink(const char *path) { return unlinkat(AT_FDCWD, path, 0); }
 
 int rename(const char *old_path, const char *new_path) {
-    release_space(AT_FDCWD, new_path);
+    if (strcmp(old_path, new_path)) release_space(AT_FDCWD, new_path);
     return NEXT(rename)(old_path, new_path);
 }
 
-int statvfs(const char *path, struct statvfs *status) {
-    int result = NEXT(statvfs)(path, status);
+int statvfs64(const char *path, struct statvfs64 *status) {
+    int result = NEXT(statvfs64)(path, status);
     int64_t free_bytes = control->free_bytes;
     if (!result && control->is_disk_limited)
         status->f_bfree = status->f_bavail = free_bytes > 0 ? free_bytes / status->f_frsize : 0;

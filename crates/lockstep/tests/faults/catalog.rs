@@ -67,3 +67,12 @@ pub async fn wait_for_status_number(
     let description = format!("{pointer} of node {node} has the expected value");
     cluster.attach_status(wait_until(&description, probe).await).await
 }
+
+pub async fn wait_for_empty_payload_directory(cluster: &Cluster, node: usize) -> Result<()> {
+    let probe = async || {
+        let files = cluster.list_files(node, "payloads");
+        ensure!(files.is_empty(), "{} files remain", files.len());
+        Ok(())
+    };
+    wait_until("the payload directory is empty", probe).await
+}

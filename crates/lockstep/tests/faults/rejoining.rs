@@ -158,6 +158,8 @@ async fn transfer_needs_no_room_for_two_copies() -> Result<()> {
     writer.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..50_000)).await?;
     let index_bytes =
         wait_for_status_number(&cluster, node, "/replica/indexBytes", |bytes| bytes > 0).await?;
+    // Otherwise deleting that payload would make room for the download.
+    wait_for_empty_payload_directory(&cluster, node).await?;
     cluster.kill_node(node);
     writer.run_task(Method::DELETE, "/indexes/catalog", &serde_json::Value::Null).await?;
     let last_uid =

@@ -36,12 +36,7 @@ async fn wait_until_payloads_are_deleted(cluster: &Cluster) -> Result<()> {
     for node in cluster.list_nodes() {
         wait_for_status_number(cluster, node, "/payloadStore/bytes", |bytes| bytes == 0).await?;
         wait_for_status_number(cluster, node, "/log/purgedIndex", |index| index > 1000).await?;
-        let probe = async || {
-            let files = cluster.list_files(node, "payloads");
-            anyhow::ensure!(files.is_empty(), "{} files remain", files.len());
-            Ok(())
-        };
-        lockstep_verify::wait_until("the payload directory is empty", probe).await?;
+        wait_for_empty_payload_directory(cluster, node).await?;
     }
     Ok(())
 }
