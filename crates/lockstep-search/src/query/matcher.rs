@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use lockstep_index::Settings;
 use lockstep_index::text::{
-    PartNumberSplitter, TokenKind, Tokenizer, TypoAutomaton, canonicalize_part_number,
-    push_normalized,
+    MAX_WORD_BYTES, PartNumberSplitter, TokenKind, Tokenizer, TypoAutomaton,
+    canonicalize_part_number, push_normalized,
 };
 
 use super::{Node, NodeKind, Phrase, Query, TermMask};
@@ -176,7 +176,7 @@ impl<'a> Matcher<'a> {
                 canonical.clear();
                 canonicalize_part_number(prefix.chars(), &mut canonical);
             }
-            canonical.ends_with(&node.text)
+            canonical.ends_with(&node.text) || prefix.len() > MAX_WORD_BYTES
         });
         Some(TextMatch { start, end: start + length, query_positions: node.terms })
     }
