@@ -48,14 +48,14 @@ The prefetch gains nothing measurable on a 350 µs search; its expected gain is 
 
 A hash map or a copy-on-write array makes updates cheap, but every filter and sort would then scan all updated documents. Instead, a batch of updates becomes a small column of the same format, and layers merge at a size ratio of 8. The other two were not built.
 
-`examples/time_columns.rs`, price and stock, wall time of one run, while the overlay grows to 470,000 documents:
+`examples/time_columns.rs`, price and stock, wall time of two runs, while the overlay grows to 470,000 documents:
 
 | Update | Time |
 | --- | --- |
-| 50 changes | mean 144 µs, p50 78 µs, p99 1.3 ms, maximum 24 ms |
-| 200,000 changes on one thread | 81 ms on an empty overlay, 139 ms on the large one |
+| 50 changes | mean 144-204 µs, p50 78-103 µs, p99 1.3-1.9 ms, maximum 24-42 ms |
+| 200,000 changes on one thread | 52-81 ms on an empty overlay, 120-139 ms on the large one |
 
-The goal of staying under 1 ms at any size holds on average only: a task that triggers a large layer merge pays for it. Capping merges would make the layer count, and so every read, grow linearly.
+A third run beside an index build had a mean of 297 µs and a maximum of 100 ms. The goal of staying under 1 ms at any size holds on average only: a task that triggers a large layer merge pays for it. Capping merges would make the layer count, and so every read, grow linearly.
 
 In one run, the filtered and sorted search took 205 µs with almost no overlay, 208 µs with 3% of prices in it, 333 µs with 11% and 393 µs with 33%.
 
@@ -65,6 +65,24 @@ In one run, the filtered and sorted search took 205 µs with almost no overlay, 
 - `andnot_inplace` of two array containers is scalar in CRoaring and took 23% of a sorted search that subtracted overlay layers. Layers now have a bitset prefilter, and the remaining subtractions use `andnot`.
 - Planning each segment alone made the sort cost nearly linear (2.4 ms at 15 million), because each of five segments found evaluation cheaper than a full page of its own.
 - Digit strings of any length first counted as numbers. Identifiers of 20 or more digits then rounded to one float and tied in ranges and sorting. They are text now.
+
+## Result
+
+Mean µs at commit `6219bb0`. Ranges cover three runs; single figures are one run. The mix misses its goal of 250 µs. Text ranking dominates its profile.
+
+| Request | 1.5M | 15M |
+| --- | --- | --- |
+| Search mix | 341-419 | 1,462-1,676 |
+| Filtered and sorted | 249-305 | 969-1,094 |
+| Text with two facets | 582-715 | 2,994-3,416 |
+| Text with a multi-valued facet | 1,669 | 9,008 |
+| Text with a price facet | 1,719 | 15,709 |
+| Text with `IN` of 1,000 | 2,653 | 7,219 |
+| Fetch at a random offset | 78 | 187 |
+| Facet search in `vehicles` | 660 | 4,645 |
+| Federation over 40 indexes, 1.5M documents in all | 4,338 | |
+
+An earlier run timed deletion by filter, as a whole task: 0.2-0.5 ms for 45 of 1.5 million documents, 59 ms for 300,000, and 919 ms for 3 million of 15 million.
 
 ## Remaining linear costs
 
