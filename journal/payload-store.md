@@ -49,6 +49,9 @@ differ from chunk to chunk, and a member relayed a chunk only after appending al
 the chain could degenerate to one chunk in flight, exactly the rate of fan-out. Members now relay a
 chunk as soon as they receive it.
 
+Past its first 8 MiB, a payload is hashed, written and read at background priority, so that it yields
+to searches. The effect of that change was not measured.
+
 ## When a payload gets its id
 
 The first design had the leader issue an id before the first byte. An id is fenced by its term, so

@@ -98,7 +98,7 @@ impl PayloadFiles {
         }
         let (disk, path) = (self.runtime.disk.clone(), self.get_path(payload.id));
         let read = move || read_and_verify(&*disk.open_file(&path, OpenMode::Read)?, payload);
-        self.runtime.run_blocking(select_priority(payload), read).await.ok()?
+        self.runtime.run_blocking(select_priority(payload.size_bytes), read).await.ok()?
     }
 
     /// Reads without verification: the receiver verifies the whole payload.
@@ -175,7 +175,7 @@ impl FileLock {
         if !self.files.contains_file(self.id) {
             return Ok(false);
         }
-        self.run_job(select_priority(payload), move |lock, disk, path| {
+        self.run_job(select_priority(payload.size_bytes), move |lock, disk, path| {
             let file = match disk.open_file(path, OpenMode::Read) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
                 result => result?,
@@ -258,8 +258,8 @@ fn read_and_verify(
     Ok(is_intact.then_some(VerifiedPayload { hash: payload.hash, bytes }))
 }
 
-fn select_priority(payload: PayloadRef) -> Priority {
-    if payload.size_bytes > MAX_COPIED_BYTES { Priority::Background } else { Priority::Foreground }
+pub(crate) fn select_priority(size_bytes: u64) -> Priority {
+    if size_bytes > MAX_COPIED_BYTES { Priority::Background } else { Priority::Foreground }
 }
 
 /// Empties the staging directory and lists the payload files.

@@ -14,7 +14,7 @@ use lockstep_types::{Digest, PayloadRef};
 use tokio::sync::watch;
 
 use crate::PayloadError;
-use crate::local::{check_space, read_file_range};
+use crate::local::{check_space, read_file_range, select_priority};
 
 const WRITEBACK_RANGE_BYTES: u64 = 1 << 20;
 
@@ -59,6 +59,7 @@ impl StagedWriter {
 
     pub async fn append_chunks(&mut self, chunks: Vec<Bytes>) -> Result<(), PayloadError> {
         let (staged, reserve_bytes) = (self.file.clone(), self.reserve_bytes);
+        let priority = select_priority(self.hasher.count());
         let mut hasher = std::mem::take(&mut self.hasher);
         let append = move || {
             let disk = &*staged.runtime.disk;
@@ -72,7 +73,7 @@ impl StagedWriter {
             }
             Ok(hasher)
         };
-        let result = self.file.runtime.run_blocking(Priority::Foreground, append).await;
+        let result = self.file.runtime.run_blocking(priority, append).await;
         self.hasher =
             result.inspect_err(|error: &PayloadError| self.file.set_error(error.clone()))?;
         self.file.progress.send_modify(|progress| progress.written_bytes = self.hasher.count());
@@ -114,7 +115,7 @@ impl StagedFile {
         self.wait_for_range(offset, length).await?;
         let file = self.get_file()?;
         let read = move || read_file_range(&*file, offset, length);
-        Ok(self.runtime.run_blocking(Priority::Foreground, read).await?)
+        Ok(self.runtime.run_blocking(select_priority(offset), read).await?)
     }
 
     /// Waits until the file is fsynced, and checks that it has the content of `payload`.
