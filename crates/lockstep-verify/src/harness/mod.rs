@@ -3,7 +3,7 @@
 //!
 //! Nodes are addressed by index: node 0 is named `n0`. A cluster that did not pass
 //! [`Cluster::verify_workload`] or [`Cluster::verify_convergence`] keeps its logs and prints
-//! their location. Set `KEEP_FAULT_DATA=1` to keep its data directories too.
+//! their location. Set `KEEP_FAULT_DATA=1` to keep logs and data directories in every case.
 
 mod disk_faults;
 mod network;
@@ -394,11 +394,12 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.nodes.clear();
-        if self.is_verified && !std::thread::panicking() {
+        let keeps_data = std::env::var_os("KEEP_FAULT_DATA").is_some();
+        if self.is_verified && !keeps_data && !std::thread::panicking() {
             let _ = fs::remove_dir_all(&self.directory);
             return;
         }
-        if std::env::var_os("KEEP_FAULT_DATA").is_none() {
+        if !keeps_data {
             let _ = fs::remove_dir_all(self.get_scratch_directory());
         }
         let history = self.recorder.lock_history();
