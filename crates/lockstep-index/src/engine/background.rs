@@ -170,7 +170,11 @@ impl Shared {
         let _guard = self.merges.drain_lock.lock();
         while self.get_published_version()?.has_pending_merges() {
             match MergeJob::claim(self, |_, _| true) {
-                Some(job) => job.run(Some(pool), before_install)?,
+                Some(job) => match job.run(Some(pool), before_install) {
+                    // A batch or a background worker made the merge obsolete during its build.
+                    Err(_) if job.is_cancelled() => {}
+                    result => result?,
+                },
                 None => thread::sleep(PREPARATION_POLL_INTERVAL),
             }
         }
