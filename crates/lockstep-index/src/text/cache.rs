@@ -26,6 +26,33 @@ const MIN_BUDGETED_DOCUMENT_COUNT: u32 = 100_000;
 /// The approximate size of a key and its bookkeeping.
 const ENTRY_OVERHEAD_BYTES: u64 = 160;
 
+/// What is left of the limit for all caches of the process together.
+static UNRESERVED_BYTES: AtomicU64 = AtomicU64::new(1 << 30);
+
+/// A part of a shared memory limit, returned when it is dropped.
+struct Reservation<'a> {
+    unreserved_bytes: &'a AtomicU64,
+    byte_count: u64,
+}
+
+impl<'a> Reservation<'a> {
+    /// Takes at most a quarter of `unreserved_bytes`, so that later caches get a part too.
+    fn new(unreserved_bytes: &'a AtomicU64, requested_bytes: u64) -> Self {
+        let get_share = |unreserved: u64| requested_bytes.min(unreserved / 4);
+        let previous =
+            unreserved_bytes.update(Ordering::Relaxed, Ordering::Relaxed, |unreserved| {
+                unreserved - get_share(unreserved)
+            });
+        Self { unreserved_bytes, byte_count: get_share(previous) }
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.unreserved_bytes.fetch_add(self.byte_count, Ordering::Relaxed);
+    }
+}
+
 pub struct TermDocuments {
     /// Stays the same when the entry is evicted and decoded again.
     pub key: AnchorKey,
@@ -44,7 +71,7 @@ impl<Key, Value> Weighter<Key, (Value, usize)> for ByteWeighter {
 type WeightedCache<Key, Value> = quick_cache::sync::Cache<Key, (Arc<Value>, usize), ByteWeighter>;
 
 struct LazyCache<Key, Value: ?Sized, const BYTES_PER_DOCUMENT: u64>(
-    OnceLock<WeightedCache<Key, Value>>,
+    OnceLock<(WeightedCache<Key, Value>, Reservation<'static>)>,
 );
 
 impl<Key: Hash + Eq, Value: ?Sized, const BYTES_PER_DOCUMENT: u64>
@@ -60,21 +87,24 @@ impl<Key: Hash + Eq, Value: ?Sized, const BYTES_PER_DOCUMENT: u64>
         if document_count < MIN_DOCUMENT_COUNT {
             return compute().0;
         }
-        let cache = self.0.get_or_init(|| {
-            let byte_limit =
+        let (cache, _) = self.0.get_or_init(|| {
+            let requested_bytes =
                 u64::from(document_count.max(MIN_BUDGETED_DOCUMENT_COUNT)) * BYTES_PER_DOCUMENT;
-            let entry_count = (byte_limit / ENTRY_OVERHEAD_BYTES / 4) as usize;
+            let reservation = Reservation::new(&UNRESERVED_BYTES, requested_bytes);
+            let byte_limit = reservation.byte_count.max(1);
+            let entry_count = (byte_limit / ENTRY_OVERHEAD_BYTES / 4) as usize + 1;
             let options = OptionsBuilder::new()
                 .shards(1)
                 .weight_capacity(byte_limit)
                 .estimated_items_capacity(entry_count)
                 .build();
-            WeightedCache::with_options(
+            let cache = WeightedCache::with_options(
                 options.expect("both capacities are set"),
                 ByteWeighter,
                 Default::default(),
                 Default::default(),
-            )
+            );
+            (cache, reservation)
         });
         cache.get(&key).map(|(value, _)| value).unwrap_or_else(|| {
             let (value, owned_bytes) = compute();
@@ -156,5 +186,22 @@ impl TextReader {
         occurrences.iter().for_each(|occurrence| builder.add_ordinals(&[occurrence.ordinal]));
         lists.iter().for_each(|list| builder.add_list(list));
         builder.finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reservations_stay_within_the_limit_and_are_returned() {
+        let unreserved_bytes = AtomicU64::new(1000);
+        let reservations = [200, 900, 900].map(|bytes| Reservation::new(&unreserved_bytes, bytes));
+        assert_eq!(
+            reservations.each_ref().map(|reservation| reservation.byte_count),
+            [200, 200, 150]
+        );
+        drop(reservations);
+        assert_eq!(unreserved_bytes.into_inner(), 1000);
     }
 }
