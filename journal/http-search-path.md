@@ -35,8 +35,13 @@ empty task when a search is running and none has started for 2 ms. It takes 0.8%
 second worker. The sign was 3.4 context switches per request on a single connection. Polling again at
 once removes 0.8 switches and 25-58 µs at 2,000/s, and changes nothing at saturation.
 
-**Uploads** are validated on the same workers, 128 KiB at a time with a yield in between. While
-300 MB arrived in 1 s on a two-core node, search p99 went from 2.9-4.5 ms to 6.3-7.1 ms.
+**Uploads** were first validated on the same workers, 128 KiB at a time with a yield in between. While
+300 MB arrived in 1 s on a two-core node, search p99 went from 2.9-4.5 ms to 6.3-7.1 ms. That test misled, because
+its searches used a third of the node. Validation takes 1.4 s of CPU per 300 MB, which overloads a
+node whose searches need more than the other cores. After its first 2 MiB a payload is now validated
+at background priority. At 2,400 searches/s, on cores that other processes also used, refusals during
+an upload fell from 544, 224 and 797 a second to none, and the upload took 2.8-3.4 s either way. The
+runs without an upload were as noisy (0-714 refusals a second), so this shows only the direction.
 
 ## Overload
 
@@ -62,4 +67,8 @@ for each arrival. That went in together with the last rule; switches per served 
 
 A wrong guess: goodput at twice the capacity first measured 68-104% of the peak, and refusals seemed
 to cost 100 µs. A profile showed that they took about 6% of the CPU. The client had replayed the same
-first queries for the peak, and new ones under overload.
+first queries for the peak, and new ones under overload. With random queries in both phases, goodput
+was 90, 80, 97, 93 and 99% of the preceding peak, which itself drifted between 1,661 and 2,791 a second
+on the shared machine. Served p50 was 8-11 ms and refusals took 1.5-2.4 ms. At half the capacity
+directly afterward, nothing was refused. Where packets are expensive and the client retries each
+refusal, it is worse: five two-core hosts kept 59% of their peak, before the last two changes.

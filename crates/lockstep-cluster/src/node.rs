@@ -120,6 +120,10 @@ impl Node {
         &self.consensus
     }
 
+    pub fn runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
     pub fn payloads(&self) -> &PayloadStore {
         &self.payloads
     }

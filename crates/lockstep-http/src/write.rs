@@ -9,6 +9,7 @@ use futures::{SinkExt, StreamExt};
 use hyper::StatusCode;
 use lockstep_cluster::TaskRequest;
 use lockstep_index::PayloadValidator;
+use lockstep_runtime::Priority;
 use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation};
 use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation};
 use serde_json::{Value, json};
@@ -21,6 +22,9 @@ use crate::response::{ApiResult, api_error, build_json_response};
 use crate::timestamp::format_timestamp;
 
 const MAX_CUSTOM_METADATA_BYTES: usize = 1024;
+/// The rest of a payload is validated at background priority, because validation at network speed
+/// would take a whole core from searches.
+const MAX_FOREGROUND_VALIDATION_BYTES: usize = 2 << 20;
 /// Upper bound of the fixed fields of a task record.
 const TASK_RECORD_OVERHEAD_BYTES: usize = 160;
 
@@ -117,7 +121,8 @@ pub(crate) async fn submit_task(
 /// A document payload that is being received and validated.
 struct DocumentUpload<'a> {
     body: &'a mut BodyReader,
-    max_bytes: u64,
+    api: &'a Api,
+    validated_bytes: usize,
     /// `None` after the end of the body.
     validator: Option<PayloadValidator>,
     /// Set once the whole body is valid.
@@ -127,11 +132,16 @@ struct DocumentUpload<'a> {
 impl DocumentUpload<'_> {
     async fn read_valid_chunk(&mut self) -> ApiResult<Option<Bytes>> {
         let Some(mut validator) = self.validator.take() else { return Ok(None) };
-        let chunk = self.body.read_chunk(self.max_bytes).await?;
-        match &chunk {
+        let chunk = self.body.read_chunk(self.api.config.max_payload_bytes).await?;
+        match chunk.clone() {
             Some(chunk) => {
-                validator.push_chunk(chunk)?;
-                self.validator = Some(validator);
+                self.validated_bytes += chunk.len();
+                let validate = move || validator.push_chunk(&chunk).map(|()| validator);
+                self.validator = Some(if self.validated_bytes <= MAX_FOREGROUND_VALIDATION_BYTES {
+                    validate()?
+                } else {
+                    self.api.node.runtime().run_blocking(Priority::Background, validate).await?
+                });
             }
             None => drop(self.document_count.set(validator.finish()?)),
         }
@@ -151,7 +161,8 @@ pub(crate) async fn submit_documents(
     let document_count = Arc::new(OnceLock::new());
     let mut upload = DocumentUpload {
         body: &mut request.body,
-        max_bytes: api.config.max_payload_bytes,
+        api,
+        validated_bytes: 0,
         validator: Some(PayloadValidator::new(format)),
         document_count: document_count.clone(),
     };
