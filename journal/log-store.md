@@ -52,7 +52,13 @@ commit, which the vote floor handles like any other ([disk loss](disk-loss.md)).
 | **Read the file into one buffer for each transfer** | Takes no lock on the state. Concurrent transfers share the buffer |
 
 With a million tasks, a million batches and 576,000 idempotency keys, the snapshot is 193 MB and the
-file 285 MB.
+file 285 MB. These times are from one optimized run on a quiet machine and one on an overloaded one.
+
+| Step | Quiet | Overloaded |
+| --- | --- | --- |
+| Verify and load at startup | 3.3 s | 5.0 s |
+| Export | 0.9 s | 1.4 s |
+| Install | 4.8 s | 16.8 s |
 
 A task listing can scan a million tasks under the state's lock, and a task deletion can remove as
 many in one entry. Two threads that wait for that lock would stop the cluster's whole executor,

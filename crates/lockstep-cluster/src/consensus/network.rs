@@ -10,7 +10,7 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::network::RPCOption;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
-    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+    TransferLeaderError, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{Instant, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
@@ -146,7 +146,15 @@ impl RaftMessage for TransferLeaderRequest<RaftTypes> {
         if self.to_node_id() == raft.node_id() && !shared.may_campaign() {
             return Err(Rejection::Abstaining);
         }
-        raft.handle_transfer_leader(self).await.map_err(|_| Rejection::NotRunning)
+        // openraft waits only one lease for the log to sync, and the leader has already stopped.
+        let started_at = RaftInstant::now();
+        loop {
+            let reply = raft.handle_transfer_leader(self.clone()).await;
+            let is_syncing = matches!(reply, Ok(Err(TransferLeaderError::LogNotFlushed { .. })));
+            if !is_syncing || started_at.elapsed() >= shared.config.raft.call_timeout {
+                return reply.map_err(|_| Rejection::NotRunning);
+            }
+        }
     }
 }
 

@@ -19,7 +19,8 @@ use crate::RaftConfig;
 enum StopReason {
     /// The node's disk was rolled back, so its id is no longer valid (I12).
     IdRetired,
-    /// openraft never steps down by itself, and its heartbeats could still suppress elections.
+    /// openraft never steps down by itself, and its heartbeats could still suppress elections. This
+    /// also ends a failed transfer, during which the leader sends no heartbeat.
     MajorityLost,
     Failed(String),
 }
@@ -161,8 +162,6 @@ impl Shared {
                 let leading_term = (role == Role::Leader).then_some(term);
                 if leading_term != leading_since.map(|(term, _)| term) {
                     leading_since = leading_term.map(|term| (term, RaftInstant::now()));
-                    // On a leader this only lets openraft recover from a failed transfer.
-                    raft.runtime_config().elect(leading_term.is_some());
                 }
                 let silence = measure_silence(&metrics, leading_since.map(|(_, since)| since));
                 if role == Role::Leader && silence >= election_timeout * 2 {

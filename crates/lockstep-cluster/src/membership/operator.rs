@@ -84,7 +84,11 @@ impl LeaderRequest for TransferLeadership {
             let voter = view.find_member_ids(&name).into_iter().find(|id| view.is_voter(*id));
             voter.ok_or_else(|| AttemptError::from_bad_request(format!("`{name}` is not a voter.")))
         };
-        node.consensus.transfer_leadership(term, self.target.map(find_voter).transpose()?).await;
+        let target_id = self.target.map(find_voter).transpose()?;
+        if view.list_other_voters().next().is_none() {
+            return Err(AttemptError::Refused(build_transfer_error()));
+        }
+        node.consensus.transfer_leadership(term, target_id).await;
         // After a transfer, the new leader answers the next attempt.
         Err(AttemptError::Retryable(build_transfer_error()))
     }
@@ -108,7 +112,7 @@ impl Node {
     pub async fn transfer_leadership(&self, target: Option<&str>) -> Result<String, ApiError> {
         let original_term = self.consensus.get_view().term;
         let request = TransferLeadership { target: target.map(str::to_owned), original_term };
-        match self.call_leader(request, self.config.write_timeout).await {
+        match self.call_leader(request, self.config.membership_timeout).await {
             Err(error) if error.code != ErrorCode::BadRequest => {
                 // The last attempt may have succeeded with no time left to confirm it.
                 let view = self.consensus.get_view();

@@ -9,6 +9,7 @@ use futures::{StreamExt, stream};
 use lockstep_verify::{Client, Cluster, Method, Response, WorkloadOptions, wait_until};
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
 
 use crate::create_options;
 
@@ -64,10 +65,20 @@ impl Upload {
         Ok(tasks)
     }
 
-    async fn wait_for_step(&self, cluster: &Cluster, leader: usize, step: Step) -> Result<()> {
+    /// Also returns if the request has ended, because a refused upload reaches no further step.
+    async fn wait_for_step(
+        &self,
+        cluster: &Cluster,
+        node: usize,
+        step: Step,
+        request: &AbortHandle,
+    ) -> Result<()> {
         let size_bytes = self.body.len() as u64;
         wait_until(&format!("{} reaches {step:?}", self.label), async || {
-            let files = cluster.list_files(leader, "payloads");
+            if request.is_finished() {
+                return Ok(());
+            }
+            let files = cluster.list_files(node, "payloads");
             let (staged, stored): (Vec<_>, Vec<_>) =
                 files.iter().partition(|(path, _)| path.iter().any(|part| part == "staging"));
             let is_stored = stored.iter().any(|(_, size)| *size == size_bytes);
@@ -77,10 +88,10 @@ impl Upload {
                 Step::Stored => is_stored,
                 Step::Proposed => {
                     let log =
-                        std::fs::read(cluster.get_data_directory(leader).join("raft/log.redb"))?;
+                        std::fs::read(cluster.get_data_directory(node).join("raft/log.redb"))?;
                     String::from_utf8_lossy(&log).contains(&self.label)
                 }
-                Step::Committed => !self.list_tasks(&cluster.get_client(leader)).await?.is_empty(),
+                Step::Committed => !self.list_tasks(&cluster.get_client(node)).await?.is_empty(),
             });
             Ok(())
         })
@@ -189,17 +200,19 @@ impl Scenario {
         let request =
             upload.build_request(&cluster.get_client(receiver), reqwest::Body::wrap_stream(body));
         let response = tokio::spawn(Response::receive(request));
+        let request = response.abort_handle();
 
-        upload.wait_for_step(cluster, leader, Step::Receiving).await?;
+        // A slow member may be dropped from the stream, so only the receiver surely has these bytes.
+        upload.wait_for_step(cluster, receiver, Step::Receiving, &request).await?;
         let mut resume = Some(resume);
         if step > Step::Receiving {
             followers.iter().try_for_each(|node| cluster.slow_disk(*node, FSYNC_DELAY))?;
             resume = None;
-            upload.wait_for_step(cluster, leader, step.min(Step::Proposed)).await?;
+            upload.wait_for_step(cluster, leader, step.min(Step::Proposed), &request).await?;
         }
         if step == Step::Committed {
             cluster.partition_one_way(&[leader], &[followers[0]]);
-            upload.wait_for_step(cluster, leader, step).await?;
+            upload.wait_for_step(cluster, leader, step, &request).await?;
         }
         (self.inject_fault)(cluster, leader);
         drop(resume);

@@ -1,0 +1,93 @@
+# Failover and write latency
+
+## Problem
+
+Writes may stop for 0.5 s when the leader is killed and for 1 s when it is paused or cut off, and load
+alone must cause no election. A small write must be acknowledged within 25 ms.
+
+Unless a host is named, figures come from `cargo run --release -p lockstep-verify --example
+time_writes`, built with the `profiling` profile: five nodes and their proxies on three shared cores,
+4,000 writes a minute, three runs of 3 s.
+
+## Election timer
+
+| Option | Killed leader | Stall that causes an election |
+| --- | --- | --- |
+| openraft's timer: a 300 ms lease plus 150-300 ms (computed) | 450-600 ms | 450 ms |
+| The same, shortened to meet the target (computed) | 300-400 ms | 300 ms |
+| **Probe the leader when the 250 ms lease expires** | 260 ms | 660 ms |
+
+A dead process refuses the probe, while a slow one only fails to answer. Followers campaign 50 ms
+apart, in an order that they all compute, so the first does not wait for a random timeout.
+
+| Leader | Slowest acknowledgement, ms |
+| --- | --- |
+| Killed | 293, 304, 376 |
+| Cut off | 709, 714, 732 |
+| Paused | 762, 800, 826 |
+| Sent SIGTERM | 13, 23, 39 |
+
+Twelve busy loops on the same three cores caused no election in 15 s, nor in 15 s more with three
+sites 30 ms apart. With the machine's load average near 300, one cut-off took 4.2 s and four terms,
+and near 500 there were elections without a fault: whole processes stalled for over 650 ms.
+
+Three defects showed only under that overload:
+
+- A voter granted a pre-vote against the candidate that it had just elected, because a lease starts
+  only with the first heartbeat. It now refuses pre-votes for one lease after a vote.
+- The target of a transfer gives up if its log is not synced within one lease. It now keeps waiting.
+- We had enabled openraft's timer on leaders, to recover from a failed transfer. After 249 ms the old
+  leader then campaigned against the other candidates, term after term. A failed transfer now ends
+  like any other silence of the leader.
+
+openraft also saves a vote a second time when its candidate wins. We do not sync that, which removes
+two commits from a failover. Its gain was not measured by itself.
+
+## One slow node
+
+| Fault | Acknowledgement p50, ms | p99, ms | Visible p50, ms |
+| --- | --- | --- | --- |
+| None | 7.5-8.6 | 10, 20, 278 | 9.2-10.8 |
+| 50 ms on each fsync of a follower | 7.2-8.4 | 11, 13, 28 | 8.6-10.2 |
+| 50 ms on each fsync of the leader | 8.4-9.9 | 12, 28, 30 | 10.0-11.7 |
+| 50 ms each way to a follower | 7.2-10.1 | 14, 15, 21 | 8.7-11.8 |
+| Three sites 30 ms apart | 116-119 | 143, 149, 160 | 146-147 |
+
+The 278 ms run had no election, and we did not find its cause. The leader's disk is one of five
+holders, for the log and for the payload, so it needs no special case. Its network does: with 50 ms
+each way, writes took 400 ms. The leader now hands over to a voter that is three times closer to a
+majority. In two runs of 6 s that brought p50 to 14 and 20 ms.
+
+## Roofline
+
+A write to a follower takes three round trips (forwarding, payload, log) and four sequential fsyncs
+(payload, directory, two for redb). Here their medians are 1.9, 0.4, 1.0 and 1.0 ms: 4.3 ms of the
+7.5 ms. I6 forbids overlapping the payload and the log. A one-phase commit would save 1 ms, and can
+lose a commit silently ([log store](log-store.md)).
+
+On separate hosts with a 2 ms round trip and 12,000 searches/s, p50 was 18.7 ms and p99 97 ms, which
+misses the target. We guessed that creating a payload file waits for the ext4 journal, and that a
+preallocated log of small payloads would avoid the spikes. A probe beside repeated 300 MB writes says
+otherwise:
+
+| Slowest 4 KB write in 15 s, ms | Bulk write unpaced | Written back each MiB |
+| --- | --- | --- |
+| Create, sync, sync the directory | 106, 122, 163 | 30, 44, 65 |
+| Overwrite in place, sync | 92, 95, 125 | 26, 38, 53 |
+
+Both wait for the device, so we did not build that log. Uploads and index files are already paced.
+
+## Read replicas
+
+With ten non-voting nodes on 2-core hosts, p50 rose from 15 to 27 ms. Every lease renewal confirms
+leadership, and openraft sends that heartbeat to learners too, so the message count was quadratic.
+A read replica now gets at most one heartbeat in 100 ms, each entry in one message after its commit,
+and each payload 1 ms after the voters. The three changes were measured only together, with 15 nodes
+on three cores and 400 writes a minute:
+
+| | Before | After |
+| --- | --- | --- |
+| Sent by the leader in 8 s, kB | 1,954, 1,954, 1,919 | 1,369, 1,373, 1,378 |
+| Acknowledgement p50, ms | 19.5, 15.3, 23.9 | 15.2, 21.4, 15.5 |
+
+The latency difference is within the noise.
