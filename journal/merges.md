@@ -55,3 +55,8 @@ An unprivileged thread cannot leave the idle class, and there it would starve on
 | Converted CSV and spaced JSON kept instead of converted five times | Not measured |
 | Two segments at a time, and no copy of new patches | Heap for 20 million price changes: 2.8 GB against 3.7 GB |
 | Files written in aligned blocks of 2 MiB | 97% of the index mapped with huge pages, against none |
+
+## Later bugs
+
+- **The applier waited for starved preparations.** With 12,000 tasks a minute and a bulk task every 15 s on contended cores, small tasks became visible after 7 s (median). Payloads of a few megabytes were acknowledged after 2 s, which suggests that their idle-class preparations were unfinished at registration, and the applier waited up to 5 s for each. It now waits 20 ms and then redoes the task, and only one such preparation runs at low priority at a time.
+- `run_pending_merges` returned an error when a background worker made its merge obsolete. Seed 712 of the model test found it. The server does not call that function.

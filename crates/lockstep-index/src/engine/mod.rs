@@ -95,6 +95,8 @@ pub struct Engine {
     shared: Arc<Shared>,
     foreground_pool: ThreadPool,
     bulk_preparation_lock: Mutex<()>,
+    /// Held by the one preparation of a smaller payload that may run at low priority.
+    medium_preparation_lock: Mutex<()>,
     background: BackgroundThreads,
 }
 
@@ -116,6 +118,7 @@ impl Engine {
         Ok(Self {
             foreground_pool: create_foreground_pool("index-apply", thread_count)?,
             bulk_preparation_lock: Mutex::default(),
+            medium_preparation_lock: Mutex::default(),
             background: BackgroundThreads::start(&shared)?,
             shared,
         })
@@ -235,7 +238,10 @@ impl IndexEngine for Engine {
         };
         catch_failures(|| {
             preparations.prepare_once(operation, payload.hash, || {
-                if input_bytes < MIN_BACKGROUND_INPUT_BYTES {
+                let medium_guard = (MIN_BACKGROUND_INPUT_BYTES as usize..MIN_BULK_PAYLOAD_BYTES)
+                    .contains(&payload_bytes)
+                    .then(|| self.medium_preparation_lock.try_lock());
+                if input_bytes < MIN_BACKGROUND_INPUT_BYTES || matches!(medium_guard, Some(None)) {
                     return self.foreground_pool.install(prepare);
                 }
                 let _guard = (payload_bytes >= MIN_BULK_PAYLOAD_BYTES)

@@ -8,10 +8,14 @@ use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
 use super::priority::is_idle_class_starved;
+use super::{MIN_BULK_PAYLOAD_BYTES, get_payload_size};
 use crate::update::Preparation;
 
 /// A preparation that is neither applied nor discarded is dropped after this time.
 const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);
+
+/// Longest wait of a batch for the preparation of a payload below the bulk size.
+const MEDIUM_PREPARATION_TIMEOUT: Duration = Duration::from_millis(20);
 
 const STARVATION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -62,10 +66,15 @@ impl PreparationCache {
         let position = find_entry(&entries, task.operation.as_ref()?, task.payload.as_ref()?.hash)?;
         let slot = entries.swap_remove(position).slot;
         drop(entries);
+        let is_quick_to_redo =
+            matches!(task.operation, Some(IndexOperation::WriteDocuments { .. }))
+                && get_payload_size(task.payload.as_ref()?) < MIN_BULK_PAYLOAD_BYTES;
+        let timeout =
+            if is_quick_to_redo { MEDIUM_PREPARATION_TIMEOUT } else { STARVATION_CHECK_INTERVAL };
         let preparation = loop {
-            match slot.try_lock_for(STARVATION_CHECK_INTERVAL) {
+            match slot.try_lock_for(timeout) {
                 Some(preparation) => break preparation.clone(),
-                None if is_idle_class_starved() => break None,
+                None if is_quick_to_redo || is_idle_class_starved() => break None,
                 None => {}
             }
         };
