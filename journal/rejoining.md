@@ -41,5 +41,27 @@ written, so the transfer needs no second pass.
   measured against the leader's count of finished batches.
 - The same check fired while the applier could not load its checkpoint because of an I/O error, and
   started transfers that failed with the same error.
+- Assistance ended when the applier reached the end of its local log, which can be before it has a
+  lease. It now ends when the replica is fresh.
+- The test of a transfer without room for two copies never made the node delete anything. The fault
+  harness did not intercept `statvfs64`, and credited a rename of a file onto itself as freed space.
+- The test of a slow replay relied on its writer being faster than a 1 MB/s link, which is false on
+  an overloaded machine. It now blocks replay until the second snapshot, and still requires the node
+  to become fresh over the throttled link while the stream runs.
+- That version found a node that did not converge. It fetched 32 payloads of 2 MB at once over the
+  slow link and completed almost none, and its applier waited 97 s for one of them without checking
+  its backlog. Large fetches now run two at a time, and the applier's wait is bounded.
 
 ## Measurements
+
+| Case | Setup | Result |
+| --- | --- | --- |
+| Empty node, 17.5 GB, 5,000 searches/s | Separate 8-core hosts | 56 s, 313 MB/s |
+| Empty node, 294 MB | Shared machine | Fresh after 2.3, 7.1 and 5.4 s, of which the copy took 1.7, 3.9 and 2.9 s |
+| Restart after SIGKILL | Shared machine | Fresh after 4.2, 3.3 and 3.6 s |
+| 16,000 tasks and 2.0 GB behind, eight bulk tasks | Shared machine | Fresh after 112 s |
+
+The shared machine ran three nodes with one million documents at a load average above 300 on 32
+cores, so those times are upper bounds. In the last case replay covered 4,800 batches in 90 s,
+stopped gaining, and was replaced by a copy of 1.3 GB that took 17 s. Choosing the copy at once, by
+comparing the backlog's bytes with the missing index bytes, would have been faster. It was not tried.

@@ -27,6 +27,8 @@ pub(super) enum ApplierError {
     Engine(#[from] EngineError),
     #[error("cannot read the payload of task {0}: {1}")]
     Payload(TaskUid, PayloadError),
+    #[error("the payload of task {0} is still being fetched")]
+    PayloadPending(TaskUid),
     #[error("no member offers an index snapshot with at least {0} batches")]
     NoSnapshotSource(u64),
     #[error("the snapshot transfer lost its source: {0}")]
@@ -67,7 +69,7 @@ impl Replica {
         let mut next_backlog_check_at = Duration::ZERO;
         loop {
             let Some(step) = self.consensus.read_state(|state| self.plan_step(state)) else {
-                self.activity.lock().catch_up.finish_catch_up();
+                self.activity.lock().catch_up.restart_replay();
                 tokio::select! {
                     biased;
                     Ok(()) = applied.changed() => {}
@@ -203,9 +205,9 @@ impl Replica {
         plan: PlannedBatch,
         attempts: Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
-        let PlannedBatch { session_nonce, batch, engine_version, tasks, .. } = plan;
+        let PlannedBatch { session_nonce, batch, engine_version, tasks, is_finished } = plan;
         let started_at = self.get_time();
-        let inputs = stream::iter(tasks).map(|task| self.read_task_input(task));
+        let inputs = stream::iter(tasks).map(|task| self.read_task_input(task, is_finished));
         let tasks = inputs.buffered(CONCURRENT_PAYLOAD_READS).try_collect().await?;
         let input = BatchInput { uid: batch.uid, engine_version, tasks };
         let result = self
@@ -235,9 +237,26 @@ impl Replica {
         Ok(())
     }
 
-    async fn read_task_input(&self, task: ReplayTask) -> Result<TaskInput, ApplierError> {
+    /// For a finished batch the wait for a fetch is bounded, so that the applier can turn to a newer
+    /// checkpoint. The fetch continues after the timeout.
+    async fn read_task_input(
+        &self,
+        task: ReplayTask,
+        is_finished: bool,
+    ) -> Result<TaskInput, ApplierError> {
         let ReplayTask { uid, enqueued_at, operation, payload, .. } = task;
-        let payload = match payload.filter(|_| operation.is_some()) {
+        let payload = payload.filter(|_| operation.is_some());
+        if let Some(payload) = payload.filter(|_| is_finished) {
+            let fetch = tokio::time::timeout(
+                self.config.replay_progress_timeout,
+                self.payloads.repair_payload(payload),
+            );
+            fetch
+                .await
+                .map_err(|_| ApplierError::PayloadPending(uid))?
+                .map_err(|error| ApplierError::Payload(uid, error))?;
+        }
+        let payload = match payload {
             Some(payload) => Some(
                 self.read_payload(payload)
                     .await

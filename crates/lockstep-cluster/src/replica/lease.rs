@@ -245,6 +245,9 @@ impl Replica {
             }
         });
         drop(progress);
+        if self.is_fresh() {
+            self.activity.lock().catch_up.finish_catch_up();
+        }
         if is_same_session && reply.must_recompute {
             tracing::error!("batch results are tied; recomputing from the last checkpoint");
             self.end_session(Restore::FromLocalCheckpoint);

@@ -8,6 +8,7 @@ use lockstep_runtime::{Lane, Priority, Request};
 use lockstep_tasks::PayloadStatus;
 use lockstep_types::{NodeId, PayloadId, PayloadRef, TaskUid};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use super::Replica;
 use super::progress::get_floor;
@@ -15,6 +16,9 @@ use super::progress::get_floor;
 /// Bounds the time for which a scan blocks the state machine.
 const RECORDS_PER_STATE_READ: usize = 1024;
 const CONCURRENT_REPAIRS: usize = 32;
+/// On a slow link, more concurrent downloads make all of them time out.
+const CONCURRENT_LARGE_REPAIRS: usize = 2;
+const MIN_LARGE_PAYLOAD_BYTES: u64 = 64 << 10;
 
 /// Asks whether the node `node_id` could serve as one of the majority of I6 and I8.
 #[derive(Serialize, Deserialize)]
@@ -66,14 +70,15 @@ impl Replica {
 
     /// Fetches in task order, so that it also serves as the read-ahead of a replaying applier.
     pub(super) async fn run_payload_repair(self: Arc<Self>) {
+        let permits = &Semaphore::new(CONCURRENT_LARGE_REPAIRS);
         loop {
             let mut next_task_uid = 0;
             loop {
                 let payloads = self.list_retained_payloads(next_task_uid);
                 let Some((last_task_uid, _)) = payloads.last() else { break };
                 next_task_uid = last_task_uid + 1;
-                let repairs =
-                    stream::iter(payloads).map(|(_, payload)| self.repair_payload(payload));
+                let repairs = stream::iter(payloads)
+                    .map(|(_, payload)| self.repair_payload(payload, permits));
                 repairs.buffer_unordered(CONCURRENT_REPAIRS).collect::<()>().await;
                 tokio::task::yield_now().await;
             }
@@ -91,7 +96,11 @@ impl Replica {
         })
     }
 
-    async fn repair_payload(&self, payload: PayloadRef) {
+    async fn repair_payload(&self, payload: PayloadRef, large_permits: &Semaphore) {
+        let _permit = match payload.size_bytes >= MIN_LARGE_PAYLOAD_BYTES {
+            true => Some(large_permits.acquire().await),
+            false => None,
+        };
         if let Err(error) = self.payloads.repair_payload(payload).await {
             tracing::debug!(%error, %payload.id, "cannot repair a payload yet");
         }

@@ -128,6 +128,9 @@ async fn replay_slower_than_the_update_stream_converges_through_newer_checkpoint
     let Scenario { mut cluster, workload, node, .. } = Scenario::create(options).await?;
     let writer = cluster.get_client(cluster.wait_for_leader().await?);
     cluster.throttle_node(node, 1 << 20);
+    // On a slow machine the stream may be slower than the link. Until the second snapshot, the free
+    // space is therefore below the reserve that payloads must leave, which stops replay entirely.
+    cluster.limit_disk(node, 100 << 20)?;
     cluster.start_node(node)?;
     let part = generate_parts(0..1)[0].take();
     let rewrites = serde_json::Value::from(vec![part; 10_000]);
@@ -137,12 +140,16 @@ async fn replay_slower_than_the_update_stream_converges_through_newer_checkpoint
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
-    let nodes = [node];
+    let converge = async {
+        wait_for_status_number(&cluster, node, INSTALLED_SNAPSHOTS, |count| count >= 2).await?;
+        cluster.restore_disk(node)?;
+        cluster.wait_until_fresh(&[node]).await
+    };
     tokio::select! {
         result = write_continuously => return result,
-        result = cluster.wait_until_fresh(&nodes) => result?,
+        result = converge => result?,
     }
-    assert!(read_status_number(&cluster, node, INSTALLED_SNAPSHOTS).await? >= 2);
+
     assert!(cluster.read_log(node)?.contains("the backlog is not shrinking"));
     cluster.verify_workload(workload).await?;
     Ok(())

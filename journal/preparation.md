@@ -1,0 +1,52 @@
+# Preparing bulk tasks before registration
+
+## Problem
+
+Tasks apply in one total order, so a 300 MB task that takes seconds to index delays every price
+change behind it. The target for a small task is 100 ms at p99, from send to visible everywhere.
+
+## The two orders
+
+Both are in the binary: `--preparation-timeout-ms 0` registers first and indexes in the applier.
+
+Three nodes on one shared machine with data in tmpfs, one million documents in one index, 400 tasks
+a minute with one 300 MB task and one price list of the whole index (`lockstep-bench run`). Then a
+settings change that reindexes, beside a price change every 150 ms. The orders alternated. Times
+are from send to visible on every replica.
+
+| Order | Cores per node | Small p50, ms | Small p99, ms | Small max during the reindex, ms | 300 MB task, s |
+| --- | --- | --- | --- | --- | --- |
+| Prepare, then register | 4, contended | 8.1 | 4,080 | 2,655 | 14.1 |
+| Register, then index | 4, contended | 6.9 | 6,160 | 7,222 | 8.3 |
+| Prepare, then register | 4, contended | 6.9 | 16 | 19 | 5.1 |
+| Prepare, then register | 1 | 7.0 | 31 | 14 | 14.7 |
+| Register, then index | 1 | 7.3 | 10,027 | 6,268 | 12.4 |
+| Prepare, then register | 1 | 5.7 | 49 | 15 | 18.0 |
+| Register, then index | 1 | 9.7 | 10,355 | 11,596 | 12.5 |
+
+Preparing first is the default. It has two costs. The bulk task is visible 20 to 45% later on one
+core, where it runs at low priority beside the small tasks. Its acknowledgement comes after the
+indexing (15 s against 1.5 s), so a client's timeout must allow for that.
+
+## What failed
+
+- **Waiting twice as long as the majority.** The first row is from that rule. The task was visible
+  4 s after its acknowledgement, most likely because one replica's cores were busier and its applier
+  had to wait for its preparation. The factor is now four, and the leader logs each such case. The
+  rule and the load changed together, so this change's own gain is not isolated.
+- **Overlapping bulk tasks on one index.** A price list was prepared while a 300 MB task was still
+  unregistered, and revalidating it blocked the applier for 13 s. The leader now prepares and
+  registers the bulk tasks and settings changes of an index one at a time.
+- **Preparing on a lagging replica.** At ten times the reference rate on an overloaded machine, a
+  medium task was prepared against a version from before the last bulk task. Revalidating it took
+  0.4 to 1.5 s, more than applying it unprepared, so the backlog fed itself. A replica now prepares
+  only once it has applied the earlier tasks, and the engine repeats a write when that is cheaper
+  than rebasing it. The repeat run had twice the machine load and still fell 163 s behind, so the
+  gain is not measured.
+- **A deadline of 60 s.** A 300 MB price list took 45 s at peak load, and a reindex of 12 million
+  documents is estimated at three minutes. The deadline is now five minutes.
+
+## Limits
+
+A deletion by filter is not prepared: its cost does not show in its payload size. A client that
+times out and retries with the same idempotency key is applied once, but may be prepared twice.
