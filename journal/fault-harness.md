@@ -81,6 +81,8 @@ Each of the first three corrections was checked by someone other than its author
   elections on a machine with a load average of 200. It now retries a 503 and requires success.
 - A test expected a one-node cluster to promote a second node with no change of flags, which I10
   forbids. It now requires a fresh learner, and two voters after the founder restarts with `--join`.
+- The preload library intercepted `statvfs`, but the server calls `statvfs64`. In the first 292
+  passing runs a full disk therefore failed writes but still reported free space.
 - One recording on separate hosts was void. The restart script took the zombie of a process killed
   by power loss for a running node, so three nodes stayed down and there was no final state.
 
@@ -89,3 +91,6 @@ Each of the first three corrections was checked by someone other than its author
 In one run a node ended with SIGKILL that the harness had not sent. The kernel logged no
 out-of-memory kill, the server contains no code that sends that signal, and other jobs shared the
 machine. The run counts as failed.
+
+Seed 7002 passed, but one recovery took 48 s, at the lowest priority on a machine with a load
+average above 200. Three repeats on a later commit and a quieter machine took at most 4.9 s.
