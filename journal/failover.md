@@ -29,7 +29,7 @@ apart, in an order that they all compute, so the first does not wait for a rando
 
 Twelve busy loops on the same three cores caused no election in 15 s, nor in 15 s more with three
 sites 30 ms apart. With the machine's load average near 300, one cut-off took 4.2 s and four terms,
-and near 500 there were elections without a fault: whole processes stalled for over 650 ms.
+and near 500 a healthy leader stalled for over 650 ms, which is enough for an election.
 
 Three defects showed only under that overload:
 
