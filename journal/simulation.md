@@ -57,6 +57,7 @@ process-wide task ids, and their destructors woke other hosts and drew random nu
 | 20118 and 42 more in 2,000 | A key change was acknowledged while a fresh node lacked it | Only current members were asked, and a member that had just been removed still held its lease. The wait now lasts one lease period past a membership change |
 | 2, 21, 83 and more | `stalenessMs` up to 4% too low | The bound by process uptime had no margin for clock drift |
 | 123, 1518, 2234 | Staged files never deleted | A restarted origin copied its lost upload from itself ([payload-store.md](payload-store.md)) |
+| 40189 | An applier stopped at a batch that had never failed | Three power losses each kept the unsynced record of an attempt and lost the record of its success. The record is now synced after a repeated attempt |
 | 11899 | No leader although a majority was connected | A restarted voter's vote floor stayed at the uncommitted tail of a peer that it could reach but that could never win. Not fixed: the voter sees exactly what it would see after a rollback, so voting would trade data for time. The liveness check exempts and counts this state |
 | 11216, 17264 | No write although four of five nodes were healthy | A leader with a full disk that reached two followers had a Raft majority and no payload majority, and never stepped down. It now hands over leadership |
 

@@ -48,6 +48,13 @@ impl AttemptCounter {
             Err(EngineError::Panicked(_)) => {}
             Err(_) => self.store_attempts(previous),
         }
+        // A power loss can keep the first record and lose the second. Without this fsync, repeated
+        // power losses would exhaust the attempts at a batch that succeeds every time.
+        if previous.is_some()
+            && let Some(Err(error)) = self.file.as_ref().map(|file| file.sync_data())
+        {
+            tracing::debug!(%error, "cannot sync the attempt count");
+        }
         result
     }
 
