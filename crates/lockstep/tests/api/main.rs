@@ -5,6 +5,7 @@
 mod authorization;
 mod commands;
 mod documents;
+mod format_versions;
 mod limits;
 mod reads;
 mod support;

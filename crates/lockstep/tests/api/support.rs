@@ -12,12 +12,14 @@ pub const DOCUMENTS_PATH: &str = "/indexes/parts/documents";
 pub const SEARCH_PATH: &str = "/indexes/parts/search";
 pub const JSON: &str = "application/json";
 
+pub fn create_options(node_count: usize, arguments: &[&str]) -> ClusterOptions {
+    let options = ClusterOptions::new(BINARY).with_node_count(node_count).with_arguments(arguments);
+    ClusterOptions { master_key: Some(MASTER_KEY.to_owned()), ..options }
+}
+
 /// Starts a cluster with a master key. Returns a client of a follower, if there is one.
 pub async fn start_cluster(node_count: usize, arguments: &[&str]) -> Result<(Cluster, Client)> {
-    let options = ClusterOptions::new(BINARY).with_node_count(node_count).with_arguments(arguments);
-    let cluster =
-        Cluster::start(ClusterOptions { master_key: Some(MASTER_KEY.to_owned()), ..options })
-            .await?;
+    let cluster = Cluster::start(create_options(node_count, arguments)).await?;
     let client = cluster.get_client((cluster.wait_for_leader().await? + 1) % node_count);
     Ok((cluster, client))
 }
