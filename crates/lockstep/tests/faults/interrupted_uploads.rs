@@ -13,6 +13,8 @@ use tokio::task::AbortHandle;
 
 use crate::create_options;
 
+/// An overloaded cluster may refuse an upload before it reaches its step.
+const MAX_ATTEMPTS_PER_STEP: usize = 5;
 const FILLER_BYTES: usize = 20_000;
 /// A third of this is larger than any payload of the background workload.
 const SMALL_UPLOAD_BYTES: usize = 8_000_000;
@@ -65,24 +67,22 @@ impl Upload {
         Ok(tasks)
     }
 
-    /// Also returns if the request has ended, because a refused upload reaches no further step.
+    /// Returns `false` if the request ends without reaching `step`.
     async fn wait_for_step(
         &self,
         cluster: &Cluster,
         node: usize,
         step: Step,
         request: &AbortHandle,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let size_bytes = self.body.len() as u64;
         wait_until(&format!("{} reaches {step:?}", self.label), async || {
-            if request.is_finished() {
-                return Ok(());
-            }
+            let has_ended = request.is_finished();
             let files = cluster.list_files(node, "payloads");
             let (staged, stored): (Vec<_>, Vec<_>) =
                 files.iter().partition(|(path, _)| path.iter().any(|part| part == "staging"));
             let is_stored = stored.iter().any(|(_, size)| *size == size_bytes);
-            ensure!(match step {
+            let is_reached = match step {
                 Step::Receiving => staged.iter().any(|(_, size)| *size > size_bytes / 3),
                 Step::Syncing => is_stored || staged.iter().any(|(_, size)| *size == size_bytes),
                 Step::Stored => is_stored,
@@ -92,8 +92,9 @@ impl Upload {
                     String::from_utf8_lossy(&log).contains(&self.label)
                 }
                 Step::Committed => !self.list_tasks(&cluster.get_client(node)).await?.is_empty(),
-            });
-            Ok(())
+            };
+            ensure!(is_reached || has_ended);
+            Ok(is_reached)
         })
         .await
     }
@@ -172,22 +173,29 @@ impl Scenario {
         for (index, step) in self.steps.iter().enumerate() {
             // The files of each upload are recognized by their size.
             let size_bytes = self.size_bytes + index * FILLER_BYTES;
-            let upload = Upload::generate(format!("upload-{step:?}"), size_bytes)?;
-            let response = self.interrupt_upload(&mut cluster, &upload, *step).await;
-            upload.retry_and_verify(&cluster, cluster.attach_status(response).await?).await?;
-            wait_for_payload_deletion(&cluster, upload.body.len() as u64 / 3).await?;
+            for attempt in 1.. {
+                let upload = Upload::generate(format!("upload-{step:?}-{attempt}"), size_bytes)?;
+                let result = self.interrupt_upload(&mut cluster, &upload, *step).await;
+                let (is_reached, response) = cluster.attach_status(result).await?;
+                upload.retry_and_verify(&cluster, response).await?;
+                wait_for_payload_deletion(&cluster, upload.body.len() as u64 / 3).await?;
+                if is_reached {
+                    break;
+                }
+                ensure!(attempt < MAX_ATTEMPTS_PER_STEP, "no upload reached {step:?}");
+            }
         }
         cluster.verify_workload(workload).await?;
         wait_for_payload_deletion(&cluster, 0).await
     }
 
-    /// Returns the response, unless the connection was lost.
+    /// Returns whether the upload reached `step`, and the response unless the connection was lost.
     async fn interrupt_upload(
         &self,
         cluster: &mut Cluster,
         upload: &Upload,
         step: Step,
-    ) -> Result<Option<Response>> {
+    ) -> Result<(bool, Option<Response>)> {
         cluster.wait_until_all_vote().await?;
         let leader = cluster.wait_for_leader().await?;
         let followers = cluster.list_other_nodes(&[leader]);
@@ -203,16 +211,18 @@ impl Scenario {
         let request = response.abort_handle();
 
         // A slow member may be dropped from the stream, so only the receiver surely has these bytes.
-        upload.wait_for_step(cluster, receiver, Step::Receiving, &request).await?;
+        let mut is_reached =
+            upload.wait_for_step(cluster, receiver, Step::Receiving, &request).await?;
         let mut resume = Some(resume);
         if step > Step::Receiving {
             followers.iter().try_for_each(|node| cluster.slow_disk(*node, FSYNC_DELAY))?;
             resume = None;
-            upload.wait_for_step(cluster, leader, step.min(Step::Proposed), &request).await?;
+            is_reached &=
+                upload.wait_for_step(cluster, leader, step.min(Step::Proposed), &request).await?;
         }
         if step == Step::Committed {
             cluster.partition_one_way(&[leader], &[followers[0]]);
-            upload.wait_for_step(cluster, leader, step, &request).await?;
+            is_reached &= upload.wait_for_step(cluster, leader, step, &request).await?;
         }
         (self.inject_fault)(cluster, leader);
         drop(resume);
@@ -223,7 +233,7 @@ impl Scenario {
         if !self.is_sent_to_leader {
             assert!(response.is_some(), "the follower did not answer {}", upload.label);
         }
-        Ok(response)
+        Ok((is_reached, response))
     }
 }
 
