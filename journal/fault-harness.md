@@ -94,3 +94,6 @@ machine. The run counts as failed.
 
 Seed 7002 passed, but one recovery took 48 s, at the lowest priority on a machine with a load
 average above 200. Three repeats on a later commit and a quieter machine took at most 4.9 s.
+
+In seed 8605 both paused nodes ended at once, at least one with SIGHUP, at about the time when the
+shell that had started the run exited. The server never sends that signal. The run counts as failed.
