@@ -42,7 +42,7 @@ One node on 6 cores, 750,000 documents, 6,000 searches/s for 12 s with one 300 M
 | nice 10 and 19 | 9.0, 9.3 | 18.3, 20.1 | 3.9, 4.0 |
 | **`SCHED_IDLE`** | 4.1, 3.8 | 7.5, 6.4 | 4.1, 3.4 |
 
-An unprivileged thread cannot leave the idle class, and there it would starve on a saturated machine. So each job first probes for spare CPU time (10 ms) and falls back to nice 10, and the applier stops waiting for a starved preparation. The table was measured without the probe.
+An unprivileged thread cannot leave the idle class, and there it would starve on a saturated machine. So each job first probes for spare CPU time (10 ms) and falls back to nice 10, and the applier stops waiting for a starved preparation. The table was measured without the probe. Three later runs with it, while other jobs shared the machine, had a p99 of 90.6, 6.6 and 18.4 ms and bulk times of 6.3-8.9 s.
 
 ## Bulk indexing
 
@@ -58,5 +58,5 @@ An unprivileged thread cannot leave the idle class, and there it would starve on
 
 ## Later bugs
 
-- **The applier waited for starved preparations.** With 12,000 tasks a minute and a bulk task every 15 s on contended cores, small tasks became visible after 7 s (median). Payloads of a few megabytes were acknowledged after 2 s, which suggests that their idle-class preparations were unfinished at registration, and the applier waited up to 5 s for each. It now waits 20 ms and then redoes the task, and only one such preparation runs at low priority at a time.
+- **The applier waited for starved preparations.** With 12,000 tasks a minute and a bulk task every 15 s on contended cores, small tasks became visible after 7 s (median). Payloads of a few megabytes were acknowledged after 2 s, which suggests that their idle-class preparations were unfinished at registration, and the applier waited up to 5 s for each. It now waits 20 ms and then redoes the task, and only one such preparation runs at low priority at a time. This did not improve that run: repeated on cores that other jobs also used, the median was 8 s and p99 53 s. Bulk preparations there passed their 60 s deadline, and the applier waits for those as long as the probe finds 5% of a core. The next step would be to bound that wait and cancel the preparation.
 - `run_pending_merges` returned an error when a background worker made its merge obsolete. Seed 712 of the model test found it. The server does not call that function.

@@ -21,6 +21,8 @@ For a replacement, caching only the built segment would leave 750,000 lookups an
 
 On 3 million documents with 20 small tasks in between, applying took 12 ms after a preparation of 5.7 s (300 MB of documents), 20 ms after 2.4 s (3 million prices), and 4-6 ms after 5-28 s (reindexing).
 
+The cost grows with the overlap. At ten times the reference task rate, a list of 977,000 prices took 1 s to apply, after four tasks of about 100,000 prices each had been applied during its upload and preparation. Small tasks then had a p99 of 880 ms (two runs).
+
 A merge moves documents, and the rebase treats moved documents as changed. That is always correct but slow for a large merge, so a finished large merge waits for the preparations of its index.
 
 ## Bugs
