@@ -134,21 +134,23 @@ async fn replay_slower_than_the_update_stream_converges_through_newer_checkpoint
     cluster.start_node(node)?;
     let part = generate_parts(0..1)[0].take();
     let rewrites = serde_json::Value::from(vec![part; 10_000]);
+    // The writer is not canceled, because its last write could commit during the final check.
+    let is_converged = std::cell::Cell::new(false);
     let write_continuously = async {
-        loop {
+        while !is_converged.get() {
             writer.submit_task(Method::POST, DOCUMENTS_PATH, &rewrites).await?;
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+        anyhow::Ok(())
     };
     let converge = async {
         wait_for_status_number(&cluster, node, INSTALLED_SNAPSHOTS, |count| count >= 2).await?;
         cluster.restore_disk(node)?;
-        cluster.wait_until_fresh(&[node]).await
+        cluster.wait_until_fresh(&[node]).await?;
+        is_converged.set(true);
+        Ok(())
     };
-    tokio::select! {
-        result = write_continuously => return result,
-        result = converge => result?,
-    }
+    tokio::try_join!(write_continuously, converge)?;
 
     assert!(cluster.read_log(node)?.contains("the backlog is not shrinking"));
     cluster.verify_workload(workload).await?;
