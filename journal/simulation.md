@@ -36,6 +36,10 @@ process-wide task ids, and their destructors woke other hosts and drew random nu
 - At most a minority has lost data at once, and a rolled-back node never reaches the timeout after
   which it would trust its disk (I12). A host that ever lost data is excused from the durability
   checks for the rest of its run.
+- One node at a time is rolled back. Seed 4896 rolled back two of five while a third was down, and
+  lost entries that exactly those three had held: each rolled-back node accepted the other's answer.
+  That is three failures, one more than five nodes tolerate. Two rollbacks with no other failure are
+  tolerated, and no longer simulated.
 - No file is corrupted before the cluster forms. Such a founder refuses to confirm that it is empty,
   and waits for an operator (seed 1887).
 - After a restart, the staleness of a task from before the restart comes from the wall clock until
@@ -53,6 +57,7 @@ process-wide task ids, and their destructors woke other hosts and drew random nu
 | Seeds | Symptom | Cause and fix |
 | --- | --- | --- |
 | 10665 | Committed entries lost | openraft goes from four voters to three without a joint configuration, and two of the three committed entries. One of them was rolled back and surveyed the other two of the old four, which counted as enough. A survey now needs answers from more than half of the voters |
+| 708 | An acknowledged write lost | The same cause with two voters, which that fix had exempted: one of them and a promoted learner were a majority of three. Among at most two voters, a survey now needs every learner too |
 | 664, 2819 | A wrong digest was logged | After `FailTask`, a replica compared only its oldest unfinished batch with the new revision. It applied later batches on the outdated version and reported them under the new revision. It now checks its newest batch, and applies nothing until it has restored |
 | 20118 and 42 more in 2,000 | A key change was acknowledged while a fresh node lacked it | Only current members were asked, and a member that had just been removed still held its lease. The wait now lasts one lease period past a membership change |
 | 2, 21, 83 and more | `stalenessMs` up to 4% too low | The bound by process uptime had no margin for clock drift |

@@ -24,6 +24,8 @@ const MAX_HOST_COUNT: usize = 7;
 const MIN_VOTER_COUNT: usize = 3;
 /// Two clocks then differ by at most 8.3%. Leases allow for 10%.
 const MAX_CLOCK_DRIFT: f64 = 0.04;
+/// Outlasts a run, because a rolled-back node that trusts its disk exceeds the fault model (I12).
+const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(3600);
 const DAY_MICROS: i64 = 86_400_000_000;
 
 #[derive(
@@ -235,6 +237,12 @@ impl FaultInjector {
             return None;
         }
         let Simulation { now, random, hosts, checker, .. } = simulation;
+        // Two rolled-back nodes accept each other's answers. That is safe only without a
+        // third failure, and other faults are unlimited.
+        let is_rolled_back =
+            |other: &Host| other.config.raft.vote_floor_timeout == ROLLBACK_TIMEOUT;
+        let is_only_rollback =
+            hosts.iter().all(|other| other.index == index || !is_rolled_back(other));
         let host = &mut hosts[index];
         match fault {
             Fault::WipedDisk => {
@@ -243,12 +251,11 @@ impl FaultInjector {
                 checker.lock().record_wipe(index);
             }
             Fault::RolledBackDisk => {
-                let image = self.old_images.get(&index)?.clone();
+                let image = self.old_images.get(&index).filter(|_| is_only_rollback)?.clone();
                 host.stop_process(*now, outage, random);
                 *host.disk.lock_image() = image;
                 checker.lock().record_rollback(index);
-                // A node that trusts its disk after this timeout exceeds the fault model (I12).
-                host.config.raft.vote_floor_timeout = Duration::from_secs(3600);
+                host.config.raft.vote_floor_timeout = ROLLBACK_TIMEOUT;
             }
             Fault::CorruptFile => {
                 // A founder with a corrupt log cannot confirm that it is empty, and waits for an

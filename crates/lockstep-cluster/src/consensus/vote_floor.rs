@@ -69,9 +69,14 @@ impl Shared {
         let mut peers = BTreeMap::<NodeId, NodeDescription>::new();
         let mut asked_addresses = BTreeSet::from([self.config.get_own_address().to_owned()]);
         let mut addresses = self.list_known_addresses();
-        let is_conclusive = |view: &super::ClusterView, peers: &BTreeMap<_, _>| {
+        let is_conclusive = |view: &super::ClusterView, peers: &BTreeMap<NodeId, _>| {
             let responders = peers.keys().copied().collect();
+            // Among at most two voters, this node and one promoted learner may have been a majority
+            // that the other voter has not seen.
+            let needs_learners = view.voter_sets.iter().any(|voters| voters.len() <= 2);
+            let has_responded = |id: &NodeId| *id == own_view.node_id || peers.contains_key(id);
             intersects_every_quorum(&view.voter_sets, own_view.node_id, &responders)
+                && (!needs_learners || view.members.keys().all(has_responded))
         };
         'survey: while !addresses.is_empty() {
             asked_addresses.extend(addresses.iter().cloned());
