@@ -6,6 +6,7 @@
 mod harness;
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -230,13 +231,16 @@ fn main() {
         .take(warmup_count + options.searches)
         .map(|(kind, body)| (kind, body.to_string()))
         .collect();
-    let mut output = Vec::new();
+    let (mut output, mut response_hasher) = (Vec::new(), DefaultHasher::new());
     let mut samples: Vec<_> = (requests.iter())
         .map(|(kind, body)| {
             output.clear();
             let start_time = get_thread_cpu_time();
             execute_request(&version, &uid, kind, body.as_bytes(), &mut output).unwrap();
-            (get_thread_cpu_time() - start_time, *kind, body)
+            let duration = get_thread_cpu_time() - start_time;
+            // The last member is `processingTimeMs`.
+            response_hasher.write(output.rsplitn(2, |&byte| byte == b':').last().unwrap());
+            (duration, *kind, body)
         })
         .collect();
     let samples = &mut samples[warmup_count..];
@@ -256,6 +260,7 @@ fn main() {
             [50, 99, 100].map(|percent| micros[(count - 1) * percent / 100]);
         println!("{kind:16}{count:8}{mean:10.1}{median:10.1}{p99:10.1}{maximum:10.1}");
     }
+    println!("response checksum: {:016x}", response_hasher.finish());
     for (duration, _, body) in samples.iter().rev().take(options.slowest) {
         println!("{duration:10.1?} {body:.200}");
     }
