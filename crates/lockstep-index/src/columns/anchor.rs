@@ -6,18 +6,18 @@
 //! exact for any version of the segment, because callers correct them by the difference.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use croaring::{Bitmap, Portable};
-use foldhash::HashMap;
-use parking_lot::RwLock;
+use croaring::Bitmap;
 
 use super::Column;
 use crate::SegmentView;
+use crate::cache::{SectionCache, estimate_bitmap_bytes};
 use crate::text::TermRange;
 
-/// All snapshots are dropped after this many bytes per document of the segment were allocated.
-const MAX_BYTES_PER_DOCUMENT: usize = 6;
+/// Memory requests, in bytes per document of the segment.
+const SNAPSHOT_BYTES: u64 = 2;
+const TABLE_BYTES: u64 = 6;
 
 /// Equal keys must denote equal sets for as long as the segment's columns live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,20 +35,20 @@ pub struct CountAnchor<'a> {
 
 #[derive(Default)]
 pub(super) struct AnchorStore {
-    snapshots: RwLock<HashMap<AnchorKey, Arc<Snapshot>>>,
-    allocated_bytes: AtomicUsize,
+    snapshots: SectionCache<AnchorKey, Snapshot, SNAPSHOT_BYTES>,
+    /// The count of each code, by snapshot id and column index.
+    tables: SectionCache<(u64, usize), [u32], TABLE_BYTES>,
+    next_snapshot_id: AtomicU64,
 }
 
-#[derive(Default)]
 pub(super) struct Snapshot {
+    id: u64,
     /// The documents of the anchor that the tables do not count.
     pub excluded: Bitmap,
     /// The segment's live count when the snapshot was taken.
     live_count: u32,
     /// The estimated number of corrections that later deletes have caused so far.
     correction_count: AtomicUsize,
-    /// The count of each code, by column index.
-    tables: RwLock<HashMap<usize, Arc<[u32]>>>,
 }
 
 impl AnchorStore {
@@ -56,27 +56,23 @@ impl AnchorStore {
     pub fn get_snapshot(&self, segment: &SegmentView, anchor: &CountAnchor<'_>) -> Arc<Snapshot> {
         let (anchor_size, document_count) =
             (anchor.documents.cardinality() as usize, segment.document_count() as usize);
-        if self.allocated_bytes.load(Relaxed) > document_count * MAX_BYTES_PER_DOCUMENT {
-            self.allocated_bytes.store(0, Relaxed);
-            self.snapshots.write().clear();
-        }
-        if let Some(snapshot) = self.snapshots.read().get(&anchor.key) {
+        if let Some(snapshot) = self.snapshots.get(&anchor.key) {
             let deleted_count = snapshot.live_count.abs_diff(segment.live_count()) as usize;
             let correction_count = anchor_size * deleted_count / document_count;
             if snapshot.correction_count.fetch_add(correction_count, Relaxed) < anchor_size {
-                return snapshot.clone();
+                return snapshot;
             }
         }
         let mut excluded = anchor.documents.andnot(segment.live());
         excluded.shrink_to_fit();
-        self.allocated_bytes
-            .fetch_add(excluded.get_serialized_size_in_bytes::<Portable>(), Relaxed);
+        let byte_count = estimate_bitmap_bytes(&excluded);
         let snapshot = Arc::new(Snapshot {
+            id: self.next_snapshot_id.fetch_add(1, Relaxed),
             excluded,
             live_count: segment.live_count(),
-            ..Snapshot::default()
+            correction_count: AtomicUsize::new(0),
         });
-        self.snapshots.write().insert(anchor.key, snapshot.clone());
+        self.snapshots.insert(segment.document_count(), anchor.key, &snapshot, byte_count);
         snapshot
     }
 
@@ -86,8 +82,8 @@ impl AnchorStore {
         snapshot: &Snapshot,
         column: &Column,
     ) -> Arc<[u32]> {
-        if let Some(table) = snapshot.tables.read().get(&column.index) {
-            return table.clone();
+        if let Some(table) = self.tables.get(&(snapshot.id, column.index)) {
+            return table;
         }
         let mut counts = vec![0; column.get_code_count() as usize];
         if anchor.key == AnchorKey::AllDocuments {
@@ -99,8 +95,7 @@ impl AnchorStore {
         }
         column.adjust_counts(&snapshot.excluded, -1, &mut counts);
         let table: Arc<[u32]> = counts.into();
-        self.allocated_bytes.fetch_add(size_of_val(&*table), Relaxed);
-        snapshot.tables.write().insert(column.index, table.clone());
+        self.tables.insert(column.layout.document_count, (snapshot.id, column.index), &table, 0);
         table
     }
 }
