@@ -34,7 +34,7 @@ fn time_update(
     for (&ordinal, document) in ordinals.iter().zip(&documents) {
         patch.add_document(ordinal as u32, &flattener.flatten(document));
     }
-    overlay.apply(patch);
+    overlay.apply(patch, &std::env::temp_dir());
     start_time.elapsed()
 }
 

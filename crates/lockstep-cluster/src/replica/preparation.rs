@@ -16,6 +16,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
 
 use super::inspection::join_member_names;
+use super::progress::count_tasks;
 use super::{ApplierPhase, Replica};
 
 /// How often the wait is reconsidered, since a dead replica's lease expires without an event.
@@ -62,8 +63,10 @@ impl Replica {
     ) -> Option<OwnedMutexGuard<()>> {
         let timeout = self.config.preparation_timeout;
         let is_bulk = is_bulk_task(operation, payload);
-        if (!is_bulk && payload.size_bytes < self.config.min_preparation_bytes) || timeout.is_zero()
-        {
+        // The cost of a deletion by filter does not show in its payload size.
+        let is_small = payload.size_bytes < self.config.min_preparation_bytes
+            && !matches!(operation, IndexOperation::DeleteDocumentsByFilter { .. });
+        if (is_small && !is_bulk) || timeout.is_zero() {
             return None;
         }
         let deadline = Instant::now() + timeout;
@@ -116,7 +119,8 @@ impl Replica {
                 );
                 return;
             }
-            let next_reply = tokio::time::timeout(HOLDER_CHECK_INTERVAL, calls.next()).await;
+            let check_time = deadline.min(Instant::now() + HOLDER_CHECK_INTERVAL);
+            let next_reply = timeout_at(check_time, calls.next()).await;
             if let Ok(Some((id, reply))) = next_reply {
                 pending.remove(id);
                 prepared_count += usize::from(reply == Ok(true));
@@ -181,13 +185,21 @@ impl Replica {
         }
     }
 
-    /// Releases the preparations of payloads that will never be applied.
+    /// Releases the preparations of payloads that are applied or never will be. Retention can keep
+    /// an applied payload for hours, and one of a few megabytes is on the heap.
     pub(super) async fn discard_obsolete_preparations(&self) {
         let mut hashes = Vec::new();
+        let applied_task_count = count_tasks(self.get_position());
         self.consensus.read_state(|state| {
+            let is_unapplied = |payload| {
+                let mut tasks = state.get_replay_tasks_from(applied_task_count);
+                tasks.any(|task| task.payload == Some(payload))
+            };
             let mut prepared = self.prepared_payloads.lock();
-            let obsolete = prepared.extract_if(.., |(id, _)| {
-                state.get_payload_status(*id) == PayloadStatus::Unreferenced
+            let obsolete = prepared.extract_if(.., |(id, _)| match state.get_payload_status(*id) {
+                PayloadStatus::Pending => false,
+                PayloadStatus::Retained(payload) => !is_unapplied(payload),
+                PayloadStatus::Unreferenced => true,
             });
             hashes.extend(obsolete.map(|(_, content)| content.hash));
             // A retry stores the same bytes under a new id.

@@ -29,6 +29,7 @@ pub use column::Columns;
 pub(crate) use column::{Column, EMPTY_CODE, NULL_CODE, OTHER_CODE};
 pub use count::{ColumnCounts, ValueCount, count_values};
 pub use field::{FieldView, list_column_paths};
+pub(crate) use overlay::CompactedLayers;
 pub use overlay::{ColumnOverlay, OverlayPatch};
 pub(crate) use select::{BATCH_SIZE, compact_ordinals};
 pub use sort::{SortBound, SortDirection, SortKey, TopSelection};

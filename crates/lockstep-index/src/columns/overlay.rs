@@ -3,8 +3,12 @@
 //! Each top-level field has a stack of immutable layers of geometrically decreasing size. A layer
 //! is a small [`Columns`] section over the segment's ordinals, so it has the same sorted postings
 //! as the segment. A document's values are those of the newest layer that contains it.
+//!
+//! An update merges only small layers. Large ones are mapped files and merge in the background.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 
 use croaring::Bitmap;
@@ -12,11 +16,15 @@ use croaring::Bitmap;
 use super::column::{FIRST_VALUE_CODE, MISSING_CODE, assemble_section};
 use super::encode::{Entry, encode_column};
 use super::{Column, Columns, ColumnsBuilder};
+use crate::parallel::map_in_parallel;
+use crate::storage::spill_bytes;
 use crate::{FlatDocument, Settings};
 
 /// A layer is merged into the previous one unless that one is this many times larger. A higher
 /// ratio means fewer layers to read and more merge work per update.
 const LAYER_SIZE_RATIO: u64 = 8;
+/// An update never merges a layer of this many documents, which bounds its duration.
+const MIN_LARGE_LAYER_SIZE: u64 = 1 << 14;
 /// The inverse of the false positive rate of a layer's prefilter.
 const PREFILTER_BITS_PER_DOCUMENT: u64 = 32;
 
@@ -45,6 +53,10 @@ impl Layer {
             prefilter[(ordinal as usize / 64) & (word_count - 1)] |= 1 << (ordinal % 64);
         }
         Self { documents, columns, prefilter }
+    }
+
+    fn is_large(&self) -> bool {
+        self.documents.cardinality() >= MIN_LARGE_LAYER_SIZE
     }
 
     #[inline]
@@ -88,41 +100,96 @@ impl<'a> OverlayPatch<'a> {
     }
 }
 
+/// For each top-level field, consecutive layers and the one that is equivalent to them.
+pub(crate) struct CompactedLayers(Vec<(String, Vec<Arc<Layer>>, Arc<Layer>)>);
+
 impl ColumnOverlay {
-    pub fn apply(&mut self, patch: OverlayPatch<'_>) {
-        let mut patch_columns = open_section(patch.builder.finish()).columns;
+    /// Large layers become unnamed files in `spill_directory`.
+    pub fn apply(&mut self, patch: OverlayPatch<'_>, spill_directory: &Path) {
+        let mut patch_columns = open_section(patch.builder.finish(), spill_directory).columns;
         for (name, ordinals) in patch.ordinals {
             let columns = patch_columns.extract_if(.., |path, _| get_top_level_name(path) == name);
-            let columns = columns.collect();
+            let layer = Layer::new(Bitmap::of(&ordinals), columns.collect());
             let layers = self.layers.entry(name).or_default();
-
-            let mut first_merged = layers.len();
-            let mut merged_size = ordinals.len() as u64;
-            for size in layers.iter().rev().map(|layer| layer.documents.cardinality()) {
-                if size >= merged_size * LAYER_SIZE_RATIO {
-                    break;
-                }
-                merged_size += size;
-                first_merged -= 1;
-            }
-            layers.push(Arc::new(Layer::new(Bitmap::of(&ordinals), columns)));
-            if first_merged + 1 < layers.len() {
-                let merged = merge_layers(&layers.split_off(first_merged));
-                layers.push(Arc::new(merged));
+            layers.push(Arc::new(layer));
+            let small_layers = &layers[find_small_layers(layers)..];
+            let merged_count = select_layers_to_merge(small_layers).len();
+            if merged_count > 0 {
+                let inputs = layers.split_off(layers.len() - merged_count);
+                layers.push(Arc::new(merge_layers(&inputs, spill_directory)));
             }
         }
     }
+
+    /// The largest number of layers that a field has.
+    pub fn get_max_layer_count(&self) -> usize {
+        self.layers.values().map(Vec::len).max().unwrap_or(0)
+    }
+
+    fn iterate_compaction_inputs(&self) -> impl Iterator<Item = (&String, &[Arc<Layer>])> {
+        let fields = self.layers.iter();
+        fields
+            .map(|(name, layers)| {
+                (name, select_layers_to_merge(&layers[..find_small_layers(layers)]))
+            })
+            .filter(|(_, inputs)| !inputs.is_empty())
+    }
+
+    pub(crate) fn needs_compaction(&self) -> bool {
+        self.iterate_compaction_inputs().next().is_some()
+    }
+
+    /// Merges the layers that `apply` has left unmerged.
+    pub(crate) fn compact_layers(&self, spill_directory: &Path) -> CompactedLayers {
+        let compact_field = |(name, inputs): (&String, &[Arc<Layer>])| {
+            let output = Arc::new(merge_layers(inputs, spill_directory));
+            Ok::<_, Infallible>((name.clone(), inputs.to_vec(), output))
+        };
+        let Ok(fields) = map_in_parallel(self.iterate_compaction_inputs().collect(), compact_field);
+        CompactedLayers(fields)
+    }
+
+    /// Skips the fields that no longer have the inputs of `compacted`.
+    pub(crate) fn replace_layers(&mut self, compacted: &CompactedLayers) {
+        for (name, inputs, output) in &compacted.0 {
+            let is_input_run = |run: &[Arc<Layer>]| {
+                std::iter::zip(run, inputs).all(|(layer, input)| Arc::ptr_eq(layer, input))
+            };
+            if let Some(layers) = self.layers.get_mut(name)
+                && let Some(start) = layers.windows(inputs.len()).position(is_input_run)
+            {
+                layers.splice(start..start + inputs.len(), [output.clone()]);
+            }
+        }
+    }
+}
+
+/// Returns the index after the last large layer.
+fn find_small_layers(layers: &[Arc<Layer>]) -> usize {
+    layers.iter().rposition(|layer| layer.is_large()).map_or(0, |index| index + 1)
+}
+
+/// Returns the longest suffix whose first layer is within `LAYER_SIZE_RATIO` of the others' sum.
+fn select_layers_to_merge(layers: &[Arc<Layer>]) -> &[Arc<Layer>] {
+    let mut newer_size: u64 = layers.iter().map(|layer| layer.documents.cardinality()).sum();
+    let start = layers.iter().position(|layer| {
+        let size = layer.documents.cardinality();
+        newer_size -= size;
+        size < newer_size * LAYER_SIZE_RATIO
+    });
+    &layers[start.unwrap_or(layers.len())..]
 }
 
 pub(super) fn get_top_level_name(path: &str) -> &str {
     path.split_once('.').map_or(path, |(name, _)| name)
 }
 
-fn open_section(section: Vec<u8>) -> Columns {
-    Columns::open(section.into()).expect("the encoder wrote a valid directory")
+fn open_section(section: Vec<u8>, spill_directory: &Path) -> Columns {
+    Columns::open(spill_bytes(spill_directory, section))
+        .expect("the encoder wrote a valid directory")
 }
 
-fn merge_layers(layers: &[Arc<Layer>]) -> Layer {
+fn merge_layers(layers: &[Arc<Layer>], spill_directory: &Path) -> Layer {
     let mut documents = Bitmap::new();
     let mut inputs = Vec::with_capacity(layers.len());
     for layer in layers.iter().rev() {
@@ -156,5 +223,5 @@ fn merge_layers(layers: &[Arc<Layer>]) -> Layer {
         entries.sort_by_key(|entry| entry.ordinal);
         encoded.push((path.as_str(), encode_column(&values, entries, document_count)));
     }
-    Layer::new(documents, open_section(assemble_section(encoded)).columns)
+    Layer::new(documents, open_section(assemble_section(encoded), spill_directory).columns)
 }

@@ -11,6 +11,7 @@ use lockstep_types::EngineError;
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 
+use super::maintenance::{MIN_REFRESH_CHANGE_COUNT, release_after_readers};
 use super::priority::create_background_pool;
 use super::{Shared, catch_failures};
 use crate::merge::{MergedSegment, PendingMerge, partition_inputs, pin_merge_inputs};
@@ -19,6 +20,7 @@ use crate::{IndexView, SegmentView, Version};
 
 const MERGE_THREAD_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 const FAILED_MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -30,6 +32,10 @@ const PREPARATION_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// Large merges with less input have a worker of their own, and never wait for the largest ones.
 const MEDIUM_MERGE_BYTES: u64 = 128 << 20;
+
+/// Two of the largest merges run at once only within this input size, because a merge needs
+/// about as much heap as its input has bytes.
+const MAX_CONCURRENT_MERGE_BYTES: u64 = 1 << 30;
 
 /// Deferral spares merges that rewrite less than the total size divided by this. They add little
 /// to a transfer, and without them searches would slow down while it lasts.
@@ -74,6 +80,11 @@ impl BackgroundThreads {
             thread::park_timeout(POLL_INTERVAL * 5);
         })?;
         if shared.options.merges_in_background {
+            background
+                .spawn_maintenance_loop("index-compact", |shared| shared.compact_overlay(true))?;
+            background.spawn_maintenance_loop("index-refresh", |shared| {
+                shared.refresh_preparations(MIN_REFRESH_CHANGE_COUNT, true).map(|()| false)
+            })?;
             for input_bytes in
                 [MEDIUM_MERGE_BYTES..u64::MAX, MEDIUM_MERGE_BYTES..u64::MAX, 0..MEDIUM_MERGE_BYTES]
             {
@@ -100,6 +111,22 @@ impl BackgroundThreads {
             }
         })?);
         Ok(())
+    }
+
+    /// `step` returns whether it has more work at once.
+    fn spawn_maintenance_loop(
+        &mut self,
+        name: &'static str,
+        step: fn(&Shared) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        self.spawn_loop(name, move |shared| match catch_failures(|| step(shared)) {
+            Ok(true) => {}
+            Ok(false) => thread::park_timeout(MAINTENANCE_INTERVAL),
+            Err(error) => {
+                tracing::warn!(%error, name, "index maintenance failed");
+                thread::park_timeout(FAILED_MERGE_RETRY_INTERVAL);
+            }
+        })
     }
 
     /// The worker runs the large merges whose input size is in `large_input_bytes`, or else the
@@ -191,7 +218,7 @@ struct MergeJob<'a> {
 }
 
 impl<'a> MergeJob<'a> {
-    /// Claims the smallest pending merge that `accepts` and that fits on the disk.
+    /// Claims the smallest pending merge that `accepts` and that fits in memory and on the disk.
     fn claim(shared: &'a Shared, accepts: impl Fn(&PendingMerge, u64) -> bool) -> Option<Self> {
         let mut running = shared.merges.running.lock();
         let version = shared.version.load_full()?;
@@ -200,6 +227,12 @@ impl<'a> MergeJob<'a> {
             running.iter().all(|(other, _)| {
                 !Arc::ptr_eq(merge, other) && (merge.is_large() || other.is_large())
             })
+        };
+        let running_bytes: u64 = running.iter().map(|(_, bytes)| bytes).sum();
+        let fits_in_memory = |input_bytes| {
+            input_bytes < MEDIUM_MERGE_BYTES
+                || running.iter().all(|(_, bytes)| *bytes < MEDIUM_MERGE_BYTES)
+                || running_bytes + input_bytes <= MAX_CONCURRENT_MERGE_BYTES
         };
         let (input_bytes, index, merge, segments) = version
             .indexes
@@ -213,10 +246,11 @@ impl<'a> MergeJob<'a> {
                     merge.pinned_inputs.clone().unwrap_or_else(|| index.get_group_segments(group));
                 (segments.iter().map(SegmentView::get_size_bytes).sum(), index, merge, segments)
             })
-            .filter(|(input_bytes, _, merge, _)| accepts(merge, *input_bytes))
+            .filter(|(input_bytes, _, merge, _)| {
+                accepts(merge, *input_bytes) && fits_in_memory(*input_bytes)
+            })
             .min_by_key(|(input_bytes, ..)| *input_bytes)?;
-        let required_bytes =
-            running.iter().map(|(_, bytes)| bytes).sum::<u64>() + input_bytes * 5 / 4;
+        let required_bytes = running_bytes + input_bytes * 5 / 4;
         if merge.is_large()
             && shared.files.get_available_bytes().is_ok_and(|bytes| bytes < required_bytes)
         {
@@ -291,7 +325,7 @@ impl<'a> MergeJob<'a> {
             outputs.iter_mut().try_for_each(|output| output.catch_up(builder, &index))?;
         }
 
-        let _guard = self.shared.publish_lock.lock();
+        let guard = self.shared.publish_lock.lock();
         let Some((uid, index)) = self.find_published_index() else { return Ok(()) };
         let mut index = IndexView::clone(&index);
         let group = self.find_group(&index).expect("a valid merge has an input");
@@ -302,9 +336,14 @@ impl<'a> MergeJob<'a> {
         index.pending_merges.retain(|_, merge| !Arc::ptr_eq(merge, &self.merge));
         pin_merge_inputs(&mut index, group);
         tracing::debug!(index = uid, document_count = self.input.document_count(), elapsed = ?start.elapsed(), "merged segments");
-        let mut version = Version::clone(&*self.shared.get_published_version()?);
+        let previous = self.shared.get_published_version()?;
+        let mut version = Version::clone(&previous);
         version.indexes.insert(uid, Arc::new(index));
         self.shared.version.store(Some(Arc::new(version)));
+        drop(guard);
+        if self.merge.is_large() {
+            release_after_readers(previous);
+        }
         Ok(())
     }
 

@@ -134,7 +134,7 @@ pub(super) fn open_version(store: &FileStore, checkpoint: &Checkpoint) -> io::Re
     };
     let sections: Vec<_> =
         manifest.sections.into_iter().map(open_section).collect::<io::Result<_>>()?;
-    let indexes = map_in_parallel(manifest.indexes, |record| open_index(record, &sections))?;
+    let indexes = map_in_parallel(manifest.indexes, |record| open_index(store, record, &sections))?;
     let version =
         Version { position: Some(checkpoint.position), indexes: indexes.into_iter().collect() };
     if version.compute_digest() != checkpoint.position.digest {
@@ -144,13 +144,14 @@ pub(super) fn open_version(store: &FileStore, checkpoint: &Checkpoint) -> io::Re
 }
 
 fn open_index(
+    store: &FileStore,
     record: IndexRecord,
     sections: &[Arc<Section>],
 ) -> io::Result<(String, Arc<IndexView>)> {
     let schema = Schema::open(sections[record.settings].clone())?;
     let segments = map_in_parallel(record.segments, |record| {
         let mut segment = open_segment(&record, sections)?;
-        segment.rebuild_overlay(&schema.settings);
+        segment.rebuild_overlay(store, &schema.settings);
         io::Result::Ok(segment)
     })?;
     let mut pending_merges = BTreeMap::new();

@@ -2,6 +2,7 @@
 
 mod background;
 mod checkpoint;
+mod maintenance;
 mod manifest;
 mod preparations;
 mod priority;
@@ -22,10 +23,11 @@ use rayon::ThreadPool;
 
 use self::background::{BackgroundThreads, MergeControl};
 use self::checkpoint::Retention;
+use self::maintenance::MIN_REFRESH_CHANGE_COUNT;
 use self::preparations::PreparationCache;
 use self::priority::{create_background_pool, create_foreground_pool};
 use crate::storage::FileStore;
-use crate::update::{TaskApplier, prepare_task};
+use crate::update::{Preparation, TaskApplier, estimate_input_bytes, prepare_task};
 use crate::{MergePolicy, Version};
 
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
@@ -35,7 +37,10 @@ const MIN_PARALLEL_PAYLOAD_BYTES: usize = 32 << 10;
 const MIN_BACKGROUND_INPUT_BYTES: u64 = 1 << 20;
 
 /// Payloads of this size are prepared one at a time, which bounds memory.
-const MIN_BULK_PAYLOAD_BYTES: usize = 32 << 20;
+const MIN_BULK_INPUT_BYTES: u64 = 32 << 20;
+
+/// Most rebases that a preparation runs to catch up with the tasks applied while it ran.
+const MAX_REFRESH_COUNT: usize = 4;
 
 /// Tunables of one engine. None affects answers, task outcomes or digests.
 #[derive(Clone, Debug)]
@@ -43,7 +48,8 @@ pub struct EngineOptions {
     /// Threads that index large payloads. 0 means one for each core.
     pub indexing_thread_count: usize,
     pub merge_policy: MergePolicy,
-    /// If `false`, merges run only in `Engine::run_pending_merges`.
+    /// If `false`, merges run only in `Engine::run_pending_merges`, and finished preparations are
+    /// rebased only in `Engine::refresh_preparations`.
     pub merges_in_background: bool,
     /// Limit on the bytes of files and documents that a scrub reads.
     pub scrub_bytes_per_second: u64,
@@ -133,8 +139,35 @@ impl Engine {
     /// called between its build and its installation, so that a test can interleave batches.
     pub fn run_pending_merges(&self, mut before_install: impl FnMut()) -> Result<(), EngineError> {
         catch_failures(|| {
-            self.shared.run_pending_merges(&self.foreground_pool, &mut before_install)
+            self.shared.run_pending_merges(&self.foreground_pool, &mut before_install)?;
+            while self.shared.compact_overlay(false)? {}
+            Ok(())
         })
+    }
+
+    /// Rebases the finished preparations onto the published version, as a background thread does.
+    pub fn refresh_preparations(&self) -> Result<(), EngineError> {
+        catch_failures(|| self.shared.refresh_preparations(0, false))
+    }
+
+    /// Prepares a task, and catches up with the tasks that were applied meanwhile.
+    fn build_preparation(
+        &self,
+        operation: &IndexOperation,
+        payload: &VerifiedPayload,
+    ) -> io::Result<Option<Preparation>> {
+        let Some(version) = self.get_version() else { return Ok(None) };
+        let preparation = prepare_task(&self.shared.files, &version, operation, &payload.bytes)?;
+        let Some((mut preparation, uid)) = preparation.zip(operation.index_uid()) else {
+            return Ok(None);
+        };
+        for _ in 0..MAX_REFRESH_COUNT {
+            match self.shared.refresh_preparation(uid, &preparation, MIN_REFRESH_CHANGE_COUNT)? {
+                Some(refreshed) => preparation = refreshed,
+                None => break,
+            }
+        }
+        Ok(Some(preparation))
     }
 
     fn apply_tasks(&self, batch: &BatchInput) -> io::Result<BatchResult> {
@@ -224,30 +257,22 @@ impl IndexEngine for Engine {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
-        let Shared { files, options, preparations, .. } = &*self.shared;
-        let prepare = || match self.get_version() {
-            Some(version) => prepare_task(files, &version, operation, &payload.bytes),
-            None => Ok(None),
-        };
-        let payload_bytes = get_payload_size(payload);
-        let input_bytes = match (operation, self.get_version()) {
-            (IndexOperation::UpdateSettings { index_uid, .. }, Some(version)) => {
-                version.get_index(index_uid).map_or(0, |index| index.get_stats().document_bytes)
-            }
-            _ => payload_bytes as u64,
-        };
+        let Shared { options, preparations, .. } = &*self.shared;
+        let is_bulk_payload = get_payload_size(payload) as u64 >= MIN_BULK_INPUT_BYTES;
+        let queue_lock = is_bulk_payload.then_some(&self.bulk_preparation_lock);
+        let prepare = || self.build_preparation(operation, payload);
         catch_failures(|| {
-            preparations.prepare_once(operation, payload.hash, || {
-                let medium_guard = (MIN_BACKGROUND_INPUT_BYTES as usize..MIN_BULK_PAYLOAD_BYTES)
-                    .contains(&payload_bytes)
+            let input_bytes = self.get_version().map_or(0, |version| {
+                estimate_input_bytes(&version, operation, (*payload.bytes).as_ref())
+            });
+            preparations.prepare_once(operation, payload.hash, input_bytes, queue_lock, |reserve| {
+                let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)
+                    .contains(&input_bytes)
                     .then(|| self.medium_preparation_lock.try_lock());
                 if input_bytes < MIN_BACKGROUND_INPUT_BYTES || matches!(medium_guard, Some(None)) {
                     return self.foreground_pool.install(prepare);
                 }
-                let _guard = (payload_bytes >= MIN_BULK_PAYLOAD_BYTES)
-                    .then(|| self.bulk_preparation_lock.lock());
-                create_background_pool("index-prepare", options.indexing_thread_count)?
-                    .install(prepare)
+                reserve.run_job("index-prepare", options.indexing_thread_count, prepare)?
             })
         })
     }

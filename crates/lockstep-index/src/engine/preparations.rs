@@ -7,79 +7,114 @@ use std::time::{Duration, Instant};
 use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
-use super::priority::is_idle_class_starved;
-use super::{MIN_BULK_PAYLOAD_BYTES, get_payload_size};
+use super::MIN_BULK_INPUT_BYTES;
+use super::priority::ReserveWorkers;
 use crate::update::Preparation;
 
 /// A preparation that is neither applied nor discarded is dropped after this time.
 const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);
 
-/// Longest wait of a batch for the preparation of a payload below the bulk size.
+/// Longest wait of a batch for the preparation of a task below the bulk size.
 const MEDIUM_PREPARATION_TIMEOUT: Duration = Duration::from_millis(20);
 
-const STARVATION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A batch waits for a bulk preparation for as long as indexing its input at this rate takes.
+const MIN_PREPARATION_BYTES_PER_SECOND: f64 = 20e6;
 
-/// Locked while the preparation runs.
-type Slot = Arc<Mutex<Option<Arc<Preparation>>>>;
+#[derive(Default)]
+struct Slot {
+    /// Locked while the preparation runs.
+    preparation: Mutex<Option<Arc<Preparation>>>,
+    reserve: ReserveWorkers,
+}
 
 struct Entry {
     operation: IndexOperation,
     payload_hash: Digest,
+    input_bytes: u64,
     created_at: Instant,
-    slot: Slot,
+    slot: Arc<Slot>,
 }
 
 #[derive(Default)]
 pub(super) struct PreparationCache {
     entries: Mutex<Vec<Entry>>,
     /// Applied preparations. They are freed in the background, because that takes milliseconds.
-    used_slots: Mutex<Vec<Slot>>,
+    used_slots: Mutex<Vec<Arc<Slot>>>,
 }
 
 impl PreparationCache {
     /// Caches the result of `prepare`, or waits for a call that is already preparing this task.
+    /// `prepare` runs under `queue_lock`, and not at all if a batch takes the task before that.
     pub fn prepare_once(
         &self,
         operation: &IndexOperation,
         payload_hash: Digest,
-        prepare: impl FnOnce() -> io::Result<Option<Preparation>>,
+        input_bytes: u64,
+        queue_lock: Option<&Mutex<()>>,
+        prepare: impl FnOnce(&ReserveWorkers) -> io::Result<Option<Preparation>>,
     ) -> io::Result<()> {
         let mut entries = self.entries.lock();
         let position = find_entry(&entries, operation, payload_hash).unwrap_or_else(|| {
             let (operation, created_at) = (operation.clone(), Instant::now());
-            entries.push(Entry { operation, payload_hash, created_at, slot: Slot::default() });
+            entries.push(Entry {
+                operation,
+                payload_hash,
+                input_bytes,
+                created_at,
+                slot: Arc::default(),
+            });
             entries.len() - 1
         });
         let slot = entries[position].slot.clone();
         drop(entries);
-        let mut preparation = slot.lock();
-        if preparation.is_none() {
-            *preparation = prepare()?.map(Arc::new);
+        let _guard = queue_lock.map(Mutex::lock);
+        let mut preparation = slot.preparation.lock();
+        let is_needed = self.entries.lock().iter().any(|entry| Arc::ptr_eq(&entry.slot, &slot));
+        if preparation.is_none() && is_needed {
+            *preparation = prepare(&slot.reserve)?.map(Arc::new);
         }
         Ok(())
     }
 
-    /// Removes the preparation of `task`, and waits for it if it is still running. On a saturated
-    /// machine the wait ends early, because the caller does the work sooner at its own priority.
+    /// Removes the preparation of `task`. If it is still running, the caller lends it its
+    /// priority, and waits about as long as repeating the work would take.
     pub fn take_preparation(&self, task: &TaskInput) -> Option<Arc<Preparation>> {
         let mut entries = self.entries.lock();
         let position = find_entry(&entries, task.operation.as_ref()?, task.payload.as_ref()?.hash)?;
-        let slot = entries.swap_remove(position).slot;
+        let Entry { slot, input_bytes, .. } = entries.swap_remove(position);
         drop(entries);
-        let is_quick_to_redo =
-            matches!(task.operation, Some(IndexOperation::WriteDocuments { .. }))
-                && get_payload_size(task.payload.as_ref()?) < MIN_BULK_PAYLOAD_BYTES;
-        let timeout =
-            if is_quick_to_redo { MEDIUM_PREPARATION_TIMEOUT } else { STARVATION_CHECK_INTERVAL };
+        let deadline = Instant::now()
+            + Duration::from_secs_f64(input_bytes as f64 / MIN_PREPARATION_BYTES_PER_SECOND);
         let preparation = loop {
-            match slot.try_lock_for(timeout) {
+            match slot.preparation.try_lock_for(MEDIUM_PREPARATION_TIMEOUT) {
                 Some(preparation) => break preparation.clone(),
-                None if is_quick_to_redo || is_idle_class_starved() => break None,
-                None => {}
+                None if input_bytes < MIN_BULK_INPUT_BYTES || Instant::now() > deadline => {
+                    break None;
+                }
+                None => slot.reserve.start_workers(),
             }
         };
         self.used_slots.lock().push(slot);
         preparation
+    }
+
+    /// Replaces each finished preparation for which `replace` returns another one. A batch never
+    /// waits for `replace`, which also receives the index uid.
+    pub fn replace_preparations(
+        &self,
+        replace: impl Fn(&str, &Preparation) -> io::Result<Option<Preparation>>,
+    ) -> io::Result<()> {
+        let list_slot =
+            |entry: &Entry| Some((entry.operation.index_uid()?.to_owned(), entry.slot.clone()));
+        let slots = Vec::from_iter(self.entries.lock().iter().filter_map(list_slot));
+        for (index_uid, slot) in slots {
+            if let Some(old) = slot.preparation.try_lock().and_then(|guard| guard.clone())
+                && let Some(new) = replace(&index_uid, &old)?
+            {
+                *slot.preparation.lock() = Some(Arc::new(new));
+            }
+        }
+        Ok(())
     }
 
     /// Whether a task for the index was being prepared at `time` and is not yet applied.

@@ -9,7 +9,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, thread};
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use parking_lot::Mutex;
+use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 
 /// The machine has spare CPU time if an idle-class thread runs this long within the timeout.
@@ -20,28 +21,12 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const BACKGROUND_NICE_VALUE: i32 = 10;
 
 /// A `thread_count` of 0 means one thread for each core.
-fn build_pool(
-    name: &'static str,
-    thread_count: usize,
-    set_priority: fn() -> io::Result<()>,
-) -> io::Result<ThreadPool> {
-    ThreadPoolBuilder::new()
-        .num_threads(thread_count)
-        .thread_name(move |_| name.to_owned())
-        .start_handler(move |_| {
-            if let Err(error) = set_priority() {
-                tracing::debug!(%error, name, "cannot lower the thread priority");
-            }
-        })
-        .build()
-        .map_err(io::Error::other)
-}
-
 pub(super) fn create_foreground_pool(
     name: &'static str,
     thread_count: usize,
 ) -> io::Result<ThreadPool> {
-    build_pool(name, thread_count, || Ok(()))
+    let builder = ThreadPoolBuilder::new().num_threads(thread_count);
+    builder.thread_name(|_| name.to_owned()).build().map_err(io::Error::other)
 }
 
 /// Creates the pool for one job that must not delay searches.
@@ -49,14 +34,67 @@ pub(super) fn create_background_pool(
     name: &'static str,
     thread_count: usize,
 ) -> io::Result<ThreadPool> {
-    build_pool(
-        name,
-        thread_count,
-        if is_idle_class_starved() { raise_nice_value } else { enter_idle_class },
-    )
+    build_background_pool(name, thread_count, None)
 }
 
-pub(super) fn is_idle_class_starved() -> bool {
+/// Workers of a background pool that are not started yet. They give the pool's job the priority
+/// of a thread that waits for it.
+#[derive(Default)]
+pub(super) struct ReserveWorkers(Mutex<Vec<ThreadBuilder>>);
+
+impl ReserveWorkers {
+    /// Runs `job` on a background pool that has one reserve worker for each thread.
+    pub fn run_job<T: Send>(
+        &self,
+        name: &'static str,
+        thread_count: usize,
+        job: impl FnOnce() -> T + Send,
+    ) -> io::Result<T> {
+        let result = build_background_pool(name, thread_count, Some(self))?.install(job);
+        self.0.lock().clear();
+        Ok(result)
+    }
+
+    /// Starts the workers at the priority of the calling thread.
+    pub fn start_workers(&self) {
+        for worker in self.0.lock().drain(..) {
+            let builder = thread::Builder::new().name("index-reserve".to_owned());
+            if let Err(error) = builder.spawn(|| worker.run()) {
+                tracing::debug!(%error, "cannot start a reserve worker");
+            }
+        }
+    }
+}
+
+fn build_background_pool(
+    name: &'static str,
+    thread_count: usize,
+    reserve: Option<&ReserveWorkers>,
+) -> io::Result<ThreadPool> {
+    let thread_count =
+        if thread_count == 0 { thread::available_parallelism()?.get() } else { thread_count };
+    let lower_priority = if is_idle_class_starved() { raise_nice_value } else { enter_idle_class };
+    let spawn_worker = |worker: ThreadBuilder| {
+        if let Some(reserve) = reserve.filter(|_| worker.index() >= thread_count) {
+            reserve.0.lock().push(worker);
+            return Ok(());
+        }
+        let run_worker = move || {
+            if let Err(error) = lower_priority() {
+                tracing::debug!(%error, name, "cannot lower the thread priority");
+            }
+            worker.run();
+        };
+        thread::Builder::new().name(name.to_owned()).spawn(run_worker).map(drop)
+    };
+    ThreadPoolBuilder::new()
+        .num_threads(thread_count * (1 + usize::from(reserve.is_some())))
+        .spawn_handler(spawn_worker)
+        .build()
+        .map_err(io::Error::other)
+}
+
+fn is_idle_class_starved() -> bool {
     let (sender, receiver) = mpsc::channel();
     let probe = thread::Builder::new().name("index-probe".to_owned()).spawn(move || {
         enter_idle_class().ok()?;
@@ -81,4 +119,29 @@ fn enter_idle_class() -> io::Result<()> {
         return Err(io::Error::last_os_error());
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserve_workers_take_over_from_a_thread_that_makes_no_progress() {
+        let reserve = ReserveWorkers::default();
+        let (start_sender, start_receiver) = mpsc::channel();
+        let (name_sender, name_receiver) = mpsc::channel();
+        let block_worker = move || {
+            start_sender.send(()).unwrap();
+            name_receiver.recv().unwrap()
+        };
+        let send_name = move || name_sender.send(thread::current().name().map(str::to_owned));
+        let (name, _) = thread::scope(|scope| {
+            let job =
+                scope.spawn(|| reserve.run_job("test", 1, || rayon::join(block_worker, send_name)));
+            start_receiver.recv().unwrap();
+            reserve.start_workers();
+            job.join().unwrap().unwrap()
+        });
+        assert_eq!(name.as_deref(), Some("index-reserve"));
+    }
 }

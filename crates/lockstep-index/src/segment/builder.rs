@@ -24,7 +24,7 @@ const MAX_TEXT_CHUNK_BYTES: usize = 2 << 20;
 
 /// Documents or patches whose column values one thread collects at a time.
 pub(super) const COLUMN_CHUNK_LENGTH: u32 = 1 << 16;
-const COLUMN_CHUNKS_IN_MEMORY: usize = 16;
+pub(super) const COLUMN_CHUNKS_IN_MEMORY: usize = 16;
 
 /// Builds sections under the settings of one index.
 #[derive(Clone, Copy)]

@@ -22,10 +22,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) use source::{DocumentSource, ReadBuffers};
 pub(crate) use store::DocumentStore;
 
-use self::builder::COLUMN_CHUNK_LENGTH;
-use crate::columns::{ColumnOverlay, Columns, OverlayPatch};
+use self::builder::{COLUMN_CHUNK_LENGTH, COLUMN_CHUNKS_IN_MEMORY};
+use crate::columns::{ColumnOverlay, Columns, CompactedLayers, OverlayPatch};
 use crate::parallel::{map_in_parallel, run_both};
-use crate::storage::{Section, StoredFile, create_corruption_error};
+use crate::storage::{FileStore, Section, StoredFile, create_corruption_error};
 use crate::text::TextReader;
 use crate::{Blob, Flattener, Settings, apply_patch};
 
@@ -214,20 +214,34 @@ impl SegmentView {
             return Ok(());
         }
         let update_columns =
-            || extend_overlay(&mut self.overlay, &builder.schema.settings, patches);
+            || extend_overlay(&mut self.overlay, builder.files, &builder.schema.settings, patches);
         run_both(|| self.patches.add_patches(builder.create_writer(), patches), update_columns).0
     }
 
-    pub(crate) fn rebuild_overlay(&mut self, settings: &Settings) {
+    pub(crate) fn rebuild_overlay(&mut self, files: &FileStore, settings: &Settings) {
         self.overlay = Arc::default();
         let patches = std::mem::take(&mut self.patches);
-        self.advance_patches(patches, settings);
+        self.advance_patches(patches, files, settings);
     }
 
     /// Replaces the patches by a stack that descends from them.
-    pub(crate) fn advance_patches(&mut self, patches: PatchStack, settings: &Settings) {
-        extend_overlay(&mut self.overlay, settings, &patches.list_patches_since(&self.patches));
+    pub(crate) fn advance_patches(
+        &mut self,
+        patches: PatchStack,
+        files: &FileStore,
+        settings: &Settings,
+    ) {
+        extend_overlay(
+            &mut self.overlay,
+            files,
+            settings,
+            &patches.list_patches_since(&self.patches),
+        );
         self.patches = patches;
+    }
+
+    pub(crate) fn replace_overlay_layers(&mut self, layers: &CompactedLayers) {
+        Arc::make_mut(&mut self.overlay).replace_layers(layers);
     }
 
     /// Every section except that of the live set.
@@ -248,7 +262,12 @@ impl SegmentView {
     }
 }
 
-fn extend_overlay(overlay: &mut Arc<ColumnOverlay>, settings: &Settings, patches: &[Patch]) {
+fn extend_overlay(
+    overlay: &mut Arc<ColumnOverlay>,
+    files: &FileStore,
+    settings: &Settings,
+    patches: &[Patch],
+) {
     let read_chunk = |patches: &[Patch]| {
         let (mut chunk, mut flattener) = (OverlayPatch::new(settings), Flattener::new());
         for patch in patches {
@@ -256,11 +275,18 @@ fn extend_overlay(overlay: &mut Arc<ColumnOverlay>, settings: &Settings, patches
         }
         Ok::<_, Infallible>(chunk)
     };
-    let Ok(chunks) =
-        map_in_parallel(patches.chunks(COLUMN_CHUNK_LENGTH as usize).collect(), read_chunk);
-    let mut chunks = chunks.into_iter();
-    if let Some(mut column_patch) = chunks.next() {
-        chunks.for_each(|chunk| column_patch.append(chunk));
-        Arc::make_mut(overlay).apply(column_patch);
+    let mut column_patch = None::<OverlayPatch>;
+    let chunk_length = COLUMN_CHUNK_LENGTH as usize;
+    for patches in patches.chunks(chunk_length * COLUMN_CHUNKS_IN_MEMORY) {
+        let Ok(chunks) = map_in_parallel(patches.chunks(chunk_length).collect(), read_chunk);
+        for chunk in chunks {
+            match &mut column_patch {
+                Some(column_patch) => column_patch.append(chunk),
+                None => column_patch = Some(chunk),
+            }
+        }
+    }
+    if let Some(column_patch) = column_patch {
+        Arc::make_mut(overlay).apply(column_patch, &files.directory);
     }
 }

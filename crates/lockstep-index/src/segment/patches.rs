@@ -45,6 +45,8 @@ struct Layer {
     layout: Layout,
     /// The generation of the newest entries. A rebase raises it above their stored one.
     generation: Generation,
+    /// Entries with at least this stored generation count as `generation`.
+    first_renumbered: Generation,
 }
 
 impl Layer {
@@ -69,7 +71,8 @@ impl Layer {
 
     fn open(section: Arc<Section>) -> io::Result<Self> {
         let layout: Layout = section.read_footer()?;
-        Ok(Self { section, generation: layout.newest_generation, layout })
+        let generation = layout.newest_generation;
+        Ok(Self { section, generation, first_renumbered: generation, layout })
     }
 
     fn get_json(&self, index: usize) -> &str {
@@ -88,7 +91,7 @@ impl Layer {
         (0..length).filter_map(move |index| {
             let stored = load_u32_element(bytes, layout.generations_offset, index);
             let entry_generation =
-                if stored == layout.newest_generation { self.generation } else { stored };
+                if stored >= self.first_renumbered { self.generation } else { stored };
             let get_patch = || Patch {
                 ordinal: layout.ordinals.get_ordinal(bytes, index),
                 json: self.get_json(index),
@@ -117,9 +120,15 @@ pub(crate) struct PatchStack {
 
 impl PatchStack {
     pub fn open(sections: impl Iterator<Item = (Arc<Section>, Generation)>) -> io::Result<Self> {
-        let layers =
-            sections.map(|(section, generation)| Ok(Layer { generation, ..Layer::open(section)? }));
-        Ok(Self { layers: layers.collect::<io::Result<_>>()? })
+        let open_layer = |(section, generation)| {
+            let mut layer = Layer::open(section)?;
+            // It is not stored which entries were renumbered. Listing too many is harmless.
+            if layer.generation != generation {
+                (layer.generation, layer.first_renumbered) = (generation, 0);
+            }
+            Ok(layer)
+        };
+        Ok(Self { layers: sections.map(open_layer).collect::<io::Result<_>>()? })
     }
 
     pub fn iterate_layers(&self) -> impl Iterator<Item = (&Arc<Section>, Generation)> {
@@ -130,12 +139,25 @@ impl PatchStack {
         self.layers.last().map_or(0, |layer| layer.generation)
     }
 
-    /// Makes the latest patches count as newer than all those of `other`, so that readers who know
-    /// `other` find them with `list_patches_since`.
-    pub fn renumber_after(&mut self, other: &Self) {
-        if let Some(layer) = self.layers.last_mut() {
-            layer.generation = other.get_generation() + 1;
+    /// Makes the patches since `ancestor` count as newer than all those of `other`, so that readers
+    /// who know `other` find them with `list_patches_since`.
+    pub fn renumber_after(&mut self, ancestor: &Self, other: &Self) {
+        let first_generation = ancestor.get_generation() + 1;
+        let generation = self.get_generation().max(other.get_generation()) + 1;
+        for layer in self.layers.iter_mut().filter(|layer| layer.generation >= first_generation) {
+            layer.first_renumbered = layer.first_renumbered.min(first_generation);
+            layer.generation = generation;
         }
+    }
+
+    /// An upper bound on the length of `list_patches_since` that reads no large layer.
+    pub fn estimate_patches_since(&self, ancestor: &Self) -> usize {
+        let generation = ancestor.get_generation();
+        let count_entries = |layer: &Layer| match layer.layout.ordinals.length {
+            length if length > MAX_ABSORBED_LAYER_LENGTH * 2 => length,
+            _ => layer.iterate_after(generation).count(),
+        };
+        self.layers.iter().filter(|layer| layer.generation > generation).map(count_entries).sum()
     }
 
     #[inline]

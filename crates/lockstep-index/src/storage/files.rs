@@ -253,7 +253,7 @@ pub(super) fn remove_file_if_present(path: &Path) -> io::Result<()> {
 
 /// Takes the page faults of a new map, so that searches do not. Short steps keep other threads
 /// from waiting for the address space lock.
-fn populate_page_tables(map: &memmap2::Mmap) {
+pub(super) fn populate_page_tables(map: &memmap2::Mmap) {
     const FAULT_AROUND_BYTES: usize = 64 << 10;
     // The advice is optional: a kernel without transparent huge pages rejects it.
     #[cfg(target_os = "linux")]

@@ -3,6 +3,7 @@
 mod download;
 mod files;
 mod section;
+mod spill;
 
 use std::io;
 
@@ -10,6 +11,7 @@ pub(crate) use files::{FileStore, StoredFile};
 pub(crate) use section::{
     CancellationCheck, Section, SectionLocation, SectionWriter, pack_sections,
 };
+pub(crate) use spill::spill_bytes;
 
 /// An error that the engine reports as `EngineError::Corrupt`.
 pub(crate) fn create_corruption_error(cause: impl ToString) -> io::Error {

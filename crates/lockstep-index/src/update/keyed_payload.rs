@@ -17,8 +17,8 @@ pub(super) struct KeyedPayload {
     pub skip_creation: bool,
     /// The positions of the representatives, ascending.
     pub representatives: Vec<u32>,
-    /// The id hash and position of every document, sorted.
-    positions_by_hash: Vec<(u64, u32)>,
+    /// The short id hash and position of every document, sorted.
+    positions_by_hash: Vec<(u32, u32)>,
     /// For partial updates, all positions of each id that repeats, by representative.
     repeated_updates: HashMap<u32, Vec<u32>>,
 }
@@ -33,9 +33,11 @@ impl KeyedPayload {
     ) -> Result<Self, ApiError> {
         let positions = 0..documents.document_count();
         let mut positions_by_hash = documents.convert_documents(|position, document| {
-            Ok((hash_document_id(extract_document_id(document, &primary_key)?), position))
+            Ok((compute_short_hash(extract_document_id(document, &primary_key)?), position))
         })?;
-        sort_by_unique_key(&mut positions_by_hash, |entry| *entry);
+        sort_by_unique_key(&mut positions_by_hash, |&(hash, position)| {
+            u64::from(hash) << 32 | u64::from(position)
+        });
 
         let mut is_representative = vec![true; positions.len()];
         let mut repeated_updates = HashMap::new();
@@ -54,7 +56,7 @@ impl KeyedPayload {
             for id_positions in positions_by_id.into_values() {
                 let representative = id_positions[id_positions.len() - 1];
                 is_representative[representative as usize] = true;
-                if method == WriteMethod::Update {
+                if method == WriteMethod::Update && id_positions.len() > 1 {
                     repeated_updates.insert(representative, id_positions);
                 }
             }
@@ -108,7 +110,7 @@ impl KeyedPayload {
     }
 
     pub fn find_representative(&self, id: &str, converter: &mut RecordConverter) -> Option<u32> {
-        let hash = hash_document_id(id);
+        let hash = compute_short_hash(id);
         let end = self.positions_by_hash.partition_point(|entry| entry.0 <= hash);
         let entries =
             self.positions_by_hash[..end].iter().rev().take_while(|entry| entry.0 == hash);
@@ -116,4 +118,9 @@ impl KeyedPayload {
             .map(|entry| entry.1)
             .find(|&position| self.get_id(self.read_single(position, converter)) == id)
     }
+}
+
+/// Ids are compared whenever their hashes are equal, so a collision only costs time.
+fn compute_short_hash(id: &str) -> u32 {
+    hash_document_id(id) as u32
 }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use lockstep_types::{ApiError, IndexOperation, SharedBytes, TaskInput, TaskOutcome};
 use serde_json::json;
 
+use self::delete::{PreparedDeletion, delete_ordinals, select_deleted_ordinals};
 use self::rebase::PreparedWrite;
 use self::write::WriteRequest;
 use crate::merge::{MergePolicy, plan_merges};
@@ -42,8 +43,43 @@ fn split_error<T>(result: Result<T, TaskError>) -> io::Result<Result<T, ApiError
 /// The result of a task on an earlier version. It saves time and never changes an outcome.
 pub(crate) enum Preparation {
     Write(Box<PreparedWrite>),
+    Deletion(PreparedDeletion),
     /// The index after a settings change.
     Settings(Box<IndexView>),
+}
+
+impl Preparation {
+    /// Whether `refresh` would account for at least `min_change_count` changes to `index`.
+    pub fn is_stale(&self, index: &IndexView, min_change_count: usize) -> bool {
+        matches!(self, Self::Write(write)
+            if write.estimate_changes(index) >= min_change_count && write.is_valid_for(index))
+    }
+
+    /// Rebases a stale preparation onto `index`. Returns `None` if its task would fail there.
+    pub fn refresh(&self, files: &FileStore, index: &IndexView) -> io::Result<Option<Self>> {
+        let Self::Write(write) = self else { return Ok(None) };
+        Ok(split_error(write.refresh(files, index))?.ok().map(Box::new).map(Self::Write))
+    }
+}
+
+/// The size of the JSON that preparing a task reads.
+pub(crate) fn estimate_input_bytes(
+    version: &Version,
+    operation: &IndexOperation,
+    payload: &[u8],
+) -> u64 {
+    let index = operation.index_uid().and_then(|uid| version.indexes.get(uid));
+    match (operation, index) {
+        (IndexOperation::UpdateSettings { .. }, Some(index)) => {
+            index.metadata.totals.document_bytes
+        }
+        (IndexOperation::DeleteDocumentsByFilter { .. }, Some(index)) => {
+            let ordinals = select_deleted_ordinals(index, operation, payload).unwrap_or_default();
+            let match_count: u64 = ordinals.iter().map(croaring::Bitmap::cardinality).sum();
+            index.metadata.totals.document_bytes / index.document_count().max(1) * match_count
+        }
+        _ => payload.len() as u64,
+    }
 }
 
 /// Runs the expensive part of a task against `version`. Returns `None` if it has none or fails.
@@ -60,6 +96,11 @@ pub(crate) fn prepare_task(
             let patch = SettingsPatch::parse((**payload).as_ref())?;
             reindex::update_settings(files, &mut index, &patch, None)?;
             Ok(Some(Preparation::Settings(Box::new(index))))
+        }
+        IndexOperation::DeleteDocumentsById { .. }
+        | IndexOperation::DeleteDocumentsByFilter { .. } => {
+            let ordinals = select_deleted_ordinals(&index, operation, (**payload).as_ref())?;
+            Ok(Some(Preparation::Deletion(PreparedDeletion::new(index, ordinals))))
         }
         _ => WriteRequest::new(operation, payload)
             .map(|request| {
@@ -132,20 +173,22 @@ impl TaskApplier<'_> {
                 let request =
                     WriteRequest::new(operation, payload?).expect("the operation is a write");
                 self.change_index(index_uid, *allow_index_creation, |index| match preparation {
-                    Some(Preparation::Write(write)) if write.is_valid_for(index, &request) => {
+                    Some(Preparation::Write(write)) if write.is_valid_for(index) => {
                         write.apply_to(files, index)
                     }
                     _ => request.apply_to(files, index),
                 })
             }
-            IndexOperation::DeleteDocumentsById { index_uid } => {
+            IndexOperation::DeleteDocumentsById { index_uid }
+            | IndexOperation::DeleteDocumentsByFilter { index_uid } => {
+                let prepared = match preparation {
+                    Some(Preparation::Deletion(deletion)) => Some(deletion),
+                    _ => None,
+                };
                 self.change_index(index_uid, false, |index| {
-                    delete::delete_by_id(index, (**payload?).as_ref())
-                })
-            }
-            IndexOperation::DeleteDocumentsByFilter { index_uid } => {
-                self.change_index(index_uid, false, |index| {
-                    delete::delete_by_filter(index, (**payload?).as_ref())
+                    let ordinals =
+                        select_deleted_ordinals(index, operation, (**payload?).as_ref())?;
+                    Ok(delete_ordinals(index, ordinals, prepared))
                 })
             }
             IndexOperation::DeleteAllDocuments { index_uid } => {

@@ -3,15 +3,19 @@
 //! A payload document is a *conflict* if its id was written, deleted or moved by a merge between
 //! the two versions. The prepared result holds for all other documents. Conflicts are reverted to
 //! their current state and written again, so the cost follows the intervening changes and not the
-//! size of the payload.
+//! size of the payload. A preparation that waits for its task is rebased in the background, which
+//! leaves only the latest changes to the batch.
 
 use std::io;
+use std::sync::Arc;
 
 use croaring::Bitmap;
+use lockstep_types::WriteMethod;
 
 use super::TaskError;
 use super::keyed_payload::KeyedPayload;
-use super::write::{WriteRequest, finish_write, write_documents};
+use super::resolve::WriteScope;
+use super::write::{WriteRequest, finish_write, select_primary_key, write_documents};
 use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
 use crate::parallel::map_in_parallel;
 use crate::segment::{LiveSet, ReadBuffers, SegmentBuilder};
@@ -23,10 +27,11 @@ use crate::{DocumentAddress, IndexView, SegmentView};
 const CHUNK_LENGTH: usize = 1024;
 
 /// Indexing one document costs about as much as comparing this many changed ones.
-const MAX_CHANGES_PER_DOCUMENT: u64 = 12;
+const MAX_CHANGES_PER_DOCUMENT: usize = 12;
 
 pub(crate) struct PreparedWrite {
-    payload: KeyedPayload,
+    payload: Arc<KeyedPayload>,
+    requested_primary_key: Option<String>,
     base: IndexView,
     /// Has the segments of `base` at the same indexes, and then the new ones.
     result: IndexView,
@@ -40,36 +45,52 @@ impl PreparedWrite {
         request: &WriteRequest,
     ) -> Result<Self, TaskError> {
         base.pending_merges.clear();
-        let payload = request.parse_payload(&mut base)?;
+        let payload = Arc::new(request.parse_payload(&mut base)?);
         let mut result = base.clone();
-        let delta = write_documents(files, &mut result, &payload, &payload.representatives)?;
-        Ok(Self { payload, base, result, delta })
+        let representatives = &payload.representatives;
+        let delta =
+            write_documents(files, &mut result, &payload, representatives, WriteScope::Complete)?;
+        let requested_primary_key = request.primary_key.map(str::to_owned);
+        Ok(Self { payload, requested_primary_key, base, result, delta })
     }
 
-    /// Whether the preparation used the settings and primary key that `request` gets in `index`.
-    pub(super) fn is_valid_for(&self, index: &IndexView, request: &WriteRequest) -> bool {
-        let base = &self.base;
+    /// Whether the preparation used the settings and primary key that its task gets in `index`.
+    pub(super) fn is_valid_for(&self, index: &IndexView) -> bool {
+        let Self { payload, requested_primary_key, base, .. } = self;
+        // After a bulk task or a large merge, repeating a small write is faster than rebasing it.
+        let max_change_count =
+            payload.representatives.len().max(CHUNK_LENGTH) * MAX_CHANGES_PER_DOCUMENT;
         (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
-            && self.is_rebase_cheaper(index)
+            && self.estimate_changes(index) <= max_change_count
             && base.schema.has_same_text(&index.schema)
             && base.schema.has_same_columns(&index.schema)
-            && request
-                .select_primary_key(index, &self.payload.documents)
+            && select_primary_key(index, requested_primary_key.as_deref(), &payload.documents)
                 .is_ok_and(|primary_key| primary_key == base.metadata.primary_key)
     }
 
-    /// After a bulk task or a large merge, repeating a small write is faster than rebasing it.
-    fn is_rebase_cheaper(&self, index: &IndexView) -> bool {
-        let estimate_changes = |segment: &SegmentView| match self.base.find_segment(segment) {
+    /// Estimates how many documents of `index` were written, deleted or moved since `base`.
+    pub(super) fn estimate_changes(&self, index: &IndexView) -> usize {
+        let estimate_segment = |segment: &SegmentView| match self.base.find_segment(segment) {
             Some(old) => {
-                segment.metadata.garbage_weight.saturating_sub(old.metadata.garbage_weight)
-                    / PATCH_GARBAGE_WEIGHT
+                old.live_count().abs_diff(segment.live_count()) as usize
+                    + segment.patches.estimate_patches_since(&old.patches)
             }
-            None => segment.live_count().into(),
+            None => segment.live_count() as usize,
         };
-        let document_count = self.payload.representatives.len().max(CHUNK_LENGTH) as u64;
-        index.segments.iter().map(estimate_changes).sum::<u64>()
-            <= document_count * MAX_CHANGES_PER_DOCUMENT
+        let removed = self.base.segments.iter().filter(|old| index.find_segment(old).is_none());
+        index.segments.iter().map(estimate_segment).sum::<usize>()
+            + removed.map(|old| old.live_count() as usize).sum::<usize>()
+    }
+
+    /// Returns the preparation of the same task against `index`, for which `self` must be valid.
+    pub(super) fn refresh(&self, files: &FileStore, index: &IndexView) -> Result<Self, TaskError> {
+        let mut base = IndexView { pending_merges: Default::default(), ..index.clone() };
+        base.metadata.primary_key.clone_from(&self.base.metadata.primary_key);
+        let mut result = base.clone();
+        let delta = self.rebase_onto(files, &mut result)?;
+        let (payload, requested_primary_key) =
+            (self.payload.clone(), self.requested_primary_key.clone());
+        Ok(Self { payload, requested_primary_key, base, result, delta })
     }
 
     /// Has the effect and the result of `WriteRequest::apply_to`.
@@ -78,8 +99,24 @@ impl PreparedWrite {
         files: &FileStore,
         index: &mut IndexView,
     ) -> Result<u64, TaskError> {
+        index.metadata.primary_key.clone_from(&self.base.metadata.primary_key);
+        let delta = self.rebase_onto(files, index)?;
+        finish_write(index, &self.payload, &delta)
+    }
+
+    /// Whether the new documents are the same whatever the index contains. A conflict then repeats
+    /// only the deletion of the stored document.
+    fn has_fixed_insertions(&self) -> bool {
+        self.payload.method == WriteMethod::Replace && !self.payload.skip_creation
+    }
+
+    /// Has the effect and the result of `write_documents` for the whole payload.
+    fn rebase_onto(
+        &self,
+        files: &FileStore,
+        index: &mut IndexView,
+    ) -> Result<TotalsDelta, TaskError> {
         let Self { payload, base, result, .. } = self;
-        index.metadata.primary_key.clone_from(&base.metadata.primary_key);
         let conflicts = self.find_conflicts(index)?;
 
         let mut delta = self.delta.clone();
@@ -107,6 +144,13 @@ impl PreparedWrite {
                 )?;
             }
         }
+        let scope = if self.has_fixed_insertions() {
+            WriteScope::DeletionsOnly
+        } else {
+            WriteScope::Complete
+        };
+        delta.add_delta(&write_documents(files, index, payload, &conflicts, scope)?);
+
         for (segment, ordinals) in
             result.segments.iter().zip(&conflict_ordinals).skip(base.segments.len())
         {
@@ -119,9 +163,7 @@ impl PreparedWrite {
             }
             index.segments.push(segment);
         }
-
-        delta.add_delta(&write_documents(files, index, payload, &conflicts)?);
-        finish_write(index, payload, &delta)
+        Ok(delta)
     }
 
     /// Returns the delta that cancels the prepared writes of `conflicts`, and their addresses before
@@ -132,9 +174,11 @@ impl PreparedWrite {
         let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
         for &representative in conflicts {
             let id = payload.get_id(payload.read_document(representative, converter, combined));
-            addresses.extend(
-                result.load_document(id, stored).inspect(|_| delta.remove_document(stored)),
-            );
+            if !self.has_fixed_insertions() {
+                addresses.extend(
+                    result.load_document(id, stored).inspect(|_| delta.remove_document(stored)),
+                );
+            }
             addresses
                 .extend(base.load_document(id, stored).inspect(|_| delta.add_document(stored)));
         }
@@ -198,7 +242,7 @@ impl PreparedWrite {
         if prepared.patches.get_generation() != old.patches.get_generation() {
             segment = prepared.clone();
             segment.metadata = current.metadata;
-            segment.patches.renumber_after(&current.patches);
+            segment.patches.renumber_after(&old.patches, &current.patches);
             segment.add_patches(builder, &current.patches.list_patches_since(&old.patches))?;
         }
         segment.metadata.garbage_weight +=

@@ -38,7 +38,7 @@ pub(super) fn update_settings(
         if rebuilds_columns && find_prepared(&segment).is_none() {
             segment.columns =
                 builder.build_columns(&SegmentSource { segment: &segment, is_patched: false })?;
-            segment.rebuild_overlay(index.settings());
+            segment.rebuild_overlay(files, index.settings());
         }
         io::Result::Ok(segment)
     })?;
@@ -69,7 +69,7 @@ fn adopt_prepared_segment(
     let mut current = std::mem::replace(segment, prepared.clone());
     (segment.metadata, segment.live) = (current.metadata, current.live.clone());
     let patches = current.patches.list_patches_since(&prepared.patches);
-    segment.advance_patches(current.patches.clone(), &builder.schema.settings);
+    segment.advance_patches(current.patches.clone(), builder.files, &builder.schema.settings);
 
     let mut ordinals: croaring::Bitmap = patches
         .iter()

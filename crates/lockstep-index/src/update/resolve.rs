@@ -1,12 +1,10 @@
 //! Compares payload documents with stored ones and decides how each is written.
 
-use std::ops::Range;
-
 use lockstep_types::{ApiError, ErrorCode, WriteMethod};
 
 use super::keyed_payload::KeyedPayload;
 use crate::limits::MAX_DOCUMENT_BYTES;
-use crate::segment::ReadBuffers;
+use crate::segment::{Patch, ReadBuffers};
 use crate::totals::TotalsDelta;
 use crate::{DocumentAddress, IndexView, apply_patch, iterate_fields, push_field};
 
@@ -21,8 +19,24 @@ pub(super) struct NewDocument {
 #[derive(Clone, Default)]
 pub(super) struct SegmentChanges {
     pub deleted_ordinals: Vec<u32>,
-    /// Ordinals with ranges of `Resolution::patch_text`.
-    pub patches: Vec<(u32, Range<usize>)>,
+    /// Each ordinal with the length of its patch in `patch_text`.
+    patch_lengths: Vec<(u32, u32)>,
+    patch_text: String,
+}
+
+impl SegmentChanges {
+    pub fn get_patch_count(&self) -> usize {
+        self.patch_lengths.len()
+    }
+
+    pub fn iterate_patches(&self) -> impl Iterator<Item = Patch<'_>> {
+        let mut remaining_text = self.patch_text.as_str();
+        self.patch_lengths.iter().map(move |&(ordinal, length)| {
+            let json;
+            (json, remaining_text) = remaining_text.split_at(length as usize);
+            Patch { ordinal, json }
+        })
+    }
 }
 
 /// The changes that some documents of a payload make.
@@ -31,23 +45,30 @@ pub(super) struct Resolution {
     pub delta: TotalsDelta,
     /// By segment index.
     pub segments: Vec<SegmentChanges>,
-    pub patch_text: String,
     /// New and replaced documents.
     pub insertions: Vec<NewDocument>,
     /// Partial updates that the overlay cannot hold. They keep their sequence.
     pub rewrites: Vec<NewDocument>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WriteScope {
+    Complete,
+    /// Only deletes the stored documents, because their replacements are already built.
+    DeletionsOnly,
+}
+
 pub(super) struct Resolver<'a> {
     index: &'a IndexView,
     payload: &'a KeyedPayload,
+    scope: WriteScope,
     has_dotted_fields: bool,
 }
 
 impl<'a> Resolver<'a> {
-    pub fn new(index: &'a IndexView, payload: &'a KeyedPayload) -> Self {
+    pub fn new(index: &'a IndexView, payload: &'a KeyedPayload, scope: WriteScope) -> Self {
         let has_dotted_fields = index.field_distribution().keys().any(|name| name.contains('.'));
-        Self { index, payload, has_dotted_fields }
+        Self { index, payload, scope, has_dotted_fields }
     }
 
     pub fn resolve_documents(&self, representatives: &[u32]) -> Result<Resolution, ApiError> {
@@ -75,9 +96,16 @@ impl<'a> Resolver<'a> {
                 None if payload.skip_creation => continue,
                 None => {}
             }
+            if self.scope == WriteScope::DeletionsOnly {
+                continue;
+            }
             resolution.delta.add_document(document);
             let sequence = payload.get_sequence_position(representative).into();
             resolution.insertions.push(NewDocument { sequence, representative });
+        }
+        for changes in &mut resolution.segments {
+            changes.patch_text.shrink_to_fit();
+            changes.patch_lengths.shrink_to_fit();
         }
         Ok(resolution)
     }
@@ -131,9 +159,8 @@ impl<'a> Resolver<'a> {
             }
             None => changed_fields,
         };
-        let start = resolution.patch_text.len();
-        resolution.patch_text.push_str(patch);
-        changes.patches.push((ordinal, start..resolution.patch_text.len()));
+        changes.patch_text.push_str(patch);
+        changes.patch_lengths.push((ordinal, patch.len() as u32));
         Ok(())
     }
 }

@@ -10,14 +10,13 @@ use lockstep_types::{
 use super::TaskError;
 use super::indexes::create_primary_key_conflict;
 use super::keyed_payload::KeyedPayload;
-use super::resolve::{NewDocument, Resolution, Resolver};
+use super::resolve::{NewDocument, Resolver, SegmentChanges, WriteScope};
 use crate::limits::MAX_FIELD_COUNT;
 use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
 use crate::payload::{DocumentPayload, RecordConverter};
 use crate::segment::{
-    DocumentSource, MAX_SEGMENT_DOCUMENT_COUNT, MAX_TEXT_BUILD_BYTES, Patch, ReadBuffers,
-    SegmentBuilder,
+    DocumentSource, MAX_SEGMENT_DOCUMENT_COUNT, MAX_TEXT_BUILD_BYTES, ReadBuffers, SegmentBuilder,
 };
 use crate::storage::FileStore;
 use crate::totals::TotalsDelta;
@@ -33,7 +32,7 @@ pub(super) struct WriteRequest<'a> {
     payload: &'a SharedBytes,
     format: DocumentFormat,
     method: WriteMethod,
-    primary_key: Option<&'a str>,
+    pub primary_key: Option<&'a str>,
     skip_creation: bool,
 }
 
@@ -49,29 +48,10 @@ impl<'a> WriteRequest<'a> {
         Some(Self { payload, format, method, primary_key: primary_key.as_deref(), skip_creation })
     }
 
-    /// Returns `None` only if there is no document to infer the primary key from.
-    pub fn select_primary_key(
-        &self,
-        index: &IndexView,
-        documents: &DocumentPayload,
-    ) -> Result<Option<String>, ApiError> {
-        match (index.primary_key(), self.primary_key) {
-            (Some(current), Some(requested)) if current != requested => {
-                Err(create_primary_key_conflict(current))
-            }
-            (Some(primary_key), _) | (None, Some(primary_key)) => Ok(Some(primary_key.to_owned())),
-            (None, None) if documents.document_count() == 0 => Ok(None),
-            (None, None) => {
-                infer_primary_key(documents.read_document(0, &mut RecordConverter::default())?)
-                    .map(Some)
-            }
-        }
-    }
-
     /// Validates the payload and sets the primary key of `index`.
     pub fn parse_payload(&self, index: &mut IndexView) -> Result<KeyedPayload, ApiError> {
         let documents = DocumentPayload::split(self.format, self.payload.clone())?;
-        index.metadata.primary_key = self.select_primary_key(index, &documents)?;
+        index.metadata.primary_key = select_primary_key(index, self.primary_key, &documents)?;
         let primary_key = index.metadata.primary_key.clone().unwrap_or_default();
         KeyedPayload::new(documents, primary_key, self.method, self.skip_creation)
     }
@@ -79,8 +59,33 @@ impl<'a> WriteRequest<'a> {
     /// Returns the task's `indexedDocuments`.
     pub fn apply_to(&self, files: &FileStore, index: &mut IndexView) -> Result<u64, TaskError> {
         let payload = self.parse_payload(index)?;
-        let delta = write_documents(files, index, &payload, &payload.representatives)?;
+        let delta = write_documents(
+            files,
+            index,
+            &payload,
+            &payload.representatives,
+            WriteScope::Complete,
+        )?;
         finish_write(index, &payload, &delta)
+    }
+}
+
+/// Returns `None` only if there is no document to infer the primary key from.
+pub(super) fn select_primary_key(
+    index: &IndexView,
+    requested: Option<&str>,
+    documents: &DocumentPayload,
+) -> Result<Option<String>, ApiError> {
+    match (index.primary_key(), requested) {
+        (Some(current), Some(requested)) if current != requested => {
+            Err(create_primary_key_conflict(current))
+        }
+        (Some(primary_key), _) | (None, Some(primary_key)) => Ok(Some(primary_key.to_owned())),
+        (None, None) if documents.document_count() == 0 => Ok(None),
+        (None, None) => {
+            infer_primary_key(documents.read_document(0, &mut RecordConverter::default())?)
+                .map(Some)
+        }
     }
 }
 
@@ -106,33 +111,35 @@ pub(super) fn write_documents(
     index: &mut IndexView,
     payload: &KeyedPayload,
     representatives: &[u32],
+    scope: WriteScope,
 ) -> Result<TotalsDelta, TaskError> {
-    let resolver = Resolver::new(index, payload);
+    let resolver = Resolver::new(index, payload, scope);
     let chunks = representatives.chunks(CHUNK_LENGTH).collect();
     let resolutions = map_in_parallel(chunks, |chunk| resolver.resolve_documents(chunk))?;
 
-    let builder = SegmentBuilder::new(files, index);
-    let is_bulk = representatives.len() > MAX_SEGMENT_DOCUMENT_COUNT as usize;
-    let concurrent_count = if is_bulk { BULK_CONCURRENT_SEGMENT_COUNT } else { usize::MAX };
-    let mut segments = Vec::with_capacity(index.segments.len() + 1);
-    for segment_indexes in Vec::from_iter(0..index.segments.len()).chunks(concurrent_count) {
-        segments.extend(map_in_parallel(segment_indexes.to_vec(), |segment_index| {
-            change_segment(
-                builder,
-                index.segments[segment_index].clone(),
-                segment_index,
-                &resolutions,
-            )
-        })?);
-    }
-
     let mut delta = TotalsDelta::default();
     let (mut insertions, mut rewrites) = (Vec::new(), Vec::new());
+    let mut changes = Vec::from_iter(index.segments.iter().map(|segment| (segment, Vec::new())));
     for resolution in resolutions {
         delta.add_delta(&resolution.delta);
         insertions.extend(resolution.insertions);
         rewrites.extend(resolution.rewrites);
+        for ((_, chunks), chunk) in changes.iter_mut().zip(resolution.segments) {
+            chunks.push(chunk);
+        }
     }
+
+    let builder = SegmentBuilder::new(files, index);
+    let is_bulk = representatives.len() > MAX_SEGMENT_DOCUMENT_COUNT as usize;
+    let concurrent_count = if is_bulk { BULK_CONCURRENT_SEGMENT_COUNT } else { usize::MAX };
+    let mut segments = Vec::with_capacity(changes.len() + 1);
+    while !changes.is_empty() {
+        let changes = changes.drain(..changes.len().min(concurrent_count)).collect();
+        segments.extend(map_in_parallel(changes, |(segment, chunks)| {
+            change_segment(builder, segment.clone(), &chunks)
+        })?);
+    }
+
     for (mut documents, is_rewrite) in [(rewrites, true), (insertions, false)] {
         sort_by_unique_key(&mut documents, |document| document.sequence);
         let source = PayloadSource { index, payload, documents: &documents, is_rewrite };
@@ -150,22 +157,16 @@ pub(super) fn write_documents(
     Ok(delta)
 }
 
-/// Applies the deletes and patches that `resolutions` have for one segment.
 fn change_segment(
     builder: SegmentBuilder,
     mut segment: SegmentView,
-    segment_index: usize,
-    resolutions: &[Resolution],
+    chunks: &[SegmentChanges],
 ) -> io::Result<SegmentView> {
     let mut deleted = Bitmap::new();
-    let mut patches = Vec::new();
-    for resolution in resolutions {
-        let changes = &resolution.segments[segment_index];
+    let mut patches = Vec::with_capacity(chunks.iter().map(SegmentChanges::get_patch_count).sum());
+    for changes in chunks {
         deleted.add_many(&changes.deleted_ordinals);
-        let entries = changes.patches.iter().cloned();
-        patches.extend(
-            entries.map(|(ordinal, range)| Patch { ordinal, json: &resolution.patch_text[range] }),
-        );
+        patches.extend(changes.iterate_patches());
     }
     sort_by_unique_key(&mut patches, |patch| patch.ordinal);
     segment.delete_documents(&deleted);

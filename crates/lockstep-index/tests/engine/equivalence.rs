@@ -112,6 +112,9 @@ fn apply_random_batch(
     for task in tasks[start..].iter().take(10).filter(|_| random.random_bool(0.25)) {
         engine.prepare_task(task);
     }
+    if random.random_bool(0.5) {
+        engine.engine.refresh_preparations().unwrap();
+    }
     let end = tasks.len().min(start + random.random_range(1..4));
     if start < end {
         let result = engine.try_apply_batch(&tasks[start..end]).unwrap();

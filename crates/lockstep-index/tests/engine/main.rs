@@ -1,5 +1,6 @@
 //! Tests of the index engine through its public interface.
 
+mod bulk;
 mod equivalence;
 mod harness;
 mod ingestion;

@@ -1,0 +1,103 @@
+//! Background work that keeps batches short: it merges the large layers of column overlays, and
+//! rebases the preparations that wait for their task.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::Shared;
+use super::priority::create_background_pool;
+use crate::update::Preparation;
+use crate::{IndexView, SegmentView, Version};
+
+/// A preparation is rebased once this many documents have changed.
+pub(super) const MIN_REFRESH_CHANGE_COUNT: usize = 1024;
+
+const MAINTENANCE_THREAD_COUNT: usize = 2;
+
+/// Longest wait for the searches that still read a replaced version.
+const READER_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Runs a job and returns its result, on a low-priority pool if `is_background`.
+fn run_job<T: Send>(is_background: bool, job: impl FnOnce() -> T + Send) -> io::Result<T> {
+    if !is_background {
+        return Ok(job());
+    }
+    Ok(create_background_pool("index-maintain", MAINTENANCE_THREAD_COUNT)?.install(job))
+}
+
+/// Frees `version` on this thread. A search would take milliseconds to free segments and caches.
+pub(super) fn release_after_readers(version: Arc<Version>) {
+    let start = Instant::now();
+    while Arc::strong_count(&version) > 1 && start.elapsed() < READER_TIMEOUT {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+impl Shared {
+    /// Compacts the overlay of one segment. Returns `false` if none needs it.
+    pub(super) fn compact_overlay(&self, is_background: bool) -> io::Result<bool> {
+        let Some(segment) = self.find_overlay_to_compact() else { return Ok(false) };
+        let layers =
+            run_job(is_background, || segment.overlay().compact_layers(&self.files.directory))?;
+
+        let guard = self.publish_lock.lock();
+        let previous = self.get_published_version()?;
+        let mut version = Version::clone(&previous);
+        for index in version.indexes.values_mut() {
+            let is_target = |current: &SegmentView| current.is_same_segment(&segment);
+            if let Some(position) = index.segments.iter().position(is_target) {
+                Arc::<IndexView>::make_mut(index).segments[position]
+                    .replace_overlay_layers(&layers);
+            }
+        }
+        self.version.store(Some(Arc::new(version)));
+        drop(guard);
+        if is_background {
+            release_after_readers(previous);
+        }
+        Ok(true)
+    }
+
+    fn find_overlay_to_compact(&self) -> Option<SegmentView> {
+        let version = self.version.load_full()?;
+        let mut segments = version.indexes.values().flat_map(|index| index.segments());
+        segments.find(|segment| segment.overlay().needs_compaction()).cloned()
+    }
+
+    /// Rebases each finished preparation whose index has had `min_change_count` changes since.
+    pub(super) fn refresh_preparations(
+        &self,
+        min_change_count: usize,
+        is_background: bool,
+    ) -> io::Result<()> {
+        self.preparations.replace_preparations(|index_uid, preparation| {
+            let refresh = || self.refresh_preparation(index_uid, preparation, min_change_count);
+            match self.find_index(index_uid) {
+                Some(index) if preparation.is_stale(&index, min_change_count) => {
+                    run_job(is_background, refresh)?
+                }
+                _ => Ok(None),
+            }
+        })
+    }
+
+    /// Returns `None` if `preparation` is recent enough or cannot be rebased.
+    pub(super) fn refresh_preparation(
+        &self,
+        index_uid: &str,
+        preparation: &Preparation,
+        min_change_count: usize,
+    ) -> io::Result<Option<Preparation>> {
+        match self.find_index(index_uid) {
+            Some(index) if preparation.is_stale(&index, min_change_count) => {
+                preparation.refresh(&self.files, &index)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn find_index(&self, uid: &str) -> Option<Arc<IndexView>> {
+        self.version.load_full()?.indexes.get(uid).cloned()
+    }
+}

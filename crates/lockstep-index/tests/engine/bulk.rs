@@ -1,0 +1,102 @@
+//! Work on large tasks that is done outside their batch.
+
+use std::ops::Range;
+
+use lockstep_index::filter::evaluate_deletion_filter;
+use lockstep_types::{IndexEngine, IndexOperation};
+use serde_json::json;
+
+use crate::harness::{INDEX_UID, Task, TestEngine, list_documents};
+
+fn create_documents(ids: Range<u32>, price: u32) -> Task {
+    let documents = ids.map(|id| json!({ "id": id, "name": "bolt", "price": price }));
+    Task::replace_documents(serde_json::Value::from_iter(documents))
+}
+
+fn create_price_list(ids: Range<u32>, price: u32) -> Task {
+    Task::update_documents(serde_json::Value::from_iter(
+        ids.map(|id| json!({ "id": id, "price": price })),
+    ))
+}
+
+fn create_engine(document_count: u32) -> TestEngine {
+    let engine = TestEngine::new();
+    let settings = json!({ "searchableAttributes": ["name"], "filterableAttributes": ["price"] });
+    engine.apply_task(Task::update_settings(settings));
+    engine.apply_task(create_documents(0..document_count, 0));
+    engine
+}
+
+fn count_price(engine: &TestEngine, price: u32) -> u64 {
+    let filter = json!(format!("price = {price}"));
+    let matches = evaluate_deletion_filter(&engine.get_index(), &filter).unwrap();
+    matches.iter().map(|ordinals| ordinals.cardinality()).sum()
+}
+
+fn get_layer_count(engine: &TestEngine) -> usize {
+    engine.get_index().segments()[0].overlay().get_max_layer_count()
+}
+
+#[test]
+fn large_overlay_layers_merge_outside_batches() {
+    let engine = create_engine(200_000);
+    for (ids, price) in [(0..20_000, 1), (10_000..30_000, 2), (25_000..45_000, 3), (0..10, 4)] {
+        engine.apply_task(create_price_list(ids, price));
+    }
+    let count_prices = || [0, 1, 2, 3, 4].map(|price| count_price(&engine, price));
+    let expected = [155_000, 9_990, 15_000, 20_000, 10];
+    assert_eq!((get_layer_count(&engine), count_prices()), (4, expected));
+    engine.engine.run_pending_merges(|| {}).unwrap();
+    assert_eq!((get_layer_count(&engine), count_prices()), (2, expected));
+}
+
+#[test]
+fn conflicts_of_a_prepared_replacement_add_no_segment() {
+    let engine = create_engine(20_000);
+    let replacement = create_documents(0..500, 1);
+    engine.prepare_task(&replacement);
+    engine.apply_task(create_price_list(0..10, 2));
+    engine.engine.refresh_preparations().unwrap();
+    engine.apply_task(Task::delete_documents("[20]"));
+    engine.apply_task(replacement);
+    assert_eq!(engine.get_index().segments().len(), 2);
+    assert_eq!([0, 1, 2].map(|price| count_price(&engine, price)), [19_500, 500, 0]);
+    assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+}
+
+#[test]
+fn a_refreshed_preparation_equals_direct_application() {
+    let [prepared, direct] = [(); 2].map(|()| create_engine(30_000));
+    let price_list = create_price_list(0..20_000, 9);
+    prepared.prepare_task(&price_list);
+    for step in 0..4 {
+        for engine in [&prepared, &direct] {
+            engine.apply_task(create_price_list(step * 5_000..step * 5_000 + 8_000, step));
+            engine.apply_task(create_documents(step * 7..step * 7 + 3, 5));
+            engine.apply_task(Task::delete_documents(json!([100 + step])));
+        }
+        prepared.engine.refresh_preparations().unwrap();
+    }
+    for engine in [&prepared, &direct] {
+        engine.apply_task(price_list.clone());
+        assert_eq!(count_price(engine, 9), 20_000);
+    }
+    assert!(list_documents(&prepared.get_index()) == list_documents(&direct.get_index()));
+    assert_eq!(prepared.get_position(), direct.get_position());
+}
+
+#[test]
+fn a_prepared_deletion_by_filter_follows_later_changes() {
+    let engine = create_engine(5_000);
+    let operation = IndexOperation::DeleteDocumentsByFilter { index_uid: INDEX_UID.to_owned() };
+    let deletion = Task::new(operation, json!("price < 2"));
+    engine.apply_task(create_price_list(0..100, 7));
+    engine.prepare_task(&deletion);
+    for (ids, price) in [(0..10, 1), (200..220, 1), (300..330, 7)] {
+        engine.apply_task(create_price_list(ids, price));
+    }
+    engine.apply_task(Task::delete_documents("[400]"));
+    let details = engine.apply_task(deletion).details_json.unwrap();
+    assert_eq!(details, r#"{"deletedDocuments":4879}"#);
+    assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+}
