@@ -10,6 +10,8 @@ use crate::document::{RawField, SyntaxError, is_json_number};
 use crate::limits::{MAX_FIELD_COUNT, MAX_FIELD_PATH_BYTES};
 
 const COMMON_DELIMITERS: [u8; 4] = *b",;\t|";
+const TOTALS_LABELS: [&str; 9] =
+    ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totale", "totaal"];
 
 fn reject<T>(message: impl Into<String>) -> Result<T, SyntaxError> {
     Err(SyntaxError::new(0, message))
@@ -308,6 +310,14 @@ impl CsvConverter {
         if column_count > 1 && pairs.clone().all(is_label) {
             return reject("a row repeats the header");
         }
+        if column_count > 1
+            && let Some(label) = find_totals_label(pairs.clone())
+        {
+            return reject(format!(
+                "the row labeled `{label}` looks like a row of totals (remove it, or upload the \
+                 file as JSON if the row is a document)"
+            ));
+        }
         self.output.clear();
         self.output.push(b'{');
         for (column, cell) in pairs {
@@ -317,6 +327,18 @@ impl CsvConverter {
         check_document_size(self.output.len())?;
         decode_utf8(&self.output)
     }
+}
+
+/// Returns the label of a row of totals: one of `TOTALS_LABELS` in its first non-empty cell, no
+/// other text, and no value in another id column. `Total` is also a brand.
+fn find_totals_label<'a>(pairs: impl Iterator<Item = (&'a Column, &'a str)>) -> Option<&'a str> {
+    let mut filled_pairs = pairs.filter(|(_, cell)| !cell.trim().is_empty());
+    let label = filled_pairs.next()?.1.trim().trim_end_matches(':');
+    let is_amount = |(column, cell): (&Column, &str)| {
+        !cell.contains(char::is_alphabetic) && !column.key.to_ascii_lowercase().ends_with("id")
+    };
+    let is_totals_label = TOTALS_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label));
+    (is_totals_label && filled_pairs.all(is_amount)).then_some(label)
 }
 
 fn append_cell(column: &Column, cell: &str, output: &mut Vec<u8>) -> Result<(), SyntaxError> {

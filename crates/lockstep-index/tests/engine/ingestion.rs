@@ -74,6 +74,13 @@ fn files_as_users_save_them_equal_clean_ones() {
 }
 
 #[test]
+fn a_brand_named_total_is_not_a_row_of_totals() {
+    for payload in ["brand,id,price\nTotal,7,2", "id,brand\n7,Total", "id,name\nTotal,oil"] {
+        assert_eq!(ingest_payload(CSV, payload).expect(payload).len(), 1);
+    }
+}
+
+#[test]
 fn numbers_keep_their_digits() {
     let document =
         r#"{"id":123456789012345678901234567890,"a":[1.10,-0.0,1E+2,0.1000000000000000055511]}"#;
@@ -107,6 +114,8 @@ fn errors_name_the_cause_and_the_line() {
         (CSV, "id,name\n1,bolt\n2", "a row has 1", 3),
         (CSV, "id,name\n1,\"bolt\n2,nut\n", "not closed", 2),
         (CSV, "id,name\n1,bolt\nid,name\n2,nut", "repeats the header", 3),
+        (CSV, "id,name,price\n1,bolt,2\n2,nut,3\nTotal,,5\n", "row of totals", 4),
+        (CSV, "id;price\nA;2\nSubtotal:;\"2,00 €\"\nB;3", "row of totals", 3),
         (CSV, "id,name,name\n1,bolt,nut", "`name` twice", 1),
         (CSV, "i\0d\0", "UTF-16", 1),
     ] {
