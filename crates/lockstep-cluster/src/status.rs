@@ -2,13 +2,14 @@
 
 use lockstep_tasks::{PayloadStatus, TaskState};
 use lockstep_types::{NodeId, TaskUid};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::consensus::{ClusterView, LogStatus, Role};
 use crate::replica::{MemberReplicaStatus, ReplicaStatus, ReplicationStatus};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct PayloadStoreStatus {
     pub file_count: u64,
@@ -21,7 +22,7 @@ pub struct PayloadStoreStatus {
 }
 
 /// What a node knows without asking its peers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct NodeStatus {
     pub name: String,
@@ -42,7 +43,7 @@ pub struct NodeStatus {
     pub replica: ReplicaStatus,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct MemberStatus {
     pub name: String,
@@ -54,7 +55,7 @@ pub struct MemberStatus {
     pub replication: MemberReplicaStatus,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct ClusterStatus {
     #[serde(flatten)]

@@ -11,6 +11,10 @@ pub const MAX_REQUEST_BODY_BYTES: u64 = 1 << 20;
 pub const MAX_SETTINGS_BODY_BYTES: u64 = lockstep_index::limits::MAX_SETTINGS_BYTES as u64;
 /// Limit of a list of document ids to delete.
 pub const MAX_ID_LIST_BODY_BYTES: u64 = 32 << 20;
+/// Limit of an API key's definition, which is stored in the Raft log.
+pub const MAX_KEY_BODY_BYTES: u64 = 16 << 10;
+/// Limit of `customMetadata`, which is stored in the Raft log.
+pub const MAX_CUSTOM_METADATA_BYTES: usize = 1024;
 /// A body larger than this counts toward [`HttpConfig::max_concurrent_uploads`].
 pub const MAX_SMALL_BODY_BYTES: u64 = 64 << 10;
 /// A body that arrives at a lower average rate is refused, after [`HttpConfig::client_timeout`].

@@ -63,9 +63,9 @@ impl Request {
         Ok(())
     }
 
-    /// Reads a JSON object body that may hold the route's `body_fields`.
+    /// Reads a JSON object body that may hold the fields of the route's request schema.
     pub(crate) async fn read_fields(&mut self) -> ApiResult<Fields> {
-        Fields::parse(self.body.read_json().await?, self.route.body_fields)
+        Fields::parse(self.body.read_json().await?, &self.route.request_schema)
     }
 }
 

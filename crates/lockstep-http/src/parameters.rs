@@ -4,8 +4,10 @@
 use std::str::FromStr;
 
 use lockstep_types::ErrorCode;
+use schemars::JsonSchema;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value};
 
 use crate::response::{ApiResult, api_error};
 
@@ -17,8 +19,8 @@ pub(crate) fn format_names(names: &[impl AsRef<str>]) -> String {
     names.iter().map(|name| format!("`{}`", name.as_ref())).collect::<Vec<_>>().join(", ")
 }
 
-fn check_name(kind: &str, name: &str, accepted_names: &[&str]) -> ApiResult<()> {
-    if accepted_names.contains(&name) {
+fn check_name(kind: &str, name: &str, accepted_names: &[impl AsRef<str>]) -> ApiResult<()> {
+    if accepted_names.iter().any(|accepted_name| accepted_name.as_ref() == name) {
         return Ok(());
     }
     let expected = match accepted_names {
@@ -46,7 +48,7 @@ pub(crate) fn validate_index_uid(uid: &str) -> ApiResult<()> {
 pub(crate) struct Query(Vec<(String, String)>);
 
 impl Query {
-    pub(crate) fn parse(query_string: &str, accepted_names: &[&str]) -> ApiResult<Self> {
+    pub(crate) fn parse(query_string: &str, accepted_names: &[String]) -> ApiResult<Self> {
         let mut query = Self(Vec::new());
         for (name, value) in form_urlencoded::parse(query_string.as_bytes()).into_owned() {
             check_name("parameter", &name, accepted_names)?;
@@ -88,6 +90,15 @@ pub(crate) fn parse_boolean(text: &str) -> Result<bool, String> {
     })
 }
 
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "{T}Page")]
+pub(crate) struct Page<T> {
+    results: Vec<T>,
+    offset: usize,
+    limit: usize,
+    total: usize,
+}
+
 /// The `offset` and `limit` of a listing.
 pub(crate) struct Pagination {
     pub offset: Option<usize>,
@@ -108,40 +119,48 @@ impl Pagination {
         })
     }
 
-    pub(crate) fn render_page<T>(&self, items: &[T], render: impl Fn(&T) -> Value) -> Value {
+    pub(crate) fn render_page<T, R>(&self, items: &[T], render: impl Fn(&T) -> R) -> Page<R> {
         let (offset, limit) = (self.offset.unwrap_or(0), self.limit.unwrap_or(DEFAULT_PAGE_LIMIT));
         let results: Vec<_> = items.iter().skip(offset).take(limit).map(render).collect();
-        json!({"results": results, "offset": offset, "limit": limit, "total": items.len()})
+        Page { results, offset, limit, total: items.len() }
     }
+}
+
+/// Returns the field names of an object schema.
+pub(crate) fn list_field_names(schema: &Value) -> Vec<&str> {
+    let properties = schema["properties"].as_object().into_iter().flatten();
+    properties.map(|(name, _)| name.as_str()).collect()
 }
 
 /// The fields of a JSON object in a request body.
 pub(crate) struct Fields(Map<String, Value>);
 
 impl Fields {
-    pub(crate) fn parse(value: Value, accepted_names: &[&str]) -> ApiResult<Self> {
+    /// Refuses a field that `schema` does not declare.
+    pub(crate) fn parse(value: Value, schema: &Value) -> ApiResult<Self> {
         let Value::Object(fields) = value else {
             return Err(api_error!(
                 ErrorCode::BadRequest,
                 "Invalid value type: expected an object."
             ));
         };
-        fields.keys().try_for_each(|name| check_name("field", name, accepted_names))?;
+        let accepted_names = list_field_names(schema);
+        fields.keys().try_for_each(|name| check_name("field", name, &accepted_names))?;
         Ok(Self(fields))
     }
 
     /// Like [`Self::parse`], with a specific error code for each field that cannot be updated.
     pub(crate) fn parse_update(
         value: Value,
-        accepted_names: &[&str],
+        schema: &Value,
         immutable_fields: &[(&str, ErrorCode)],
     ) -> ApiResult<Self> {
         match immutable_fields.iter().find(|(name, _)| value.get(name).is_some()) {
             Some((name, code)) => {
-                let expected = format_names(accepted_names);
+                let expected = format_names(&list_field_names(schema));
                 Err(api_error!(*code, "Immutable field `{name}`: expected one of {expected}"))
             }
-            None => Self::parse(value, accepted_names),
+            None => Self::parse(value, schema),
         }
     }
 

@@ -57,8 +57,8 @@ pub(crate) struct ReadPlan {
 
 impl ReadPlan {
     /// Plans a read whose response is a JSON value.
-    pub(crate) fn from_renderer(
-        render: impl FnOnce(&ReadContext) -> ApiResult<serde_json::Value> + Send + 'static,
+    pub(crate) fn from_renderer<T: serde::Serialize>(
+        render: impl FnOnce(&ReadContext) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<Self> {
         Ok(Self {
             min_task: Default::default(),

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
 use lockstep_types::{ApiError, ErrorCode};
+use schemars::JsonSchema;
 use serde::Serialize;
 
 pub(crate) type Response = hyper::Response<Bytes>;
@@ -62,18 +63,19 @@ pub(crate) fn build_error_response(error: ApiError) -> Response {
     response
 }
 
-#[derive(Serialize)]
-pub(crate) struct ErrorObject<'a> {
-    message: &'a str,
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Error")]
+pub(crate) struct ErrorObject {
+    message: String,
     code: &'static str,
     r#type: &'static str,
     link: String,
 }
 
-pub(crate) fn render_error(error: &ApiError) -> ErrorObject<'_> {
+pub(crate) fn render_error(error: &ApiError) -> ErrorObject {
     let code = error.code.as_str();
     let link = ["https://docs.meilisearch.com/errors#", code].concat();
-    ErrorObject { message: &error.message, code, r#type: classify_error(error.code).1, link }
+    ErrorObject { message: error.message.clone(), code, r#type: classify_error(error.code).1, link }
 }
 
 /// Returns the HTTP status and the `type` field of an error.

@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 use futures::future::BoxFuture;
 use hyper::{Method, StatusCode};
 use percent_encoding::percent_decode_str;
+use schemars::{Schema, SchemaGenerator};
+use serde_json::Value;
 
 use crate::Api;
 use crate::auth::{Access, Action};
@@ -14,6 +16,7 @@ use crate::response::ApiResult;
 use crate::routes::build_route_table;
 
 pub(crate) type ReadParser = fn(&Request, &[u8]) -> ApiResult<ReadPlan>;
+type SchemaBuilder = Box<dyn Fn(&mut SchemaGenerator) -> Schema + Send + Sync>;
 type AsyncHandler = for<'a> fn(&'a Api, &'a mut Request, &'a Access) -> BoxFuture<'a, ApiResult>;
 
 #[derive(Clone, Copy)]
@@ -35,11 +38,13 @@ pub(crate) struct Route {
     /// `None` for a route that needs no key.
     pub action: Option<Action>,
     pub handler: Handler,
-    pub query_parameters: Vec<&'static str>,
+    pub query_parameters: Vec<String>,
     /// Empty for a route without a request body.
     pub content_types: &'static [&'static str],
-    /// The fields of a JSON object body.
-    pub body_fields: &'static [&'static str],
+    /// The schema of a JSON request body.
+    pub request_schema: Value,
+    /// Builds the schema of a JSON response other than a task summary.
+    pub build_response_schema: Option<SchemaBuilder>,
     pub registers_task: bool,
     pub success_status: StatusCode,
 }

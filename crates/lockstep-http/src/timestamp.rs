@@ -4,6 +4,8 @@ use jiff::Timestamp;
 use jiff::civil::{Date, DateTime};
 use jiff::tz::Offset;
 use lockstep_types::TimestampMicros;
+use schemars::JsonSchema;
+use serde::Serialize;
 
 const MICROS_PER_DAY: u64 = 86_400_000_000;
 
@@ -15,8 +17,13 @@ pub(crate) fn get_current_timestamp() -> TimestampMicros {
     convert_to_micros(Timestamp::now())
 }
 
-pub(crate) fn format_timestamp(micros: TimestampMicros) -> String {
-    format!("{:.6}", Timestamp::from_microsecond(micros as i64).unwrap_or(Timestamp::MAX))
+#[derive(Serialize, JsonSchema)]
+#[schemars(inline, extend("format" = "date-time"))]
+pub(crate) struct DateTimeText(pub String);
+
+pub(crate) fn format_timestamp(micros: TimestampMicros) -> DateTimeText {
+    let timestamp = Timestamp::from_microsecond(micros as i64).unwrap_or(Timestamp::MAX);
+    DateTimeText(format!("{timestamp:.6}"))
 }
 
 /// Formats the `duration` of a task or batch, which is `None` until it has finished.
@@ -61,7 +68,7 @@ mod tests {
 
     #[test]
     fn formats_with_microsecond_precision() {
-        assert_eq!(format_timestamp(1_500_000), "1970-01-01T00:00:01.500000Z");
+        assert_eq!(format_timestamp(1_500_000).0, "1970-01-01T00:00:01.500000Z");
         assert_eq!(format_duration(Some(5), Some(61_000_010)).unwrap(), "PT61.000005S");
     }
 }

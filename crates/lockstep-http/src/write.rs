@@ -10,23 +10,38 @@ use hyper::StatusCode;
 use lockstep_cluster::TaskRequest;
 use lockstep_index::PayloadValidator;
 use lockstep_runtime::Priority;
-use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation};
-use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation};
+use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation, TaskStatus, TaskType};
+use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation, TaskUid};
+use schemars::JsonSchema;
+use serde::Serialize;
 use serde_json::{Value, json};
+use strum::VariantNames;
 
 use crate::Api;
 use crate::body::BodyReader;
-use crate::config::MAX_SMALL_BODY_BYTES;
+use crate::config::{MAX_CUSTOM_METADATA_BYTES, MAX_SMALL_BODY_BYTES};
 use crate::dispatch::Request;
 use crate::response::{ApiResult, api_error, build_json_response};
-use crate::timestamp::format_timestamp;
+use crate::timestamp::{DateTimeText, format_timestamp};
 
-const MAX_CUSTOM_METADATA_BYTES: usize = 1024;
 /// The rest of a payload is validated at background priority, because validation at network speed
 /// would take a whole core from searches.
 const MAX_FOREGROUND_VALIDATION_BYTES: usize = 2 << 20;
 /// Upper bound of the fixed fields of a task record.
 const TASK_RECORD_OVERHEAD_BYTES: usize = 160;
+
+/// A task that a majority has saved.
+#[derive(Serialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct TaskSummary {
+    task_uid: TaskUid,
+    index_uid: Option<String>,
+    #[schemars(extend("const" = <&str>::from(TaskStatus::Enqueued)))]
+    status: &'static str,
+    #[schemars(extend("enum" = TaskType::VARIANTS))]
+    r#type: &'static str,
+    enqueued_at: DateTimeText,
+}
 
 fn build_task_request(request: &Request, operation: TaskOperation) -> ApiResult<TaskRequest> {
     let custom_metadata = request.query.parse_with(
@@ -94,13 +109,13 @@ fn start_submission<D: FnOnce() -> Value + Send + 'static>(
         .call_node(|node| async move { node.submit_task(task, payload, build_details_json).await });
     async move {
         let task = submission.await?;
-        let summary = json!({
-            "taskUid": task.uid,
-            "indexUid": task.index_uid,
-            "status": "enqueued",
-            "type": <&str>::from(task.task_type),
-            "enqueuedAt": format_timestamp(task.enqueued_at),
-        });
+        let summary = TaskSummary {
+            task_uid: task.uid,
+            index_uid: task.index_uid,
+            status: TaskStatus::Enqueued.into(),
+            r#type: task.task_type.into(),
+            enqueued_at: format_timestamp(task.enqueued_at),
+        };
         Ok(build_json_response(success_status, &summary))
     }
 }

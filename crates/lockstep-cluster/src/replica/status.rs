@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use lockstep_types::{BatchUid, NodeId, TaskUid};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// What the index applier is doing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub enum ApplierPhase {
     /// Verifying and opening the committed checkpoint.
@@ -23,7 +24,7 @@ pub enum ApplierPhase {
 }
 
 /// Escalation after catch-up rounds that fail to halve the gap (F2).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub enum CatchUpStage {
     #[default]
@@ -33,7 +34,7 @@ pub enum CatchUpStage {
     CannotKeepUp,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct TransferProgress {
     /// Names of the members that serve files.
@@ -46,7 +47,7 @@ pub struct TransferProgress {
 }
 
 /// Totals since the process started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct ReplicaCounters {
     pub checkpoint_count: u64,
@@ -60,7 +61,7 @@ pub struct ReplicaCounters {
 }
 
 /// One replica's description of itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct ReplicaStatus {
     pub phase: ApplierPhase,
@@ -80,7 +81,7 @@ pub struct ReplicaStatus {
 }
 
 /// One member as seen from this node.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct MemberReplicaStatus {
     /// `None` if the member did not answer.
@@ -92,7 +93,7 @@ pub struct MemberReplicaStatus {
 }
 
 /// The leader's explanation of what it is waiting for.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Blockers {
     /// Why the oldest unfinished batch is not finished.
@@ -102,7 +103,7 @@ pub struct Blockers {
 }
 
 /// Replication state of the whole cluster.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct ReplicationStatus {
     /// Not serialized: `GET /cluster` merges these into its `members`.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use lockstep_tasks::{Page, Task, TaskFilter};
 use lockstep_types::{BatchUid, ErrorCode};
-use serde_json::{Map, Value, json};
+use schemars::JsonSchema;
+use serde::Serialize;
+use serde_json::{Map, Value};
 
 use super::task_filter::{build_access_filter, parse_page_request, parse_task_filter};
 use super::tasks::{parse_path_uid, render_details, render_page, respond_after_barrier};
@@ -12,7 +14,7 @@ use crate::Api;
 use crate::auth::Access;
 use crate::dispatch::Request;
 use crate::response::{ApiResult, api_error};
-use crate::timestamp::{format_duration, format_timestamp};
+use crate::timestamp::{DateTimeText, format_duration, format_timestamp};
 
 /// Sums the counts in the tasks' details. For any other field, the last task's value wins.
 fn merge_details(tasks: &[Task]) -> Map<String, Value> {
@@ -32,37 +34,59 @@ fn merge_details(tasks: &[Task]) -> Map<String, Value> {
     merged
 }
 
-fn count_names<'a>(names: impl Iterator<Item = &'a str>) -> BTreeMap<&'a str, u64> {
+fn count_names<'a>(names: impl Iterator<Item = &'a str>) -> BTreeMap<String, u64> {
     let mut counts = BTreeMap::new();
     names.for_each(|name| *counts.entry(name).or_default() += 1);
-    counts
+    counts.into_iter().map(|(name, count)| (name.to_owned(), count)).collect()
+}
+
+#[derive(Serialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+struct BatchStats {
+    total_nb_tasks: usize,
+    status: BTreeMap<String, u64>,
+    types: BTreeMap<String, u64>,
+    index_uids: BTreeMap<String, u64>,
+    /// Always empty, because step timings differ between replicas.
+    progress_trace: Map<String, Value>,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[serde(rename = "Batch", rename_all = "camelCase")]
+pub(super) struct BatchObject {
+    uid: BatchUid,
+    progress: (),
+    details: Map<String, Value>,
+    stats: BatchStats,
+    /// An ISO 8601 duration.
+    duration: Option<String>,
+    started_at: DateTimeText,
+    finished_at: Option<DateTimeText>,
+    batch_strategy: &'static str,
 }
 
 /// Renders a batch from its tasks that match `access_filter`. Returns `None` if there are none.
-fn render_batch(api: &Api, uid: BatchUid, access_filter: &TaskFilter) -> Option<Value> {
+fn render_batch(api: &Api, uid: BatchUid, access_filter: &TaskFilter) -> Option<BatchObject> {
     let (batch, tasks) = api.node.read_state(|state| {
         let batch = state.get_batch(uid)?;
         let tasks = state.get_batch_tasks(batch).filter(|task| access_filter.matches(task));
         Some((batch.clone(), tasks.cloned().collect::<Vec<_>>()))
     })?;
-    (!tasks.is_empty()).then(|| {
-        json!({
-            "uid": batch.uid,
-            "progress": null,
-            "details": merge_details(&tasks),
-            "stats": {
-                "totalNbTasks": tasks.len(),
-                "status": count_names(tasks.iter().map(|task| task.status.into())),
-                "types": count_names(tasks.iter().map(|task| task.task_type.into())),
-                "indexUids": count_names(tasks.iter().filter_map(|task| task.index_uid.as_deref())),
-                // Step timings differ between replicas, so a batch has none (I5).
-                "progressTrace": {},
-            },
-            "duration": format_duration(Some(batch.started_at), batch.finished_at),
-            "startedAt": format_timestamp(batch.started_at),
-            "finishedAt": batch.finished_at.map(format_timestamp),
-            "batchStrategy": "batched consecutive tasks in log order",
-        })
+    (!tasks.is_empty()).then(|| BatchObject {
+        uid: batch.uid,
+        progress: (),
+        details: merge_details(&tasks),
+        stats: BatchStats {
+            total_nb_tasks: tasks.len(),
+            status: count_names(tasks.iter().map(|task| task.status.into())),
+            types: count_names(tasks.iter().map(|task| task.task_type.into())),
+            index_uids: count_names(tasks.iter().filter_map(|task| task.index_uid.as_deref())),
+            progress_trace: Map::new(),
+        },
+        duration: format_duration(Some(batch.started_at), batch.finished_at),
+        started_at: format_timestamp(batch.started_at),
+        finished_at: batch.finished_at.map(format_timestamp),
+        batch_strategy: "batched consecutive tasks in log order",
     })
 }
 
@@ -77,7 +101,7 @@ pub(super) async fn list_batches(api: &Api, request: &mut Request, access: &Acce
             .iter()
             .filter_map(|batch| render_batch(api, batch.uid, &access_filter))
             .collect();
-        Ok(render_page(Page { results, total, next }, page_request))
+        Ok(render_page(Page { results, total, next }, page_request.limit, |batch| batch.uid))
     };
     respond_after_barrier(api, || tokio::task::block_in_place(render_listing)).await
 }

@@ -1,7 +1,9 @@
 //! Health checks, cluster status and administration.
 
 use hyper::StatusCode;
-use lockstep_types::ErrorCode;
+use lockstep_types::{ErrorCode, TaskUid};
+use schemars::JsonSchema;
+use serde::Serialize;
 use serde_json::json;
 
 use crate::Api;
@@ -13,11 +15,55 @@ use crate::response::{ApiResult, api_error, build_empty_response, respond_ok};
 /// The Meilisearch release whose API this server implements. Clients test it for features.
 const MEILISEARCH_API_VERSION: &str = "1.60.1";
 
+#[derive(Serialize, JsonSchema)]
+pub(super) struct Health {
+    status: &'static str,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct StateDigest {
+    last_applied_task_uid: Option<TaskUid>,
+    digest: String,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+struct MemberVerification {
+    name: String,
+    last_applied_task_uid: Option<TaskUid>,
+    digest: Option<String>,
+    error: Option<String>,
+}
+
+#[derive(Serialize, JsonSchema)]
+pub(super) struct Verification {
+    /// Whether no member has an `error`.
+    verified: bool,
+    members: Vec<MemberVerification>,
+}
+
+#[derive(JsonSchema)]
+pub(super) struct LeaderTransfer {
+    target: Option<String>,
+}
+
+#[derive(Serialize, JsonSchema)]
+pub(super) struct NewLeader {
+    leader: String,
+}
+
+#[derive(JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct TaskFailure {
+    task_uid: TaskUid,
+}
+
 pub(super) async fn check_health(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
     if api.is_shutting_down() {
         Err(api_error!(ErrorCode::ReplicaUnavailable, "This node is shutting down."))
     } else if api.node.replica().is_available() {
-        respond_ok(&json!({"status": "available"}))
+        respond_ok(&Health { status: "available" })
     } else {
         Err(build_unavailable_error())
     }
@@ -52,10 +98,10 @@ pub(super) async fn get_status(api: &Api, _: &mut Request, _: &Access) -> ApiRes
 
 pub(super) async fn get_digest(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
     let position = api.engine.get_version().ok_or_else(build_unavailable_error)?.position;
-    respond_ok(&json!({
-        "lastAppliedTaskUid": position.map(|position| position.task_uid),
-        "digest": position.map(|position| position.digest).unwrap_or_default().to_string(),
-    }))
+    respond_ok(&StateDigest {
+        last_applied_task_uid: position.map(|position| position.task_uid),
+        digest: position.map(|position| position.digest).unwrap_or_default().to_string(),
+    })
 }
 
 /// Each member compares its recomputed digest with the log, so members without an `error` agree
@@ -71,16 +117,16 @@ pub(super) async fn verify_replicas(api: &Api, _: &mut Request, _: &Access) -> A
             let result = u64::from_str_radix(&member.id, 16).ok().and_then(|id| results.get(&id));
             let result = result.cloned().unwrap_or(Err("joined during verification".to_owned()));
             let position = result.as_ref().ok().copied().flatten();
-            json!({
-                "name": member.name,
-                "lastAppliedTaskUid": position.map(|position| position.task_uid),
-                "digest": position.map(|position| position.digest.to_string()),
-                "error": result.err(),
-            })
+            MemberVerification {
+                name: member.name.clone(),
+                last_applied_task_uid: position.map(|position| position.task_uid),
+                digest: position.map(|position| position.digest.to_string()),
+                error: result.err(),
+            }
         })
         .collect();
-    let is_verified = !members.is_empty() && members.iter().all(|member| member["error"].is_null());
-    respond_ok(&json!({"verified": is_verified, "members": members}))
+    let verified = !members.is_empty() && members.iter().all(|member| member.error.is_none());
+    respond_ok(&Verification { verified, members })
 }
 
 pub(super) async fn remove_member(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
@@ -90,18 +136,23 @@ pub(super) async fn remove_member(api: &Api, request: &mut Request, _: &Access) 
 }
 
 pub(super) async fn transfer_leadership(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
-    let target: Option<String> =
-        request.read_fields().await?.take_optional("target", ErrorCode::BadRequest)?;
+    let mut fields = request.read_fields().await?;
+    let body = LeaderTransfer { target: fields.take_optional("target", ErrorCode::BadRequest)? };
     let leader = api
-        .call_node(|node| async move { node.transfer_leadership(target.as_deref()).await })
+        .call_node(|node| async move { node.transfer_leadership(body.target.as_deref()).await })
         .await?;
-    respond_ok(&json!({"leader": leader}))
+    respond_ok(&NewLeader { leader })
 }
 
 pub(super) async fn fail_task(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let mut fields = request.read_fields().await?;
-    let task_uid =
-        fields.take_required("taskUid", ErrorCode::InvalidTaskUids, ErrorCode::BadRequest)?;
-    api.call_node(|node| async move { node.fail_task(task_uid).await }).await?;
+    let body = TaskFailure {
+        task_uid: fields.take_required(
+            "taskUid",
+            ErrorCode::InvalidTaskUids,
+            ErrorCode::BadRequest,
+        )?,
+    };
+    api.call_node(|node| async move { node.fail_task(body.task_uid).await }).await?;
     Ok(build_empty_response(StatusCode::NO_CONTENT))
 }

@@ -6,6 +6,7 @@ use lockstep_index::filter::parse_deletion_filter;
 use lockstep_search::{FetchRequest, GetDocumentRequest};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
+use schemars::JsonSchema;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
@@ -14,6 +15,7 @@ use crate::auth::{Access, Action};
 use crate::body::{JSON_CONTENT_TYPE, match_content_type, parse_json};
 use crate::config::MAX_ID_LIST_BODY_BYTES;
 use crate::dispatch::Request;
+use crate::openapi::read_bodies::Filter;
 use crate::parameters::parse_boolean;
 use crate::read::{ReadContext, ReadPlan};
 use crate::response::{ApiResult, api_error, serialize_json};
@@ -23,8 +25,12 @@ pub(super) const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
 const CSV_CONTENT_TYPE: &str = "text/csv";
 pub(super) const DOCUMENT_CONTENT_TYPES: &[&str] =
     &[JSON_CONTENT_TYPE, NDJSON_CONTENT_TYPE, CSV_CONTENT_TYPE];
-pub(super) const FETCH_PARAMETERS: &[&str] =
-    &["offset", "limit", "fields", "retrieveVectors", "ids", "filter", "sort"];
+
+#[derive(JsonSchema)]
+pub(super) struct FilterDeletion {
+    #[schemars(with = "Filter")]
+    filter: Value,
+}
 
 fn plan_fetch(fetch: FetchRequest) -> ApiResult<ReadPlan> {
     Ok(ReadPlan {
@@ -118,11 +124,13 @@ pub(super) async fn delete_by_ids(api: &Api, request: &mut Request, _: &Access) 
 
 pub(super) async fn delete_by_filter(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let mut fields = request.read_fields().await?;
-    let filter: Value = fields.take_required(
-        "filter",
-        ErrorCode::InvalidDocumentFilter,
-        ErrorCode::MissingDocumentFilter,
-    )?;
+    let FilterDeletion { filter } = FilterDeletion {
+        filter: fields.take_required(
+            "filter",
+            ErrorCode::InvalidDocumentFilter,
+            ErrorCode::MissingDocumentFilter,
+        )?,
+    };
     parse_deletion_filter(&filter)?;
     let filter_json = filter.to_string();
     let operation =

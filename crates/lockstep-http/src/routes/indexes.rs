@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use lockstep_index::IndexView;
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{ErrorCode, IndexOperation, IndexSwap};
+use schemars::JsonSchema;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::Api;
@@ -13,16 +15,48 @@ use crate::dispatch::Request;
 use crate::parameters::{Fields, Pagination};
 use crate::read::{ReadContext, ReadPlan};
 use crate::response::{ApiResult, api_error};
-use crate::timestamp::format_timestamp;
+use crate::timestamp::{DateTimeText, format_timestamp};
 use crate::write::submit_task;
 
-fn render_index(uid: &str, index: &IndexView) -> Value {
-    json!({
-        "uid": uid,
-        "createdAt": format_timestamp(index.created_at()),
-        "updatedAt": format_timestamp(index.updated_at()),
-        "primaryKey": index.primary_key(),
-    })
+#[derive(Serialize, JsonSchema)]
+#[serde(rename = "Index", rename_all = "camelCase")]
+pub(super) struct IndexObject {
+    uid: String,
+    created_at: DateTimeText,
+    updated_at: DateTimeText,
+    primary_key: Option<String>,
+}
+
+#[derive(JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct IndexCreation {
+    uid: String,
+    primary_key: Option<String>,
+}
+
+#[derive(JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct IndexUpdate {
+    primary_key: Option<String>,
+    /// Renames the index.
+    uid: Option<String>,
+}
+
+#[derive(JsonSchema)]
+pub(super) struct SwapEntry {
+    #[schemars(length(equal = 2))]
+    indexes: Vec<String>,
+    /// Renames the first index to the second uid, which must be unused.
+    rename: Option<bool>,
+}
+
+fn render_index(uid: &str, index: &IndexView) -> IndexObject {
+    IndexObject {
+        uid: uid.to_owned(),
+        created_at: format_timestamp(index.created_at()),
+        updated_at: format_timestamp(index.updated_at()),
+        primary_key: index.primary_key().map(str::to_owned),
+    }
 }
 
 pub(super) fn parse_list_indexes(request: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
@@ -46,10 +80,11 @@ pub(super) fn parse_get_index(_: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
 
 pub(super) async fn create_index(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let mut fields = request.read_fields().await?;
-    let index_uid: String =
-        fields.take_required("uid", ErrorCode::InvalidIndexUid, ErrorCode::MissingIndexUid)?;
+    let IndexCreation { uid: index_uid, primary_key } = IndexCreation {
+        uid: fields.take_required("uid", ErrorCode::InvalidIndexUid, ErrorCode::MissingIndexUid)?,
+        primary_key: fields.take_optional("primaryKey", ErrorCode::InvalidIndexPrimaryKey)?,
+    };
     access.check_body_index_uid(&index_uid)?;
-    let primary_key = fields.take_optional("primaryKey", ErrorCode::InvalidIndexPrimaryKey)?;
     let details = json!({"primaryKey": primary_key});
     let operation = IndexOperation::CreateIndex { index_uid, primary_key };
     submit_task(api, request, TaskOperation::Index(operation), None, details).await
@@ -62,12 +97,14 @@ pub(super) async fn update_index(api: &Api, request: &mut Request, access: &Acce
     ];
     let mut fields = Fields::parse_update(
         request.body.read_json().await?,
-        request.route.body_fields,
+        &request.route.request_schema,
         IMMUTABLE_FIELDS,
     )?;
     let index_uid = request.index_uid.clone();
-    let primary_key = fields.take_optional("primaryKey", ErrorCode::InvalidIndexPrimaryKey)?;
-    let new_index_uid: Option<String> = fields.take_optional("uid", ErrorCode::InvalidIndexUid)?;
+    let IndexUpdate { primary_key, uid: new_index_uid } = IndexUpdate {
+        primary_key: fields.take_optional("primaryKey", ErrorCode::InvalidIndexPrimaryKey)?,
+        uid: fields.take_optional("uid", ErrorCode::InvalidIndexUid)?,
+    };
     let mut details = json!({"primaryKey": primary_key});
     if let Some(new_index_uid) = &new_index_uid {
         access.check_body_index_uid(new_index_uid)?;
@@ -88,12 +125,15 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
     let mut swaps = Vec::new();
     let mut seen_uids = BTreeSet::new();
     for entry in request.body.read_json::<Vec<Value>>().await? {
-        let mut fields = Fields::parse(entry, &["indexes", "rename"])?;
-        let uids: Vec<String> = fields.take_required(
-            "indexes",
-            ErrorCode::InvalidSwapIndexes,
-            ErrorCode::MissingSwapIndexes,
-        )?;
+        let mut fields = Fields::parse(entry, &request.route.request_schema["items"])?;
+        let SwapEntry { indexes: uids, rename } = SwapEntry {
+            indexes: fields.take_required(
+                "indexes",
+                ErrorCode::InvalidSwapIndexes,
+                ErrorCode::MissingSwapIndexes,
+            )?,
+            rename: fields.take_optional("rename", ErrorCode::InvalidSwapRename)?,
+        };
         let pair: [String; 2] = uids.try_into().map_err(|uids| {
             api_error!(
                 ErrorCode::InvalidSwapIndexes,
@@ -110,8 +150,7 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
                 ));
             }
         }
-        let rename = fields.take_optional("rename", ErrorCode::InvalidSwapRename)?.unwrap_or(false);
-        swaps.push(IndexSwap { indexes: pair.into(), rename });
+        swaps.push(IndexSwap { indexes: pair.into(), rename: rename.unwrap_or(false) });
     }
     let details = json!({"swaps": swaps});
     let operation = IndexOperation::SwapIndexes { swaps };

@@ -5,20 +5,19 @@ use std::cmp::Reverse;
 use hyper::StatusCode;
 use lockstep_tasks::{ApiKey, ApiKeyChange};
 use lockstep_types::{ErrorCode, TimestampMicros};
-use serde_json::{Value, json};
+use schemars::JsonSchema;
+use serde::Serialize;
 use uuid::Uuid;
 
 use super::tasks::respond_after_barrier;
 use crate::Api;
 use crate::auth::{Access, derive_key_value, grants_index_action, is_valid_action_pattern};
 use crate::body::parse_json;
+use crate::config::MAX_KEY_BODY_BYTES;
 use crate::dispatch::Request;
 use crate::parameters::{Fields, Pagination, validate_index_uid};
 use crate::response::{ApiResult, api_error, build_empty_response, build_json_response};
-use crate::timestamp::{format_timestamp, get_current_timestamp, parse_timestamp};
-
-/// A key's definition is stored in the Raft log, so it must stay small.
-const MAX_KEY_BODY_BYTES: u64 = 16 << 10;
+use crate::timestamp::{DateTimeText, format_timestamp, get_current_timestamp, parse_timestamp};
 
 const DEFAULT_KEYS: [(&str, &str, &[&str]); 3] = [
     (
@@ -45,18 +44,55 @@ const IMMUTABLE_FIELDS: &[(&str, ErrorCode)] = &[
     ("updatedAt", ErrorCode::ImmutableApiKeyUpdatedAt),
 ];
 
-fn render_key(master_key: &str, key: &ApiKey) -> Value {
-    json!({
-        "name": key.name,
-        "description": key.description,
-        "key": derive_key_value(master_key, &key.uid),
-        "uid": key.uid,
-        "actions": key.actions,
-        "indexes": key.indexes,
-        "expiresAt": key.expires_at.map(|expiry| format_timestamp(expiry).replace(".000000", "")),
-        "createdAt": format_timestamp(key.created_at),
-        "updatedAt": format_timestamp(key.updated_at),
-    })
+#[derive(Serialize, JsonSchema)]
+#[serde(rename = "Key", rename_all = "camelCase")]
+pub(super) struct KeyObject {
+    name: Option<String>,
+    description: Option<String>,
+    /// The bearer token.
+    key: String,
+    uid: String,
+    actions: Vec<String>,
+    indexes: Vec<String>,
+    expires_at: Option<DateTimeText>,
+    created_at: DateTimeText,
+    updated_at: DateTimeText,
+}
+
+#[derive(JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct KeyCreation {
+    description: Option<String>,
+    name: Option<String>,
+    uid: Option<Uuid>,
+    actions: Vec<String>,
+    /// Index uids, each with an optional trailing `*`.
+    indexes: Vec<String>,
+    /// An RFC 3339 date or date-time, or `null` for a key that does not expire.
+    #[schemars(required, extend("type" = ["string", "null"]))]
+    expires_at: Option<String>,
+}
+
+/// An absent field is unchanged, and `null` clears a field.
+#[derive(JsonSchema)]
+pub(super) struct KeyUpdate {
+    description: Option<Option<String>>,
+    name: Option<Option<String>>,
+}
+
+fn render_key(master_key: &str, key: &ApiKey) -> KeyObject {
+    let format_expiry = |expiry| DateTimeText(format_timestamp(expiry).0.replace(".000000", ""));
+    KeyObject {
+        name: key.name.clone(),
+        description: key.description.clone(),
+        key: derive_key_value(master_key, &key.uid),
+        uid: key.uid.clone(),
+        actions: key.actions.clone(),
+        indexes: key.indexes.clone(),
+        expires_at: key.expires_at.map(format_expiry),
+        created_at: format_timestamp(key.created_at),
+        updated_at: format_timestamp(key.updated_at),
+    }
 }
 
 /// Commits `change`, and answers with the resulting key if there is one.
@@ -164,10 +200,9 @@ fn validate_permissions(actions: &[String], indexes: &[String]) -> ApiResult<()>
 
 pub(super) async fn create_key(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let body = parse_json(&request.body.read_json_text(MAX_KEY_BODY_BYTES).await?)?;
-    let mut fields = Fields::parse(body, request.route.body_fields)?;
-    let uid = fields.take_optional("uid", ErrorCode::InvalidApiKeyUid)?;
-    let mut key = ApiKey {
-        uid: uid.unwrap_or_else(Uuid::new_v4).to_string(),
+    let mut fields = Fields::parse(body, &request.route.request_schema)?;
+    let KeyCreation { description, name, uid, actions, indexes, expires_at } = KeyCreation {
+        uid: fields.take_optional("uid", ErrorCode::InvalidApiKeyUid)?,
         name: fields.take_optional("name", ErrorCode::InvalidApiKeyName)?,
         description: fields.take_optional("description", ErrorCode::InvalidApiKeyDescription)?,
         actions: fields.take_required(
@@ -180,28 +215,29 @@ pub(super) async fn create_key(api: &Api, request: &mut Request, _: &Access) -> 
             ErrorCode::InvalidApiKeyIndexes,
             ErrorCode::MissingApiKeyIndexes,
         )?,
-        ..ApiKey::default()
+        expires_at: fields.take_required(
+            "expiresAt",
+            ErrorCode::InvalidApiKeyExpiresAt,
+            ErrorCode::MissingApiKeyExpiresAt,
+        )?,
     };
-    validate_permissions(&key.actions, &key.indexes)?;
-    let expiry: Option<String> = fields.take_required(
-        "expiresAt",
-        ErrorCode::InvalidApiKeyExpiresAt,
-        ErrorCode::MissingApiKeyExpiresAt,
-    )?;
-    key.expires_at = expiry.map(parse_expiry).transpose()?;
+    validate_permissions(&actions, &indexes)?;
+    let uid = uid.unwrap_or_else(Uuid::new_v4).to_string();
+    let expires_at = expires_at.map(parse_expiry).transpose()?;
+    let key = ApiKey { uid, name, description, actions, indexes, expires_at, ..ApiKey::default() };
     ensure_default_keys(api).await?;
     commit_change(api, ApiKeyChange::Create(Box::new(key)), StatusCode::CREATED).await
 }
 
 pub(super) async fn update_key(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let body = parse_json(&request.body.read_json_text(MAX_KEY_BODY_BYTES).await?)?;
-    let mut fields = Fields::parse_update(body, request.route.body_fields, IMMUTABLE_FIELDS)?;
-    let change = ApiKeyChange::Update {
+    let mut fields = Fields::parse_update(body, &request.route.request_schema, IMMUTABLE_FIELDS)?;
+    let KeyUpdate { name, description } = KeyUpdate {
         name: fields.take_if_present("name", ErrorCode::InvalidApiKeyName)?,
         description: fields.take_if_present("description", ErrorCode::InvalidApiKeyDescription)?,
-        uid: resolve_key_uid(api, &request.resource_id).await?,
     };
-    commit_change(api, change, StatusCode::OK).await
+    let uid = resolve_key_uid(api, &request.resource_id).await?;
+    commit_change(api, ApiKeyChange::Update { name, description, uid }, StatusCode::OK).await
 }
 
 pub(super) async fn delete_key(api: &Api, request: &mut Request, _: &Access) -> ApiResult {

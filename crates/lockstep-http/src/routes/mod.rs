@@ -14,11 +14,16 @@ mod task_filter;
 mod tasks;
 
 use hyper::StatusCode;
+use lockstep_cluster::ClusterStatus;
 use lockstep_index::SETTING_NAMES;
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde_json::{Map, Value};
 
 use crate::auth::Action::{self, *};
 use crate::body::JSON_CONTENT_TYPE;
-use crate::parameters::Pagination;
+use crate::openapi::build_request_schema;
+use crate::openapi::read_bodies::*;
+use crate::parameters::{Page, Pagination, list_field_names};
 use crate::read::MIN_TASK_PARAMETERS;
 use crate::routing::Handler::{self, Constant, Read, Unsupported};
 use crate::routing::Route;
@@ -31,6 +36,8 @@ macro_rules! call {
     };
 }
 
+type JsonObject = Map<String, Value>;
+
 struct RouteTable(Vec<Route>);
 
 impl RouteTable {
@@ -42,16 +49,17 @@ impl RouteTable {
         handler: Handler,
     ) -> &mut Route {
         let (method, path) = method_and_path.split_once(' ').expect("a route has a method");
-        let is_read = matches!(handler, Read(_));
+        let query_parameters: &[_] = if let Read(_) = handler { &MIN_TASK_PARAMETERS } else { &[] };
         self.0.push_mut(Route {
             method: method.parse().expect("a route has a valid method"),
             path: path.to_owned(),
             summary: String::new(),
             action: action.into(),
             handler,
-            query_parameters: if is_read { MIN_TASK_PARAMETERS.to_vec() } else { Vec::new() },
+            query_parameters: query_parameters.iter().map(ToString::to_string).collect(),
             content_types: &[],
-            body_fields: &[],
+            request_schema: Value::Null,
+            build_response_schema: None,
             registers_task: false,
             success_status: StatusCode::OK,
         })
@@ -85,15 +93,29 @@ impl Route {
         self
     }
 
-    fn with_query(&mut self, names: &[&'static str]) -> &mut Self {
-        self.query_parameters.retain(|name| !names.contains(name));
-        self.query_parameters.extend(names);
+    fn with_query(&mut self, names: &[&str]) -> &mut Self {
+        self.query_parameters.retain(|name| !names.contains(&name.as_str()));
+        self.query_parameters.extend(names.iter().map(ToString::to_string));
         self
     }
 
-    fn with_json_body(&mut self, fields: &'static [&'static str]) -> &mut Self {
+    /// Accepts the fields of `T` as query parameters.
+    fn with_query_fields<T: JsonSchema>(&mut self) -> &mut Self {
+        self.with_query(&list_field_names(&build_request_schema(T::json_schema)))
+    }
+
+    fn with_body<T: JsonSchema>(&mut self) -> &mut Self {
+        self.with_body_schema(T::json_schema)
+    }
+
+    fn with_body_schema(&mut self, build: impl Fn(&mut SchemaGenerator) -> Schema) -> &mut Self {
         self.content_types = &[JSON_CONTENT_TYPE];
-        self.body_fields = fields;
+        self.request_schema = build_request_schema(build);
+        self
+    }
+
+    fn with_response<T: JsonSchema + 'static>(&mut self) -> &mut Self {
+        self.build_response_schema = Some(Box::new(SchemaGenerator::subschema_for::<T>));
         self
     }
 }
@@ -115,16 +137,23 @@ pub(crate) fn build_route_table() -> Vec<Route> {
 fn add_search_routes(table: &mut RouteTable) {
     table.add_to_index("POST /search", Search, Read(search::parse_search_body))
         .with_summary("Search an index")
-        .with_json_body(search::SEARCH_PARAMETERS);
+        .with_body::<SearchParameters>()
+        .with_response::<SearchResponse>();
     table.add_to_index("GET /search", Search, Read(search::parse_search_query))
         .with_summary("Search an index")
-        .with_query(search::SEARCH_PARAMETERS);
+        .with_query_fields::<SearchParameters>()
+        // Accepted only with a value that disables them.
+        .with_query(&["vector", "retrieveVectors", "hybridEmbedder", "hybridSemanticRatio", "locales"])
+        .with_query(&["personalizeUserContext", "showPerformanceDetails", "useNetwork"])
+        .with_response::<SearchResponse>();
     table.add("POST /multi-search", Search, Read(search::parse_multi_search))
         .with_summary("Run several searches, or one federated search, on one version")
-        .with_json_body(&["queries", "federation", "minTaskUid", "minTaskTimeoutMs"]);
+        .with_body::<MultiSearchParameters>()
+        .with_response::<MultiSearchResponse>();
     table.add_to_index("POST /facet-search", Search, Read(search::parse_facet_search))
         .with_summary("Search the values of a facet")
-        .with_json_body(&["facetName", "facetQuery", "q", "filter", "matchingStrategy"]);
+        .with_body::<FacetSearchParameters>()
+        .with_response::<FacetSearchResponse>();
 }
 
 #[rustfmt::skip]
@@ -132,13 +161,17 @@ fn add_document_routes(table: &mut RouteTable) {
     use documents::*;
     table.add_to_index("GET /documents", DocumentsGet, Read(parse_fetch_query))
         .with_summary("List documents")
-        .with_query(FETCH_PARAMETERS);
+        .with_query_fields::<FetchParameters>()
+        .with_query(&["retrieveVectors"])
+        .with_response::<Page<Document>>();
     table.add_to_index("POST /documents/fetch", DocumentsGet, Read(parse_fetch_body))
         .with_summary("List documents")
-        .with_json_body(FETCH_PARAMETERS);
+        .with_body::<FetchParameters>()
+        .with_response::<Page<Document>>();
     table.add_to_index("GET /documents/{documentId}", DocumentsGet, Read(parse_get_document))
         .with_summary("Get a document")
-        .with_query(&["fields", "retrieveVectors"]);
+        .with_query(&["fields", "retrieveVectors"])
+        .with_response::<Document>();
     for (route, summary) in [
         ("POST /documents", "Add or replace documents"),
         ("PUT /documents", "Add documents or update their top-level fields"),
@@ -146,6 +179,7 @@ fn add_document_routes(table: &mut RouteTable) {
         table.add_to_index(route, DocumentsAdd, call!(write_documents))
             .with_task(summary)
             .with_query(&["primaryKey", "csvDelimiter", "customMetadata", "skipCreation"])
+            .with_body::<OneOrMany<Document>>()
             .content_types = DOCUMENT_CONTENT_TYPES;
     }
     table.add_to_index("DELETE /documents", DocumentsDelete, call!(delete_all_documents))
@@ -157,37 +191,41 @@ fn add_document_routes(table: &mut RouteTable) {
     table.add_to_index("POST /documents/delete-batch", DocumentsDelete, call!(delete_by_ids))
         .with_task("Delete the documents in a JSON array of ids")
         .with_query(&["customMetadata"])
-        .with_json_body(&[]);
+        .with_body::<Vec<DocumentId>>();
     table.add_to_index("POST /documents/delete", DocumentsDelete, call!(delete_by_filter))
         .with_task("Delete the documents that match a filter")
         .with_query(&["customMetadata"])
-        .with_json_body(&["filter"]);
+        .with_body::<FilterDeletion>();
 }
 
 #[rustfmt::skip]
 fn add_index_routes(table: &mut RouteTable) {
     table.add("GET /indexes", IndexesGet, Read(indexes::parse_list_indexes))
         .with_summary("List indexes")
-        .with_query(Pagination::PARAMETERS);
+        .with_query(Pagination::PARAMETERS)
+        .with_response::<Page<indexes::IndexObject>>();
     table.add("GET /indexes/{indexUid}", IndexesGet, Read(indexes::parse_get_index))
-        .with_summary("Get an index");
+        .with_summary("Get an index")
+        .with_response::<indexes::IndexObject>();
     table.add("POST /indexes", IndexesCreate, call!(indexes::create_index))
         .with_task("Create an index")
-        .with_json_body(&["uid", "primaryKey"]);
+        .with_body::<indexes::IndexCreation>();
     table.add("PATCH /indexes/{indexUid}", IndexesUpdate, call!(indexes::update_index))
         .with_task("Set the primary key of an index, or rename it")
-        .with_json_body(&["primaryKey", "uid"]);
+        .with_body::<indexes::IndexUpdate>();
     table.add("DELETE /indexes/{indexUid}", IndexesDelete, call!(indexes::delete_index))
         .with_task("Delete an index");
     table.add("POST /swap-indexes", IndexesSwap, call!(indexes::swap_indexes))
         .with_task("Swap or rename pairs of indexes atomically")
-        .with_json_body(&[]);
+        .with_body::<Vec<indexes::SwapEntry>>();
     table.add("GET /stats", StatsGet, Read(stats::parse_global_stats))
         .with_summary("Get the statistics of all indexes")
-        .with_query(stats::PARAMETERS);
+        .with_query(stats::PARAMETERS)
+        .with_response::<JsonObject>();
     table.add_to_index("GET /stats", StatsGet, Read(stats::parse_index_stats))
         .with_summary("Get the statistics of an index")
-        .with_query(stats::PARAMETERS);
+        .with_query(stats::PARAMETERS)
+        .with_response::<JsonObject>();
 }
 
 #[rustfmt::skip]
@@ -197,10 +235,12 @@ fn add_settings_routes(table: &mut RouteTable) {
         let (method, path) = (get_update_method(name), build_settings_path(name));
         let subject = name.map_or("the settings".to_owned(), |name| format!("`{name}`"));
         table.add_to_index(&format!("GET {path}"), SettingsGet, Read(parse_get_settings))
-            .with_summary(format!("Get {subject}"));
+            .with_summary(format!("Get {subject}"))
+            .build_response_schema =
+                Some(Box::new(move |generator| build_settings_schema(generator, name, false)));
         table.add_to_index(&format!("{method} {path}"), SettingsUpdate, call!(update_settings))
             .with_task(format!("Update {subject}"))
-            .with_json_body(if name.is_none() { SETTING_NAMES } else { &[] });
+            .with_body_schema(|generator| build_settings_schema(generator, name, true));
         table.add_to_index(&format!("DELETE {path}"), SettingsUpdate, call!(reset_settings))
             .with_task(format!("Reset {subject}"));
     }
@@ -212,9 +252,11 @@ fn add_task_routes(table: &mut RouteTable) {
     table.add("GET /tasks", TasksGet, call!(tasks::list_tasks))
         .with_summary("List tasks")
         .with_query(PAGE_PARAMETERS)
-        .with_query(FILTER_PARAMETERS);
+        .with_query(FILTER_PARAMETERS)
+        .with_response::<tasks::UidPage<tasks::TaskObject>>();
     table.add("GET /tasks/{taskUid}", TasksGet, call!(tasks::get_task))
-        .with_summary("Get a task");
+        .with_summary("Get a task")
+        .with_response::<tasks::TaskObject>();
     table.add("GET /tasks/{taskUid}/documents", TasksGet, call!(tasks::get_task_documents))
         .with_summary("Get the documents of an unfinished task; also requires `documents.get`");
     table.add("POST /tasks/cancel", TasksCancel, call!(tasks::cancel_tasks))
@@ -228,25 +270,31 @@ fn add_task_routes(table: &mut RouteTable) {
     table.add("GET /batches", TasksGet, call!(batches::list_batches))
         .with_summary("List the batches that contain a matching task")
         .with_query(PAGE_PARAMETERS)
-        .with_query(FILTER_PARAMETERS);
+        .with_query(FILTER_PARAMETERS)
+        .with_response::<tasks::UidPage<batches::BatchObject>>();
     table.add("GET /batches/{batchUid}", TasksGet, call!(batches::get_batch))
-        .with_summary("Get a batch");
+        .with_summary("Get a batch")
+        .with_response::<batches::BatchObject>();
 }
 
 #[rustfmt::skip]
 fn add_key_routes(table: &mut RouteTable) {
     table.add("GET /keys", KeysGet, call!(keys::list_keys))
         .with_summary("List API keys")
-        .with_query(Pagination::PARAMETERS);
+        .with_query(Pagination::PARAMETERS)
+        .with_response::<Page<keys::KeyObject>>();
     table.add("GET /keys/{uidOrKey}", KeysGet, call!(keys::get_key))
-        .with_summary("Get an API key");
+        .with_summary("Get an API key")
+        .with_response::<keys::KeyObject>();
     table.add("POST /keys", KeysCreate, call!(keys::create_key))
         .with_summary("Create an API key")
         .with_status(StatusCode::CREATED)
-        .with_json_body(&["description", "name", "uid", "actions", "indexes", "expiresAt"]);
+        .with_body::<keys::KeyCreation>()
+        .with_response::<keys::KeyObject>();
     table.add("PATCH /keys/{uidOrKey}", KeysUpdate, call!(keys::update_key))
         .with_summary("Change the name or description of an API key")
-        .with_json_body(&["description", "name"]);
+        .with_body::<keys::KeyUpdate>()
+        .with_response::<keys::KeyObject>();
     table.add("DELETE /keys/{uidOrKey}", KeysDelete, call!(keys::delete_key))
         .with_summary("Revoke an API key and its tenant tokens")
         .with_status(StatusCode::NO_CONTENT);
@@ -255,9 +303,11 @@ fn add_key_routes(table: &mut RouteTable) {
 #[rustfmt::skip]
 fn add_cluster_routes(table: &mut RouteTable) {
     table.add("GET /health", None, call!(cluster::check_health))
-        .with_summary("Check that the node can answer searches, even stale or forwarded ones");
+        .with_summary("Check that the node can answer searches, even stale or forwarded ones")
+        .with_response::<cluster::Health>();
     table.add("GET /health/fresh", None, call!(cluster::check_freshness))
-        .with_summary("Check that the node holds a usable read lease");
+        .with_summary("Check that the node holds a usable read lease")
+        .with_response::<cluster::Health>();
     table.add("GET /", None, call!(crate::console::get_console_file))
         .with_summary("Get the web console");
     table.add("GET /console/{file}", None, call!(crate::console::get_console_file))
@@ -265,13 +315,16 @@ fn add_cluster_routes(table: &mut RouteTable) {
     table.add("GET /openapi.json", None, call!(openapi::get_openapi_document))
         .with_summary("Get this document");
     table.add("GET /version", Version, call!(cluster::get_version))
-        .with_summary("Get the Meilisearch API version and the Lockstep version");
+        .with_summary("Get the Meilisearch API version and the Lockstep version")
+        .with_response::<JsonObject>();
     table.add("GET /metrics", MetricsGet, call!(metrics::get_metrics))
         .with_summary("Get the node's Prometheus metrics");
     table.add("GET /cluster", ClusterGet, call!(cluster::get_status))
-        .with_summary("Get the node's view of the cluster");
+        .with_summary("Get the node's view of the cluster")
+        .with_response::<ClusterStatus>();
     table.add("GET /cluster/digest", ClusterGet, call!(cluster::get_digest))
-        .with_summary("Get the digest of the node's own index state");
+        .with_summary("Get the digest of the node's own index state")
+        .with_response::<cluster::StateDigest>();
     table.add("POST /cluster/backups", ClusterUpdate, call!(backups::open_backup))
         .with_summary("Hold a backup open, and get its binary manifest");
     table.add("GET /cluster/backups/{id}", ClusterUpdate, call!(backups::read_file))
@@ -281,17 +334,19 @@ fn add_cluster_routes(table: &mut RouteTable) {
         .with_summary("Release an open backup")
         .with_status(StatusCode::NO_CONTENT);
     table.add("POST /cluster/verify", ClusterUpdate, call!(cluster::verify_replicas))
-        .with_summary("Recompute checksums and digests on every member");
+        .with_summary("Recompute checksums and digests on every member")
+        .with_response::<cluster::Verification>();
     table.add("DELETE /cluster/members/{name}", ClusterUpdate, call!(cluster::remove_member))
         .with_summary("Remove a member")
         .with_status(StatusCode::NO_CONTENT);
     table.add("POST /cluster/transfer-leader", ClusterUpdate, call!(cluster::transfer_leadership))
         .with_summary("Move leadership to `target`, or to the most up-to-date voter")
-        .with_json_body(&["target"]);
+        .with_body::<cluster::LeaderTransfer>()
+        .with_response::<cluster::NewLeader>();
     table.add("POST /cluster/fail-task", ClusterUpdate, call!(cluster::fail_task))
         .with_summary("Fail an unfinished task on every replica")
         .with_status(StatusCode::NO_CONTENT)
-        .with_json_body(&["taskUid"]);
+        .with_body::<cluster::TaskFailure>();
 }
 
 #[rustfmt::skip]
@@ -301,12 +356,12 @@ fn add_unsupported_routes(table: &mut RouteTable) {
         .with_summary("Get the fixed state of Meilisearch's experimental features");
     table.add("PATCH /experimental-features", ExperimentalUpdate, call!(update_features))
         .with_summary("Accept only a patch that changes no feature")
-        .with_json_body(&[]);
+        .with_body::<JsonObject>();
     table.add("GET /network", NetworkGet, Constant(EMPTY_NETWORK))
         .with_summary("Get the empty sharding network");
     table.add("PATCH /network", NetworkUpdate, call!(update_network))
         .with_summary("Accept only a patch that keeps the network empty")
-        .with_json_body(&[]);
+        .with_body::<JsonObject>();
     table.add("GET /webhooks", WebhooksGet, Constant(r#"{"results":[]}"#))
         .with_summary("Get the empty list of webhooks");
     for (route, action, feature) in [
@@ -318,10 +373,19 @@ fn add_unsupported_routes(table: &mut RouteTable) {
         ("POST /snapshots", SnapshotsCreate, "snapshots (use `lockstep backup`)"),
         ("POST /export", Export, "export to another instance"),
         ("GET /chats", ExperimentalGet, "chats"),
+        ("GET /chats/{workspace}", ExperimentalGet, "chats"),
+        ("DELETE /chats/{workspace}", ExperimentalUpdate, "chats"),
+        ("GET /chats/{workspace}/settings", ExperimentalGet, "chats"),
+        ("PATCH /chats/{workspace}/settings", ExperimentalUpdate, "chats"),
+        ("DELETE /chats/{workspace}/settings", ExperimentalUpdate, "chats"),
         ("POST /chats/{workspace}/chat/completions", Search, "chats"),
         ("POST /logs/stream", MetricsGet, "log streams"),
+        ("DELETE /logs/stream", MetricsGet, "log streams"),
+        ("POST /logs/stderr", MetricsGet, "changing the log level (use `--log-level`)"),
         ("POST /dynamic-search-rules", ExperimentalGet, "dynamic search rules"),
+        ("GET /dynamic-search-rules/{uid}", ExperimentalGet, "dynamic search rules"),
         ("PATCH /dynamic-search-rules/{uid}", ExperimentalUpdate, "dynamic search rules"),
+        ("DELETE /dynamic-search-rules/{uid}", ExperimentalUpdate, "dynamic search rules"),
         ("GET /indexes/{indexUid}/similar", Search, "vector search"),
         ("POST /indexes/{indexUid}/similar", Search, "vector search"),
         ("POST /indexes/{indexUid}/documents/edit", DocumentsAdd, "editing by function"),

@@ -8,38 +8,6 @@ use crate::dispatch::Request;
 use crate::read::{ReadContext, ReadPlan};
 use crate::response::ApiResult;
 
-/// The last four are accepted only with a value that disables them.
-pub(super) const SEARCH_PARAMETERS: &[&str] = &[
-    "q",
-    "offset",
-    "limit",
-    "page",
-    "hitsPerPage",
-    "attributesToRetrieve",
-    "attributesToCrop",
-    "cropLength",
-    "cropMarker",
-    "attributesToHighlight",
-    "highlightPreTag",
-    "highlightPostTag",
-    "showMatchesPosition",
-    "filter",
-    "sort",
-    "distinct",
-    "facets",
-    "matchingStrategy",
-    "attributesToSearchOn",
-    "rankingScoreThreshold",
-    "showRankingScore",
-    "showRankingScoreDetails",
-    "minTaskUid",
-    "minTaskTimeoutMs",
-    "vector",
-    "retrieveVectors",
-    "locales",
-    "showPerformanceDetails",
-];
-
 /// Holds a typical page of 20 hits without reallocation.
 const INITIAL_RESPONSE_BYTES: usize = 16 << 10;
 

@@ -1,8 +1,10 @@
 //! Index settings, as a whole and one at a time.
 
-use lockstep_index::{SETTING_NAMES, SettingsPatch};
+use lockstep_index::{SETTING_NAMES, Settings, SettingsPatch};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::IndexOperation;
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::{Access, Action};
@@ -22,6 +24,28 @@ pub(super) fn get_update_method(name: Option<&str>) -> &'static str {
     const PATCHED_NAMES: &[&str] =
         &["typoTolerance", "faceting", "pagination", "embedders", "chat", "wordPosition"];
     if name.is_none_or(|name| PATCHED_NAMES.contains(&name)) { "PATCH" } else { "PUT" }
+}
+
+/// Returns the schema of the setting `name`, or of all settings. In a patch, a setting may be `null`.
+pub(super) fn build_settings_schema(
+    generator: &mut SchemaGenerator,
+    name: Option<&str>,
+    is_patch: bool,
+) -> Schema {
+    let mut schema = Settings::json_schema(generator).to_value();
+    for &name in SETTING_NAMES {
+        let setting = &mut schema["properties"][name];
+        if setting.is_null() {
+            let default = Settings::default().get_setting(name);
+            *setting = json!({"description": "Not supported.", "enum": [default]});
+        }
+        if is_patch {
+            let reset = json!({"type": "null", "description": "Resets the setting."});
+            *setting = json!({"anyOf": [setting, reset]});
+        }
+    }
+    let schema = name.map_or(&schema, |name| &schema["properties"][name]);
+    schema.clone().try_into().expect("every schema of a setting is an object")
 }
 
 /// Returns the setting that the route names, or `None` for the route of all settings.
@@ -68,7 +92,7 @@ pub(super) async fn update_settings(
 
 pub(super) async fn reset_settings(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let patch = match find_setting_name(request) {
-        Some(name) => SettingsPatch::from_setting(name, serde_json::Value::Null)?,
+        Some(name) => SettingsPatch::from_setting(name, Value::Null)?,
         None => SettingsPatch::reset_all(),
     };
     submit_patch(api, request, access, patch).await

@@ -1,9 +1,12 @@
 //! Task reads (I5), cancelation and deletion.
 
 use lockstep_index::convert_payload_to_ndjson;
-use lockstep_tasks::{Page, PageRequest, ReplayTask, Task, TaskFilter, TaskOperation, TaskStatus};
-use lockstep_types::{ErrorCode, IndexOperation};
+use lockstep_tasks::{Page, ReplayTask, Task, TaskFilter, TaskOperation, TaskStatus, TaskType};
+use lockstep_types::{BatchUid, ErrorCode, IndexOperation, TaskUid};
+use schemars::JsonSchema;
+use serde::Serialize;
 use serde_json::{Value, json};
+use strum::VariantNames;
 
 use super::documents::NDJSON_CONTENT_TYPE;
 use super::task_filter::{
@@ -14,16 +17,16 @@ use crate::auth::{Access, Action};
 use crate::dispatch::Request;
 use crate::parameters::{format_names, parse_integer};
 use crate::response::{
-    ApiResult, api_error, build_error_response, build_response, render_error, respond_ok,
-    set_stale_header,
+    ApiResult, ErrorObject, api_error, build_error_response, build_response, render_error,
+    respond_ok, set_stale_header,
 };
-use crate::timestamp::{format_duration, format_timestamp};
+use crate::timestamp::{DateTimeText, format_duration, format_timestamp};
 use crate::write::submit_task;
 
 /// Passes the read barrier, then answers with `render`'s result and the `Lockstep-Stale` header.
-pub(super) async fn respond_after_barrier(
+pub(super) async fn respond_after_barrier<T: Serialize>(
     api: &Api,
-    render: impl FnOnce() -> ApiResult<Value>,
+    render: impl FnOnce() -> ApiResult<T>,
 ) -> ApiResult {
     let is_current = api.pass_read_barrier().await;
     let mut response =
@@ -36,11 +39,21 @@ pub(super) fn parse_path_uid(request: &Request, code: ErrorCode) -> ApiResult<u6
     parse_integer(&request.resource_id).map_err(|cause| api_error!(code, "Invalid uid: {cause}."))
 }
 
-pub(super) fn render_page(page: Page<Value>, request: PageRequest) -> Value {
-    let from = page.results.first().map(|result| result["uid"].clone());
-    let mut json = json!({"results": [], "total": page.total, "limit": request.limit, "from": from, "next": page.next});
-    json["results"] = page.results.into();
-    json
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "{T}Page")]
+pub(super) struct UidPage<T> {
+    results: Vec<T>,
+    total: u64,
+    limit: usize,
+    /// The uid of the first result.
+    from: Option<u64>,
+    /// The `from` parameter of the next page.
+    next: Option<u64>,
+}
+
+pub(super) fn render_page<T>(page: Page<T>, limit: usize, get_uid: fn(&T) -> u64) -> UidPage<T> {
+    let Page { results, total, next } = page;
+    UidPage { from: results.first().map(get_uid), results, total, limit, next }
 }
 
 pub(super) fn render_details(task: &Task) -> Value {
@@ -57,25 +70,46 @@ pub(super) fn render_details(task: &Task) -> Value {
     details
 }
 
-fn render_task(task: &Task) -> Value {
-    let mut json = json!({
-        "uid": task.uid,
-        "batchUid": task.batch_uid,
-        "indexUid": task.index_uid,
-        "status": <&str>::from(task.status),
-        "type": <&str>::from(task.task_type),
-        "canceledBy": task.canceled_by.filter(|_| task.status == TaskStatus::Canceled),
-        "details": render_details(task),
-        "error": task.error.as_deref().map(render_error),
-        "duration": format_duration(task.started_at, task.finished_at),
-        "enqueuedAt": format_timestamp(task.enqueued_at),
-        "startedAt": task.started_at.map(format_timestamp),
-        "finishedAt": task.finished_at.map(format_timestamp),
-    });
-    if let Some(metadata) = &task.custom_metadata {
-        json["customMetadata"] = json!(metadata);
+#[derive(Serialize, JsonSchema)]
+#[serde(rename = "Task", rename_all = "camelCase")]
+pub(super) struct TaskObject {
+    uid: TaskUid,
+    batch_uid: Option<BatchUid>,
+    index_uid: Option<Box<str>>,
+    #[schemars(extend("enum" = TaskStatus::VARIANTS))]
+    status: &'static str,
+    #[schemars(extend("enum" = TaskType::VARIANTS))]
+    r#type: &'static str,
+    canceled_by: Option<TaskUid>,
+    /// The fields depend on `type`.
+    #[schemars(extend("type" = "object"))]
+    details: Value,
+    error: Option<ErrorObject>,
+    /// An ISO 8601 duration.
+    duration: Option<String>,
+    enqueued_at: DateTimeText,
+    started_at: Option<DateTimeText>,
+    finished_at: Option<DateTimeText>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    custom_metadata: Option<Box<str>>,
+}
+
+fn render_task(task: &Task) -> TaskObject {
+    TaskObject {
+        uid: task.uid,
+        batch_uid: task.batch_uid,
+        index_uid: task.index_uid.clone(),
+        status: task.status.into(),
+        r#type: task.task_type.into(),
+        canceled_by: task.canceled_by.filter(|_| task.status == TaskStatus::Canceled),
+        details: render_details(task),
+        error: task.error.as_deref().map(render_error),
+        duration: format_duration(task.started_at, task.finished_at),
+        enqueued_at: format_timestamp(task.enqueued_at),
+        started_at: task.started_at.map(format_timestamp),
+        finished_at: task.finished_at.map(format_timestamp),
+        custom_metadata: task.custom_metadata.clone(),
     }
-    json
 }
 
 pub(super) async fn list_tasks(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
@@ -85,7 +119,7 @@ pub(super) async fn list_tasks(api: &Api, request: &mut Request, access: &Access
         let Page { results, total, next } =
             api.node.read_state(|state| state.list_tasks(&filter, page_request));
         let results = results.iter().map(render_task).collect();
-        Ok(render_page(Page { results, total, next }, page_request))
+        Ok(render_page(Page { results, total, next }, page_request.limit, |task| task.uid))
     };
     respond_after_barrier(api, || tokio::task::block_in_place(render_listing)).await
 }

@@ -1,5 +1,6 @@
 //! Attribute matching and the rules of `filterableAttributes`.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// Whether the dotted `path` is `attribute` or is nested inside it.
@@ -18,7 +19,7 @@ pub fn matches_attribute_pattern(path: &str, pattern: &str) -> bool {
 }
 
 /// One element of `filterableAttributes`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(
     untagged,
     deny_unknown_fields,
@@ -65,7 +66,7 @@ impl FilterableRule {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields, rename_all = "camelCase")]
 pub struct FilterableFeatures {
     pub facet_search: bool,
@@ -78,7 +79,7 @@ impl FilterableFeatures {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct FilterFeatures {
     pub equality: bool,

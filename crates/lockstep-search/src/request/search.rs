@@ -153,10 +153,13 @@ impl SearchRequest {
                     parameter.read_boolean(InvalidSearchShowRankingScoreDetails)?
             }
             "hybrid"
+            | "hybridEmbedder"
+            | "hybridSemanticRatio"
             | "vector"
             | "retrieveVectors"
             | "media"
             | "personalize"
+            | "personalizeUserContext"
             | "locales"
             | "showPerformanceDetails"
             | "inlineRule" => parameter.reject_if_enabled()?,

@@ -9,8 +9,15 @@ use crate::support::*;
 const PUBLIC_PATHS: &[&str] = &["/", "/health", "/health/fresh", "/openapi.json"];
 
 /// The paths below which an index-scoped key with all actions has access.
-const INDEX_SCOPED_PREFIXES: &[&str] =
-    &["/indexes", "/swap-indexes", "/multi-search", "/stats", "/tasks", "/batches", "/chats/"];
+const INDEX_SCOPED_PREFIXES: &[&str] = &[
+    "/indexes",
+    "/swap-indexes",
+    "/multi-search",
+    "/stats",
+    "/tasks",
+    "/batches",
+    "/chats/{workspace}/chat/",
+];
 
 fn is_search_path(path: &str) -> bool {
     ["/search", "/multi-search", "}/facet-search", "/similar", "/completions"]

@@ -7,6 +7,7 @@ mod commands;
 mod documents;
 mod format_versions;
 mod limits;
+mod openapi;
 mod reads;
 mod support;
 mod tasks;

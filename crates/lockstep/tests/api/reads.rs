@@ -1,4 +1,4 @@
-//! Freshness fields, the minimum task uid, CORS and metrics.
+//! Freshness fields, the minimum task uid, CORS, metrics and unsupported features.
 
 use anyhow::{Result, ensure};
 use lockstep_verify::{Method, Response, wait_until};
@@ -92,6 +92,21 @@ async fn answers_preflights_and_exports_metrics() -> Result<()> {
         "lockstep_last_applied_task_uid 1",
     ] {
         assert!(metrics.lines().any(|line| line.ends_with(expected)), "{expected} in {metrics}");
+    }
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn unsupported_features_are_refused_by_name() -> Result<()> {
+    let (mut cluster, client) = start_cluster(1, &[]).await?;
+    for path in [
+        "/indexes/parts/search?hybridEmbedder=default",
+        "/indexes/parts/search?personalizeUserContext=mechanic",
+        "/indexes/parts/search?useNetwork=true",
+        "/chats/shop/settings",
+        "/dynamic-search-rules/sale",
+    ] {
+        assert_error(&client.get(path).await?, 400, "feature_not_supported");
     }
     cluster.verify_convergence().await
 }

@@ -1,12 +1,26 @@
-//! The OpenAPI document, generated from the route table.
+//! The OpenAPI document, generated from the route table and the types that it names.
 
-use serde_json::{Map, Value, json};
+pub(crate) mod read_bodies;
+
+use schemars::generate::SchemaSettings;
+use schemars::{Schema, SchemaGenerator};
+use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::Access;
+use crate::body::JSON_CONTENT_TYPE;
 use crate::dispatch::Request;
-use crate::response::{ApiResult, respond_ok};
+use crate::response::{ApiResult, ErrorObject, respond_ok};
 use crate::routing::{Handler, ROUTES, Route};
+use crate::write::TaskSummary;
+
+/// Generates the schema of a request body. It is inline, because a type's request schema differs
+/// from its response schema in the fields that it requires.
+pub(crate) fn build_request_schema(build: impl FnOnce(&mut SchemaGenerator) -> Schema) -> Value {
+    let mut settings = SchemaSettings::draft2020_12();
+    settings.inline_subschemas = true;
+    build(&mut settings.into_generator()).into()
+}
 
 pub(crate) async fn get_openapi_document(_: &Api, _: &mut Request, _: &Access) -> ApiResult {
     respond_ok(&build_openapi_document())
@@ -14,55 +28,43 @@ pub(crate) async fn get_openapi_document(_: &Api, _: &mut Request, _: &Access) -
 
 /// Describes every route in OpenAPI 3.1. An operation's security scope is the action it requires.
 pub fn build_openapi_document() -> Value {
+    let mut settings = SchemaSettings::draft2020_12().for_serialize();
+    settings.definitions_path = "/components/schemas".into();
+    let mut generator = settings.into_generator();
     let mut paths = json!({});
     for route in ROUTES.iter() {
-        paths[&route.path][route.method.as_str().to_lowercase()] = describe_operation(route);
+        let method = route.method.as_str().to_lowercase();
+        paths[&route.path][method] = describe_operation(route, &mut generator);
     }
-    let string = json!({"type": "string"});
     json!({
         "openapi": "3.1.0",
         "info": {"title": "Lockstep", "version": env!("CARGO_PKG_VERSION")},
         "paths": paths,
         "components": {
             "securitySchemes": {"apiKey": {"type": "http", "scheme": "bearer"}},
-            "schemas": {
-                "Error": {
-                    "type": "object",
-                    "required": ["message", "code", "type", "link"],
-                    "properties": {"message": string, "code": string, "type": string, "link": string},
-                },
-                "TaskSummary": {
-                    "type": "object",
-                    "required": ["taskUid", "indexUid", "status", "type", "enqueuedAt"],
-                    "properties": {
-                        "taskUid": {"type": "integer"},
-                        "indexUid": {"type": ["string", "null"]},
-                        "status": {"const": "enqueued"},
-                        "type": string,
-                        "enqueuedAt": {"type": "string", "format": "date-time"},
-                    },
-                },
-            },
+            "schemas": generator.take_definitions(true),
         },
     })
 }
 
-fn describe_json_content(schema_name: &str) -> Value {
-    json!({"application/json": {"schema": {"$ref": format!("#/components/schemas/{schema_name}")}}})
+fn describe_json_content(schema: Schema) -> Value {
+    json!({JSON_CONTENT_TYPE: {"schema": schema}})
 }
 
 fn describe_parameter(location: &str, name: &str) -> Value {
     json!({"name": name, "in": location, "required": location == "path", "schema": {"type": "string"}})
 }
 
-fn describe_operation(route: &Route) -> Value {
+fn describe_operation(route: &Route, generator: &mut SchemaGenerator) -> Value {
     let mut success = json!({"description": route.success_status.canonical_reason()});
+    if let Some(build_schema) = &route.build_response_schema {
+        success["content"] = describe_json_content(build_schema(generator));
+    }
     let mut header_names: &[&str] = &[];
     if route.registers_task {
-        success["content"] = describe_json_content("TaskSummary");
+        success["content"] = describe_json_content(generator.subschema_for::<TaskSummary>());
         header_names = &["Idempotency-Key"];
     } else if let Handler::Read(_) = route.handler {
-        success["content"] = json!({"application/json": {}});
         success["headers"] = json!({
             "Lockstep-Last-Applied-Task-Uid": {"schema": {"type": "integer"}},
             "Lockstep-Stale": {"schema": {"type": "boolean"}},
@@ -80,20 +82,23 @@ fn describe_operation(route: &Route) -> Value {
         .collect();
     let security: Vec<_> =
         route.action.iter().map(|action| json!({"apiKey": [action.as_str()]})).collect();
+    let error_content = describe_json_content(generator.subschema_for::<ErrorObject>());
     let mut operation = json!({
         "summary": route.summary,
         "security": security,
         "parameters": parameters,
-        "responses": {"default": {"description": "Error", "content": describe_json_content("Error")}},
+        "responses": {"default": {"description": "Error", "content": error_content}},
     });
     if !matches!(route.handler, Handler::Unsupported(_)) {
         operation["responses"][route.success_status.as_str()] = success;
     }
-    for content_type in route.content_types {
-        let properties: Map<_, _> =
-            route.body_fields.iter().map(|name| (name.to_string(), json!({}))).collect();
-        operation["requestBody"]["content"][content_type] =
-            json!({"schema": {"properties": properties}});
+    for &content_type in route.content_types {
+        let schema = match content_type {
+            JSON_CONTENT_TYPE => route.request_schema.clone(),
+            _ => json!({"type": "string"}),
+        };
+        operation["requestBody"]["required"] = true.into();
+        operation["requestBody"]["content"][content_type]["schema"] = schema;
     }
     operation
 }
