@@ -3,12 +3,12 @@
 use anyhow::{Context, Result, ensure};
 use lockstep_http::config::*;
 use lockstep_index::filter::{MAX_CONDITION_COUNT, MAX_FILTER_DEPTH};
-use lockstep_index::limits::{MAX_DOCUMENT_BYTES, MAX_FIELD_COUNT, MAX_NESTING_DEPTH};
+use lockstep_index::limits::*;
 use lockstep_search::MAX_QUERY_COUNT;
 use lockstep_verify::{Client, Cluster, Method, Response, wait_until};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::documents::{compress_bytes, post_encoded};
 use crate::support::*;
@@ -79,6 +79,12 @@ async fn body_size_limits() -> Result<()> {
     for (path, limit, prefix, suffix) in [
         (DOCUMENTS_PATH, max_payload_bytes, "[", "]"),
         (SEARCH_PATH, MAX_REQUEST_BODY_BYTES as usize, "{", "}"),
+        (
+            "/keys",
+            MAX_KEY_BODY_BYTES as usize,
+            r#"{"actions":[],"indexes":[],"expiresAt":null"#,
+            "}",
+        ),
         ("/indexes/parts/documents/delete-batch", MAX_ID_LIST_BODY_BYTES as usize, "[", "]"),
     ] {
         check_limit(&client, path, limit, "payload_too_large", |size| {
@@ -93,12 +99,6 @@ async fn body_size_limits() -> Result<()> {
         let body = pad_text("{", "}", factor * MAX_SETTINGS_BODY_BYTES as usize);
         assert_eq!(Response::receive(request.body(body)).await?.status, expected_status);
     }
-    for (length, expected_status) in [(MAX_HEADER_BYTES - 1000, 200), (MAX_HEADER_BYTES * 10, 431)]
-    {
-        let request =
-            client.build_request(Method::GET, SEARCH_PATH).header("Cookie", "x".repeat(length));
-        assert_eq!(Response::receive(request).await?.status, expected_status);
-    }
 
     let member = compress_bytes("gzip", pad_text("{\"id\":1", "}\n", MIB).as_bytes()).await?;
     post_encoded(&client, "gzip", member.repeat(8)).await?.into_success()?;
@@ -111,6 +111,35 @@ async fn body_size_limits() -> Result<()> {
 }
 
 #[tokio::test]
+async fn request_head_limits() -> Result<()> {
+    let (cluster, client) = start_capped_node(&[]).await?;
+    let build_cookie = |length| format!("Cookie: {}\r\n", "x".repeat(length));
+    for (query_length, headers, expected_status) in [
+        (1, build_cookie(MAX_HEADER_BYTES - 1000), 200),
+        (1, build_cookie(MAX_HEADER_BYTES * 10), 431),
+        (1, build_cookie(1).repeat(98), 200),
+        (1, build_cookie(1).repeat(1000), 431),
+        (65_000, String::new(), 200),
+        (100_000, String::new(), 414),
+    ] {
+        let query = "x".repeat(query_length);
+        let head = format!("GET /health?{query} HTTP/1.1\r\nConnection: close\r\n{headers}\r\n");
+        let mut stream = open_connection(&client).await?;
+        stream.write_all(head.as_bytes()).await?;
+        let response = read_until_closed(&mut stream).await?;
+        assert!(response.starts_with(&format!("HTTP/1.1 {expected_status}")), "{response}");
+    }
+
+    let build_path = |length| format!("{DOCUMENTS_PATH}?customMetadata={}", "x".repeat(length));
+    client.run_task(Method::POST, &build_path(MAX_CUSTOM_METADATA_BYTES), &json!([])).await?;
+    for length in [MAX_CUSTOM_METADATA_BYTES + 1, MAX_CUSTOM_METADATA_BYTES * 50] {
+        let response = post_bytes(&client, &build_path(length), JSON, "[]").await?;
+        assert_error(&response, 400, "invalid_index_custom_metadata");
+    }
+    verify_capped_node(cluster).await
+}
+
+#[tokio::test]
 async fn document_limits() -> Result<()> {
     let (cluster, client) = start_capped_node(&[]).await?;
     let build_large = |size| pad_text(r#"{"id":1,"text":""#, r#""}"#, size);
@@ -119,6 +148,17 @@ async fn document_limits() -> Result<()> {
     let build_nested = |depth| r#"{"id":1,"a":"#.repeat(depth) + "0" + &"}".repeat(depth);
     check_limit(&client, DOCUMENTS_PATH, MAX_NESTING_DEPTH, "malformed_payload", build_nested)
         .await?;
+    let build_long_path = |length| json!({"id": 1, "a".repeat(length): 0}).to_string();
+    check_limit(
+        &client,
+        DOCUMENTS_PATH,
+        MAX_FIELD_PATH_BYTES,
+        "malformed_payload",
+        build_long_path,
+    )
+    .await?;
+    let build_number = |exponent| format!(r#"{{"id":1,"a":1e{exponent}}}"#);
+    check_limit(&client, DOCUMENTS_PATH, 308, "malformed_payload", build_number).await?;
     let build_wide = |field_count| {
         let fields: String = (1..field_count).map(|field| format!(r#","f{field}":0"#)).collect();
         format!(r#"{{"id":1{fields}}}"#)
@@ -146,6 +186,15 @@ async fn search_limits() -> Result<()> {
     let build_long = |count| json!({"filter": vec!["price>8"; count]}).to_string();
     check_limit(&client, SEARCH_PATH, MAX_CONDITION_COUNT, "invalid_search_filter", build_long)
         .await?;
+    client
+        .run_task(Method::PUT, "/indexes/parts/settings/sortable-attributes", &json!(["price"]))
+        .await?;
+    let build_sort = |count| json!({"sort": vec!["price:asc"; count]}).to_string();
+    check_limit(&client, SEARCH_PATH, 32, "invalid_search_sort", build_sort).await?;
+    let build_facets = |count| json!({"facets": vec!["shop"; count]}).to_string();
+    check_limit(&client, SEARCH_PATH, 1000, "invalid_search_facets", build_facets).await?;
+    let build_marker = |length| json!({"cropMarker": "x".repeat(length)}).to_string();
+    check_limit(&client, SEARCH_PATH, 1024, "invalid_search_crop_marker", build_marker).await?;
     let build_queries =
         |count| json!({"queries": vec![json!({"indexUid": "parts"}); count]}).to_string();
     check_limit(&client, "/multi-search", MAX_QUERY_COUNT, "bad_request", build_queries).await?;
@@ -236,5 +285,28 @@ async fn slow_clients_are_disconnected() -> Result<()> {
     assert!(read_until_closed(&mut slow_upload).await?.starts_with("HTTP/1.1 408"));
     assert!(read_until_closed(&mut stalled_upload).await?.starts_with("HTTP/1.1 408"));
     read_until_closed(&mut incomplete_head).await?;
+    verify_capped_node(cluster).await
+}
+
+#[tokio::test]
+async fn client_that_stops_receiving_is_disconnected() -> Result<()> {
+    let (cluster, client) = start_capped_node(&["--client-timeout-ms=2000"]).await?;
+    // The response is larger than the socket buffers of both sides.
+    for id in 0..5 {
+        let document = json!({"id": id, "text": " ".repeat(10 * MIB)});
+        client.run_task(Method::POST, DOCUMENTS_PATH, &document).await?;
+    }
+    let mut stream = open_connection(&client).await?;
+    let head =
+        format!("GET {DOCUMENTS_PATH} HTTP/1.1\r\nAuthorization: Bearer {MASTER_KEY}\r\n\r\n");
+    stream.write_all(head.as_bytes()).await?;
+    assert_eq!(stream.read_u8().await?, b'H');
+    assert_eq!(client.get_json(DOCUMENTS_PATH).await?["total"], 5);
+    // A write fails once the node has closed the connection. HTTP ignores empty lines.
+    wait_until("the node closes the connection", async || {
+        ensure!(stream.try_write(b"\r\n").is_err(), "the connection is open");
+        Ok(())
+    })
+    .await?;
     verify_capped_node(cluster).await
 }
