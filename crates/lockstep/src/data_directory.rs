@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -65,6 +65,23 @@ pub fn find_state_directory(path: &Path) -> Option<&'static str> {
     let has_entries =
         |name| fs::read_dir(path.join(name)).is_ok_and(|mut entries| entries.next().is_some());
     STATE_DIRECTORY_NAMES.into_iter().find(|name| has_entries(*name))
+}
+
+/// Gives everything in `path` the owner of `path`, so that a node that runs as that user can open
+/// the files which root wrote. Does nothing unless this process runs as root.
+pub fn inherit_directory_owner(path: &Path) -> Result<()> {
+    if rustix::process::geteuid().is_root() {
+        let metadata = fs::metadata(path)?;
+        for entry in walkdir::WalkDir::new(path).min_depth(1) {
+            match lchown(entry?.path(), Some(metadata.uid()), Some(metadata.gid())) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => {
+                    result.context("cannot change the owner of the data directory's files")?
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 fn write_format_version(path: &Path) -> Result<()> {

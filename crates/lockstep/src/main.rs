@@ -30,7 +30,7 @@ enum Command {
     /// Inspect and administer a cluster
     #[command(subcommand)]
     Cluster(client::cluster::ClusterCommand),
-    /// Upload a JSON, NDJSON or CSV file to an index
+    /// Upload a JSON, NDJSON, CSV or TSV file to an index
     Import(client::import::ImportOptions),
 }
 

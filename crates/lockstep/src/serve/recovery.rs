@@ -14,7 +14,9 @@ use lockstep_runtime::system::{SystemDisk, create_runtime};
 use super::ServeOptions;
 use super::options::NodeConfig;
 use crate::client::create_progress_bar;
-use crate::data_directory::{INDEX_DIRECTORY_NAME, find_state_directory, lock_data_directory};
+use crate::data_directory::{
+    INDEX_DIRECTORY_NAME, find_state_directory, inherit_directory_owner, lock_data_directory,
+};
 
 #[derive(clap::Args)]
 pub struct RecoveryOptions {
@@ -50,7 +52,7 @@ fn open_stopped_node(config: NodeConfig, next_task_uid: Option<u64>) -> Result<S
 pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     let RestoreOptions { backup_directory, recovery } = options;
     let config = recovery.node.build_config()?;
-    let data_directory = &config.cluster.data_directory;
+    let data_directory = &config.cluster.data_directory.clone();
     if let Some(name) = find_state_directory(data_directory) {
         bail!("--data-dir {} is not empty: it contains {name}/", data_directory.display());
     }
@@ -64,19 +66,19 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     let result = node.restore_backup(&backup, |bytes| progress.inc(bytes)).await;
     progress.finish_and_clear();
     print_report(&result.context("the restore failed; empty the data directory before a retry")?);
-    Ok(())
+    inherit_directory_owner(data_directory)
 }
 
 pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
     let config = options.node.build_config()?;
-    let data_directory = &config.cluster.data_directory;
+    let data_directory = &config.cluster.data_directory.clone();
     ensure!(
         find_state_directory(data_directory).is_some(),
         "--data-dir {} holds no data",
         data_directory.display()
     );
     print_report(&open_stopped_node(config, options.next_task_uid)?.recover_cluster().await?);
-    Ok(())
+    inherit_directory_owner(data_directory)
 }
 
 fn print_report(report: &RecoveryReport) {

@@ -77,9 +77,9 @@ define_tunables! {
     max_concurrent_uploads(1) => http.max_concurrent_uploads:
         "Most concurrent requests with a large body";
     max_concurrent_searches(1) => http.max_concurrent_searches:
-        "Most searches that execute at once";
+        "Most searches that execute at once; the default depends on the core count";
     max_waiting_searches(1) => http.max_waiting_searches:
-        "Length of a standing search queue at which searches are refused";
+        "Length of a standing search queue at which searches are refused; the default depends on the core count";
     max_connections(1) => http.max_connections:
         "Most open client connections";
     client_timeout_ms(1) => http.client_timeout:

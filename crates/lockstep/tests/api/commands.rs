@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -156,4 +157,26 @@ async fn dev_cluster_serves_the_sample_and_survives_a_killed_node() -> Result<()
     assert!(timeout(DEFAULT_TIMEOUT, dev.wait()).await??.success());
     assert!(is_free(base_port + 1));
     Ok(())
+}
+
+#[tokio::test]
+async fn recovered_files_belong_to_the_owner_of_the_data_directory() -> Result<()> {
+    const NOBODY_UID: u32 = 65534;
+    let (mut cluster, client) = start_cluster(1, &[]).await?;
+    load_parts(&client).await?;
+    let scratch_path = |name| cluster.get_scratch_directory().join(name).display().to_string();
+    let (backup_path, data_path) = (scratch_path("backup"), scratch_path("restored"));
+    cluster.run_command(&["backup", &backup_path, "--url", &client.url]).await?;
+    fs::create_dir(&data_path)?;
+    if rustix::process::geteuid().is_root() {
+        chown(&data_path, Some(NOBODY_UID), None)?;
+    }
+    for command in [["restore", &backup_path], ["cluster", "recover"]] {
+        cluster.run_command(&[command, ["--data-dir", &data_path]].concat()).await?;
+        for entry in walkdir::WalkDir::new(&data_path) {
+            let entry = entry?;
+            assert_eq!(entry.metadata()?.uid(), fs::metadata(&data_path)?.uid(), "{entry:?}");
+        }
+    }
+    cluster.verify_convergence().await
 }
