@@ -8,6 +8,7 @@
 
 use super::encoding::{prefetch_range, read_u32, read_varint, write_u32, write_varint};
 use super::suffix_filter::{FULL_FILTER, FilterKey};
+use super::word_filter::WordKey;
 
 pub(super) const NO_COVER: u32 = u32::MAX;
 
@@ -273,6 +274,7 @@ pub(super) enum Lookup {
 #[derive(Clone, Copy)]
 pub(super) struct Dictionary<'a> {
     pub bytes: &'a [u8],
+    pub word_filter: &'a [u8],
     pub shard_number: u16,
 }
 
@@ -346,7 +348,14 @@ impl<'a> Dictionary<'a> {
         }
     }
 
-    /// Finds the term `key` under `node`, or with `is_prefix` all terms that start with it.
+    /// Whether the word filter allows the term `key`, or with `is_prefix` one that starts with it.
+    #[inline]
+    pub fn may_contain(&self, key: &[u8], is_prefix: bool) -> bool {
+        !WordKey::is_testable(key.len(), is_prefix)
+            || WordKey::new(key).passes_filter(self.word_filter)
+    }
+
+    /// Finds the term `key` under the root `node`, or with `is_prefix` all terms that start with it.
     #[inline]
     pub fn find_terms(
         &self,
@@ -354,6 +363,9 @@ impl<'a> Dictionary<'a> {
         mut key: &[u8],
         is_prefix: bool,
     ) -> Option<PostingsRange> {
+        if !self.may_contain(key, is_prefix) {
+            return None;
+        }
         loop {
             match self.advance_lookup(node, key, is_prefix, |_| {}) {
                 Lookup::Child(child, suffix_filter)

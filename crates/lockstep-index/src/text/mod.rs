@@ -7,6 +7,7 @@
 //! Terms are partitioned into *shards* by [`Namespace`] and first byte. Shards are independent,
 //! so a build writes them in parallel and a merge holds a few at a time. A shard contains:
 //!
+//! - a Bloom filter of its words (`word_filter`);
 //! - a burst trie from terms to ranges of the next two arrays (`dictionary`);
 //! - the *inline occurrences* of rare terms, fixed-width and in term order, so that all rare
 //!   terms under a prefix are one sequential read;
@@ -36,6 +37,7 @@ mod tests;
 mod tokenizer;
 mod typo_search;
 mod typos;
+mod word_filter;
 
 pub use builder::{TextBuilder, TextField, TextRun, write_text};
 pub use cache::TermDocuments;

@@ -10,7 +10,6 @@ use super::encoding::{create_invalid_data_error, prefetch_range};
 use super::postings::DESCRIPTOR_BYTES;
 use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard};
 use super::shard_writer::read_cover;
-use super::suffix_filter::FULL_FILTER;
 use super::typo_search::TypoSearch;
 use super::{Occurrence, PostingList, Slot, TypoAutomaton};
 
@@ -96,6 +95,7 @@ impl TextReader {
         Some((
             Dictionary {
                 bytes: &self.bytes[shard.dictionary..],
+                word_filter: &self.bytes[shard.word_filter..shard.dictionary],
                 shard_number: shard_number as u16,
             },
             shard.root,
@@ -148,7 +148,7 @@ impl TextReader {
                 self.get_dictionary(Namespace::Words.get_shard_number(first_byte))
                 && let Some(state) = automaton.step(&start_state, first_byte)
             {
-                search.enter_node(dictionary, || root, FULL_FILTER, &state);
+                search.enter_root(dictionary, root, &state);
             }
         }
         search.visit_matches();

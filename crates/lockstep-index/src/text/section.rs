@@ -125,6 +125,7 @@ impl InlineFormat {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Shard<Part> {
     pub root: Node,
+    pub word_filter: Part,
     pub dictionary: Part,
     pub inline: Part,
     /// For each prefix cover, its list count and its list indexes.
@@ -192,6 +193,7 @@ pub(super) fn write_section(
             let Some(shard) = shard else { continue };
             let offsets = Shard {
                 root: shard.root,
+                word_filter: write_part(shard.word_filter)?,
                 dictionary: write_part(shard.dictionary)?,
                 inline: write_part(shard.inline)?,
                 covers: write_part(shard.covers)?,

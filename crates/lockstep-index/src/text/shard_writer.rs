@@ -10,6 +10,7 @@ use super::occurrence::convert_counts_to_offsets;
 use super::postings::PostingsWriter;
 use super::section::{InlineFormat, SectionTables, Shard};
 use super::suffix_filter::build_suffix_filter;
+use super::word_filter::build_word_filter;
 use super::{MIN_PART_NUMBER_KEY_BYTES, Namespace, Occurrence, Slot, sort_by_ordinal};
 
 /// Fewer occurrences of a term in a field are stored inline.
@@ -89,9 +90,14 @@ impl<'a> ShardWriter<'a> {
             return None;
         }
         let (root, _) = self.write_node(0..self.terms.len() - 1, 0);
+        let words = self.terms.windows(2).take_while(|_| self.namespace == Namespace::Words);
+        let word_filter = build_word_filter(
+            words.map(|pair| &self.term_bytes[pair[0].text_end..pair[1].text_end]),
+        );
         let PostingsWriter { descriptors, bodies } = self.postings;
         Some(Shard {
             root,
+            word_filter,
             dictionary: self.dictionary,
             inline: self.inline,
             covers: self.covers,

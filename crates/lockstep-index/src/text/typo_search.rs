@@ -2,14 +2,34 @@
 //!
 //! Most trie nodes that the automaton reaches have no typo to spare, so only a few exact suffixes
 //! of the query word can match below them. Those are tested against the node's suffix filter, which
-//! lies in its parent. Nodes are visited breadth first and prefetched when they are queued, so that
-//! their cache misses overlap.
+//! lies in its parent, and then against the shard's word filter. Nodes are visited breadth first,
+//! and nodes and filter blocks are prefetched when they are queued, so that cache misses overlap.
 
-use std::collections::VecDeque;
-
-use super::dictionary::{Bucket, Dictionary, Lookup, Node, NodeContent, PostingsRange};
+use super::dictionary::{Branch, Bucket, Dictionary, Lookup, Node, NodeContent, PostingsRange};
 use super::suffix_filter::FilterKey;
 use super::typos::{TypoAutomaton, TypoState};
+use super::word_filter::WordKey;
+
+/// A node that is reached with a typo to spare.
+#[derive(Clone, Copy)]
+struct PendingNode<'a> {
+    dictionary: Dictionary<'a>,
+    node: Node,
+    state: TypoState,
+    /// The labels from the shard's root to the node, and their number.
+    path: WordKey,
+    depth: usize,
+}
+
+/// A lookup of `key` in a child of `nodes[parent]`, which the word filter has yet to allow.
+struct PendingProbe<'a> {
+    key: &'a [u8],
+    word_key: WordKey,
+    parent: u32,
+    child: u8,
+    typo_count: u8,
+    is_testable: bool,
+}
 
 struct PendingLookup<'a> {
     dictionary: Dictionary<'a>,
@@ -22,50 +42,62 @@ struct PendingLookup<'a> {
 pub(super) struct TypoSearch<'a, Visit> {
     automaton: &'a TypoAutomaton,
     visit: Visit,
+    nodes: Vec<PendingNode<'a>>,
+    probes: Vec<PendingProbe<'a>>,
     lookups: Vec<PendingLookup<'a>>,
-    /// Nodes that are reached with a typo to spare.
-    nodes: VecDeque<(Dictionary<'a>, Node, TypoState)>,
     /// The state after each byte of the current bucket entry, as far as the automaton got.
     states: Vec<TypoState>,
 }
 
 impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
     pub fn new(automaton: &'a TypoAutomaton, visit: Visit) -> Self {
+        let scale = if automaton.allows_first_character_typo() { 16 } else { 1 };
         Self {
             automaton,
             visit,
-            lookups: Vec::with_capacity(256),
-            nodes: VecDeque::with_capacity(32),
+            nodes: Vec::with_capacity(16 * scale),
+            probes: Vec::with_capacity(128 * scale),
+            lookups: Vec::with_capacity(32 * scale),
             states: Vec::with_capacity(16),
         }
     }
 
-    /// Queues the terms under `node`.
-    #[inline(always)]
-    pub fn enter_node(
-        &mut self,
-        dictionary: Dictionary<'a>,
-        get_node: impl Fn() -> Node,
-        suffix_filter: u32,
-        state: &TypoState,
-    ) {
-        let is_exact = self.automaton.visit_continuations(state, |key, filter_key, typo_count| {
-            if filter_key.passes_filter(suffix_filter) {
-                let node = get_node();
-                dictionary.prefetch_node(node);
+    /// Queues the terms of a shard. `state` has consumed their first byte.
+    pub fn enter_root(&mut self, dictionary: Dictionary<'a>, node: Node, state: &TypoState) {
+        if !state.is_exact() {
+            let path = WordKey::default();
+            return self.nodes.push(PendingNode {
+                dictionary,
+                node,
+                state: *state,
+                path,
+                depth: 0,
+            });
+        }
+        let (is_prefix, typo_count) = (self.automaton.is_prefix, state.get_max_typos());
+        self.automaton.visit_continuations(state, |_, key| {
+            if dictionary.may_contain(key, is_prefix) {
                 self.lookups.push(PendingLookup { dictionary, node, key, typo_count });
             }
         });
-        if !is_exact {
-            let node = get_node();
-            dictionary.prefetch_node(node);
-            self.nodes.push_back((dictionary, node, *state));
-        }
     }
 
     pub fn visit_matches(mut self) {
-        while let Some((dictionary, node, state)) = self.nodes.pop_front() {
-            self.visit_node(dictionary, node, state);
+        let mut index = 0;
+        while index < self.nodes.len() {
+            self.visit_node(index);
+            index += 1;
+        }
+        for probe in &self.probes {
+            let PendingNode { dictionary, node, .. } = &self.nodes[probe.parent as usize];
+            if (!probe.is_testable || probe.word_key.passes_filter(dictionary.word_filter))
+                && let NodeContent::Branch(branch) = dictionary.read_node(*node)
+            {
+                let node = branch.get_child(probe.child.into());
+                dictionary.prefetch_node(node);
+                let PendingProbe { key, typo_count, .. } = *probe;
+                self.lookups.push(PendingLookup { dictionary: *dictionary, node, key, typo_count });
+            }
         }
         while !self.lookups.is_empty() {
             self.lookups.retain_mut(|lookup| {
@@ -95,7 +127,8 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
         }
     }
 
-    fn visit_node(&mut self, dictionary: Dictionary<'a>, node: Node, mut state: TypoState) {
+    fn visit_node(&mut self, parent: usize) {
+        let PendingNode { dictionary, node, mut state, .. } = self.nodes[parent];
         let automaton = self.automaton;
         if let Some(typo_count) = automaton.get_typo_count(&state) {
             self.lookups.push(PendingLookup { dictionary, node, key: &[], typo_count });
@@ -114,23 +147,62 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
         // contains a zero byte.
         let mismatch_state =
             state.is_at_character_boundary().then(|| automaton.step(&state, 0)).flatten();
-        for (index, &label) in branch.labels.iter().enumerate() {
-            let stepped;
-            let next = if automaton.is_mismatch(&state, label) {
-                &mismatch_state
-            } else {
-                stepped = automaton.step(&state, label);
-                &stepped
-            };
-            if let Some(next) = next {
-                self.enter_node(
-                    dictionary,
-                    || branch.get_child(index),
-                    branch.get_suffix_filter(index),
-                    next,
-                );
+        for (first, labels) in (0..).step_by(64).zip(branch.labels.chunks(64)) {
+            let mismatches = (labels.iter().enumerate()).fold(0, |bits, (index, &label)| {
+                bits | u64::from(automaton.is_mismatch(&state, label)) << index
+            });
+            if let Some(next) = &mismatch_state {
+                self.enter_children(parent, &branch, first, mismatches, next);
+            }
+            for index in iterate_bits(!mismatches & u64::MAX >> (64 - labels.len())) {
+                if let Some(next) = automaton.step(&state, labels[index]) {
+                    self.enter_children(parent, &branch, first, 1 << index, &next);
+                }
             }
         }
+    }
+
+    /// Queues the terms under child `first + n` of `branch` for each bit `n` of `children`.
+    #[inline(always)]
+    fn enter_children(
+        &mut self,
+        parent: usize,
+        branch: &Branch<'_>,
+        first: usize,
+        children: u64,
+        state: &TypoState,
+    ) {
+        let PendingNode { dictionary, path, depth, .. } = self.nodes[parent];
+        let get_path = |child: usize| path.append(depth, WordKey::new(&[branch.labels[child]]));
+        let depth = depth + 1;
+        if !state.is_exact() {
+            for child in iterate_bits(children).map(|index| first + index) {
+                let (node, path) = (branch.get_child(child), get_path(child));
+                dictionary.prefetch_node(node);
+                self.nodes.push(PendingNode { dictionary, node, state: *state, path, depth });
+            }
+            return;
+        }
+        let is_prefix = self.automaton.is_prefix;
+        self.automaton.visit_continuations(state, |continuation, key| {
+            // Branchless, because the outcome of a filter is unpredictable.
+            let accepted = iterate_bits(children).fold(0, |bits, index| {
+                let suffix_filter = branch.get_suffix_filter(first + index);
+                bits | u64::from(continuation.filter_key.passes_filter(suffix_filter)) << index
+            });
+            for child in iterate_bits(accepted).map(|index| first + index) {
+                let word_key = get_path(child).append(depth, continuation.word_key);
+                word_key.prefetch_block(dictionary.word_filter);
+                self.probes.push(PendingProbe {
+                    key,
+                    word_key,
+                    parent: parent as u32,
+                    child: child as u8,
+                    typo_count: state.get_max_typos(),
+                    is_testable: WordKey::is_testable(depth + key.len(), is_prefix),
+                });
+            }
+        });
     }
 
     fn visit_bucket(&mut self, shard_number: u16, mut bucket: Bucket<'_>, state: TypoState) {
@@ -162,6 +234,15 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
             }
         }
     }
+}
+
+#[inline(always)]
+fn iterate_bits(mut bits: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (bits != 0).then(|| bits.trailing_zeros() as usize)?;
+        bits &= bits - 1;
+        Some(index)
+    })
 }
 
 /// After a prefix matched with `typo_count` typos, only matches with fewer, but not zero, are new.

@@ -6,8 +6,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::cache::TypoKey;
 use super::suffix_filter::FilterKey;
+use super::word_filter::WordKey;
 
 /// Longer words match without typos.
 const MAX_CHARACTER_COUNT: usize = 62;
@@ -17,15 +20,21 @@ pub struct TypoAutomaton {
     ascii_masks: [u64; 128],
     other_masks: Vec<(u32, u64)>,
     word: Arc<[u8]>,
-    /// For each character and the end of the word, its offset and the filter key of the rest.
-    suffixes: Vec<(usize, FilterKey)>,
-    /// For each character but the last, the rest of the word from it on without the next character.
-    transposed_suffixes: Vec<(Range<usize>, FilterKey)>,
-    transposed_bytes: Vec<u8>,
+    /// For each character and the end of the word, the rest of the word. Then, for each character but
+    /// the last, the rest of the word from it on without the next character.
+    continuations: Vec<Continuation>,
+    continuation_bytes: Vec<u8>,
     final_bit: u64,
     max_typos: u8,
     pub(super) first_byte: u8,
     pub(super) is_prefix: bool,
+}
+
+/// Bytes that complete a match without another typo.
+pub(super) struct Continuation {
+    range: Range<usize>,
+    pub filter_key: FilterKey,
+    pub word_key: WordKey,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,6 +51,18 @@ pub(super) struct TypoState {
 }
 
 impl TypoState {
+    /// Whether only the automaton's continuations can complete a match.
+    #[inline]
+    pub fn is_exact(&self) -> bool {
+        self.rows[1] == 0 && self.is_at_character_boundary()
+    }
+
+    /// The typo count of a match from an exact state.
+    #[inline]
+    pub fn get_max_typos(&self) -> u8 {
+        self.max_typos
+    }
+
     #[inline]
     pub fn is_at_character_boundary(&self) -> bool {
         self.pending_bytes == 0
@@ -67,9 +88,10 @@ impl TypoAutomaton {
             ascii_masks: [0; 128],
             other_masks: Vec::new(),
             word: word.as_bytes().into(),
-            suffixes: Vec::new(),
-            transposed_suffixes: Vec::new(),
-            transposed_bytes: Vec::new(),
+            continuations: Vec::with_capacity(word.len() * 2),
+            continuation_bytes: Vec::with_capacity(
+                (word.len() + 1) * MAX_CHARACTER_COUNT.min(word.len()),
+            ),
             final_bit: 1,
             max_typos: max_typos.min(2),
             first_byte: *word.as_bytes().first()?,
@@ -86,46 +108,44 @@ impl TypoAutomaton {
             }
         }
         let offsets = word.char_indices().map(|(offset, _)| offset).chain([word.len()]);
-        automaton.suffixes = offsets
-            .map(|offset| (offset, FilterKey::new(&automaton.word[offset..], is_prefix)))
-            .collect();
-        let (word, bytes) = (word.as_bytes(), &mut automaton.transposed_bytes);
-        bytes.reserve(word.len() * automaton.suffixes.len() / 2);
-        let transpose_suffix = |window: &[(usize, FilterKey)]| {
-            let start = bytes.len();
-            bytes.extend_from_slice(&word[window[0].0..window[1].0]);
-            bytes.extend_from_slice(&word[window[2].0..]);
-            (start..bytes.len(), FilterKey::new(&bytes[start..], is_prefix))
-        };
-        automaton.transposed_suffixes =
-            automaton.suffixes.windows(3).map(transpose_suffix).collect();
+        for offset in offsets.clone() {
+            automaton.add_continuation("", &word[offset..]);
+        }
+        for (first, second, third) in offsets.tuple_windows() {
+            automaton.add_continuation(&word[first..second], &word[third..]);
+        }
         Some(automaton)
     }
 
-    /// If `state` has no typo to spare, calls `visit` with each byte string that completes a match, its
-    /// filter key and the typo count, and returns `true`.
+    fn add_continuation(&mut self, head: &str, tail: &str) {
+        let start = self.continuation_bytes.len();
+        self.continuation_bytes.extend_from_slice(head.as_bytes());
+        self.continuation_bytes.extend_from_slice(tail.as_bytes());
+        let bytes = &self.continuation_bytes[start..];
+        self.continuations.push(Continuation {
+            range: start..self.continuation_bytes.len(),
+            filter_key: FilterKey::new(bytes, self.is_prefix),
+            word_key: WordKey::new(bytes),
+        });
+    }
+
+    /// Calls `visit` with each continuation of an exact `state`, and its bytes.
     #[inline(always)]
     pub(super) fn visit_continuations<'a>(
         &'a self,
         state: &TypoState,
-        mut visit: impl FnMut(&'a [u8], FilterKey, u8),
-    ) -> bool {
-        if state.rows[1] != 0 || !state.is_at_character_boundary() {
-            return false;
+        mut visit: impl FnMut(&Continuation, &'a [u8]),
+    ) {
+        let first_transposed = self.final_bit.trailing_zeros() + 1;
+        for (mut bits, first) in
+            [(state.rows[0], 0), (state.transpositions[0] >> 2, first_transposed)]
+        {
+            while bits != 0 {
+                let continuation = &self.continuations[(first + bits.trailing_zeros()) as usize];
+                visit(continuation, &self.continuation_bytes[continuation.range.clone()]);
+                bits &= bits - 1;
+            }
         }
-        let (mut positions, mut transpositions) = (state.rows[0], state.transpositions[0] >> 2);
-        while positions != 0 {
-            let (offset, filter_key) = self.suffixes[positions.trailing_zeros() as usize];
-            visit(&self.word[offset..], filter_key, state.max_typos);
-            positions &= positions - 1;
-        }
-        while transpositions != 0 {
-            let (range, filter_key) =
-                &self.transposed_suffixes[transpositions.trailing_zeros() as usize];
-            visit(&self.transposed_bytes[range.clone()], *filter_key, state.max_typos);
-            transpositions &= transpositions - 1;
-        }
-        true
     }
 
     /// Whether `byte` is an ASCII character that can only be a substitution or an insertion.
