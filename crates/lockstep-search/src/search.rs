@@ -6,7 +6,7 @@ use std::time::Instant;
 use itertools::Itertools;
 use lockstep_index::columns::TopSelection;
 use lockstep_index::filter::{Filter, SplitFilter, describe_filterable_attributes};
-use lockstep_index::{IndexView, RankingRule, Settings, Version};
+use lockstep_index::{IndexView, RankingRule, SegmentView, Settings, Version};
 use lockstep_types::{ApiError, ErrorCode};
 
 use crate::SearchRequest;
@@ -39,10 +39,9 @@ pub fn execute_search(
     let ranking = rank_request(index, index_uid, request, scope)?;
 
     output.extend_from_slice(br#"{"hits":["#);
-    ranking
-        .hits
-        .iter()
-        .for_each(|hit| index.segments()[hit.segment].prefetch_document(hit.ordinal));
+    SegmentView::prefetch_documents(
+        ranking.hits.iter().map(|hit| (&index.segments()[hit.segment], hit.ordinal)),
+    );
     let mut hit_writer = HitWriter::new(index, &ranking, &request.hit_options);
     for hit in &ranking.hits {
         hit_writer.write_hit(hit, output)?;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::SectionWriter;
+use crate::text::prefetch_range;
 
 const BLOCK_LENGTH: usize = 64;
 
@@ -58,6 +59,13 @@ impl AscendingArray {
         let distance = load_u64(section, self.distances_offset + index * self.distance_bytes);
         load_u64(section, self.bases_offset + index / BLOCK_LENGTH * 8)
             + (distance & (u64::MAX >> (64 - 8 * self.distance_bytes)))
+    }
+
+    /// Starts loading what [`Self::get_range`] reads.
+    #[inline]
+    pub fn prefetch_range(&self, section: &[u8], index: usize) {
+        prefetch_range(section, self.distances_offset + index * self.distance_bytes, 8);
+        prefetch_range(section, self.bases_offset + index / BLOCK_LENGTH * 8, 0);
     }
 
     /// The range from element `index` to the next element.

@@ -4,7 +4,7 @@
 
 use std::io;
 
-use onpair::{CompactDictionary, Dictionary, OwnedDictionaryStorage};
+use onpair::{CompactDictionary, Dictionary, OwnedDictionaryStorage, WideDictionary};
 use serde::{Deserialize, Serialize};
 
 use super::ascending::load_u64;
@@ -70,7 +70,8 @@ impl Compressor {
 }
 
 pub(super) struct Decompressor {
-    dictionary: CompactDictionary,
+    /// Tokens have a fixed stride, so that decoding one takes no dependent load.
+    dictionary: WideDictionary,
     code_bits: usize,
 }
 
@@ -79,7 +80,7 @@ impl Decompressor {
         let storage = OwnedDictionaryStorage::new(table.bytes, table.offsets);
         let dictionary =
             CompactDictionary::validate_safety(storage).map_err(create_corruption_error)?;
-        Ok(Self { code_bits: get_code_bits(&dictionary), dictionary })
+        Ok(Self { code_bits: get_code_bits(&dictionary), dictionary: dictionary.to_wide() })
     }
 
     /// Appends the document in `section[range]` to `output`.

@@ -155,11 +155,13 @@ impl SegmentView {
         self.metadata.sequence_base + self.documents.get_sequence(ordinal)
     }
 
-    /// Starts to load a document into the CPU cache. Calling this for every hit before reading any
-    /// overlaps their cache misses.
-    #[inline]
-    pub fn prefetch_document(&self, ordinal: u32) {
-        self.documents.prefetch_document(ordinal);
+    /// Starts to load `documents` into the CPU cache, so that their cache misses overlap.
+    pub fn prefetch_documents<'a>(documents: impl Iterator<Item = (&'a Self, u32)> + Clone) {
+        for (segment, ordinal) in documents.clone() {
+            segment.documents.prefetch_offsets(ordinal);
+            segment.patches.prefetch_buckets(ordinal);
+        }
+        documents.for_each(|(segment, ordinal)| segment.documents.prefetch_document(ordinal));
     }
 
     /// Returns the canonical JSON of a document, overlay applied. Overwrites `buffer`.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ascending::{append_u32_array, load_u32_element};
 use crate::storage::SectionWriter;
+use crate::text::prefetch_range;
 
 const CELLS_PER_BUCKET: u32 = u32::BITS;
 
@@ -48,6 +49,13 @@ impl OrdinalSet {
     #[inline]
     pub fn get_ordinal(&self, section: &[u8], index: usize) -> u32 {
         load_u32_element(section, self.ordinals_offset, index)
+    }
+
+    /// Starts loading what [`Self::find_index`] reads first.
+    #[inline]
+    pub fn prefetch_bucket(&self, section: &[u8], ordinal: u32) {
+        let bucket = (ordinal >> self.cell_shift) / CELLS_PER_BUCKET;
+        prefetch_range(section, self.buckets_offset + bucket as usize * 8, 0);
     }
 
     #[inline]

@@ -161,6 +161,13 @@ impl PatchStack {
     }
 
     #[inline]
+    pub fn prefetch_buckets(&self, ordinal: u32) {
+        for layer in &self.layers {
+            layer.layout.ordinals.prefetch_bucket(&layer.section.bytes, ordinal);
+        }
+    }
+
+    #[inline]
     pub fn find_patch(&self, ordinal: u32) -> Option<&str> {
         self.layers.iter().rev().find_map(|layer| {
             Some(layer.get_json(layer.layout.ordinals.find_index(&layer.section.bytes, ordinal)?))

@@ -13,6 +13,7 @@ use super::{DocumentSource, ReadBuffers};
 use crate::extract_document_id;
 use crate::parallel::{map_in_parallel, split_range};
 use crate::storage::{Section, SectionWriter, create_corruption_error};
+use crate::text::prefetch_range;
 
 /// Smaller segments are stored uncompressed: they are short-lived, and training is slow.
 const MIN_COMPRESSED_BYTES: usize = 1 << 20;
@@ -26,6 +27,9 @@ const CHUNK_BYTES: usize = 512 << 10;
 
 /// Chunks held in memory before they are written.
 const CHUNKS_PER_WRITE: usize = 128;
+
+/// The processor detects the sequential read of a longer document by itself.
+const MAX_PREFETCHED_BYTES: usize = 512;
 
 #[derive(Serialize, Deserialize)]
 struct Layout {
@@ -93,13 +97,15 @@ impl DocumentStore {
     }
 
     #[inline]
+    pub fn prefetch_offsets(&self, ordinal: u32) {
+        self.layout.offsets.prefetch_range(&self.section.bytes, ordinal as usize);
+    }
+
+    #[inline]
     pub fn prefetch_document(&self, ordinal: u32) {
         let bytes = &self.section.bytes;
-        let document = &bytes[self.layout.offsets.get_range(bytes, ordinal as usize)];
-        // No later instruction depends on these loads, so the processor runs ahead of them.
-        std::hint::black_box(
-            [0, document.len() / 2, document.len() - 1].map(|offset| document[offset]),
-        );
+        let range = self.layout.offsets.get_range(bytes, ordinal as usize);
+        prefetch_range(bytes, range.start, range.len().min(MAX_PREFETCHED_BYTES));
     }
 
     pub fn append_document(&self, ordinal: u32, output: &mut Vec<u8>) {

@@ -27,6 +27,7 @@ mod merge;
 mod occurrence;
 mod part_numbers;
 mod postings;
+mod prefetch;
 mod reader;
 mod section;
 mod shard_writer;
@@ -42,6 +43,7 @@ mod word_filter;
 pub use builder::{TextBuilder, TextField, TextRun, write_text};
 pub use cache::TermDocuments;
 pub use document_set::DocumentSetBuilder;
+pub(crate) use encoding::prefetch_range;
 pub use kernels::{BLOCK_LENGTH, BlockMatch, search_block};
 pub use merge::{TextMergeInput, merge_text};
 pub use occurrence::{Occurrence, PositionSet, Slot, radix_sort_by_key, sort_by_ordinal};
@@ -49,6 +51,7 @@ pub use part_numbers::{
     MIN_PART_NUMBER_KEY_BYTES, PartNumberKey, PartNumberSplitter, canonicalize_part_number,
 };
 pub use postings::PostingList;
+pub use prefetch::prefetch_terms;
 pub use reader::{Namespace, TermRange, TextReader};
 pub use synonyms::SynonymMap;
 pub use tokenizer::{

@@ -1,6 +1,6 @@
 //! Looks up the derivations of a query's nodes in every segment, when a pass first needs them.
 
-use lockstep_index::text::{Namespace, TermRange, TypoAutomaton};
+use lockstep_index::text::{Namespace, TermRange, TypoAutomaton, prefetch_terms};
 
 use super::phrases::{PhraseOccurrences, find_phrase};
 use super::scorer::{Derivation, MatchClass};
@@ -15,15 +15,21 @@ impl Searcher<'_, '_> {
     /// Adds the sources that cost at most `max_typo_count` typos, for each node that satisfies
     /// `is_selected(node's terms)`.
     pub fn expand_nodes(&mut self, max_typo_count: u8, is_selected: impl Fn(TermMask) -> bool) {
+        let new_nodes =
+            (self.query.nodes.iter().zip(&self.expanded_levels)).filter(|&(node, &level)| {
+                level == 0 && is_selected(node.terms) && count_joins(node) <= max_typo_count
+            });
+        prefetch_terms(new_nodes.flat_map(|(node, _)| {
+            let is_part_number = node.kind == NodeKind::PartNumber;
+            let namespace = if is_part_number { Namespace::PartNumbers } else { Namespace::Words };
+            let readers = self.segments.iter().map(|segment| segment.sources.text);
+            readers.map(move |reader| (reader, namespace, &*node.text, node.is_prefix))
+        }));
         for (index, node) in
             (0..).zip(&self.query.nodes).filter(|(_, node)| is_selected(node.terms))
         {
-            let join_count = if matches!(node.kind, NodeKind::Joined(_)) {
-                node.terms.count_ones() as u8 - 1
-            } else {
-                0
-            };
-            let Some(last_level) = max_typo_count.checked_sub(join_count).map(|count| count.min(2))
+            let Some(last_level) =
+                max_typo_count.checked_sub(count_joins(node)).map(|count| count.min(2))
             else {
                 continue;
             };
@@ -209,6 +215,11 @@ impl Searcher<'_, '_> {
             }
         }
     }
+}
+
+/// The typos that a match of `node` costs for joining words.
+fn count_joins(node: &Node) -> u8 {
+    if matches!(node.kind, NodeKind::Joined(_)) { node.terms.count_ones() as u8 - 1 } else { 0 }
 }
 
 /// Adds the term that equals the node's text as `class`, and the longer ones if it is a prefix.
