@@ -154,6 +154,7 @@ impl<'a> ForwardArray<'a> {
     pub fn read_slots<'b>(self, ordinals: &[u32], buffer: &'b mut [usize]) -> &'b [usize] {
         let slots = &mut buffer[..ordinals.len()];
         let Some(row_ordinals) = self.row_ordinals else {
+            ordinals.iter().for_each(|&ordinal| self.slots.prefetch(ordinal as usize));
             for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
                 *slot = self.slots.get(ordinal as usize);
             }

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::text::prefetch_range;
+
 /// The location of a packed array in a section.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct PackedLayout {
@@ -62,6 +64,11 @@ impl PackedArray<'_> {
     pub fn get(self, index: usize) -> usize {
         let bit_offset = index * self.bit_width;
         ((read_u64(self.bytes, bit_offset / 8) >> (bit_offset % 8)) & self.mask) as usize
+    }
+
+    #[inline]
+    pub fn prefetch(self, index: usize) {
+        prefetch_range(self.bytes, index * self.bit_width / 8, 0);
     }
 
     /// Interprets the array as offsets and returns the range of element `index`.
