@@ -151,6 +151,18 @@ impl IndexView {
         self.load_document(id, &mut String::new())
     }
 
+    /// Starts to load the documents that may have `id_hashes`, so that their cache misses overlap.
+    pub(crate) fn prefetch_documents(&self, id_hashes: &[u64]) {
+        for segment in &self.segments {
+            let documents = &segment.documents;
+            // Each pass has independent loads: bucket bounds, then buckets, then documents.
+            let buckets =
+                Vec::from_iter(id_hashes.iter().map(|&hash| documents.find_candidates(hash)));
+            let ordinals = Vec::from_iter(buckets.into_iter().flatten());
+            ordinals.into_iter().for_each(|ordinal| documents.prefetch_document(ordinal));
+        }
+    }
+
     /// Finds a live document. If there is one, `document` receives its JSON.
     pub(crate) fn load_document(&self, id: &str, document: &mut String) -> Option<DocumentAddress> {
         let primary_key = self.primary_key()?;

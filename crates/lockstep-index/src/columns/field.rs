@@ -160,9 +160,9 @@ impl<'a> FieldView<'a> {
         let sizes = self.layers.iter().map(|(layer, _)| layer.documents.cardinality());
         let mut runs: Vec<_> = self.iterate_runs().collect();
         runs.sort_by_cached_key(|&(run, column)| {
-            let get_base_size =
-                || u64::from(column.layout.document_count).saturating_sub(sizes.clone().sum());
-            Reverse(sizes.clone().nth(run).unwrap_or_else(get_base_size))
+            let size = sizes.clone().nth(run).unwrap_or(column.layout.document_count.into());
+            // Newer runs may supersede this one, as each price list does the previous one.
+            Reverse(size.saturating_sub(sizes.clone().take(run).sum()))
         });
         runs
     }
@@ -204,4 +204,29 @@ pub fn list_column_paths(segment: &SegmentView) -> impl Iterator<Item = &str> {
         .chain([&segment.columns().columns])
         .flat_map(|columns| columns.keys())
         .map(String::as_str)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::columns::{ColumnOverlay, OverlayPatch};
+    use crate::{Flattener, Settings};
+
+    #[test]
+    fn a_superseded_layer_counts_as_small() {
+        let settings =
+            Settings { sortable_attributes: ["price".to_owned()].into(), ..Settings::default() };
+        let (mut overlay, mut flattener) = (ColumnOverlay::default(), Flattener::new());
+        for document_count in [20_001, 20_000] {
+            let mut patch = OverlayPatch::new(&settings);
+            for ordinal in 0..document_count {
+                patch.add_document(ordinal, &flattener.flatten(r#"{"price":1}"#));
+            }
+            overlay.apply(patch, &std::env::temp_dir());
+        }
+        let layers = overlay.layers["price"].iter().rev();
+        let layers = layers.map(|layer| (&**layer, layer.columns.get("price"))).collect();
+        let runs = FieldView { layers, base: None }.list_runs_by_size();
+        assert_eq!(Vec::from_iter(runs.iter().map(|(run, _)| *run)), [0, 1]);
+    }
 }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 use super::maintenance::{MIN_REFRESH_CHANGE_COUNT, release_after_readers};
-use super::priority::create_background_pool;
+use super::priority::{create_background_pool, create_nice_pool};
 use super::{Shared, catch_failures};
 use crate::merge::{MergedSegment, PendingMerge, partition_inputs, pin_merge_inputs};
 use crate::segment::{GroupId, SegmentBuilder};
@@ -133,6 +133,9 @@ impl BackgroundThreads {
     /// small merges. It takes the publish lock only at its own, normal priority.
     fn spawn_merge_worker(&mut self, large_input_bytes: Option<Range<u64>>) -> io::Result<()> {
         let mut retry_time = Instant::now();
+        // Small merges make searches cheaper, so a search overload must not starve them.
+        let small_merge_pool =
+            large_input_bytes.is_none().then(|| create_nice_pool("index-merge", 1)).transpose()?;
         self.spawn_loop("index-merge", move |shared| {
             let accepts = |merge: &PendingMerge, input_bytes| match &large_input_bytes {
                 _ if Instant::now() < retry_time => false,
@@ -147,12 +150,16 @@ impl BackgroundThreads {
                 return thread::park_timeout(POLL_INTERVAL);
             };
             let result = catch_failures(|| {
-                // Small merges make searches cheaper, so a search overload must not starve them.
-                let pool = job
-                    .merge
-                    .is_large()
-                    .then(|| create_background_pool("index-merge", MERGE_THREAD_COUNT));
-                job.run(pool.transpose()?.as_ref(), &mut || job.wait_for_preparations())
+                let background_pool;
+                let pool = match &small_merge_pool {
+                    Some(pool) => pool,
+                    None => {
+                        background_pool =
+                            create_background_pool("index-merge", MERGE_THREAD_COUNT)?;
+                        &background_pool
+                    }
+                };
+                job.run(pool, &mut || job.wait_for_preparations())
             });
             let _guard = result.is_err().then(|| shared.publish_lock.lock());
             if let Err(error) = result
@@ -197,7 +204,7 @@ impl Shared {
         let _guard = self.merges.drain_lock.lock();
         while self.get_published_version()?.has_pending_merges() {
             match MergeJob::claim(self, |_, _| true) {
-                Some(job) => match job.run(Some(pool), before_install) {
+                Some(job) => match job.run(pool, before_install) {
                     // A batch or a background worker made the merge obsolete during its build.
                     Err(_) if job.is_cancelled() => {}
                     result => result?,
@@ -311,13 +318,10 @@ impl<'a> MergeJob<'a> {
         }
     }
 
-    fn run(&self, pool: Option<&ThreadPool>, before_install: &mut dyn FnMut()) -> io::Result<()> {
+    fn run(&self, pool: &ThreadPool, before_install: &mut dyn FnMut()) -> io::Result<()> {
         let start = Instant::now();
         let builder = SegmentBuilder::new(&self.shared.files, &self.input);
-        let mut outputs = match pool {
-            Some(pool) => pool.install(|| self.build_outputs())?,
-            None => self.build_outputs()?,
-        };
+        let mut outputs = pool.install(|| self.build_outputs())?;
         before_install();
         // Catching up without the lock leaves only the changes made meanwhile for the locked pass.
         for _ in 0..2 {

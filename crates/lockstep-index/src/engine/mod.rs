@@ -25,7 +25,7 @@ use self::background::{BackgroundThreads, MergeControl};
 use self::checkpoint::Retention;
 use self::maintenance::MIN_REFRESH_CHANGE_COUNT;
 use self::preparations::PreparationCache;
-use self::priority::{create_background_pool, create_foreground_pool};
+use self::priority::{create_background_pool, create_foreground_pool, create_nice_pool};
 use crate::storage::FileStore;
 use crate::update::{Preparation, TaskApplier, estimate_input_bytes, prepare_task};
 use crate::{MergePolicy, Version};
@@ -33,7 +33,7 @@ use crate::{MergePolicy, Version};
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
 const MIN_PARALLEL_PAYLOAD_BYTES: usize = 32 << 10;
 
-/// Preparations that read this much JSON run at low priority.
+/// Preparations that read this much JSON run on a background pool.
 const MIN_BACKGROUND_INPUT_BYTES: u64 = 1 << 20;
 
 /// Payloads of this size are prepared one at a time, which bounds memory.
@@ -100,8 +100,10 @@ impl Shared {
 pub struct Engine {
     shared: Arc<Shared>,
     foreground_pool: ThreadPool,
+    /// Runs the preparations that do not get a background pool.
+    nice_pool: ThreadPool,
     bulk_preparation_lock: Mutex<()>,
-    /// Held by the one preparation of a smaller payload that may run at low priority.
+    /// Held by the one preparation of a smaller payload that may run on a background pool.
     medium_preparation_lock: Mutex<()>,
     background: BackgroundThreads,
 }
@@ -123,6 +125,7 @@ impl Engine {
         });
         Ok(Self {
             foreground_pool: create_foreground_pool("index-apply", thread_count)?,
+            nice_pool: create_nice_pool("index-prepare", thread_count)?,
             bulk_preparation_lock: Mutex::default(),
             medium_preparation_lock: Mutex::default(),
             background: BackgroundThreads::start(&shared)?,
@@ -270,7 +273,7 @@ impl IndexEngine for Engine {
                     .contains(&input_bytes)
                     .then(|| self.medium_preparation_lock.try_lock());
                 if input_bytes < MIN_BACKGROUND_INPUT_BYTES || matches!(medium_guard, Some(None)) {
-                    return self.foreground_pool.install(prepare);
+                    return self.nice_pool.install(prepare);
                 }
                 reserve.run_job("index-prepare", options.indexing_thread_count, prepare)?
             })

@@ -2,7 +2,7 @@
 //!
 //! A thread with a nice value still finishes its time slice before a search gets the core. A
 //! thread of the idle scheduling class is preempted at once, but gets almost no time on a
-//! saturated machine and cannot leave that class without privileges. So each job starts its own
+//! saturated machine and cannot leave that class without privileges. So each long job starts its own
 //! pool, in the idle class only if the machine has spare CPU time.
 
 use std::sync::mpsc;
@@ -21,12 +21,44 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const BACKGROUND_NICE_VALUE: i32 = 10;
 
 /// A `thread_count` of 0 means one thread for each core.
+fn build_pool(
+    name: &'static str,
+    thread_count: usize,
+    set_priority: fn() -> io::Result<()>,
+    reserve: Option<&ReserveWorkers>,
+) -> io::Result<ThreadPool> {
+    let thread_count =
+        if thread_count == 0 { thread::available_parallelism()?.get() } else { thread_count };
+    let spawn_worker = |worker: ThreadBuilder| {
+        if let Some(reserve) = reserve.filter(|_| worker.index() >= thread_count) {
+            reserve.0.lock().push(worker);
+            return Ok(());
+        }
+        let run_worker = move || {
+            if let Err(error) = set_priority() {
+                tracing::debug!(%error, name, "cannot lower the thread priority");
+            }
+            worker.run();
+        };
+        thread::Builder::new().name(name.to_owned()).spawn(run_worker).map(drop)
+    };
+    ThreadPoolBuilder::new()
+        .num_threads(thread_count * (1 + usize::from(reserve.is_some())))
+        .spawn_handler(spawn_worker)
+        .build()
+        .map_err(io::Error::other)
+}
+
 pub(super) fn create_foreground_pool(
     name: &'static str,
     thread_count: usize,
 ) -> io::Result<ThreadPool> {
-    let builder = ThreadPoolBuilder::new().num_threads(thread_count);
-    builder.thread_name(|_| name.to_owned()).build().map_err(io::Error::other)
+    build_pool(name, thread_count, || Ok(()), None)
+}
+
+/// Creates a pool for short jobs, which yield to searches but must never starve.
+pub(super) fn create_nice_pool(name: &'static str, thread_count: usize) -> io::Result<ThreadPool> {
+    build_pool(name, thread_count, raise_nice_value, None)
 }
 
 /// Creates the pool for one job that must not delay searches.
@@ -34,7 +66,7 @@ pub(super) fn create_background_pool(
     name: &'static str,
     thread_count: usize,
 ) -> io::Result<ThreadPool> {
-    build_background_pool(name, thread_count, None)
+    build_pool(name, thread_count, select_background_priority(), None)
 }
 
 /// Workers of a background pool that are not started yet. They give the pool's job the priority
@@ -50,7 +82,8 @@ impl ReserveWorkers {
         thread_count: usize,
         job: impl FnOnce() -> T + Send,
     ) -> io::Result<T> {
-        let result = build_background_pool(name, thread_count, Some(self))?.install(job);
+        let pool = build_pool(name, thread_count, select_background_priority(), Some(self))?;
+        let result = pool.install(job);
         self.0.lock().clear();
         Ok(result)
     }
@@ -66,32 +99,8 @@ impl ReserveWorkers {
     }
 }
 
-fn build_background_pool(
-    name: &'static str,
-    thread_count: usize,
-    reserve: Option<&ReserveWorkers>,
-) -> io::Result<ThreadPool> {
-    let thread_count =
-        if thread_count == 0 { thread::available_parallelism()?.get() } else { thread_count };
-    let lower_priority = if is_idle_class_starved() { raise_nice_value } else { enter_idle_class };
-    let spawn_worker = |worker: ThreadBuilder| {
-        if let Some(reserve) = reserve.filter(|_| worker.index() >= thread_count) {
-            reserve.0.lock().push(worker);
-            return Ok(());
-        }
-        let run_worker = move || {
-            if let Err(error) = lower_priority() {
-                tracing::debug!(%error, name, "cannot lower the thread priority");
-            }
-            worker.run();
-        };
-        thread::Builder::new().name(name.to_owned()).spawn(run_worker).map(drop)
-    };
-    ThreadPoolBuilder::new()
-        .num_threads(thread_count * (1 + usize::from(reserve.is_some())))
-        .spawn_handler(spawn_worker)
-        .build()
-        .map_err(io::Error::other)
+fn select_background_priority() -> fn() -> io::Result<()> {
+    if is_idle_class_starved() { raise_nice_value } else { enter_idle_class }
 }
 
 fn is_idle_class_starved() -> bool {

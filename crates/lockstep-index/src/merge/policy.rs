@@ -24,6 +24,10 @@ const SMALL_GROUP_SIZE_RATIO: u64 = 32;
 const LARGE_GROUP_SIZE_RATIO: u64 = 8;
 const MIN_LARGE_GROUP_COUNT: u64 = 500_000;
 
+/// A large merge leaves out the groups that are this many times smaller than its first. They keep
+/// absorbing new writes while it runs, which would otherwise form a second tail of segments.
+const EXCLUDED_TAIL_RATIO: u64 = 2 * SMALL_GROUP_SIZE_RATIO;
+
 /// Lowers `tail_document_count` for large documents, since every write rewrites the tail.
 const MAX_TAIL_BYTES: u64 = 2 << 20;
 
@@ -93,8 +97,12 @@ pub(crate) fn plan_merges(index: &mut IndexView, policy: &MergePolicy) {
     let min_large_count = policy.large_merge_bytes / document_bytes;
     let tail_count = policy.tail_document_count.min(MAX_TAIL_BYTES / document_bytes);
     let mut smaller_count = index.document_count();
+    let mut united_end = 0;
     for (position, (_, size)) in groups.iter().enumerate() {
         smaller_count -= size.live_count;
+        if position < united_end {
+            continue;
+        }
         let is_due = match size.live_count {
             count if count < tail_count => smaller_count > 0,
             count @ ..MIN_LARGE_GROUP_COUNT => count <= smaller_count * SMALL_GROUP_SIZE_RATIO,
@@ -103,12 +111,26 @@ pub(crate) fn plan_merges(index: &mut IndexView, policy: &MergePolicy) {
         let has_garbage = size.garbage_weight * GARBAGE_RATIO
             >= size.live_count.max(tail_count / 4) * DELETE_GARBAGE_WEIGHT;
         if (is_due || has_garbage) && size.live_count + smaller_count <= max_count {
-            return unite_groups(index, &groups[position..], min_large_count);
-        }
-        if has_garbage {
+            united_end = groups.len();
+            if size.live_count >= min_large_count.max(tail_count) {
+                let max_tail_count = min_large_count.min(size.live_count / EXCLUDED_TAIL_RATIO);
+                united_end -= count_tail_groups(&groups, max_tail_count);
+            }
+            unite_groups(index, &groups[position..united_end], min_large_count);
+        } else if has_garbage {
             unite_groups(index, &groups[position..=position], min_large_count);
         }
     }
+}
+
+/// The number of last groups that together have fewer than `max_count` documents.
+fn count_tail_groups(groups: &[(GroupId, GroupSize)], max_count: u64) -> usize {
+    let mut document_count = 0;
+    let is_within_limit = |(_, size): &&(GroupId, GroupSize)| {
+        document_count += size.live_count;
+        document_count < max_count
+    };
+    groups.iter().rev().take_while(is_within_limit).count()
 }
 
 fn unite_groups(index: &mut IndexView, groups: &[(GroupId, GroupSize)], min_large_count: u64) {

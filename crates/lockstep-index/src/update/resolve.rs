@@ -4,9 +4,12 @@ use lockstep_types::{ApiError, ErrorCode, WriteMethod};
 
 use super::keyed_payload::KeyedPayload;
 use crate::limits::MAX_DOCUMENT_BYTES;
-use crate::segment::{Patch, ReadBuffers};
+use crate::segment::{Patch, ReadBuffers, hash_document_id};
 use crate::totals::TotalsDelta;
 use crate::{DocumentAddress, IndexView, apply_patch, iterate_fields, push_field};
+
+/// Documents whose lookups overlap their cache misses.
+const PREFETCH_BATCH_LENGTH: usize = 32;
 
 /// A document for a new segment.
 #[derive(Clone, Copy)]
@@ -77,7 +80,17 @@ impl<'a> Resolver<'a> {
         let mut resolution = Resolution { segments, ..Resolution::default() };
         let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
         let update_buffers = &mut Default::default();
-        for &representative in representatives {
+        for (position, &representative) in representatives.iter().enumerate() {
+            if position % PREFETCH_BATCH_LENGTH == 0 {
+                let batch = representatives[position..].iter().take(PREFETCH_BATCH_LENGTH);
+                index.prefetch_documents(&Vec::from_iter(batch.map(|&representative| {
+                    hash_document_id(payload.get_id(payload.read_document(
+                        representative,
+                        converter,
+                        combined,
+                    )))
+                })));
+            }
             let document = payload.read_document(representative, converter, combined);
             match index.load_document(payload.get_id(document), stored) {
                 Some(address) if payload.method == WriteMethod::Update => {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use lockstep_index::filter::evaluate_deletion_filter;
+use lockstep_index::{EngineOptions, MergePolicy};
 use lockstep_types::{IndexEngine, IndexOperation};
 use serde_json::json;
 
@@ -99,4 +100,19 @@ fn a_prepared_deletion_by_filter_follows_later_changes() {
     let details = engine.apply_task(deletion).details_json.unwrap();
     assert_eq!(details, r#"{"deletedDocuments":4879}"#);
     assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+}
+
+#[test]
+fn small_segments_keep_merging_while_a_large_merge_is_pending() {
+    let merge_policy = MergePolicy { large_merge_bytes: 100_000, ..MergePolicy::default() };
+    let options = EngineOptions { merge_policy, merges_in_background: false, ..Default::default() };
+    let engine = TestEngine::with_options(options);
+    for ids in [0..20_000, 30_000..30_010, 0..10_000, 30_010..30_020] {
+        engine.apply_task(create_documents(ids, 1));
+    }
+    let mut segment_counts = Vec::new();
+    let record_count = || segment_counts.push(engine.get_index().segments().len());
+    engine.engine.run_pending_merges(record_count).unwrap();
+    assert_eq!(segment_counts, [4, 3], "the two small segments merge first");
+    assert_eq!(engine.get_index().segments().len(), 2);
 }

@@ -1,5 +1,6 @@
 //! `lockstep serve`: wires one node together, runs it and shuts it down.
 
+mod allocator;
 mod options;
 pub mod recovery;
 mod tunables;
@@ -42,6 +43,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         drain_timeout,
     } = options.build_config()?;
     raise_open_file_limit();
+    allocator::start_purge_thread()?;
     // Background threads can write until the process exits, so only the exit releases the lock.
     std::mem::forget(lock_data_directory(&cluster.data_directory)?);
 
