@@ -17,7 +17,7 @@ mod encode;
 mod field;
 mod forward;
 mod overlay;
-mod packed;
+pub(crate) mod packed;
 mod select;
 mod sort;
 mod value;

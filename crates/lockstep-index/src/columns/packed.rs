@@ -8,7 +8,7 @@ use crate::text::prefetch_range;
 
 /// The location of a packed array in a section.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct PackedLayout {
+pub(crate) struct PackedLayout {
     offset: usize,
     pub length: usize,
     bit_width: usize,
@@ -53,7 +53,7 @@ impl PackedLayout {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct PackedArray<'a> {
+pub(crate) struct PackedArray<'a> {
     bytes: &'a [u8],
     bit_width: usize,
     mask: u64,
@@ -85,7 +85,7 @@ pub(super) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
 
 /// Returns the first integer of `range` for which the monotonic predicate `is_before` is false.
 #[inline]
-pub(super) fn find_partition_point(range: Range<u32>, is_before: impl Fn(u32) -> bool) -> u32 {
+pub(crate) fn find_partition_point(range: Range<u32>, is_before: impl Fn(u32) -> bool) -> u32 {
     let Range { mut start, mut end } = range;
     while start < end {
         let middle = start + (end - start) / 2;

@@ -5,7 +5,8 @@
 
 use croaring::{Bitmap, Portable};
 
-use super::{BLOCK_LENGTH, PostingList, radix_sort_by_key};
+use super::kernels::CHUNK_LENGTH;
+use super::{PostingList, radix_sort_by_key};
 
 const CONTAINER_WORDS: usize = 1024;
 /// A container with more members is a bitset, otherwise a sorted array.
@@ -41,11 +42,10 @@ impl DocumentSetBuilder {
     }
 
     pub fn add_list(&mut self, list: &PostingList<'_>) {
-        let mut ordinals = [0; BLOCK_LENGTH];
-        for block in 0..list.get_block_count() {
-            let length = list.decode_ordinals(block, &mut ordinals);
-            self.add_ordinals(&ordinals[..length]);
-        }
+        list.find_chunk(CHUNK_LENGTH, |_, ordinals| {
+            self.add_ordinals(ordinals);
+            false
+        });
     }
 
     pub fn finish(mut self) -> Bitmap {

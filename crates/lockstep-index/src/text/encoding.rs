@@ -12,19 +12,23 @@ pub(super) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
     u64::from_le_bytes(bytes[offset..offset + 8].try_into().expect("the slice has 8 bytes"))
 }
 
-/// Hints that `length` bytes from `bytes[offset]` on will be read soon.
+/// Hints that `bytes[offset]` will be read soon. `offset` may be out of bounds.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-pub(crate) fn prefetch_range(bytes: &[u8], offset: usize, length: usize) {
+pub(super) fn prefetch_line(bytes: &[u8], offset: usize) {
     #[cfg(target_arch = "x86_64")]
-    for line in 0..length.div_ceil(64) + 1 {
+    // SAFETY: every x86-64 processor has SSE, and a prefetch accepts any address.
+    unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every x86-64 processor has SSE, and a prefetch accepts any address.
-        unsafe {
-            _mm_prefetch::<_MM_HINT_T0>(
-                bytes.as_ptr().wrapping_add(offset + (line * 64).min(length)).cast(),
-            )
-        }
+        _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(offset).cast())
+    }
+}
+
+/// Hints that `length` bytes from `bytes[offset]` on will be read soon.
+#[inline(always)]
+pub(crate) fn prefetch_range(bytes: &[u8], offset: usize, length: usize) {
+    for line in 0..length.div_ceil(64) + 1 {
+        prefetch_line(bytes, offset + (line * 64).min(length));
     }
 }
 

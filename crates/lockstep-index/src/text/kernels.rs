@@ -1,157 +1,196 @@
-//! The two inner loops of a search, decoding a block and searching it, with AVX-512 versions that
-//! are selected at run time.
+//! The inner loops that decode posting lists, with BMI2 and AVX-512 versions that are selected at
+//! run time.
 
-use bitpacking::{BitPacker, BitPacker4x};
+use super::encoding::read_u64;
 
-pub const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
+/// The kernels may read this many bytes from the last element of an array on.
+pub(super) const PADDING_BYTES: usize = 64;
 
-/// The unpackers may read this many bytes, whatever the bit width.
-pub(super) const PADDED_BLOCK_BYTES: usize = BLOCK_LENGTH * 4 + 64;
+/// An 8-byte read at any bit offset holds at least this many bits.
+pub(super) const WINDOW_BITS: u32 = 56;
 
-/// Unpacks deltas of `bits` bits in the layout of [`BitPacker4x`] and accumulates them.
-#[inline]
-pub(super) fn unpack_sorted(
-    initial: u32,
-    packed: &[u8; PADDED_BLOCK_BYTES],
-    bits: u8,
-    output: &mut [u32; BLOCK_LENGTH],
+/// This many decoded values fit in the level 1 cache.
+pub(super) const CHUNK_LENGTH: u32 = 2048;
+
+/// The bits from offset `bit` on. Those after the first [`WINDOW_BITS`] may be cleared.
+#[inline(always)]
+pub(super) fn read_window(bytes: &[u8], bit: usize) -> u64 {
+    read_u64(bytes, bit / 8) >> (bit % 8)
+}
+
+#[inline(always)]
+pub(super) fn read_bits(bytes: &[u8], bit: usize, bit_count: u8) -> u32 {
+    (read_window(bytes, bit) & ((1 << bit_count) - 1)) as u32
+}
+
+/// Clears the lowest `count` set bits of `word`.
+#[inline(always)]
+pub(super) fn drop_set_bits(word: u64, count: u32) -> u64 {
+    (0..count).fold(word, |word, _| word & word.wrapping_sub(1))
+}
+
+/// For each of the first `count` set bits from offset `bit` on, appends `base` plus the number of
+/// clear bits before it.
+pub(super) fn append_unary(
+    bytes: &[u8],
+    bit: usize,
+    base: u32,
+    count: usize,
+    output: &mut Vec<u32>,
 ) {
     #[cfg(target_arch = "x86_64")]
     if avx512::is_available() {
         // SAFETY: the processor has the features that the function enables.
-        return unsafe { avx512::unpack_sorted(initial, packed, bits, output) };
+        return unsafe { avx512::append_unary(bytes, bit, base, count, output) };
     }
-    BitPacker4x::new().decompress_sorted(initial, packed, output, bits);
-}
-
-/// A candidate that occurs in a block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct BlockMatch {
-    pub candidate: u16,
-    /// The index of its first occurrence in the block.
-    pub offset: u16,
-}
-
-/// Searches the sorted, non-empty `block` for the strictly ascending `candidates`. Returns the
-/// number of `matches` written.
-#[inline]
-pub fn search_block(
-    block: &[u32],
-    candidates: &[u32],
-    matches: &mut [BlockMatch; BLOCK_LENGTH],
-) -> usize {
-    #[cfg(target_arch = "x86_64")]
-    if block.len() >= avx512::LANE_COUNT && avx512::is_available() {
-        // SAFETY: the processor has the features that the function enables.
-        return unsafe { avx512::search_block(block, candidates, matches) };
-    }
-    search_block_with(block, candidates, matches, |ordinal| {
-        let offset = block.partition_point(|&other| other < ordinal);
-        (offset, block[offset] == ordinal)
-    })
+    append_unary_with(bytes, bit, base, count, output, expand_word);
 }
 
 #[inline(always)]
-fn search_block_with(
-    block: &[u32],
-    candidates: &[u32],
-    matches: &mut [BlockMatch; BLOCK_LENGTH],
-    find: impl Fn(u32) -> (usize, bool),
-) -> usize {
-    let last_ordinal = block[block.len() - 1];
-    let (mut match_count, mut candidate) = (0, 0);
-    while let Some(&ordinal) = candidates.get(candidate)
-        && ordinal <= last_ordinal
-    {
-        let (offset, is_found) = find(ordinal);
-        matches[match_count % BLOCK_LENGTH] =
-            BlockMatch { candidate: candidate as u16, offset: offset as u16 };
-        match_count += usize::from(is_found);
-        candidate += 1;
+fn expand_word(mut word: u64, base: u32, values: &mut [u32; 64]) {
+    let mut index = 0;
+    while word != 0 {
+        values[index as usize % 64] = base + word.trailing_zeros() - index;
+        word &= word - 1;
+        index += 1;
     }
-    match_count
+}
+
+#[inline(always)]
+fn append_unary_with(
+    bytes: &[u8],
+    mut bit: usize,
+    mut base: u32,
+    count: usize,
+    output: &mut Vec<u32>,
+    expand_word: impl Fn(u64, u32, &mut [u32; 64]),
+) {
+    let (mut length, end) = (output.len(), output.len() + count);
+    output.resize(end + 64, 0);
+    while length < end {
+        let word = read_window(bytes, bit) & ((1 << WINDOW_BITS) - 1);
+        expand_word(word, base, output[length..].first_chunk_mut().expect("64 values follow end"));
+        length += word.count_ones() as usize;
+        base += WINDOW_BITS - word.count_ones();
+        bit += WINDOW_BITS as usize;
+    }
+    output.truncate(end);
+}
+
+/// Shifts each of `values` left by `bit_count`, and adds `base` and the next element of the packed
+/// array at offset `bit`.
+pub(super) fn shift_in_bits(
+    bytes: &[u8],
+    bit: usize,
+    bit_count: u8,
+    base: u32,
+    values: &mut [u32],
+) {
+    #[cfg(target_arch = "x86_64")]
+    if bit_count <= avx512::MAX_BIT_COUNT && avx512::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { avx512::shift_in_bits(bytes, bit, bit_count, base, values) };
+    }
+    shift_in_bits_portably(bytes, bit, bit_count, base, values);
+}
+
+fn shift_in_bits_portably(bytes: &[u8], bit: usize, bit_count: u8, base: u32, values: &mut [u32]) {
+    for (index, value) in values.iter_mut().enumerate() {
+        let element = read_bits(bytes, bit + index * usize::from(bit_count), bit_count);
+        *value = value.unbounded_shl(bit_count.into()) + base + element;
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+pub(super) mod bmi2 {
+    #[inline]
+    pub fn is_available() -> bool {
+        is_x86_feature_detected!("bmi1")
+            && is_x86_feature_detected!("bmi2")
+            && is_x86_feature_detected!("popcnt")
+    }
+
+    #[inline]
+    #[target_feature(enable = "bmi2")]
+    pub fn drop_set_bits(word: u64, count: u32) -> u64 {
+        std::arch::x86_64::_pdep_u64(u64::MAX << count, word)
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
 mod avx512 {
     use std::arch::x86_64::*;
 
-    use super::{BLOCK_LENGTH, BlockMatch, PADDED_BLOCK_BYTES, search_block_with};
+    /// An element at any bit offset lies within four bytes.
+    pub const MAX_BIT_COUNT: u8 = 25;
 
-    pub const LANE_COUNT: usize = 16;
+    const BYTE_INDEXES: [u8; 64] = {
+        let (mut indexes, mut index) = ([0; 64], 0);
+        while index < indexes.len() {
+            indexes[index] = index as u8;
+            index += 1;
+        }
+        indexes
+    };
 
     #[inline]
     pub fn is_available() -> bool {
-        is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt")
+        is_x86_feature_detected!("avx512vbmi")
+            && is_x86_feature_detected!("avx512vbmi2")
+            && is_x86_feature_detected!("popcnt")
     }
 
     #[inline]
     #[target_feature(enable = "avx512f")]
-    fn load_vector<T: Copy + Into<u32>>(values: &[T]) -> __m512i {
-        assert!(size_of_val(values) >= size_of::<__m512i>());
-        // SAFETY: the slice holds 64 bytes of integers, and the load needs no alignment.
-        unsafe { _mm512_loadu_si512(values.as_ptr().cast()) }
+    fn load_vector(bytes: &[u8]) -> __m512i {
+        // SAFETY: the slice has 64 bytes, and the load needs no alignment.
+        unsafe { _mm512_loadu_si512(bytes[..64].as_ptr().cast()) }
     }
 
-    #[target_feature(enable = "avx512f")]
-    pub fn unpack_sorted(
-        initial: u32,
-        packed: &[u8; PADDED_BLOCK_BYTES],
-        bits: u8,
-        output: &mut [u32; BLOCK_LENGTH],
-    ) {
-        // Value `n` is in row `n / 4` of lane `n % 4`, and each lane is a stream of 32-bit words.
-        let bits = usize::from(bits.min(32));
-        let lanes = _mm512_set4_epi32(3, 2, 1, 0);
-        let rows = _mm512_set_epi32(3, 3, 3, 3, 2, 2, 2, 2, 1, 1, 1, 1, 0, 0, 0, 0);
-        let row_offsets = _mm512_mullo_epi32(rows, _mm512_set1_epi32(bits as i32));
-        let mask = _mm512_set1_epi32(((1u64 << bits) - 1) as i32);
-        let (zero, mut total) = (_mm512_setzero_si512(), _mm512_set1_epi32(initial as i32));
-        for (index, chunk) in output.as_chunks_mut::<LANE_COUNT>().0.iter_mut().enumerate() {
-            let first_bit = index * 4 * bits;
-            let words = &packed[first_bit / 32 * 16..];
-            let offsets = _mm512_add_epi32(row_offsets, _mm512_set1_epi32(first_bit as i32 % 32));
-            let word_indexes =
-                _mm512_or_si512(_mm512_slli_epi32::<2>(_mm512_srli_epi32::<5>(offsets)), lanes);
-            let shifts = _mm512_and_si512(offsets, _mm512_set1_epi32(31));
-            let low = _mm512_permutexvar_epi32(word_indexes, load_vector(words));
-            let high = _mm512_permutexvar_epi32(word_indexes, load_vector(&words[16..]));
-            let high = _mm512_sllv_epi32(high, _mm512_sub_epi32(_mm512_set1_epi32(32), shifts));
-            let mut sums =
-                _mm512_and_si512(_mm512_or_si512(_mm512_srlv_epi32(low, shifts), high), mask);
-            sums = _mm512_add_epi32(sums, _mm512_alignr_epi32::<15>(sums, zero));
-            sums = _mm512_add_epi32(sums, _mm512_alignr_epi32::<14>(sums, zero));
-            sums = _mm512_add_epi32(sums, _mm512_alignr_epi32::<12>(sums, zero));
-            sums = _mm512_add_epi32(sums, _mm512_alignr_epi32::<8>(sums, zero));
-            // SAFETY: `chunk` has 64 bytes, and the store needs no alignment.
+    #[target_feature(enable = "avx512vbmi2,popcnt")]
+    pub fn append_unary(bytes: &[u8], bit: usize, base: u32, count: usize, output: &mut Vec<u32>) {
+        let indexes = load_vector(&BYTE_INDEXES);
+        super::append_unary_with(bytes, bit, base, count, output, |word, base, values| {
+            let counts = _mm512_sub_epi8(_mm512_maskz_compress_epi8(word, indexes), indexes);
+            let quarters = [
+                _mm512_castsi512_si128(counts),
+                _mm512_extracti32x4_epi32::<1>(counts),
+                _mm512_extracti32x4_epi32::<2>(counts),
+                _mm512_extracti32x4_epi32::<3>(counts),
+            ];
+            for (chunk, counts) in values.as_chunks_mut::<16>().0.iter_mut().zip(quarters) {
+                let sums =
+                    _mm512_add_epi32(_mm512_cvtepu8_epi32(counts), _mm512_set1_epi32(base as i32));
+                // SAFETY: `chunk` has 64 bytes, and the store needs no alignment.
+                unsafe { _mm512_storeu_si512(chunk.as_mut_ptr().cast(), sums) };
+            }
+        });
+    }
+
+    #[target_feature(enable = "avx512vbmi")]
+    pub fn shift_in_bits(bytes: &[u8], bit: usize, bit_count: u8, base: u32, values: &mut [u32]) {
+        // 16 elements fill whole bytes, so every chunk has the same bit offsets.
+        let splat = |value: u32| _mm512_set1_epi32(value as i32);
+        let lanes = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(load_vector(&BYTE_INDEXES)));
+        let width = splat(bit_count.into());
+        let offsets = _mm512_add_epi32(_mm512_mullo_epi32(lanes, width), splat(bit as u32 % 8));
+        let first_bytes = _mm512_mullo_epi32(_mm512_srli_epi32::<3>(offsets), splat(0x0101_0101));
+        let byte_indexes = _mm512_add_epi32(first_bytes, splat(0x0302_0100));
+        let (shifts, mask) = (_mm512_and_si512(offsets, splat(7)), splat((1 << bit_count) - 1));
+        for (index, chunk) in values.chunks_mut(16).enumerate() {
+            let packed = load_vector(&bytes[bit / 8 + index * 2 * usize::from(bit_count)..]);
+            let words = _mm512_permutexvar_epi8(byte_indexes, packed);
+            let elements = _mm512_and_si512(_mm512_srlv_epi32(words, shifts), mask);
+            let (lane_mask, pointer) =
+                (((1u32 << chunk.len()) - 1) as u16, chunk.as_mut_ptr().cast());
+            // SAFETY: `lane_mask` limits the load and the store to the elements of `chunk`.
             unsafe {
-                _mm512_storeu_si512(chunk.as_mut_ptr().cast(), _mm512_add_epi32(total, sums))
-            };
-            total = _mm512_add_epi32(total, _mm512_permutexvar_epi32(_mm512_set1_epi32(15), sums));
+                let shifted =
+                    _mm512_sllv_epi32(_mm512_maskz_loadu_epi32(lane_mask, pointer), width);
+                let sums = _mm512_add_epi32(_mm512_add_epi32(elements, splat(base)), shifted);
+                _mm512_mask_storeu_epi32(pointer, lane_mask, sums);
+            }
         }
-    }
-
-    /// One comparison with the last value of each 16 selects them, and another finds the candidate.
-    #[target_feature(enable = "avx512f,popcnt")]
-    pub fn search_block(
-        block: &[u32],
-        candidates: &[u32],
-        matches: &mut [BlockMatch; BLOCK_LENGTH],
-    ) -> usize {
-        assert!(block.len() >= LANE_COUNT);
-        let get_maximum =
-            |group: usize| block[((group + 1) * LANE_COUNT).min(block.len()) - 1] as i32;
-        let [m0, m1, m2, m3, m4, m5, m6] = std::array::from_fn(get_maximum);
-        let maxima =
-            _mm512_setr_epi32(m0, m1, m2, m3, m4, m5, m6, -1, -1, -1, -1, -1, -1, -1, -1, -1);
-        search_block_with(block, candidates, matches, |ordinal| {
-            let ordinal = _mm512_set1_epi32(ordinal as i32);
-            let group = _mm512_cmplt_epu32_mask(maxima, ordinal).count_ones() as usize;
-            let start = (group * LANE_COUNT).min(block.len() - LANE_COUNT);
-            let equal =
-                _mm512_cmpeq_epu32_mask(load_vector(&block[start..start + LANE_COUNT]), ordinal);
-            (start + equal.trailing_zeros() as usize, equal != 0)
-        })
     }
 }
 
@@ -162,33 +201,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn unpacking_equals_the_library_at_every_width() {
-        let mut packed = [0; PADDED_BLOCK_BYTES];
-        StdRng::seed_from_u64(1).fill_bytes(&mut packed);
-        for bits in 0..=32 {
-            let (mut actual, mut expected) = ([0; BLOCK_LENGTH], [0; BLOCK_LENGTH]);
-            unpack_sorted(7, &packed, bits, &mut actual);
-            BitPacker4x::new().decompress_sorted(7, &packed, &mut expected, bits);
-            assert_eq!(actual, expected, "{bits} bits");
-        }
-    }
-
-    #[test]
-    fn search_finds_the_first_occurrence_at_every_length() {
-        let random = &mut StdRng::seed_from_u64(2);
-        for length in 1..=BLOCK_LENGTH {
-            let mut block: Vec<u32> = (0..length).map(|_| random.random_range(0..200)).collect();
-            block.sort_unstable();
-            let candidates: Vec<u32> = (0..220).filter(|_| random.random()).collect();
-            let mut matches = [BlockMatch::default(); BLOCK_LENGTH];
-            let match_count = search_block(&block, &candidates, &mut matches);
-            let expected = (0..).zip(&candidates).filter_map(|(candidate, ordinal)| {
-                Some(BlockMatch {
-                    candidate,
-                    offset: block.iter().position(|other| other == ordinal)? as u16,
-                })
-            });
-            assert_eq!(matches[..match_count], expected.collect::<Vec<_>>());
+    fn selected_kernels_equal_the_portable_ones() {
+        let mut bytes = [0; 1024];
+        StdRng::seed_from_u64(1).fill_bytes(&mut bytes);
+        for (bit_count, bit) in itertools::iproduct!(0..=31, 0..17) {
+            let (mut actual, mut expected) = (vec![1], vec![1]);
+            append_unary(&bytes, bit, 5, bit * 9, &mut actual);
+            append_unary_with(&bytes, bit, 5, bit * 9, &mut expected, expand_word);
+            assert_eq!(actual, expected, "offset {bit}");
+            if bit_count > 20 {
+                actual.fill(0);
+                expected.fill(0);
+            }
+            shift_in_bits(&bytes, bit, bit_count, 3, &mut actual);
+            shift_in_bits_portably(&bytes, bit, bit_count, 3, &mut expected);
+            assert_eq!(actual, expected, "{bit_count} bits at offset {bit}");
         }
     }
 }

@@ -11,8 +11,8 @@
 //! - a burst trie from terms to ranges of the next two arrays (`dictionary`);
 //! - the *inline occurrences* of rare terms, fixed-width and in term order, so that all rare
 //!   terms under a prefix are one sequential read;
-//! - the posting lists of frequent terms, one per field and per dominant position, each with a
-//!   summary of its positions from which ranking derives score bounds (`postings`);
+//! - the posting lists of frequent terms, one per field, each with a summary of its positions from
+//!   which ranking derives score bounds (`postings`);
 //! - *prefix covers*: merged posting lists for prefixes that would be slow to expand.
 //!
 //! Readers trust the bytes: the segment's checksum is verified before they are opened.
@@ -44,13 +44,12 @@ pub use builder::{TextBuilder, TextField, TextRun, write_text};
 pub use cache::TermDocuments;
 pub use document_set::DocumentSetBuilder;
 pub(crate) use encoding::prefetch_range;
-pub use kernels::{BLOCK_LENGTH, BlockMatch, search_block};
 pub use merge::{TextMergeInput, merge_text};
 pub use occurrence::{Occurrence, PositionSet, Slot, radix_sort_by_key, sort_by_ordinal};
 pub use part_numbers::{
     MIN_PART_NUMBER_KEY_BYTES, PartNumberKey, PartNumberSplitter, canonicalize_part_number,
 };
-pub use postings::PostingList;
+pub use postings::{PostingList, ProbeMatch};
 pub use prefetch::prefetch_terms;
 pub use reader::{Namespace, TermRange, TextReader};
 pub use synonyms::SynonymMap;

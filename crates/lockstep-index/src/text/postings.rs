@@ -1,30 +1,41 @@
-//! Posting lists: occurrences in one field, in ordinal order, in bit-packed blocks.
+//! Posting lists: occurrences in one field, in ordinal order, in Elias-Fano encoding.
 //!
-//! A list is a fixed-size descriptor and a body. The body holds the last ordinal of every block,
-//! then a header per block (offset, ordinal width, slot width), then the blocks: ordinal deltas
-//! followed by slot indexes relative to the smallest of the list. The occurrences of one document
-//! may span blocks.
+//! An ordinal is split into a *bucket* number and *low bits*, with one or two occurrences per bucket
+//! on average. A list is a fixed-size descriptor and a body of four bit-packed arrays:
+//!
+//! - samples: the number of occurrences before every [`SAMPLE_INTERVAL`]th bucket;
+//! - the bucket sizes in unary: a set bit for each occurrence, and a clear bit after each bucket;
+//! - the low bits of each occurrence;
+//! - the slot index of each occurrence, relative to the smallest of the list.
+//!
+//! Most searches test a few documents against a long list. That reads one word of each of the first
+//! three arrays, and decodes nothing.
 
 use std::ops::Range;
 
-use bitpacking::{BitPacker, BitPacker4x};
-
-use super::encoding::{prefetch_range, read_u32, write_u32};
-use super::kernels::{BLOCK_LENGTH, PADDED_BLOCK_BYTES, unpack_sorted};
+use super::encoding::{get_index_bits, prefetch_line, read_u32, write_u32};
+use super::kernels::{self, PADDING_BYTES, WINDOW_BITS, read_bits, read_window};
 use super::{Occurrence, PositionSet, Slot};
+use crate::columns::packed::{PackedLayout, find_partition_point};
 
-pub(super) const DESCRIPTOR_BYTES: usize = 24;
-const BLOCK_HEADER_BYTES: usize = 6;
+pub(super) const DESCRIPTOR_BYTES: usize = 34;
+const SAMPLE_INTERVAL: u32 = 16;
+const MAX_LOW_BITS: u32 = 24;
 
-/// Bytes that hold the first `length` values of a block. The packer interleaves four 32-bit lanes.
-#[inline]
-fn get_packed_bytes(length: usize, bits: u8) -> usize {
-    (length.div_ceil(4) * bits as usize).div_ceil(32) * 16
-}
+/// For each number of low bits, a word with the lowest bit of each array element set.
+const ELEMENT_STARTS: [u64; MAX_LOW_BITS as usize + 1] = {
+    let (mut words, mut bits) = ([0; MAX_LOW_BITS as usize + 1], 1);
+    while bits < words.len() {
+        words[bits] = (((1u128 << (64usize.div_ceil(bits) * bits)) - 1) / ((1 << bits) - 1)) as u64;
+        bits += 1;
+    }
+    words
+};
 
 #[derive(Default)]
 pub(super) struct PostingsWriter {
     pub descriptors: Vec<u8>,
+    /// Ends with [`PADDING_BYTES`] zeros unless it is empty.
     pub bodies: Vec<u8>,
 }
 
@@ -40,59 +51,70 @@ impl PostingsWriter {
     /// `occurrences` is not empty, is sorted by ordinal and lies in one field.
     pub fn write_list(&mut self, occurrences: &[Occurrence], slots: &[Slot]) {
         let mut positions = PositionSet::default();
-        let mut base_slot_index = u32::MAX;
-        for occurrence in occurrences {
-            positions.insert(slots[occurrence.slot_index as usize]);
-            base_slot_index = base_slot_index.min(occurrence.slot_index);
+        let (mut base_slot_index, mut max_slot_index) = (u32::MAX, 0);
+        let (mut document_count, mut last_ordinal) = (0, u32::MAX);
+        for &Occurrence { ordinal, slot_index } in occurrences {
+            positions.insert(slots[slot_index as usize]);
+            base_slot_index = base_slot_index.min(slot_index);
+            max_slot_index = max_slot_index.max(slot_index);
+            document_count += u32::from(std::mem::replace(&mut last_ordinal, ordinal) != ordinal);
         }
-        let start = self.bodies.len();
-        let field = slots[base_slot_index as usize].field;
+        let count = occurrences.len();
+        // A bucket holds 0.9 to 1.8 occurrences on average, which minimizes the size.
+        let bucket_width = u64::from(last_ordinal) * 9 / (count as u64 * 5);
+        let low_bits = bucket_width.max(2).ilog2().min(MAX_LOW_BITS);
+        let slot_bits = get_index_bits(max_slot_index - base_slot_index + 1);
+        let start = self.bodies.len().saturating_sub(PADDING_BYTES);
         for value in [
             start as u32,
-            occurrences.len() as u32,
+            count as u32,
+            document_count,
+            last_ordinal,
             base_slot_index,
-            field,
+            slots[base_slot_index as usize].field,
             positions.positions,
             positions.last_positions,
         ] {
             write_u32(&mut self.descriptors, value);
         }
+        self.descriptors.extend_from_slice(&[low_bits as u8, slot_bits as u8]);
 
-        for block in occurrences.chunks(BLOCK_LENGTH) {
-            write_u32(&mut self.bodies, block[block.len() - 1].ordinal);
+        let bucket_count = (last_ordinal >> low_bits) as usize + 1;
+        let mut samples = vec![0u32; bucket_count.div_ceil(SAMPLE_INTERVAL as usize)];
+        let mut unary = vec![0u8; (count + bucket_count).div_ceil(8)];
+        for (index, occurrence) in occurrences.iter().enumerate() {
+            let bucket = (occurrence.ordinal >> low_bits) as usize;
+            samples[bucket / SAMPLE_INTERVAL as usize] += 1;
+            unary[(bucket + index) / 8] |= 1 << ((bucket + index) % 8);
         }
-        let mut header_offset = self.bodies.len();
-        self.bodies.resize(
-            header_offset + occurrences.len().div_ceil(BLOCK_LENGTH) * BLOCK_HEADER_BYTES,
-            0,
+        super::occurrence::convert_counts_to_offsets(&mut samples);
+        self.bodies.truncate(start);
+        self.write_array(get_index_bits(count as u32), samples.into_iter());
+        self.bodies.extend_from_slice(&unary);
+        let low_mask = (1 << low_bits) - 1;
+        self.write_array(low_bits, occurrences.iter().map(|found| found.ordinal & low_mask));
+        self.write_array(
+            slot_bits,
+            occurrences.iter().map(|found| found.slot_index - base_slot_index),
         );
-        let packer = BitPacker4x::new();
-        let mut packed = [0; PADDED_BLOCK_BYTES];
-        let mut previous_ordinal = 0;
-        for block in occurrences.chunks(BLOCK_LENGTH) {
-            let last_ordinal = block[block.len() - 1].ordinal;
-            let (mut ordinals, mut slot_indexes) =
-                ([last_ordinal; BLOCK_LENGTH], [0; BLOCK_LENGTH]);
-            for (index, occurrence) in block.iter().enumerate() {
-                ordinals[index] = occurrence.ordinal;
-                slot_indexes[index] = occurrence.slot_index - base_slot_index;
-            }
-            let (ordinal_bits, slot_bits) = (
-                packer.num_bits_sorted(previous_ordinal, &ordinals),
-                packer.num_bits(&slot_indexes),
-            );
-            let block_offset = (self.bodies.len() - start) as u32;
-            let header = &mut self.bodies[header_offset..header_offset + BLOCK_HEADER_BYTES];
-            header[..4].copy_from_slice(&block_offset.to_le_bytes());
-            header[4..].copy_from_slice(&[ordinal_bits, slot_bits]);
-            packer.compress_sorted(previous_ordinal, &ordinals, &mut packed, ordinal_bits);
-            self.bodies.extend_from_slice(&packed[..get_packed_bytes(block.len(), ordinal_bits)]);
-            packer.compress(&slot_indexes, &mut packed, slot_bits);
-            self.bodies.extend_from_slice(&packed[..get_packed_bytes(block.len(), slot_bits)]);
-            header_offset += BLOCK_HEADER_BYTES;
-            previous_ordinal = last_ordinal;
-        }
+        self.bodies.extend_from_slice(&[0; PADDING_BYTES]);
     }
+
+    fn write_array(&mut self, bits: u32, values: impl ExactSizeIterator<Item = u32>) {
+        let end = self.bodies.len() + (values.len() * bits as usize).div_ceil(8);
+        PackedLayout::write(&mut self.bodies, (1 << bits) - 1, values.map(u64::from));
+        self.bodies.truncate(end);
+    }
+}
+
+/// The occurrences of one probed document.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProbeMatch {
+    /// Index into the probed ordinals.
+    pub candidate: u32,
+    /// The index of the first occurrence in the list.
+    pub index: u32,
+    pub count: u32,
 }
 
 /// Opening a list reads only its descriptor.
@@ -100,8 +122,17 @@ impl PostingsWriter {
 pub struct PostingList<'a> {
     /// The body, and whatever follows it.
     bytes: &'a [u8],
+    /// Byte offsets of the arrays after the samples.
+    unary_offset: u32,
+    lows_offset: u32,
+    slots_offset: u32,
+    sample_bits: u8,
+    low_bits: u8,
+    slot_bits: u8,
     base_slot_index: u32,
+    last_ordinal: u32,
     pub occurrence_count: u32,
+    pub document_count: u32,
     pub field: u32,
     pub positions: PositionSet,
 }
@@ -110,15 +141,28 @@ impl<'a> PostingList<'a> {
     #[inline]
     pub(super) fn open(descriptors: &[u8], bodies: &'a [u8], index: u32) -> Self {
         let descriptor = &descriptors[index as usize * DESCRIPTOR_BYTES..][..DESCRIPTOR_BYTES];
+        let [start, count, document_count, last_ordinal, base_slot_index, field, all, last] =
+            std::array::from_fn(|index| read_u32(descriptor, index * 4));
+        let (low_bits, slot_bits) = (descriptor[32], descriptor[33]);
+        let (sample_bits, bucket_count) =
+            (get_index_bits(count) as u8, (last_ordinal >> low_bits) + 1);
+        let count_bytes = |length, bits| (u64::from(length) * u64::from(bits)).div_ceil(8) as u32;
+        let unary_offset = count_bytes(bucket_count.div_ceil(SAMPLE_INTERVAL), sample_bits);
+        let lows_offset = unary_offset + (count + bucket_count).div_ceil(8);
         Self {
-            bytes: &bodies[read_u32(descriptor, 0) as usize..],
-            occurrence_count: read_u32(descriptor, 4),
-            base_slot_index: read_u32(descriptor, 8),
-            field: read_u32(descriptor, 12),
-            positions: PositionSet {
-                positions: read_u32(descriptor, 16),
-                last_positions: read_u32(descriptor, 20),
-            },
+            bytes: &bodies[start as usize..],
+            unary_offset,
+            lows_offset,
+            slots_offset: lows_offset + count_bytes(count, low_bits),
+            sample_bits,
+            low_bits,
+            slot_bits,
+            base_slot_index,
+            last_ordinal,
+            occurrence_count: count,
+            document_count,
+            field,
+            positions: PositionSet { positions: all, last_positions: last },
         }
     }
 
@@ -127,115 +171,265 @@ impl<'a> PostingList<'a> {
         self.bytes.as_ptr() == other.bytes.as_ptr()
     }
 
-    #[inline]
-    pub fn get_block_count(&self) -> usize {
-        (self.occurrence_count as usize).div_ceil(BLOCK_LENGTH)
+    #[inline(always)]
+    fn get_sample_bit(&self, ordinal: u32) -> usize {
+        ((ordinal >> self.low_bits) / SAMPLE_INTERVAL) as usize * usize::from(self.sample_bits)
     }
 
-    #[inline]
-    pub fn get_last_ordinal(&self, block: usize) -> u32 {
-        read_u32(self.bytes, block * 4)
+    /// Returns the occurrence index and the unary bit at the sampled bucket before `ordinal`, which
+    /// is at most `last_ordinal`.
+    #[inline(always)]
+    fn read_sample(&self, ordinal: u32) -> (u32, usize) {
+        let index = read_bits(self.bytes, self.get_sample_bit(ordinal), self.sample_bits);
+        let bucket = (ordinal >> self.low_bits) / SAMPLE_INTERVAL * SAMPLE_INTERVAL;
+        (index, self.unary_offset as usize * 8 + index as usize + bucket as usize)
     }
 
-    #[inline]
-    fn get_block_length(&self, block: usize) -> usize {
-        (self.occurrence_count as usize - block * BLOCK_LENGTH).min(BLOCK_LENGTH)
+    #[inline(always)]
+    fn get_low_bit(&self, index: u32) -> usize {
+        self.lows_offset as usize * 8 + index as usize * usize::from(self.low_bits)
     }
 
-    /// Returns the bytes from the start of `block`, its ordinal width and its slot width.
-    #[inline]
-    fn read_block_header(&self, block: usize) -> (&'a [u8], u8, u8) {
-        let header = &self.bytes[self.get_block_count() * 4 + block * BLOCK_HEADER_BYTES..]
-            [..BLOCK_HEADER_BYTES];
-        (&self.bytes[read_u32(header, 0) as usize..], header[4], header[5])
+    #[inline(always)]
+    fn get_slot_bit(&self, index: u32) -> usize {
+        self.slots_offset as usize * 8 + index as usize * usize::from(self.slot_bits)
     }
 
-    /// Starts loading the first block and its header, which precede a short list's other blocks.
-    #[inline]
-    pub fn prefetch_start(&self) {
-        self.prefetch_headers(0..1);
-        prefetch_range(
-            self.bytes,
-            self.get_block_count() * (4 + BLOCK_HEADER_BYTES),
-            BLOCK_LENGTH * 2,
-        );
+    /// Starts loading what [`Self::prefetch_occurrences`] reads.
+    #[inline(always)]
+    pub fn prefetch_sample(&self, ordinal: u32) {
+        prefetch_line(self.bytes, self.get_sample_bit(ordinal.min(self.last_ordinal)) / 8);
     }
 
-    /// Starts loading the last ordinals and headers of `blocks`.
-    #[inline]
-    pub fn prefetch_headers(&self, blocks: Range<usize>) {
-        prefetch_range(self.bytes, blocks.start * 4, blocks.len() * 4);
-        prefetch_range(
-            self.bytes,
-            self.get_block_count() * 4 + blocks.start * BLOCK_HEADER_BYTES,
-            blocks.len() * BLOCK_HEADER_BYTES,
-        );
-    }
-
-    /// Starts loading the ordinals of `block`, and with `includes_slots` its slot indexes.
-    #[inline]
-    pub fn prefetch_block(&self, block: usize, includes_slots: bool) {
-        let (packed, ordinal_bits, slot_bits) = self.read_block_header(block);
-        let bits = ordinal_bits + if includes_slots { slot_bits } else { 0 };
-        prefetch_range(packed, 0, get_packed_bytes(BLOCK_LENGTH, bits));
-    }
-
-    /// Returns the length of `block`. Later elements of `output` are unspecified.
-    #[inline]
-    pub fn decode_ordinals(&self, block: usize, output: &mut [u32; BLOCK_LENGTH]) -> usize {
-        let (packed, bits, _) = self.read_block_header(block);
-        let previous_ordinal = if block == 0 { 0 } else { self.get_last_ordinal(block - 1) };
-        call_with_padding(packed, |packed| unpack_sorted(previous_ordinal, packed, bits, output));
-        self.get_block_length(block)
-    }
-
-    /// The slot index of one occurrence, without decoding its block.
-    #[inline]
-    pub fn get_slot_index(&self, block: usize, offset: usize) -> u32 {
-        let (packed, ordinal_bits, bits) = self.read_block_header(block);
-        if bits == 0 {
-            return self.base_slot_index;
+    /// Starts loading the occurrences near `ordinal`, and with `includes_slots` their slot indexes.
+    #[inline(always)]
+    pub fn prefetch_occurrences(&self, ordinal: u32, includes_slots: bool) {
+        let ordinal = ordinal.min(self.last_ordinal);
+        let (index, unary_bit) = self.read_sample(ordinal);
+        let index = index + (ordinal >> self.low_bits) % SAMPLE_INTERVAL * 5 / 4;
+        prefetch_line(self.bytes, unary_bit / 8);
+        prefetch_line(self.bytes, unary_bit / 8 + 7);
+        prefetch_line(self.bytes, (self.get_low_bit(index) / 8).wrapping_sub(4));
+        prefetch_line(self.bytes, self.get_low_bit(index) / 8 + 12);
+        if includes_slots {
+            prefetch_line(self.bytes, self.get_slot_bit(index) / 8);
         }
-        let bit_offset = offset / 4 * bits as usize;
-        let word_offset = get_packed_bytes(self.get_block_length(block), ordinal_bits)
-            + bit_offset / 32 * 16
-            + offset % 4 * 4;
-        let next_word_offset =
-            word_offset + if bit_offset % 32 + bits as usize > 32 { 16 } else { 0 };
-        let lane = u64::from(read_u32(packed, word_offset))
-            | u64::from(read_u32(packed, next_word_offset)) << 32;
-        self.base_slot_index + (lane >> (bit_offset % 32) & ((1 << bits) - 1)) as u32
     }
 
-    fn decode_slot_indexes(&self, block: usize, output: &mut [u32; BLOCK_LENGTH]) {
-        let (packed, ordinal_bits, bits) = self.read_block_header(block);
-        let packed = &packed[get_packed_bytes(self.get_block_length(block), ordinal_bits)..];
-        call_with_padding(packed, |packed| BitPacker4x::new().decompress(packed, output, bits));
-        output.iter_mut().for_each(|value| *value = value.wrapping_add(self.base_slot_index));
+    /// The position after the `count`th clear bit from `bit` on.
+    fn skip_buckets(&self, mut bit: usize, mut count: u32) -> usize {
+        while count > 0 {
+            let zeros = !read_window(self.bytes, bit) & ((1 << WINDOW_BITS) - 1);
+            if zeros.count_ones() >= count {
+                return bit
+                    + kernels::drop_set_bits(zeros, count - 1).trailing_zeros() as usize
+                    + 1;
+            }
+            count -= zeros.count_ones();
+            bit += WINDOW_BITS as usize;
+        }
+        bit
+    }
+
+    /// The number of occurrences in the documents before `ordinal`.
+    pub fn find_index(&self, ordinal: u32) -> u32 {
+        if ordinal == 0 {
+            return 0;
+        } else if ordinal > self.last_ordinal {
+            return self.occurrence_count;
+        }
+        let (sample_index, sample_bit) = self.read_sample(ordinal);
+        let skipped_count = (ordinal >> self.low_bits) % SAMPLE_INTERVAL;
+        let bit = self.skip_buckets(sample_bit, skipped_count);
+        let start = sample_index + (bit - sample_bit) as u32 - skipped_count;
+        let end = start + (self.skip_buckets(bit, 1) - bit) as u32 - 1;
+        let low = ordinal & ((1 << self.low_bits) - 1);
+        find_partition_point(start..end, |index| {
+            read_bits(self.bytes, self.get_low_bit(index), self.low_bits) < low
+        })
+    }
+
+    /// Writes a match for each of `ordinals` that occurs in the list, and returns their number.
+    /// `matches` is at least as long as `ordinals`.
+    pub fn probe_ordinals(&self, ordinals: &[u32], matches: &mut [ProbeMatch]) -> usize {
+        #[cfg(target_arch = "x86_64")]
+        if kernels::bmi2::is_available() {
+            // SAFETY: the processor has the features that the function enables.
+            return unsafe { self.probe_with_bmi2(ordinals, matches) };
+        }
+        self.probe_with(ordinals, matches, kernels::drop_set_bits)
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "bmi1,bmi2,popcnt")]
+    fn probe_with_bmi2(&self, ordinals: &[u32], matches: &mut [ProbeMatch]) -> usize {
+        self.probe_with(ordinals, matches, |word, count| kernels::bmi2::drop_set_bits(word, count))
+    }
+
+    /// Compares all low bits of a bucket at once, without a branch that depends on the result.
+    #[inline(always)]
+    fn probe_with(
+        &self,
+        ordinals: &[u32],
+        matches: &mut [ProbeMatch],
+        drop_set_bits: impl Fn(u64, u32) -> u64,
+    ) -> usize {
+        let list = *self;
+        let low_bits = u32::from(list.low_bits);
+        let element_starts = ELEMENT_STARTS[low_bits as usize];
+        let element_ends = element_starts << (low_bits - 1);
+        let mut match_count = 0;
+        for (candidate, &ordinal) in (0..).zip(ordinals) {
+            if ordinal > list.last_ordinal {
+                continue;
+            }
+            let (sample_index, unary_bit) = list.read_sample(ordinal);
+            let skipped_count = (ordinal >> low_bits) % SAMPLE_INTERVAL;
+            // A set bit at the start of each bucket.
+            let starts = drop_set_bits(!read_window(list.bytes, unary_bit) << 1 | 1, skipped_count);
+            let (start, end) =
+                (starts.trailing_zeros(), (starts & starts.wrapping_sub(1)).trailing_zeros());
+            let bucket_bits = end.wrapping_sub(start + 1).wrapping_mul(low_bits);
+            let (index, count) = if end <= WINDOW_BITS && bucket_bits <= WINDOW_BITS {
+                let index = sample_index + start - skipped_count;
+                let low = u64::from(ordinal & ((1 << low_bits) - 1));
+                let differences = read_window(list.bytes, list.get_low_bit(index))
+                    ^ low.wrapping_mul(element_starts);
+                // The highest bit of an element tells whether it is equal to, or before, `low`.
+                let nonzero =
+                    (differences & !element_ends).wrapping_add(!element_ends) | differences;
+                let equal = !nonzero & element_ends & ((1 << bucket_bits) - 1);
+                let before = element_ends & !equal & equal.wrapping_sub(1);
+                (index + before.count_ones(), equal.count_ones())
+            } else {
+                self.probe_large_bucket(ordinal)
+            };
+            matches[match_count] = ProbeMatch { candidate, index, count };
+            match_count += usize::from(count != 0);
+        }
+        match_count
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn probe_large_bucket(&self, ordinal: u32) -> (u32, u32) {
+        let index = self.find_index(ordinal);
+        (index, self.find_index(ordinal + 1) - index)
+    }
+
+    /// Appends the ordinals of the occurrences `indexes`, where `indexes.start` is the result of
+    /// [`Self::find_index`] for `start_ordinal`.
+    pub fn append_ordinals(&self, start_ordinal: u32, indexes: Range<u32>, output: &mut Vec<u32>) {
+        if indexes.is_empty() {
+            return;
+        }
+        let (start, bucket) = (output.len(), start_ordinal >> self.low_bits);
+        let unary_bit = self.unary_offset as usize * 8 + indexes.start as usize + bucket as usize;
+        kernels::append_unary(self.bytes, unary_bit, bucket, indexes.len(), output);
+        let low_bit = self.get_low_bit(indexes.start);
+        kernels::shift_in_bits(self.bytes, low_bit, self.low_bits, 0, &mut output[start..]);
+    }
+
+    /// Appends the slot indexes of the occurrences `indexes`.
+    pub fn append_slot_indexes(&self, indexes: Range<u32>, output: &mut Vec<u32>) {
+        let (start, slot_bit) = (output.len(), self.get_slot_bit(indexes.start));
+        output.resize(start + indexes.len(), 0);
+        let (bits, base) = (self.slot_bits, self.base_slot_index);
+        kernels::shift_in_bits(self.bytes, slot_bit, bits, base, &mut output[start..]);
+    }
+
+    #[inline]
+    pub fn get_slot_index(&self, index: u32) -> u32 {
+        self.base_slot_index + read_bits(self.bytes, self.get_slot_bit(index), self.slot_bits)
+    }
+
+    /// Calls `visit` with consecutive ranges of occurrence indexes and their ordinals, until it
+    /// returns `true`. A chunk has about `chunk_length` occurrences if the ordinals are uniform.
+    pub fn find_chunk(
+        &self,
+        chunk_length: u32,
+        mut visit: impl FnMut(Range<u32>, &[u32]) -> bool,
+    ) -> bool {
+        let width = self.last_ordinal / self.occurrence_count.div_ceil(chunk_length) + 1;
+        let (mut ordinals, mut end) = (Vec::new(), 0);
+        (0..=self.last_ordinal).step_by(width as usize).any(|ordinal| {
+            let indexes = end..self.find_index(ordinal.saturating_add(width));
+            end = indexes.end;
+            ordinals.clear();
+            self.append_ordinals(ordinal, indexes.clone(), &mut ordinals);
+            visit(indexes, &ordinals)
+        })
     }
 
     pub fn append_occurrences(&self, output: &mut Vec<Occurrence>) {
-        let (mut ordinals, mut slot_indexes) = ([0; BLOCK_LENGTH], [0; BLOCK_LENGTH]);
-        for block in 0..self.get_block_count() {
-            let length = self.decode_ordinals(block, &mut ordinals);
-            self.decode_slot_indexes(block, &mut slot_indexes);
-            output.extend(
-                ordinals[..length]
-                    .iter()
-                    .zip(&slot_indexes)
-                    .map(|(&ordinal, &slot_index)| Occurrence { ordinal, slot_index }),
-            );
-        }
+        let mut slot_indexes = Vec::new();
+        self.find_chunk(kernels::CHUNK_LENGTH, |indexes, ordinals| {
+            slot_indexes.clear();
+            self.append_slot_indexes(indexes, &mut slot_indexes);
+            let pairs = ordinals.iter().zip(&slot_indexes);
+            output.extend(pairs.map(|(&ordinal, &slot_index)| Occurrence { ordinal, slot_index }));
+            false
+        });
     }
 }
 
-/// The last block of a list is stored truncated, but the unpacker always reads a whole block.
-#[inline]
-fn call_with_padding<T>(packed: &[u8], unpack: impl FnOnce(&[u8; PADDED_BLOCK_BYTES]) -> T) -> T {
-    if let Some(packed) = packed.first_chunk() {
-        return unpack(packed);
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// Uniform ordinals, with runs of consecutive ones and documents that repeat up to 300 times.
+    fn generate_occurrences(random: &mut StdRng, count: usize, max_gap: u32) -> Vec<Occurrence> {
+        let (mut occurrences, mut ordinal) = (Vec::new(), 0);
+        let slot_count = 1 << random.random_range(0..8);
+        while occurrences.len() < count {
+            ordinal += random.random_range(0..=max_gap);
+            let (length, step) = match random.random_range(0..200) {
+                step @ 0..2 => (random.random_range(1..300), step),
+                _ => (1, 0),
+            };
+            for _ in 0..length {
+                ordinal += step;
+                let slot_index = 3 + random.random_range(0..slot_count);
+                occurrences.push(Occurrence { ordinal, slot_index });
+            }
+        }
+        occurrences
     }
-    let mut padded = [0; PADDED_BLOCK_BYTES];
-    padded[..packed.len()].copy_from_slice(packed);
-    unpack(&padded)
+
+    #[test]
+    fn every_access_method_equals_a_search_in_the_occurrences() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let mut writer = PostingsWriter::default();
+        for case in 0..400 {
+            let (count, max_gap) = (1 << (case % 4 * 4), 1 << (case % 29).min(30 - case % 4 * 4));
+            let occurrences = generate_occurrences(random, count, max_gap);
+            writer.write_list(&occurrences, &[Slot::default(); 256]);
+            let list = writer.get_list(case);
+            let mut decoded = Vec::new();
+            list.append_occurrences(&mut decoded);
+            assert_eq!(decoded, occurrences);
+
+            let ordinals: Vec<u32> = (occurrences.iter())
+                .flat_map(|found| [found.ordinal, found.ordinal ^ 1 << random.random_range(0..12)])
+                .collect();
+            let count_before =
+                |ordinal| occurrences.partition_point(|found| found.ordinal < ordinal) as u32;
+            let mut expected = Vec::new();
+            for (candidate, &ordinal) in (0..).zip(&ordinals) {
+                let (index, end) = (count_before(ordinal), count_before(ordinal + 1));
+                assert_eq!(list.find_index(ordinal), index);
+                if index < end {
+                    assert_eq!(list.get_slot_index(index), occurrences[index as usize].slot_index);
+                    expected.push(ProbeMatch { candidate, index, count: end - index });
+                }
+            }
+            let mut matches = vec![ProbeMatch::default(); ordinals.len()];
+            let match_count = list.probe_ordinals(&ordinals, &mut matches);
+            assert_eq!(matches[..match_count], expected);
+            let match_count = list.probe_with(&ordinals, &mut matches, kernels::drop_set_bits);
+            assert_eq!(matches[..match_count], expected);
+        }
+    }
 }

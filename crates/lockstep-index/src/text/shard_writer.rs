@@ -6,18 +6,16 @@ use std::ops::Range;
 
 use super::dictionary::{NO_COVER, Node, Offsets, write_branch, write_bucket};
 use super::encoding::{read_u32, write_u32};
-use super::occurrence::convert_counts_to_offsets;
 use super::postings::PostingsWriter;
 use super::section::{InlineFormat, SectionTables, Shard};
 use super::suffix_filter::build_suffix_filter;
 use super::word_filter::build_word_filter;
-use super::{MIN_PART_NUMBER_KEY_BYTES, Namespace, Occurrence, Slot, sort_by_ordinal};
+use super::{
+    MIN_PART_NUMBER_KEY_BYTES, Namespace, Occurrence, Slot, radix_sort_by_key, sort_by_ordinal,
+};
 
 /// Fewer occurrences of a term in a field are stored inline.
 const MIN_LIST_LENGTH: usize = 64;
-/// A slot gets its own list if it has this many occurrences and this share of its field's.
-const MIN_SLOT_LIST_LENGTH: u32 = 512;
-const SLOT_LIST_SHARE_DIVISOR: u32 = 8;
 const MAX_WORD_BUCKET_TERMS: usize = 12;
 /// Part numbers get no typo search, so their buckets favor size over lookup time.
 const MAX_PART_NUMBER_BUCKET_TERMS: usize = 192;
@@ -49,8 +47,6 @@ pub(super) struct ShardWriter<'a> {
     postings: PostingsWriter,
     dictionary: Vec<u8>,
     covers: Vec<u8>,
-    /// Indexed by slot. All zero between calls of `write_occurrences`.
-    slot_values: Vec<u32>,
 }
 
 impl<'a> ShardWriter<'a> {
@@ -68,7 +64,6 @@ impl<'a> ShardWriter<'a> {
             postings: PostingsWriter::default(),
             dictionary: Vec::new(),
             covers: Vec::new(),
-            slot_values: Vec::new(),
         }
     }
 
@@ -113,58 +108,18 @@ impl<'a> ShardWriter<'a> {
         }
     }
 
-    /// Writes one list per dominant slot and one for the rest of each field. Groups shorter than
-    /// `min_list_length` are stored inline.
+    /// Writes one list per field. Fewer than `min_list_length` occurrences are stored inline.
     fn write_occurrences(&mut self, occurrences: &[Occurrence], min_list_length: usize) {
-        let slot_values = &mut self.slot_values;
-        slot_values.resize(self.slots.len(), 0);
-        let mut used_slots = Vec::new();
-        for occurrence in occurrences {
-            let count = &mut slot_values[occurrence.slot_index as usize];
-            if *count == 0 {
-                used_slots.push(occurrence.slot_index as usize);
-            }
-            *count += 1;
-        }
-        used_slots.sort_unstable();
-
-        // Replace each slot's count by the index of its group.
-        let mut group_offsets = Vec::new();
-        for field_slots in
-            used_slots.chunk_by(|&left, &right| self.slots[left].field == self.slots[right].field)
-        {
-            let field_count: u32 = field_slots.iter().map(|&slot| slot_values[slot]).sum();
-            let remainder_group = group_offsets.len();
-            group_offsets.push(0);
-            for &slot in field_slots {
-                let count = slot_values[slot];
-                if count >= MIN_SLOT_LIST_LENGTH.max(field_count / SLOT_LIST_SHARE_DIVISOR) {
-                    slot_values[slot] = group_offsets.len() as u32;
-                    group_offsets.push(count);
-                } else {
-                    slot_values[slot] = remainder_group as u32;
-                    group_offsets[remainder_group] += count;
-                }
-            }
-        }
-        convert_counts_to_offsets(&mut group_offsets);
-        let mut grouped = vec![Occurrence::default(); occurrences.len()];
-        for occurrence in occurrences {
-            let offset = &mut group_offsets[slot_values[occurrence.slot_index as usize] as usize];
-            grouped[*offset as usize] = *occurrence;
-            *offset += 1;
-        }
-        used_slots.into_iter().for_each(|slot| slot_values[slot] = 0);
-
-        let mut start = 0;
-        for end in group_offsets {
-            let group = &grouped[start..end as usize];
+        let slots = self.slots;
+        let get_field = |occurrence: &Occurrence| slots[occurrence.slot_index as usize].field;
+        let mut grouped = occurrences.to_vec();
+        radix_sort_by_key(&mut grouped, get_field);
+        for group in grouped.chunk_by(|left, right| get_field(left) == get_field(right)) {
             if group.len() >= min_list_length {
-                self.postings.write_list(group, self.slots);
+                self.postings.write_list(group, slots);
             } else {
                 self.write_inline(group);
             }
-            start = end as usize;
         }
     }
 

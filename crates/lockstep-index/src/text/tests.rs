@@ -68,10 +68,7 @@ fn read_locations(reader: &TextReader, terms: Option<TermRange>) -> Vec<Location
         let start = occurrences.len();
         list.append_occurrences(&mut occurrences);
         for (index, occurrence) in occurrences[start..].iter().enumerate() {
-            assert_eq!(
-                list.get_slot_index(index / BLOCK_LENGTH, index % BLOCK_LENGTH),
-                occurrence.slot_index
-            );
+            assert_eq!(list.get_slot_index(index as u32), occurrence.slot_index);
         }
     }
     let locate = |occurrence: Occurrence| {

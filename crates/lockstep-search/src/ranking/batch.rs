@@ -1,37 +1,60 @@
-//! A sorted batch of candidate ordinals, and its join with blocks of postings.
+//! A batch of candidate ordinals, and its membership test.
 
-use lockstep_index::text::{BLOCK_LENGTH, BlockMatch, radix_sort_by_key, search_block};
+use lockstep_index::text::radix_sort_by_key;
 
 /// Candidate indexes fit in 16 bits.
 pub(super) const MAX_BATCH_LENGTH: usize = 8192;
 
-const TABLE_LENGTH: usize = 1 << 16;
+const WORD_COUNT: usize = 1 << 14;
 
-/// A search in a block costs about as much as this many table lookups.
-const BLOCK_SEARCH_COST: usize = 2;
-/// A search in the batch costs about as much as inserting this many candidates into the table.
-const BATCH_SEARCH_COST: usize = 32;
+/// The candidates of a batch, and the ordinals that are tested against it, lie in a range of at
+/// most this width. The low bits of an ordinal then identify its word of [`Batch::marks`].
+pub(super) const MAX_BATCH_WIDTH: u32 = (WORD_COUNT as u32 - 1) * 64;
 
 pub(super) struct Batch {
+    /// Distinct, except between `edit_ordinals` and `remove_duplicates`.
     ordinals: Vec<u32>,
-    /// A hash table by the low bits of the ordinal, built on demand. An entry is a candidate index
-    /// plus one, or zero.
-    table: Box<[u16; TABLE_LENGTH]>,
-    /// For each candidate, the entry that it replaced in `table`. Empty while `table` is.
-    collisions: Vec<u16>,
-    matches: Box<[BlockMatch; BLOCK_LENGTH]>,
+    /// A bit for each candidate while `is_marked`, and otherwise all zero.
+    marks: Box<[u64; WORD_COUNT]>,
+    is_marked: bool,
+    /// While `is_ranked`, the index of the first candidate in each word of `marks` that has one.
+    ranks: Box<[u16; WORD_COUNT]>,
+    is_ranked: bool,
 }
 
 impl Default for Batch {
     fn default() -> Self {
-        let table = vec![0; TABLE_LENGTH].try_into().expect("the vector has TABLE_LENGTH elements");
         Self {
             ordinals: Vec::new(),
-            table,
-            collisions: Vec::new(),
-            matches: Box::new([BlockMatch::default(); BLOCK_LENGTH]),
+            marks: vec![0; WORD_COUNT].try_into().expect("the vector has WORD_COUNT elements"),
+            is_marked: false,
+            ranks: vec![0; WORD_COUNT].try_into().expect("the vector has WORD_COUNT elements"),
+            is_ranked: false,
         }
     }
+}
+
+#[inline(always)]
+fn get_word_index(ordinal: u32) -> usize {
+    ordinal as usize / 64 % WORD_COUNT
+}
+
+/// Keeps the elements of `values` from `start` on for which `predicate(offset from start, value)`
+/// holds, without a branch that depends on it.
+#[inline(always)]
+pub(super) fn retain_values(
+    values: &mut Vec<u32>,
+    start: usize,
+    mut predicate: impl FnMut(usize, u32) -> bool,
+) {
+    let (tail, mut length) = (&mut values[start..], 0);
+    for index in 0..tail.len() {
+        let value = tail[index];
+        // SAFETY: `length` grows by at most one per element, so it does not exceed `index`.
+        unsafe { *tail.get_unchecked_mut(length) = value };
+        length += usize::from(predicate(index, value));
+    }
+    values.truncate(start + length);
 }
 
 impl Batch {
@@ -41,103 +64,58 @@ impl Batch {
     }
 
     pub fn edit_ordinals(&mut self) -> &mut Vec<u32> {
-        if !self.collisions.is_empty() {
-            self.collisions.clear();
-            self.ordinals.iter().for_each(|&ordinal| self.table[ordinal as u16 as usize] = 0);
+        if self.is_marked {
+            let marks = &mut *self.marks;
+            self.ordinals.iter().for_each(|&ordinal| marks[get_word_index(ordinal)] = 0);
         }
+        (self.is_marked, self.is_ranked) = (false, false);
         &mut self.ordinals
     }
 
     /// Keeps the candidates for which `predicate(index, ordinal)` holds.
     #[inline]
-    pub fn retain_candidates(&mut self, mut predicate: impl FnMut(usize, u32) -> bool) {
-        let ordinals = self.edit_ordinals();
-        let mut length = 0;
-        for index in 0..ordinals.len() {
-            let ordinal = ordinals[index];
-            ordinals[length] = ordinal;
-            length += usize::from(predicate(index, ordinal));
+    pub fn retain_candidates(&mut self, predicate: impl FnMut(usize, u32) -> bool) {
+        retain_values(self.edit_ordinals(), 0, predicate);
+    }
+
+    /// Keeps the first of equal ordinals, and marks the candidates.
+    pub fn remove_duplicates(&mut self) {
+        if !std::mem::replace(&mut self.is_marked, true) {
+            let marks = &mut *self.marks;
+            retain_values(&mut self.ordinals, 0, |_, ordinal| {
+                let (word, bit) = (&mut marks[get_word_index(ordinal)], 1 << (ordinal % 64));
+                std::mem::replace(word, *word | bit) & bit == 0
+            });
         }
-        ordinals.truncate(length);
     }
 
-    /// Sorts and deduplicates ordinals that are at least `start`.
-    pub fn normalize_ordinals(&mut self, start: u32) {
-        radix_sort_by_key(self.edit_ordinals(), |ordinal| ordinal - start);
-        let mut previous = u32::MAX;
-        self.retain_candidates(|_, ordinal| std::mem::replace(&mut previous, ordinal) != ordinal);
+    /// Sorts the candidates, which are at least `start`.
+    pub fn sort_ordinals(&mut self, start: u32) {
+        radix_sort_by_key(&mut self.ordinals, |ordinal| ordinal - start);
     }
 
-    /// The index of the first candidate from `start` on that is at least `ordinal`.
+    /// Returns a test of whether an ordinal is a candidate.
     #[inline]
-    pub fn find_candidate(&self, start: usize, ordinal: u32) -> usize {
-        let rest = &self.ordinals[start..];
-        start
-            + match rest.first_chunk::<16>() {
-                Some(chunk) if chunk[15] >= ordinal => {
-                    chunk.iter().map(|&other| u32::from(other < ordinal)).sum::<u32>() as usize
-                }
-                _ => rest.partition_point(|&other| other < ordinal),
-            }
+    pub fn create_membership_test(&mut self) -> impl Fn(u32) -> bool {
+        self.remove_duplicates();
+        let marks = &*self.marks;
+        move |ordinal| marks[get_word_index(ordinal)] >> (ordinal % 64) & 1 != 0
     }
 
-    /// Calls `visit(candidate index, offset in block)` for each element of the sorted `block` that
-    /// equals a candidate. `first` is the first candidate that may occur in it.
+    /// Returns the map from a candidate of the sorted batch to its index.
     #[inline]
-    pub fn join_block(&mut self, first: usize, block: &[u32], mut visit: impl FnMut(usize, usize)) {
-        let last_ordinal = block[block.len() - 1];
-        let is_dense = self
-            .ordinals
-            .get(first + block.len() / BLOCK_SEARCH_COST + 4)
-            .is_some_and(|&ordinal| ordinal <= last_ordinal);
-        if !is_dense {
-            let match_count = search_block(block, &self.ordinals[first..], &mut self.matches);
-            for found in &self.matches[..match_count] {
-                let (candidate, mut offset) =
-                    (first + found.candidate as usize, found.offset as usize);
-                visit(candidate, offset);
-                while block.get(offset + 1) == Some(&block[offset]) {
-                    offset += 1;
-                    visit(candidate, offset);
-                }
+    pub fn create_index_map(&mut self) -> impl Fn(u32) -> usize {
+        self.remove_duplicates();
+        if !std::mem::replace(&mut self.is_ranked, true) {
+            for (index, &ordinal) in self.ordinals.iter().enumerate().rev() {
+                self.ranks[get_word_index(ordinal)] = index as u16;
             }
-        } else if self.collisions.is_empty()
-            && block.len() * BATCH_SEARCH_COST < self.ordinals.len()
-            && block.len() < BLOCK_LENGTH
-        {
-            for (offset, ordinal) in block.iter().enumerate() {
-                if let Ok(candidate) = self.ordinals.binary_search(ordinal) {
-                    visit(candidate, offset);
-                }
-            }
-        } else {
-            self.join_by_table(block, visit);
         }
-    }
-
-    fn join_by_table(&mut self, block: &[u32], mut visit: impl FnMut(usize, usize)) {
-        let Self { ordinals, table, collisions, matches } = self;
-        if collisions.is_empty() {
-            let entries = ordinals.iter().zip(1..u16::MAX);
-            collisions.extend(entries.map(|(&ordinal, entry)| {
-                std::mem::replace(&mut table[ordinal as u16 as usize], entry)
-            }));
-        }
-        let (table, matches, mut match_count) = (&**table, &mut **matches, 0);
-        for (offset, &ordinal) in block.iter().enumerate() {
-            let entry = table[ordinal as u16 as usize];
-            matches[match_count % BLOCK_LENGTH].offset = offset as u16;
-            match_count += usize::from(entry != 0);
-        }
-        for offset in matches[..match_count].iter().map(|found| found.offset as usize) {
-            let mut entry = table[block[offset] as u16 as usize];
-            while let Some(candidate) = (entry as usize).checked_sub(1) {
-                if ordinals[candidate] == block[offset] {
-                    visit(candidate, offset);
-                    break;
-                }
-                entry = collisions[candidate];
-            }
+        let (marks, ranks) = (&*self.marks, &*self.ranks);
+        move |ordinal| {
+            let word = get_word_index(ordinal);
+            usize::from(ranks[word])
+                + (marks[word] & !(u64::MAX << (ordinal % 64))).count_ones() as usize
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use croaring::Bitmap;
-use lockstep_index::text::{DocumentSetBuilder, PositionSet, TermDocuments};
+use lockstep_index::text::{DocumentSetBuilder, TermDocuments};
 
 use super::expansion::ANY_TYPO_COUNT;
 use super::planner::{create_term_clauses, select_sources};
@@ -11,7 +11,7 @@ use super::rules::NO_MATCH;
 use super::scan::Scan;
 use super::searcher::{Searcher, SegmentState};
 use super::sources::{Postings, SourceSet};
-use crate::query::{NodeKind, Query, TermMask};
+use crate::query::{Query, TermMask};
 
 /// The matching documents of one segment.
 #[derive(Clone, Default)]
@@ -204,12 +204,8 @@ impl Searcher<'_, '_> {
         let segment_counts = segments.map(|segment| {
             let counts = segment.sources.sources.iter().filter_map(|source| {
                 let node = &self.query.nodes[source.summary.derivation.node as usize];
-                // A list of words has a document at most once per position.
-                let positions = source.summary.positions.positions;
-                let is_bounded = matches!(source.postings, Postings::List(_))
-                    && positions >> PositionSet::MAX_POSITION == 0;
-                (is_bounded && node.kind == NodeKind::Word && self.term_sets.contains(&node.terms))
-                    .then(|| source.occurrence_count / positions.count_ones())
+                let Postings::List(list) = source.postings else { return None };
+                self.term_sets.contains(&node.terms).then_some(list.document_count)
             });
             let excluded_count =
                 u64::from(segment.view.document_count()) - segment.get_filter().document_count;

@@ -1,5 +1,7 @@
 //! Conjunctions of clauses, ordered by the selectivity that a scan observes.
 
+use std::ops::Range;
+
 use super::sources::SourceSet;
 
 /// A clause's density counts as much as this many observed candidates.
@@ -9,12 +11,45 @@ const PRIOR_WEIGHT: f32 = 16.0;
 /// mostly duplicate the decoding that scoring does.
 const MAX_OPTIONAL_PASS_RATE: f32 = 0.6;
 
+/// Reading an occurrence that its slot excludes costs this share of handling a candidate.
+const EXCLUDED_OCCURRENCE_COST: f32 = 0.12;
+
+/// The occurrences of a source that satisfy a clause.
+#[derive(Clone, Debug)]
+pub(super) struct ClauseSource {
+    /// Index into [`SourceSet::sources`].
+    pub source: u32,
+    /// A range of slot indexes, or `None` for all.
+    pub slots: Option<Range<u32>>,
+    /// An estimate if there are `slots`. Not zero.
+    pub occurrence_count: u32,
+}
+
+impl ClauseSource {
+    pub fn new(set: &SourceSet<'_>, source: u32) -> Self {
+        Self {
+            source,
+            slots: None,
+            occurrence_count: set.sources[source as usize].occurrence_count,
+        }
+    }
+
+    fn is_within(&self, other: &Self) -> bool {
+        other.slots.as_ref().is_none_or(|outer| {
+            (self.slots.as_ref())
+                .is_some_and(|inner| outer.start <= inner.start && inner.end <= outer.end)
+        })
+    }
+}
+
 /// Satisfied by the documents that occur in at least one of the sources.
 #[derive(Clone, Debug)]
 pub(super) struct Clause {
-    /// Sorted indexes into [`SourceSet::sources`].
-    pub sources: Vec<u32>,
+    /// Sorted by source.
+    pub sources: Vec<ClauseSource>,
     pub occurrence_count: u64,
+    /// The cost of producing the candidates from this clause, in candidates.
+    driver_cost: u64,
     /// Relative. A probe costs the lesser of a source's length and the candidate count, and the
     /// square root lies between those regimes.
     probe_cost: f32,
@@ -25,19 +60,35 @@ pub(super) struct Clause {
 impl Clause {
     pub fn new(set: &SourceSet<'_>, indexes: impl Iterator<Item = u32>) -> Self {
         let mut sources = Vec::with_capacity(indexes.size_hint().1.unwrap_or(0));
-        sources.extend(indexes);
-        sources.sort_unstable();
-        let counts = sources.iter().map(|&index| set.sources[index as usize].occurrence_count);
-        let occurrence_count = counts.clone().map(u64::from).sum();
-        let probe_cost = counts.map(|count| (count as f32).sqrt()).sum();
+        sources.extend(indexes.map(|source| ClauseSource::new(set, source)));
+        Self::from_sources(set, sources)
+    }
+
+    pub fn from_sources(set: &SourceSet<'_>, mut sources: Vec<ClauseSource>) -> Self {
+        sources.sort_unstable_by_key(|entry| entry.source);
+        let occurrence_count = sources.iter().map(|entry| u64::from(entry.occurrence_count)).sum();
+        let lengths =
+            sources.iter().map(|entry| set.sources[entry.source as usize].occurrence_count);
+        let excluded_count = lengths.clone().map(u64::from).sum::<u64>() - occurrence_count;
         let density = occurrence_count as f32 / set.text.get_document_count() as f32;
         Self {
-            sources,
             occurrence_count,
-            probe_cost,
+            driver_cost: occurrence_count
+                + (excluded_count as f32 * EXCLUDED_OCCURRENCE_COST) as u64,
+            probe_cost: lengths.map(|length| (length as f32).sqrt()).sum(),
             probed_count: PRIOR_WEIGHT,
             passed_count: density.min(1.0) * PRIOR_WEIGHT,
+            sources,
         }
+    }
+
+    pub fn iterate_sources(&self) -> impl Iterator<Item = u32> + Clone {
+        self.sources.iter().map(|entry| entry.source)
+    }
+
+    pub fn find_source(&self, source: u32) -> Option<&ClauseSource> {
+        let index = self.sources.binary_search_by_key(&source, |entry| entry.source).ok()?;
+        Some(&self.sources[index])
     }
 
     pub fn record_probe(&mut self, probed_count: usize, passed_count: usize) {
@@ -57,7 +108,9 @@ impl Clause {
 
     fn implies(&self, other: &Self) -> bool {
         self.occurrence_count <= other.occurrence_count
-            && self.sources.iter().all(|index| other.sources.binary_search(index).is_ok())
+            && self.sources.iter().all(|entry| {
+                other.find_source(entry.source).is_some_and(|outer| entry.is_within(outer))
+            })
     }
 }
 
@@ -83,13 +136,13 @@ impl Conjunction {
         }
     }
 
-    /// An upper bound on the number of documents that satisfy all clauses.
+    /// Approximately, an upper bound on the number of documents that satisfy all clauses.
     pub fn get_max_document_count(&self) -> u64 {
         self.clauses.iter().map(|clause| clause.occurrence_count).min().unwrap_or(0)
     }
 
     pub fn sort_clauses(&mut self) {
-        self.clauses.sort_unstable_by_key(|clause| clause.occurrence_count);
+        self.clauses.sort_unstable_by_key(|clause| clause.driver_cost);
         if let [_, probed @ ..] = &mut self.clauses[..] {
             probed.sort_unstable_by(|left, right| {
                 left.get_priority().total_cmp(&right.get_priority())

@@ -110,7 +110,7 @@ fn scan_phrase(
     while result.document_count < max_document_count && scan.advance_batch(&mut clauses) {
         for (clause, &(_, offset)) in word_clauses.iter().zip(words) {
             word_starts.clear();
-            scan.visit_occurrences(&clause.sources, |_, candidate, slot_index| {
+            scan.visit_occurrences(clause.iterate_sources(), |_, candidate, slot_index| {
                 let slot = text.get_slots()[slot_index as usize];
                 if let Some(start) = slot.position.checked_sub(offset) {
                     word_starts.push((

@@ -155,7 +155,7 @@ impl Planner {
             .sort_unstable_by_key(|&index| Reverse(set.sources[index as usize].occurrence_count));
         let smallest = self.derive_clause(set, scorer, &sources, cost_limit);
         if smallest.occurrence_count > sources.len() as u64 {
-            sources.sort_by_key(|index| smallest.sources.binary_search(index).is_err());
+            sources.sort_by_key(|&index| smallest.find_source(index).is_none());
             clauses.insert_clause(self.derive_clause(set, scorer, &sources, cost_limit));
         }
         clauses.insert_clause(smallest);

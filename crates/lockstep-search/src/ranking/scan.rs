@@ -1,18 +1,20 @@
 //! Enumerates, in batches of ascending ordinals, the documents that satisfy a conjunction of
 //! clauses and a filter.
 //!
-//! The smallest clause, or the filter if it is smaller, produces the candidates. The others are
-//! probed, which decodes only the blocks that a candidate falls into. Batches start small, because
-//! most scans end early, and grow geometrically.
+//! The smallest clause, or the filter if it is smaller, produces the candidates, and the others are
+//! joined with them. Batches start small, because most scans end early, and grow geometrically.
+
+use std::ops::Range;
 
 use croaring::Bitmap;
 use lockstep_index::filter::SegmentFilter;
-use lockstep_index::text::BLOCK_LENGTH;
 
-use super::batch::{Batch, MAX_BATCH_LENGTH};
+use super::batch::{Batch, MAX_BATCH_LENGTH, MAX_BATCH_WIDTH, retain_values};
 use super::clauses::{Clause, Conjunction};
-use super::cursors::Cursors;
-use super::sources::{Postings, SourceSet};
+use super::join::Joiner;
+use super::sources::SourceSet;
+
+const FILTER_CHUNK_LENGTH: usize = 256;
 
 /// A filter is read and joined, instead of probed, if it is at most this much larger than a batch.
 const FILTER_PROBE_COST: u64 = 8;
@@ -37,8 +39,9 @@ pub(super) struct DocumentFilter<'a> {
 #[derive(Default)]
 pub(super) struct ScanBuffers {
     batch: Batch,
-    cursors: Cursors,
-    is_matched: Vec<bool>,
+    joiner: Joiner,
+    matches: Vec<u32>,
+    index_ranges: Vec<Range<u32>>,
 }
 
 pub(super) struct Scan<'a> {
@@ -46,8 +49,11 @@ pub(super) struct Scan<'a> {
     /// May be narrowed between batches.
     pub filter: DocumentFilter<'a>,
     pub batch: &'a mut Batch,
-    cursors: &'a mut Cursors,
-    is_matched: &'a mut Vec<bool>,
+    joiner: &'a mut Joiner,
+    /// The candidates that pass the current clause.
+    matches: &'a mut Vec<u32>,
+    /// For each source of the first clause, its occurrences in the batch.
+    index_ranges: &'a mut Vec<Range<u32>>,
     /// The first ordinal that no batch has covered.
     pub next_ordinal: u32,
     target_length: usize,
@@ -61,14 +67,14 @@ impl<'a> Scan<'a> {
         buffers: &'a mut ScanBuffers,
         initial_length: usize,
     ) -> Self {
-        let ScanBuffers { batch, cursors, is_matched } = buffers;
-        cursors.reset_cursors(set.sources.len());
+        let ScanBuffers { batch, joiner, matches, index_ranges } = buffers;
         Self {
             set,
             filter,
             batch,
-            cursors,
-            is_matched,
+            joiner,
+            matches,
+            index_ranges,
             next_ordinal: 0,
             target_length: initial_length.clamp(1, MAX_BATCH_LENGTH / 2),
         }
@@ -90,24 +96,21 @@ impl<'a> Scan<'a> {
         if self.next_ordinal >= document_count || driver_count == 0 {
             return false;
         }
-        let width = (self.target_length as u64 * u64::from(document_count)).div_ceil(driver_count);
-
-        let (start, end) = (
-            self.next_ordinal,
-            (u64::from(self.next_ordinal) + width).min(document_count.into()) as u32,
-        );
+        let width = (self.target_length as u64 * u64::from(document_count))
+            .div_ceil(driver_count)
+            .min(MAX_BATCH_WIDTH.into()) as u32;
+        let start = self.next_ordinal;
+        self.joiner.range = start..start.saturating_add(width).min(document_count);
 
         let mut needs_filter = self.filter.document_count < u64::from(document_count);
         conjunction.sort_clauses();
         let mut clauses = &mut conjunction.clauses[..];
         self.batch.edit_ordinals().clear();
         if needs_filter && self.filter.document_count < clauses[0].occurrence_count {
-            visit_filter_blocks(self.filter.documents, start, end, |block| {
-                self.batch.edit_ordinals().extend_from_slice(block)
-            });
+            self.read_filter();
             needs_filter = false;
         } else {
-            self.read_clause(&clauses[0], start, end);
+            self.read_clause(&clauses[0]);
             let excluded_count = u64::from(document_count) - self.filter.document_count;
             if self.filter.words.is_some()
                 && excluded_count * EARLY_FILTER_RATIO > u64::from(document_count)
@@ -115,16 +118,9 @@ impl<'a> Scan<'a> {
                 self.apply_filter();
                 needs_filter = false;
             }
-            self.batch.normalize_ordinals(start);
             clauses = &mut clauses[1..];
         }
-        // Clustered postings can put far more candidates in the range than the average predicts.
-        self.next_ordinal =
-            self.batch.get_ordinals().get(self.target_length * 2).copied().unwrap_or(end);
-        self.batch.edit_ordinals().truncate(self.target_length * 2);
-        if self.batch.get_ordinals().is_empty() {
-            return true;
-        }
+        self.next_ordinal = self.joiner.range.end;
 
         for clause in
             clauses.iter_mut().filter(|clause| !conjunction.is_optional || clause.is_selective())
@@ -138,6 +134,7 @@ impl<'a> Scan<'a> {
         if needs_filter {
             self.apply_filter();
         }
+        self.batch.sort_ordinals(start);
         if let Some(deferred) = self.filter.deferred {
             deferred.retain_matches(self.batch.edit_ordinals());
         }
@@ -146,33 +143,65 @@ impl<'a> Scan<'a> {
         true
     }
 
-    /// Appends the ordinals of `clause` in `start..end` to the batch, unsorted.
-    fn read_clause(&mut self, clause: &Clause, start: u32, end: u32) {
+    /// Fills the batch from the filter. Narrows the range if it has far more members than expected.
+    fn read_filter(&mut self) {
+        let (range, max_length) = (&mut self.joiner.range, self.target_length * 2);
         let ordinals = self.batch.edit_ordinals();
+        append_members(self.filter.documents, range.clone(), max_length + 1, ordinals);
+        range.end = ordinals.get(max_length).copied().unwrap_or(range.end);
+        ordinals.truncate(max_length);
+    }
 
-        self.cursors.request_range(self.set, &clause.sources, start..end);
-        self.cursors.visit_blocks(self.set, false, |_, mut block| {
-            if block[0] < start {
-                block = &block[block.partition_point(|&ordinal| ordinal < start)..];
+    /// Fills the batch from `clause`. Narrows the range while it has far more occurrences than
+    /// expected, as clustered postings do.
+    fn read_clause(&mut self, clause: &Clause) {
+        let has_slots = clause.sources.iter().any(|entry| entry.slots.is_some());
+        self.joiner.prefetch_sources(self.set, clause.iterate_sources(), &[], has_slots);
+        loop {
+            self.index_ranges.clear();
+            self.index_ranges.extend(
+                clause.iterate_sources().map(|source| self.joiner.find_indexes(self.set, source)),
+            );
+            let entries = clause.sources.iter().zip(&*self.index_ranges);
+            let count: u64 = entries
+                .map(|(entry, indexes)| {
+                    indexes.len() as u64 * u64::from(entry.occurrence_count)
+                        / u64::from(self.set.sources[entry.source as usize].occurrence_count)
+                })
+                .sum();
+            let range = &mut self.joiner.range;
+            if count <= self.target_length as u64 * 2 + 16 || range.len() == 1 {
+                break;
             }
-            if block.last() >= Some(&end) {
-                block = &block[..block.partition_point(|&ordinal| ordinal < end)];
-            }
-            ordinals.extend_from_slice(block);
-        });
+            range.end -= range.len() as u32 / 2;
+        }
+        let ordinals = self.batch.edit_ordinals();
+        for (entry, indexes) in clause.sources.iter().zip(self.index_ranges.drain(..)) {
+            self.joiner.append_ordinals(self.set, entry, indexes, ordinals);
+        }
+        self.batch.remove_duplicates();
+        // The estimate for a range of slots can be far too low.
+        if self.batch.get_ordinals().len() > MAX_BATCH_LENGTH * 2 {
+            self.batch.sort_ordinals(self.joiner.range.start);
+            self.joiner.range.end = self.batch.get_ordinals()[MAX_BATCH_LENGTH];
+            self.batch.edit_ordinals().truncate(MAX_BATCH_LENGTH);
+        }
     }
 
     fn apply_clause(&mut self, clause: &mut Clause) {
         let candidate_count = self.batch.get_ordinals().len();
-        self.is_matched.clear();
-        self.is_matched.resize(candidate_count, false);
-        self.cursors.request_candidates(self.set, &clause.sources, self.batch);
-        self.cursors.visit_blocks(self.set, false, |request, block| {
-            self.batch.join_block(request.first_candidate as usize, block, |candidate, _| {
-                self.is_matched[candidate] = true
-            });
-        });
-        self.batch.retain_candidates(|index, _| self.is_matched[index]);
+        if candidate_count == 0 {
+            return;
+        }
+        let has_slots = clause.sources.iter().any(|entry| entry.slots.is_some());
+        let candidates = self.batch.get_ordinals();
+        self.joiner.prefetch_sources(self.set, clause.iterate_sources(), candidates, has_slots);
+        self.matches.clear();
+        for entry in &clause.sources {
+            self.joiner.append_matches(self.set, entry, self.batch, self.matches);
+        }
+        std::mem::swap(self.batch.edit_ordinals(), self.matches);
+        self.batch.remove_duplicates();
         clause.record_probe(candidate_count, self.batch.get_ordinals().len());
     }
 
@@ -182,60 +211,49 @@ impl<'a> Scan<'a> {
                 words.get(ordinal as usize / 64).unwrap_or(&0) >> (ordinal % 64) & 1 != 0
             });
         }
-        let ordinals = self.batch.get_ordinals();
-        let (Some(&first), Some(&last)) = (ordinals.first(), ordinals.last()) else { return };
-        let expected_count = self.filter.document_count * u64::from(last - first)
+        let (range, documents) = (self.joiner.range.clone(), self.filter.documents);
+        let expected_count = self.filter.document_count * range.len() as u64
             / u64::from(self.set.text.get_document_count());
-        if expected_count + BLOCK_LENGTH as u64 > ordinals.len() as u64 * FILTER_PROBE_COST {
-            return self
-                .batch
-                .retain_candidates(|_, ordinal| self.filter.documents.contains(ordinal));
+        if expected_count + FILTER_CHUNK_LENGTH as u64
+            > self.batch.get_ordinals().len() as u64 * FILTER_PROBE_COST
+        {
+            return self.batch.retain_candidates(|_, ordinal| documents.contains(ordinal));
         }
-        self.is_matched.clear();
-        self.is_matched.resize(ordinals.len(), false);
-        let mut next_candidate = 0;
-        visit_filter_blocks(self.filter.documents, first, last + 1, |block| {
-            next_candidate = self.batch.find_candidate(next_candidate, block[0]);
-            self.batch.join_block(next_candidate, block, |candidate, _| {
-                self.is_matched[candidate] = true
-            });
-        });
-        self.batch.retain_candidates(|index, _| self.is_matched[index]);
+        self.matches.clear();
+        append_members(documents, range, usize::MAX, self.matches);
+        let is_candidate = self.batch.create_membership_test();
+        retain_values(self.matches, 0, move |_, ordinal| is_candidate(ordinal));
+        std::mem::swap(self.batch.edit_ordinals(), self.matches);
     }
 
     /// Calls `visit(source, candidate index, slot index)` for each occurrence of a candidate, in the
     /// order of `sources`.
     #[inline]
-    pub fn visit_occurrences(&mut self, sources: &[u32], mut visit: impl FnMut(u32, usize, u32)) {
-        let set = self.set;
-        self.cursors.request_candidates(set, sources, self.batch);
-        self.cursors.visit_blocks(set, true, |request, ordinals| {
-            let (postings, block) =
-                (&set.sources[request.source as usize].postings, request.block as usize);
-            self.batch.join_block(
-                request.first_candidate as usize,
-                ordinals,
-                |candidate, offset| {
-                    let slot_index = match postings {
-                        Postings::Decoded(start) => {
-                            set.decoded_slot_indexes[start + block * BLOCK_LENGTH + offset]
-                        }
-                        Postings::List(list) => list.get_slot_index(block, offset),
-                    };
-                    visit(request.source, candidate, slot_index);
-                },
-            );
-        });
+    pub fn visit_occurrences(
+        &mut self,
+        sources: impl Iterator<Item = u32> + Clone,
+        mut visit: impl FnMut(u32, usize, u32),
+    ) {
+        if self.batch.get_ordinals().is_empty() {
+            return;
+        }
+        self.joiner.prefetch_sources(self.set, sources.clone(), self.batch.get_ordinals(), true);
+        for source in sources {
+            self.joiner.visit_occurrences(self.set, source, self.batch, |candidate, slot_index| {
+                visit(source, candidate, slot_index)
+            });
+        }
     }
 }
 
-/// Calls `visit` with the members of `documents` in `start..end`, in blocks that are not empty.
-fn visit_filter_blocks(documents: &Bitmap, start: u32, end: u32, mut visit: impl FnMut(&[u32])) {
+/// Appends the members of `documents` in `range` to `output`, until it has at least `max_length`.
+fn append_members(documents: &Bitmap, range: Range<u32>, max_length: usize, output: &mut Vec<u32>) {
     let mut cursor = documents.cursor();
-    cursor.reset_at_or_after(start);
-    let mut block = [0; BLOCK_LENGTH];
-    while cursor.current().is_some_and(|ordinal| ordinal < end) {
-        let length = cursor.read_many(&mut block);
-        visit(&block[..block[..length].partition_point(|&ordinal| ordinal < end)]);
+    cursor.reset_at_or_after(range.start);
+    let mut chunk = [0; FILTER_CHUNK_LENGTH];
+    while output.len() < max_length && cursor.current().is_some_and(|ordinal| ordinal < range.end) {
+        let length = cursor.read_many(&mut chunk[..max_length.min(FILTER_CHUNK_LENGTH)]);
+        let length = chunk[..length].partition_point(|&ordinal| ordinal < range.end);
+        output.extend_from_slice(&chunk[..length]);
     }
 }

@@ -147,9 +147,7 @@ impl<'a, 's> Searcher<'a, 's> {
                 if node.terms & !terms != 0
                     && node.is_original()
                     && (view.live_count() == view.document_count()
-                        || set.find_block(source, |block| {
-                            block.iter().any(|&ordinal| view.live().contains(ordinal))
-                        }))
+                        || set.intersects(source, view.live()))
                 {
                     terms |= node.terms;
                 }

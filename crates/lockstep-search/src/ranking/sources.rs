@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use croaring::Bitmap;
 use lockstep_index::text::{
-    BLOCK_LENGTH, Occurrence, PositionSet, PostingList, TermRange, TextReader, sort_by_ordinal,
+    Occurrence, PositionSet, PostingList, TermRange, TextReader, sort_by_ordinal,
 };
 use lockstep_index::{Settings, is_path_within, matches_attribute_pattern};
 
@@ -31,20 +32,6 @@ pub(super) struct Source<'a> {
     /// The source is part of one of [`SourceSet::frequent_terms`].
     pub is_frequent: bool,
     pub postings: Postings<'a>,
-}
-
-impl Source<'_> {
-    #[inline]
-    pub fn get_block_count(&self) -> usize {
-        (self.occurrence_count as usize).div_ceil(BLOCK_LENGTH)
-    }
-
-    /// The range of `block` in the decoded arrays, for postings that start at `offset`.
-    #[inline]
-    pub fn get_decoded_block(&self, offset: usize, block: usize) -> Range<usize> {
-        offset + block * BLOCK_LENGTH
-            ..offset + ((block + 1) * BLOCK_LENGTH).min(self.occurrence_count as usize)
-    }
 }
 
 /// The fields in which a derivation matches.
@@ -125,29 +112,65 @@ impl<'a> SourceSet<'a> {
         }
     }
 
+    /// The number of occurrences of `source` in the documents before `ordinal`.
     #[inline]
-    pub fn get_last_ordinal(&self, source: &Source<'_>, block: usize) -> u32 {
-        match source.postings {
-            Postings::List(list) => list.get_last_ordinal(block),
-            Postings::Decoded(offset) => {
-                self.decoded_ordinals[source.get_decoded_block(offset, block).end - 1]
+    pub fn find_index(&self, source: &Source<'_>, ordinal: u32) -> u32 {
+        match &source.postings {
+            Postings::List(list) => list.find_index(ordinal),
+            &Postings::Decoded(offset) => {
+                self.decoded_ordinals[offset..][..source.occurrence_count as usize]
+                    .partition_point(|&other| other < ordinal) as u32
             }
         }
     }
 
-    /// Calls `visit` with the ordinals of each block of `source` until it returns `true`.
-    pub fn find_block(&self, source: &Source<'_>, mut visit: impl FnMut(&[u32]) -> bool) -> bool {
+    /// See [`PostingList::append_ordinals`].
+    #[inline]
+    pub fn append_ordinals(
+        &self,
+        source: &Source<'_>,
+        start_ordinal: u32,
+        indexes: Range<u32>,
+        output: &mut Vec<u32>,
+    ) {
+        match &source.postings {
+            Postings::List(list) => list.append_ordinals(start_ordinal, indexes, output),
+            Postings::Decoded(offset) => output.extend_from_slice(
+                &self.decoded_ordinals[offset + indexes.start as usize..][..indexes.len()],
+            ),
+        }
+    }
+
+    pub fn append_slot_indexes(
+        &self,
+        source: &Source<'_>,
+        indexes: Range<u32>,
+        output: &mut Vec<u32>,
+    ) {
+        match &source.postings {
+            Postings::List(list) => list.append_slot_indexes(indexes, output),
+            Postings::Decoded(_) => {
+                output.extend(indexes.map(|index| self.get_slot_index(source, index)))
+            }
+        }
+    }
+
+    #[inline]
+    pub fn get_slot_index(&self, source: &Source<'_>, index: u32) -> u32 {
+        match &source.postings {
+            Postings::List(list) => list.get_slot_index(index),
+            Postings::Decoded(offset) => self.decoded_slot_indexes[offset + index as usize],
+        }
+    }
+
+    /// Whether `source` has an occurrence in one of `documents`, which are most of the segment.
+    pub fn intersects(&self, source: &Source<'_>, documents: &Bitmap) -> bool {
+        let has_member = |ordinals: &[u32]| ordinals.iter().any(|&other| documents.contains(other));
         match source.postings {
             Postings::Decoded(offset) => {
-                visit(&self.decoded_ordinals[offset..][..source.occurrence_count as usize])
+                has_member(&self.decoded_ordinals[offset..][..source.occurrence_count as usize])
             }
-            Postings::List(list) => {
-                let mut ordinals = [0; BLOCK_LENGTH];
-                (0..list.get_block_count()).any(|block| {
-                    let length = list.decode_ordinals(block, &mut ordinals);
-                    visit(&ordinals[..length])
-                })
-            }
+            Postings::List(list) => list.find_chunk(32, |_, ordinals| has_member(ordinals)),
         }
     }
 
@@ -166,7 +189,7 @@ impl<'a> SourceSet<'a> {
                 self.frequent_terms.push((derivation.node, range));
             }
             for list in lists.drain(..) {
-                list.prefetch_start();
+                list.prefetch_sample(0);
                 let is_duplicate = self.sources[..first_source].iter().any(|source| {
                     let other = source.summary.derivation;
                     (other.node, other.phrase_span) == (derivation.node, derivation.phrase_span) && matches!(source.postings, Postings::List(other) if other.is_same_list(&list))

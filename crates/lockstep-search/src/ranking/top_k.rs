@@ -79,7 +79,7 @@ impl BatchScorer {
         self.links.clear();
         self.link_counts.clear();
         self.link_counts.resize(set.sources.len(), 0);
-        scan.visit_occurrences(sources, |source, candidate, slot_index| {
+        scan.visit_occurrences(sources.iter().copied(), |source, candidate, slot_index| {
             let derivation = set.sources[source as usize].summary.derivation;
             let identity = u64::from(derivation.node) << 50
                 | (derivation.class as u64) << 48
