@@ -9,11 +9,14 @@ use std::cmp::Reverse;
 
 use lockstep_index::text::PositionSet;
 
-use super::clauses::{Clause, Conjunction};
+use super::clauses::{Clause, ClauseSource, Conjunction};
 use super::rules::Cost;
 use super::scorer::{Match, MatchClass, Scorer};
 use super::sources::SourceSet;
 use crate::query::{NodeKind, Query, TermMask};
+
+/// A shorter source is in a clause with all its positions.
+const MIN_NARROWED_LENGTH: u32 = 2048;
 
 /// The sources whose nodes satisfy `is_selected(node's terms)`, ordered by node.
 pub(super) fn select_sources(
@@ -135,10 +138,71 @@ impl Planner {
         cost_limit: Cost,
     ) -> Clause {
         self.summaries.clear();
-        let is_essential = |&index: &u32| {
-            !self.try_add_summary(&set.sources[index as usize].summary, scorer, cost_limit)
+        let mut essential: Vec<_> = (sources.iter())
+            .filter(|&&index| {
+                !self.try_add_summary(&set.sources[index as usize].summary, scorer, cost_limit)
+            })
+            .map(|&index| ClauseSource::new(set, index))
+            .collect();
+        essential.sort_unstable_by_key(|entry| Reverse(entry.occurrence_count));
+        let total_count: u64 =
+            essential.iter().map(|entry| u64::from(entry.occurrence_count)).sum();
+        essential.retain_mut(|entry| {
+            entry.occurrence_count < MIN_NARROWED_LENGTH.max((total_count / 32) as u32)
+                || self.narrow_positions(set, scorer, entry, cost_limit)
+        });
+        Clause::from_sources(set, essential)
+    }
+
+    /// Adds as many of the last and first positions of `entry` as `cost_limit` allows, and limits
+    /// it to the others. Returns whether any is left.
+    fn narrow_positions(
+        &mut self,
+        set: &SourceSet<'_>,
+        scorer: &mut Scorer<'_>,
+        entry: &mut ClauseSource,
+        cost_limit: Cost,
+    ) -> bool {
+        let summary = set.sources[entry.source as usize].summary;
+        let PositionSet { positions: all, last_positions } = summary.positions;
+        let mut try_add_positions = |positions: u32| {
+            let positions = PositionSet { positions, last_positions: last_positions & positions };
+            self.try_add_summary(&Match { positions, ..summary }, scorer, cost_limit)
         };
-        Clause::new(set, sources.iter().copied().filter(is_essential))
+        let mut remaining = all;
+        // Most attempts fail at the last position. Otherwise, a binary search finds the boundary.
+        let (mut low, mut high) = (all.trailing_zeros(), all.ilog2());
+        if try_add_positions(1 << high) {
+            while low < high {
+                let middle = (low + high) / 2;
+                if try_add_positions(all >> middle << middle) {
+                    high = middle;
+                } else {
+                    low = middle + 1;
+                }
+            }
+            remaining &= (1 << high) - 1;
+        }
+        while remaining.count_ones() > 1 && try_add_positions(1 << remaining.trailing_zeros()) {
+            remaining &= remaining - 1;
+        }
+        if remaining != all && remaining != 0 {
+            let find_slot = |position: u32| {
+                let key = (summary.field, position);
+                set.text
+                    .get_slots()
+                    .partition_point(|slot| (slot.field, slot.position.into()) < key)
+                    as u32
+            };
+            let end = match remaining.ilog2() {
+                PositionSet::MAX_POSITION => u32::MAX,
+                last => last + 1,
+            };
+            entry.slots = Some(find_slot(remaining.trailing_zeros())..find_slot(end));
+            entry.occurrence_count =
+                entry.occurrence_count / all.count_ones() * remaining.count_ones();
+        }
+        remaining != 0
     }
 
     /// Adds the smallest clause that `cost_limit` implies, and if that is not small, a disjoint one.
