@@ -20,6 +20,7 @@ mod join;
 mod phrases;
 mod planner;
 mod positions;
+mod proximity;
 mod rules;
 mod scan;
 mod scorer;

@@ -129,6 +129,7 @@ impl<'a> Scan<'a> {
                 self.apply_filter();
                 needs_filter = false;
             }
+            self.matches.clear();
             self.apply_clause(clause);
         }
         if needs_filter {
@@ -188,6 +189,16 @@ impl<'a> Scan<'a> {
         }
     }
 
+    /// Keeps the candidates for which `predicate(index)` holds, and those that satisfy `clause`.
+    pub fn apply_alternatives(&mut self, predicate: impl Fn(usize) -> bool, clause: &mut Clause) {
+        self.matches.clear();
+        self.matches.extend_from_slice(self.batch.get_ordinals());
+        retain_values(self.matches, 0, |index, _| predicate(index));
+        self.apply_clause(clause);
+        self.batch.sort_ordinals(self.joiner.range.start);
+    }
+
+    /// Keeps the candidates that satisfy `clause`, and those already in `matches`.
     fn apply_clause(&mut self, clause: &mut Clause) {
         let candidate_count = self.batch.get_ordinals().len();
         if candidate_count == 0 {
@@ -196,7 +207,6 @@ impl<'a> Scan<'a> {
         let has_slots = clause.sources.iter().any(|entry| entry.slots.is_some());
         let candidates = self.batch.get_ordinals();
         self.joiner.prefetch_sources(self.set, clause.iterate_sources(), candidates, has_slots);
-        self.matches.clear();
         for entry in &clause.sources {
             self.joiner.append_matches(self.set, entry, self.batch, self.matches);
         }
@@ -226,21 +236,21 @@ impl<'a> Scan<'a> {
         std::mem::swap(self.batch.edit_ordinals(), self.matches);
     }
 
-    /// Calls `visit(source, candidate index, slot index)` for each occurrence of a candidate, in the
+    /// Calls `visit(index in sources, candidate index, slot index)` for each occurrence of a candidate, in the
     /// order of `sources`.
     #[inline]
     pub fn visit_occurrences(
         &mut self,
         sources: impl Iterator<Item = u32> + Clone,
-        mut visit: impl FnMut(u32, usize, u32),
+        mut visit: impl FnMut(usize, usize, u32),
     ) {
         if self.batch.get_ordinals().is_empty() {
             return;
         }
         self.joiner.prefetch_sources(self.set, sources.clone(), self.batch.get_ordinals(), true);
-        for source in sources {
+        for (number, source) in sources.enumerate() {
             self.joiner.visit_occurrences(self.set, source, self.batch, |candidate, slot_index| {
-                visit(source, candidate, slot_index)
+                visit(number, candidate, slot_index)
             });
         }
     }

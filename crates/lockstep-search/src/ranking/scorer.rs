@@ -38,7 +38,7 @@ pub(super) struct Derivation {
 impl Derivation {
     /// The distance from the first word of a match to its last.
     #[inline]
-    fn get_start_offset(self) -> u16 {
+    pub fn get_start_offset(self) -> u16 {
         self.phrase_span.saturating_sub(1)
     }
 }
@@ -58,10 +58,18 @@ struct PathEnd {
     start: u32,
     end: u32,
     best_class: MatchClass,
+    is_original: bool,
     last_position: u16,
     /// The required terms after the node.
     remaining_terms: TermMask,
     cost: Cost,
+}
+
+/// A minimum for the proximity penalty between the original nodes of a term and the one before it.
+#[derive(Clone, Copy)]
+pub(super) struct ForcedPenalty {
+    pub right_term: TermMask,
+    pub penalty: u64,
 }
 
 pub(super) struct Scorer<'a> {
@@ -69,6 +77,8 @@ pub(super) struct Scorer<'a> {
     rules: &'a RuleSet,
     is_proximity_by_attribute: bool,
     pub required_terms: TermMask,
+    /// Set only while planning, to bound the documents in which two terms are far apart.
+    pub forced_penalty: Option<ForcedPenalty>,
     /// The terms that a field must start with to match exactly. Zero if no field can.
     exact_terms: TermMask,
     path_ends: Vec<PathEnd>,
@@ -92,6 +102,7 @@ impl<'a> Scorer<'a> {
             rules,
             is_proximity_by_attribute,
             required_terms,
+            forced_penalty: None,
             exact_terms,
             path_ends: Vec::new(),
             field_terms: Vec::new(),
@@ -102,6 +113,14 @@ impl<'a> Scorer<'a> {
     pub fn get_base_cost(&self) -> Cost {
         (self.query.term_count as u64 - u64::from(self.required_terms.count_ones()))
             * self.rules.get_unit(TextRule::Words)
+    }
+
+    /// The least penalty between two terms that exceeds the total of a cost just below
+    /// `cost_limit`, or else the maximum. `None` if distances do not matter.
+    pub fn get_excessive_proximity(&self, cost_limit: Cost) -> Option<u64> {
+        let penalty = self.rules.get_penalty(cost_limit.saturating_sub(1), TextRule::Proximity);
+        (self.rules.get_unit(TextRule::Proximity) > 0 && !self.is_proximity_by_attribute)
+            .then_some(MAX_PROXIMITY_PENALTY.min(penalty + 1))
     }
 
     /// A cheap necessary condition for a cost below [`NO_MATCH`].
@@ -153,6 +172,13 @@ impl<'a> Scorer<'a> {
                         group,
                         classes,
                     );
+                    if let Some(forced) = self.forced_penalty
+                        && forced.right_term == node.terms
+                        && previous.is_original
+                        && node.is_original()
+                    {
+                        penalty = penalty.max(forced.penalty);
+                    }
                 }
                 cost = cost.min(previous.cost + penalty * self.rules.get_unit(TextRule::Proximity));
             }
@@ -166,6 +192,7 @@ impl<'a> Scorer<'a> {
                     start,
                     end,
                     best_class,
+                    is_original: node.is_original(),
                     last_position: node.last_position,
                     remaining_terms,
                     cost,
@@ -333,20 +360,24 @@ impl<'a> Scorer<'a> {
         penalty
     }
 
+    /// Whether a match of `derivation` is near a word of the previous term that follows it.
+    #[inline]
+    pub fn may_precede(&self, derivation: Derivation) -> bool {
+        let node = &self.query.nodes[derivation.node as usize];
+        let is_short_prefix = derivation.class == MatchClass::Inexact
+            && node.is_prefix
+            && node.text.len() <= MAX_SHORT_PREFIX_BYTES;
+        derivation.phrase_span == 0 && !is_short_prefix
+    }
+
     /// The number of words between two matches in one field, plus one if they are swapped.
     #[inline]
-    fn get_pair_penalty<P: Positions>(&self, left: &Match<P>, right: &Match<P>) -> u64 {
+    pub fn get_pair_penalty<P: Positions>(&self, left: &Match<P>, right: &Match<P>) -> u64 {
         if self.is_proximity_by_attribute {
             return 0;
         }
         let offset = u32::from(right.derivation.get_start_offset());
-        let node = &self.query.nodes[right.derivation.node as usize];
-        let is_short_prefix = right.derivation.class == MatchClass::Inexact
-            && node.is_prefix
-            && node.text.len() <= MAX_SHORT_PREFIX_BYTES;
-        let may_swap = left.derivation.phrase_span == 0
-            && right.derivation.phrase_span == 0
-            && !is_short_prefix;
+        let may_swap = left.derivation.phrase_span == 0 && self.may_precede(right.derivation);
         let penalty = (0..MAX_PROXIMITY_PENALTY as u32).find(|&gap| {
             left.positions.precedes(right.positions, offset + gap + 1)
                 || (may_swap && gap > 0 && right.positions.precedes(left.positions, gap))

@@ -201,9 +201,10 @@ impl<'a, 's> Searcher<'a, 's> {
             let allows_two_typos =
                 self.query.iterate_terms(required_terms).any(|node| node.max_typos == 2);
             let typo_limits: &[u8] = match self.rules.is_ordered_by_typos() {
-                true if allows_two_typos && set_index == 0 => &[0, 1, ANY_TYPO_COUNT],
-                true => &[0, ANY_TYPO_COUNT],
-                false => &[ANY_TYPO_COUNT],
+                // After the first set, every derivation is expanded already.
+                true if set_index == 0 && allows_two_typos => &[0, 1, ANY_TYPO_COUNT],
+                true if set_index == 0 => &[0, ANY_TYPO_COUNT],
+                _ => &[ANY_TYPO_COUNT],
             };
             let mut cost_floor = scorer.get_base_cost();
             for &typo_limit in typo_limits {

@@ -7,6 +7,7 @@ use lockstep_index::text::Slot;
 
 use super::collector::{Collector, SortedSegment};
 use super::planner::{Planner, create_pass_clauses, select_sources};
+use super::proximity::{PositionMasks, derive_proximity_clauses};
 use super::rules::Cost;
 use super::scan::{DocumentFilter, Scan, ScanBuffers};
 use super::scorer::{Match, Scorer};
@@ -25,6 +26,9 @@ const PLANNING_COST: u64 = 8;
 /// A clause is learned after this many scored candidates per source were not competitive, and again
 /// whenever their number has grown by this factor.
 const LEARNING_FACTOR: usize = 3;
+
+/// Smaller batches are scored without proximity clauses.
+const MIN_PROXIMITY_BATCH_LENGTH: usize = 32;
 
 const NO_LINK: u32 = u32::MAX;
 
@@ -79,7 +83,8 @@ impl BatchScorer {
         self.links.clear();
         self.link_counts.clear();
         self.link_counts.resize(set.sources.len(), 0);
-        scan.visit_occurrences(sources.iter().copied(), |source, candidate, slot_index| {
+        scan.visit_occurrences(sources.iter().copied(), |number, candidate, slot_index| {
+            let source = sources[number];
             let derivation = set.sources[source as usize].summary.derivation;
             let identity = u64::from(derivation.node) << 50
                 | (derivation.class as u64) << 48
@@ -128,6 +133,7 @@ pub(super) struct Workspace {
     pub scan_buffers: ScanBuffers,
     pub batch_scorer: BatchScorer,
     planner: Planner,
+    position_masks: PositionMasks,
     competitive: Vec<(Cost, u32)>,
 }
 
@@ -165,6 +171,7 @@ impl Workspace {
             Scan::new(set, filter, &mut self.scan_buffers, collector.capacity.saturating_mul(2));
         let mut planned_limit = cost_ceiling;
         let (mut rejected_count, mut learning_threshold) = (0, sources.len() * LEARNING_FACTOR);
+        let (mut proximity_clauses, mut proximity_limit) = (Vec::new(), cost_ceiling);
         self.batch_scorer.invalidate_cache();
         while scan.next_ordinal < document_count {
             let cost_limit = get_cost_limit(collector, scan.next_ordinal).min(sorted_cost);
@@ -211,6 +218,23 @@ impl Workspace {
                 && lower_bound >= threshold.min_cost
             {
                 threshold.bound.retain_matches(scan.batch.edit_ordinals());
+            }
+            if scan.batch.get_ordinals().len() >= MIN_PROXIMITY_BATCH_LENGTH.max(sources.len() * 4)
+                && cost_limit < proximity_limit
+            {
+                let mut sources = sources.clone();
+                sources.sort_unstable_by_key(|&index| {
+                    Reverse(set.sources[index as usize].occurrence_count)
+                });
+                proximity_clauses =
+                    derive_proximity_clauses(&mut self.planner, set, scorer, &sources, cost_limit);
+                proximity_limit = cost_limit;
+            }
+            proximity_clauses.retain(|clause| clause.alternative.is_selective());
+            for clause in &mut proximity_clauses {
+                if scan.batch.get_ordinals().len() >= MIN_PROXIMITY_BATCH_LENGTH {
+                    clause.retain_candidates(set, &mut scan, &mut self.position_masks);
+                }
             }
             if scan.batch.get_ordinals().is_empty() {
                 continue;
