@@ -31,6 +31,7 @@ mod prefetch;
 mod reader;
 mod section;
 mod shard_writer;
+mod sorted_arrays;
 mod suffix_filter;
 mod synonyms;
 #[cfg(test)]
@@ -52,6 +53,9 @@ pub use part_numbers::{
 pub use postings::{PostingList, ProbeMatch};
 pub use prefetch::prefetch_terms;
 pub use reader::{Namespace, TermRange, TextReader};
+pub use sorted_arrays::{
+    is_search_vectorized, locate_values, merge_sorted, retain_by_keys, retain_values,
+};
 pub use synonyms::SynonymMap;
 pub use tokenizer::{
     HARD_SEPARATOR_DISTANCE, MAX_WORD_BYTES, Token, TokenKind, Tokenizer, TokenizerOptions,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use croaring::Bitmap;
-use lockstep_index::text::{DocumentSetBuilder, TermDocuments};
+use lockstep_index::text::{DocumentSetBuilder, TermDocuments, retain_values};
 
 use super::expansion::ANY_TYPO_COUNT;
 use super::planner::{create_term_clauses, select_sources};
@@ -273,13 +273,13 @@ impl Searcher<'_, '_> {
         while count < max_count && scan.advance_batch(&mut clauses) {
             if needs_path {
                 batch_scorer.gather_occurrences(set, &mut scan, &sources);
-                scan.batch.retain_candidates(|candidate, _| {
+                retain_values(&mut scan.batch.ordinals, |candidate, _| {
                     let matches = batch_scorer.get_matches(set, candidate);
                     scorers.iter_mut().any(|scorer| scorer.compute_cost(matches) != NO_MATCH)
                 });
             }
-            count += scan.batch.get_ordinals().len();
-            visit(scan.batch.get_ordinals());
+            count += scan.batch.ordinals.len();
+            visit(&scan.batch.ordinals);
         }
         count
     }

@@ -86,6 +86,10 @@ impl Clause {
         self.sources.iter().map(|entry| entry.source)
     }
 
+    pub fn has_slots(&self) -> bool {
+        self.sources.iter().any(|entry| entry.slots.is_some())
+    }
+
     pub fn find_source(&self, source: u32) -> Option<&ClauseSource> {
         let index = self.sources.binary_search_by_key(&source, |entry| entry.source).ok()?;
         Some(&self.sources[index])

@@ -6,21 +6,28 @@
 
 use std::ops::Range;
 
-use lockstep_index::text::{PostingList, ProbeMatch};
+use lockstep_index::text::{
+    PostingList, ProbeMatch, is_search_vectorized, locate_values, radix_sort_by_key, retain_by_keys,
+};
 
-use super::batch::{Batch, retain_values};
-use super::clauses::ClauseSource;
+use super::batch::Batch;
+use super::clauses::Clause;
 use super::sources::{Postings, SourceSet};
 
-/// A probe costs about as much as decoding and testing this many occurrences.
-const PROBE_COST: u64 = 5;
-/// The same for a binary search in a decoded source.
-const SEARCH_COST: u64 = 32;
+/// A binary search in the candidates costs about as much as merging this many of them.
+const SEARCH_COST: usize = 16;
+
+/// Shorter parts of a union are sorted together instead of merged one by one.
+const MIN_MERGED_LENGTH: usize = 32;
 
 /// Candidates are probed in chunks of this length, while the next two chunks are prefetched.
 const PROBE_CHUNK_LENGTH: usize = 16;
-/// With fewer occurrences per candidate, probes read a list almost sequentially.
-const MIN_PREFETCHED_GAP: u64 = 24;
+
+/// A probe costs about as much as decoding and intersecting this many occurrences.
+#[inline]
+fn get_probe_cost() -> u64 {
+    if is_search_vectorized() { 20 } else { 6 }
+}
 
 #[derive(Default)]
 pub(super) struct Joiner {
@@ -28,7 +35,11 @@ pub(super) struct Joiner {
     pub range: Range<u32>,
     ordinals: Vec<u32>,
     slot_indexes: Vec<u32>,
-    offsets: Vec<u32>,
+    short_parts: Vec<u32>,
+    /// For each source of a clause, its occurrences in `range`.
+    index_ranges: Vec<Range<u32>>,
+    locations: Vec<u32>,
+    located_candidates: Vec<u32>,
     matches: Vec<ProbeMatch>,
 }
 
@@ -40,14 +51,14 @@ impl Joiner {
     }
 
     /// The indexes of the occurrences of `source` in the range of the batch.
-    pub fn find_indexes(&self, set: &SourceSet<'_>, source: u32) -> Range<u32> {
+    fn find_indexes(&self, set: &SourceSet<'_>, source: u32) -> Range<u32> {
         let source = &set.sources[source as usize];
         set.find_index(source, self.range.start)..set.find_index(source, self.range.end)
     }
 
     /// Starts loading what a join of `sources` with `candidates` reads first. Without candidates,
     /// the sources will be decoded.
-    pub fn prefetch_sources(
+    fn prefetch_sources(
         &self,
         set: &SourceSet<'_>,
         sources: impl Iterator<Item = u32> + Clone,
@@ -58,7 +69,7 @@ impl Joiner {
         let lists = sources.filter_map(|source| {
             let Postings::List(list) = &set.sources[source as usize].postings else { return None };
             let is_probed = !candidates.is_empty()
-                && self.estimate_count(set, source) > candidates.len() as u64 * PROBE_COST;
+                && self.estimate_count(set, source) > candidates.len() as u64 * get_probe_cost();
             let ordinals = if is_probed { candidates } else { &bounds };
             Some((list, &ordinals[..ordinals.len().min(PROBE_CHUNK_LENGTH)]))
         });
@@ -70,114 +81,157 @@ impl Joiner {
         }
     }
 
-    /// Appends to `output` the ordinals of the occurrences `indexes` of `entry` that lie in its slots.
-    pub fn append_ordinals(
+    /// Fills the empty `batch` with the documents of `clause`. Narrows the range while it has far more
+    /// than `target_length` of them, as clustered postings do.
+    pub fn read_clause(
         &mut self,
         set: &SourceSet<'_>,
-        entry: &ClauseSource,
-        indexes: Range<u32>,
-        output: &mut Vec<u32>,
-    ) {
-        let (source, start) = (&set.sources[entry.source as usize], output.len());
-        set.append_ordinals(source, self.range.start, indexes.clone(), output);
-        if let Some(slots) = &entry.slots {
-            self.slot_indexes.clear();
-            set.append_slot_indexes(source, indexes, &mut self.slot_indexes);
-            let (first, count) = (slots.start, slots.len() as u32);
-            let slot_indexes = &self.slot_indexes[..output.len() - start];
-            retain_values(output, start, |offset, _| {
-                slot_indexes[offset].wrapping_sub(first) < count
-            });
-        }
-    }
-
-    /// Returns the indexes to decode, or `None` if probing `candidate_count` candidates is cheaper.
-    fn plan_join(
-        &self,
-        set: &SourceSet<'_>,
-        source: u32,
-        candidate_count: usize,
-    ) -> Option<Range<u32>> {
-        let max_count = candidate_count as u64
-            * match set.sources[source as usize].postings {
-                Postings::List(_) => PROBE_COST,
-                Postings::Decoded(_) => SEARCH_COST,
-            };
-        (self.estimate_count(set, source) <= max_count)
-            .then(|| self.find_indexes(set, source))
-            .filter(|indexes| indexes.len() as u64 <= max_count * 4)
-    }
-
-    /// Appends to `output` the candidates that `entry` contains. They may repeat.
-    pub fn append_matches(
-        &mut self,
-        set: &SourceSet<'_>,
-        entry: &ClauseSource,
+        clause: &Clause,
+        target_length: usize,
         batch: &mut Batch,
-        output: &mut Vec<u32>,
     ) {
-        if let Some(indexes) = self.plan_join(set, entry.source, batch.get_ordinals().len()) {
-            if !indexes.is_empty() {
-                let start = output.len();
-                self.append_ordinals(set, entry, indexes, output);
-                let is_candidate = batch.create_membership_test();
-                retain_values(output, start, |_, ordinal| is_candidate(ordinal));
-            }
-            return;
-        }
-        let (source, candidates) = (&set.sources[entry.source as usize], batch.get_ordinals());
-        let matches = self.probe_source(set, entry.source, candidates, entry.slots.is_some());
-        let start = output.len();
-        output.extend(matches.iter().map(|found| candidates[found.candidate as usize]));
-        if let Some(slots) = &entry.slots {
-            retain_values(output, start, |offset, _| {
-                let ProbeMatch { index, count, .. } = matches[offset];
-                (index..index + count).fold(false, |is_found, index| {
-                    is_found | slots.contains(&set.get_slot_index(source, index))
-                })
+        self.prefetch_sources(set, clause.iterate_sources(), &[], clause.has_slots());
+        let mut index_ranges = std::mem::take(&mut self.index_ranges);
+        loop {
+            index_ranges
+                .extend(clause.iterate_sources().map(|index| self.find_indexes(set, index)));
+            let counts = clause.sources.iter().zip(&index_ranges).map(|(entry, indexes)| {
+                indexes.len() as u64 * u64::from(entry.occurrence_count)
+                    / u64::from(set.sources[entry.source as usize].occurrence_count)
             });
+            if counts.sum::<u64>() <= target_length as u64 * 2 + 16 || self.range.len() == 1 {
+                break;
+            }
+            self.range.end -= self.range.len() as u32 / 2;
+            index_ranges.clear();
+        }
+        // Each merge moves the whole batch, so the parts of many sources are sorted instead.
+        let total_length: usize = index_ranges.iter().map(Range::len).sum();
+        let min_merged_length = MIN_MERGED_LENGTH.max(total_length / 8);
+        self.short_parts.clear();
+        for (entry, indexes) in clause.sources.iter().zip(index_ranges.drain(..)) {
+            let source = &set.sources[entry.source as usize];
+            self.ordinals.clear();
+            set.append_ordinals(source, self.range.start, indexes.clone(), &mut self.ordinals);
+            if let Some(slots) = &entry.slots {
+                self.slot_indexes.clear();
+                set.append_slot_indexes(source, indexes, &mut self.slot_indexes);
+                retain_by_keys(&mut self.ordinals, &self.slot_indexes, slots.clone());
+            }
+            if self.ordinals.len() < min_merged_length {
+                self.short_parts.extend_from_slice(&self.ordinals);
+            } else {
+                let may_repeat = !matches!(source.postings, Postings::List(list) if list.document_count == list.occurrence_count);
+                batch.add_ordinals(&mut self.ordinals, may_repeat);
+            }
+        }
+        self.index_ranges = index_ranges;
+        radix_sort_by_key(&mut self.short_parts, |ordinal| ordinal - self.range.start);
+        batch.add_ordinals(&mut self.short_parts, true);
+    }
+
+    /// Sets the flags of the candidates that satisfy `clause`.
+    pub fn flag_matches(&mut self, set: &SourceSet<'_>, clause: &Clause, batch: &mut Batch) {
+        let (candidates, flags) = (&batch.ordinals[..], &mut batch.flags[..]);
+        self.prefetch_sources(set, clause.iterate_sources(), candidates, clause.has_slots());
+        for entry in &clause.sources {
+            if let Some(slots) = &entry.slots {
+                self.visit_slots(set, entry.source, candidates, |candidate, slot_index| {
+                    flags[candidate] |= u32::from(slots.contains(&slot_index))
+                });
+            } else if self.decode_source(set, entry.source, candidates.len()).is_some() {
+                locate_values(candidates, &self.ordinals, flags);
+            } else {
+                let matches = self.probe_source(set, entry.source, candidates, false);
+                matches.iter().for_each(|found| flags[found.candidate as usize] = 1);
+            }
         }
     }
 
-    /// Calls `visit(candidate index, slot index)` for each occurrence of a candidate of the sorted
-    /// `batch` in `source`.
+    /// Calls `visit(index in sources, candidate index, slot index)` for each occurrence of one of
+    /// `candidates`, in the order of `sources`.
     #[inline]
     pub fn visit_occurrences(
         &mut self,
         set: &SourceSet<'_>,
+        sources: impl Iterator<Item = u32> + Clone,
+        candidates: &[u32],
+        mut visit: impl FnMut(usize, usize, u32),
+    ) {
+        if !candidates.is_empty() {
+            self.prefetch_sources(set, sources.clone(), candidates, true);
+            for (number, source) in sources.enumerate() {
+                self.visit_slots(set, source, candidates, |candidate, slot_index| {
+                    visit(number, candidate, slot_index)
+                });
+            }
+        }
+    }
+
+    #[inline]
+    fn visit_slots(
+        &mut self,
+        set: &SourceSet<'_>,
         source_index: u32,
-        batch: &mut Batch,
+        candidates: &[u32],
         mut visit: impl FnMut(usize, u32),
     ) {
         let source = &set.sources[source_index as usize];
-        let Some(indexes) = self.plan_join(set, source_index, batch.get_ordinals().len()) else {
-            for found in self.probe_source(set, source_index, batch.get_ordinals(), true) {
+        if let Some(first_index) = self.decode_source(set, source_index, candidates.len()) {
+            if self.ordinals.len() * SEARCH_COST < candidates.len() + SEARCH_COST {
+                for (index, ordinal) in (first_index..).zip(&self.ordinals) {
+                    if let Ok(candidate) = candidates.binary_search(ordinal) {
+                        visit(candidate, set.get_slot_index(source, index));
+                    }
+                }
+                return;
+            }
+            self.locations.clear();
+            self.locations.resize(candidates.len(), 0);
+            locate_values(candidates, &self.ordinals, &mut self.locations);
+            self.located_candidates.clear();
+            self.located_candidates.extend(0..candidates.len() as u32);
+            retain_by_keys(&mut self.located_candidates, &self.locations, 1..u32::MAX);
+            for candidate in self.located_candidates.iter().map(|&candidate| candidate as usize) {
+                let is_match =
+                    |offset: usize| self.ordinals.get(offset) == Some(&candidates[candidate]);
+                let mut offset = self.locations[candidate] as usize - 1;
+                while is_match(offset.wrapping_sub(1)) {
+                    offset -= 1;
+                }
+                while is_match(offset) {
+                    visit(candidate, set.get_slot_index(source, first_index + offset as u32));
+                    offset += 1;
+                }
+            }
+        } else {
+            for found in self.probe_source(set, source_index, candidates, true) {
                 for index in found.index..found.index + found.count {
                     visit(found.candidate as usize, set.get_slot_index(source, index));
                 }
             }
-            return;
-        };
-        if indexes.is_empty() {
-            return;
         }
-        self.ordinals.clear();
-        set.append_ordinals(source, self.range.start, indexes.clone(), &mut self.ordinals);
-        self.offsets.clear();
-        self.offsets.resize(indexes.len(), 0);
-        let (is_candidate, mut match_count) = (batch.create_membership_test(), 0);
-        for (offset, &ordinal) in (0..).zip(&self.ordinals) {
-            self.offsets[match_count] = offset;
-            match_count += usize::from(is_candidate(ordinal));
+    }
+
+    /// Decodes the range of `source` into `ordinals` and returns its first index, unless probing
+    /// `candidate_count` candidates is cheaper.
+    fn decode_source(
+        &mut self,
+        set: &SourceSet<'_>,
+        source: u32,
+        candidate_count: usize,
+    ) -> Option<u32> {
+        let max_count = candidate_count as u64 * get_probe_cost();
+        if self.estimate_count(set, source) > max_count {
+            return None;
         }
-        drop(is_candidate);
-        if match_count > 0 {
-            let get_candidate = batch.create_index_map();
-            for &offset in &self.offsets[..match_count] {
-                let slot_index = set.get_slot_index(source, indexes.start + offset);
-                visit(get_candidate(self.ordinals[offset as usize]), slot_index);
-            }
-        }
+        let indexes = self.find_indexes(set, source);
+        (indexes.len() as u64 <= max_count * 2).then(|| {
+            let (source, first_index) = (&set.sources[source as usize], indexes.start);
+            self.ordinals.clear();
+            set.append_ordinals(source, self.range.start, indexes, &mut self.ordinals);
+            first_index
+        })
     }
 
     fn probe_source(
@@ -191,14 +245,8 @@ impl Joiner {
             self.matches.resize(candidates.len(), ProbeMatch::default());
         }
         let source = &set.sources[source_index as usize];
-        let gap = self.estimate_count(set, source_index) / candidates.len().max(1) as u64;
         let match_count = match &source.postings {
-            Postings::List(list) if gap < MIN_PREFETCHED_GAP => {
-                list.probe_ordinals(candidates, &mut self.matches)
-            }
-            Postings::List(list) => {
-                probe_sparsely(list, candidates, includes_slots, &mut self.matches)
-            }
+            Postings::List(list) => probe_list(list, candidates, includes_slots, &mut self.matches),
             &Postings::Decoded(offset) => {
                 let ordinals = &set.decoded_ordinals[offset..][..source.occurrence_count as usize];
                 let mut match_count = 0;
@@ -216,9 +264,8 @@ impl Joiner {
     }
 }
 
-/// [`PostingList::probe_ordinals`] for candidates that do not share cache lines. The first chunk is
-/// already prefetched.
-fn probe_sparsely(
+/// [`PostingList::probe_ordinals`] with prefetching. The first chunk is already prefetched.
+fn probe_list(
     list: &PostingList<'_>,
     candidates: &[u32],
     includes_slots: bool,

@@ -133,7 +133,7 @@ fn scan_phrase(
             }
         }
         for &(start, slot_index) in &starts {
-            let ordinal = scan.batch.get_ordinals()[(start >> 48) as usize];
+            let ordinal = scan.batch.ordinals[(start >> 48) as usize];
             result.document_count +=
                 usize::from(result.occurrences.last().is_none_or(|last| last.ordinal != ordinal));
             result.occurrences.push(Occurrence { ordinal, slot_index });

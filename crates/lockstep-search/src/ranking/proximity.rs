@@ -136,7 +136,7 @@ impl ProximityClause {
         masks: &mut PositionMasks,
     ) {
         masks.clear();
-        masks.resize(scan.batch.get_ordinals().len(), [0; 3]);
+        masks.resize(scan.batch.ordinals.len(), [0; 3]);
         let (slots, masks) = (set.text.get_slots(), &mut masks[..]);
         let sources = self.sources.iter().map(|entry| entry.source);
         scan.visit_occurrences(sources, |number, candidate, slot_index| {
@@ -144,15 +144,16 @@ impl ProximityClause {
             let position = slots[slot_index as usize].position;
             masks[candidate][side as usize] |= 1 << (first_bit.wrapping_add(position.into()) % 64);
         });
-        let is_near = |candidate: usize| {
-            let [left, swappable, right] = masks[candidate];
+        let is_near = |&[left, swappable, right]: &[u64; 3]| {
             let mut overlap = left.rotate_left(1) & (swappable | right);
             for gap in 1..self.penalty_limit {
                 overlap |= left.rotate_left(gap + 1) & (swappable | right);
                 overlap |= swappable.rotate_left(gap) & left;
             }
-            overlap != 0
+            u32::from(overlap != 0)
         };
-        scan.apply_alternatives(is_near, &mut self.alternative);
+        scan.batch.flags.clear();
+        scan.batch.flags.extend(masks.iter().map(is_near));
+        scan.apply_clause(&mut self.alternative);
     }
 }

@@ -8,11 +8,15 @@ use std::ops::Range;
 
 use croaring::Bitmap;
 use lockstep_index::filter::SegmentFilter;
+use lockstep_index::text::{locate_values, retain_values};
 
-use super::batch::{Batch, MAX_BATCH_LENGTH, MAX_BATCH_WIDTH, retain_values};
+use super::batch::Batch;
 use super::clauses::{Clause, Conjunction};
 use super::join::Joiner;
 use super::sources::SourceSet;
+
+/// The arrays of a batch should fit in the level 2 cache.
+const MAX_TARGET_LENGTH: usize = 4096;
 
 const FILTER_CHUNK_LENGTH: usize = 256;
 
@@ -40,8 +44,7 @@ pub(super) struct DocumentFilter<'a> {
 pub(super) struct ScanBuffers {
     batch: Batch,
     joiner: Joiner,
-    matches: Vec<u32>,
-    index_ranges: Vec<Range<u32>>,
+    filter_members: Vec<u32>,
 }
 
 pub(super) struct Scan<'a> {
@@ -50,10 +53,7 @@ pub(super) struct Scan<'a> {
     pub filter: DocumentFilter<'a>,
     pub batch: &'a mut Batch,
     joiner: &'a mut Joiner,
-    /// The candidates that pass the current clause.
-    matches: &'a mut Vec<u32>,
-    /// For each source of the first clause, its occurrences in the batch.
-    index_ranges: &'a mut Vec<Range<u32>>,
+    filter_members: &'a mut Vec<u32>,
     /// The first ordinal that no batch has covered.
     pub next_ordinal: u32,
     target_length: usize,
@@ -67,16 +67,15 @@ impl<'a> Scan<'a> {
         buffers: &'a mut ScanBuffers,
         initial_length: usize,
     ) -> Self {
-        let ScanBuffers { batch, joiner, matches, index_ranges } = buffers;
+        let ScanBuffers { batch, joiner, filter_members } = buffers;
         Self {
             set,
             filter,
             batch,
             joiner,
-            matches,
-            index_ranges,
+            filter_members,
             next_ordinal: 0,
-            target_length: initial_length.clamp(1, MAX_BATCH_LENGTH / 2),
+            target_length: initial_length.clamp(1, MAX_TARGET_LENGTH),
         }
     }
 
@@ -98,19 +97,19 @@ impl<'a> Scan<'a> {
         }
         let width = (self.target_length as u64 * u64::from(document_count))
             .div_ceil(driver_count)
-            .min(MAX_BATCH_WIDTH.into()) as u32;
+            .min(document_count.into()) as u32;
         let start = self.next_ordinal;
         self.joiner.range = start..start.saturating_add(width).min(document_count);
 
         let mut needs_filter = self.filter.document_count < u64::from(document_count);
         conjunction.sort_clauses();
         let mut clauses = &mut conjunction.clauses[..];
-        self.batch.edit_ordinals().clear();
+        self.batch.ordinals.clear();
         if needs_filter && self.filter.document_count < clauses[0].occurrence_count {
             self.read_filter();
             needs_filter = false;
         } else {
-            self.read_clause(&clauses[0]);
+            self.joiner.read_clause(self.set, &clauses[0], self.target_length, self.batch);
             let excluded_count = u64::from(document_count) - self.filter.document_count;
             if self.filter.words.is_some()
                 && excluded_count * EARLY_FILTER_RATIO > u64::from(document_count)
@@ -129,95 +128,42 @@ impl<'a> Scan<'a> {
                 self.apply_filter();
                 needs_filter = false;
             }
-            self.matches.clear();
+            self.batch.clear_flags();
             self.apply_clause(clause);
         }
         if needs_filter {
             self.apply_filter();
         }
-        self.batch.sort_ordinals(start);
         if let Some(deferred) = self.filter.deferred {
-            deferred.retain_matches(self.batch.edit_ordinals());
+            deferred.retain_matches(&mut self.batch.ordinals);
         }
-        let growth = if self.batch.get_ordinals().len() < SMALL_RESULT_COUNT { 4 } else { 2 };
-        self.target_length = (self.target_length * growth).min(MAX_BATCH_LENGTH / 2);
+        let growth = if self.batch.ordinals.len() < SMALL_RESULT_COUNT { 4 } else { 2 };
+        self.target_length = (self.target_length * growth).min(MAX_TARGET_LENGTH);
         true
     }
 
     /// Fills the batch from the filter. Narrows the range if it has far more members than expected.
     fn read_filter(&mut self) {
         let (range, max_length) = (&mut self.joiner.range, self.target_length * 2);
-        let ordinals = self.batch.edit_ordinals();
+        let ordinals = &mut self.batch.ordinals;
         append_members(self.filter.documents, range.clone(), max_length + 1, ordinals);
         range.end = ordinals.get(max_length).copied().unwrap_or(range.end);
         ordinals.truncate(max_length);
     }
 
-    /// Fills the batch from `clause`. Narrows the range while it has far more occurrences than
-    /// expected, as clustered postings do.
-    fn read_clause(&mut self, clause: &Clause) {
-        let has_slots = clause.sources.iter().any(|entry| entry.slots.is_some());
-        self.joiner.prefetch_sources(self.set, clause.iterate_sources(), &[], has_slots);
-        loop {
-            self.index_ranges.clear();
-            self.index_ranges.extend(
-                clause.iterate_sources().map(|source| self.joiner.find_indexes(self.set, source)),
-            );
-            let entries = clause.sources.iter().zip(&*self.index_ranges);
-            let count: u64 = entries
-                .map(|(entry, indexes)| {
-                    indexes.len() as u64 * u64::from(entry.occurrence_count)
-                        / u64::from(self.set.sources[entry.source as usize].occurrence_count)
-                })
-                .sum();
-            let range = &mut self.joiner.range;
-            if count <= self.target_length as u64 * 2 + 16 || range.len() == 1 {
-                break;
-            }
-            range.end -= range.len() as u32 / 2;
+    /// Keeps the candidates that satisfy `clause`, and those that are flagged already.
+    pub fn apply_clause(&mut self, clause: &mut Clause) {
+        let candidate_count = self.batch.ordinals.len();
+        if candidate_count > 0 {
+            self.joiner.flag_matches(self.set, clause, self.batch);
+            self.batch.retain_flagged();
+            clause.record_probe(candidate_count, self.batch.ordinals.len());
         }
-        let ordinals = self.batch.edit_ordinals();
-        for (entry, indexes) in clause.sources.iter().zip(self.index_ranges.drain(..)) {
-            self.joiner.append_ordinals(self.set, entry, indexes, ordinals);
-        }
-        self.batch.remove_duplicates();
-        // The estimate for a range of slots can be far too low.
-        if self.batch.get_ordinals().len() > MAX_BATCH_LENGTH * 2 {
-            self.batch.sort_ordinals(self.joiner.range.start);
-            self.joiner.range.end = self.batch.get_ordinals()[MAX_BATCH_LENGTH];
-            self.batch.edit_ordinals().truncate(MAX_BATCH_LENGTH);
-        }
-    }
-
-    /// Keeps the candidates for which `predicate(index)` holds, and those that satisfy `clause`.
-    pub fn apply_alternatives(&mut self, predicate: impl Fn(usize) -> bool, clause: &mut Clause) {
-        self.matches.clear();
-        self.matches.extend_from_slice(self.batch.get_ordinals());
-        retain_values(self.matches, 0, |index, _| predicate(index));
-        self.apply_clause(clause);
-        self.batch.sort_ordinals(self.joiner.range.start);
-    }
-
-    /// Keeps the candidates that satisfy `clause`, and those already in `matches`.
-    fn apply_clause(&mut self, clause: &mut Clause) {
-        let candidate_count = self.batch.get_ordinals().len();
-        if candidate_count == 0 {
-            return;
-        }
-        let has_slots = clause.sources.iter().any(|entry| entry.slots.is_some());
-        let candidates = self.batch.get_ordinals();
-        self.joiner.prefetch_sources(self.set, clause.iterate_sources(), candidates, has_slots);
-        for entry in &clause.sources {
-            self.joiner.append_matches(self.set, entry, self.batch, self.matches);
-        }
-        std::mem::swap(self.batch.edit_ordinals(), self.matches);
-        self.batch.remove_duplicates();
-        clause.record_probe(candidate_count, self.batch.get_ordinals().len());
     }
 
     fn apply_filter(&mut self) {
         if let Some(words) = self.filter.words {
-            return self.batch.retain_candidates(|_, ordinal| {
+            return retain_values(&mut self.batch.ordinals, |_, ordinal| {
                 words.get(ordinal as usize / 64).unwrap_or(&0) >> (ordinal % 64) & 1 != 0
             });
         }
@@ -225,34 +171,27 @@ impl<'a> Scan<'a> {
         let expected_count = self.filter.document_count * range.len() as u64
             / u64::from(self.set.text.get_document_count());
         if expected_count + FILTER_CHUNK_LENGTH as u64
-            > self.batch.get_ordinals().len() as u64 * FILTER_PROBE_COST
+            > self.batch.ordinals.len() as u64 * FILTER_PROBE_COST
         {
-            return self.batch.retain_candidates(|_, ordinal| documents.contains(ordinal));
+            return retain_values(&mut self.batch.ordinals, |_, ordinal| {
+                documents.contains(ordinal)
+            });
         }
-        self.matches.clear();
-        append_members(documents, range, usize::MAX, self.matches);
-        let is_candidate = self.batch.create_membership_test();
-        retain_values(self.matches, 0, move |_, ordinal| is_candidate(ordinal));
-        std::mem::swap(self.batch.edit_ordinals(), self.matches);
+        self.filter_members.clear();
+        append_members(documents, range, usize::MAX, self.filter_members);
+        self.batch.clear_flags();
+        locate_values(&self.batch.ordinals, self.filter_members, &mut self.batch.flags);
+        self.batch.retain_flagged();
     }
 
-    /// Calls `visit(index in sources, candidate index, slot index)` for each occurrence of a candidate, in the
-    /// order of `sources`.
+    /// See [`Joiner::visit_occurrences`].
     #[inline]
     pub fn visit_occurrences(
         &mut self,
         sources: impl Iterator<Item = u32> + Clone,
-        mut visit: impl FnMut(usize, usize, u32),
+        visit: impl FnMut(usize, usize, u32),
     ) {
-        if self.batch.get_ordinals().is_empty() {
-            return;
-        }
-        self.joiner.prefetch_sources(self.set, sources.clone(), self.batch.get_ordinals(), true);
-        for (number, source) in sources.enumerate() {
-            self.joiner.visit_occurrences(self.set, source, self.batch, |candidate, slot_index| {
-                visit(number, candidate, slot_index)
-            });
-        }
+        self.joiner.visit_occurrences(self.set, sources, &self.batch.ordinals, visit);
     }
 }
 

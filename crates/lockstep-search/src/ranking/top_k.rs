@@ -79,7 +79,7 @@ impl BatchScorer {
         sources: &[u32],
     ) {
         self.candidates.clear();
-        self.candidates.resize(scan.batch.get_ordinals().len(), (self.salt, NO_LINK));
+        self.candidates.resize(scan.batch.ordinals.len(), (self.salt, NO_LINK));
         self.links.clear();
         self.link_counts.clear();
         self.link_counts.resize(set.sources.len(), 0);
@@ -217,9 +217,9 @@ impl Workspace {
             if let Some(threshold) = &sort_threshold
                 && lower_bound >= threshold.min_cost
             {
-                threshold.bound.retain_matches(scan.batch.edit_ordinals());
+                threshold.bound.retain_matches(&mut scan.batch.ordinals);
             }
-            if scan.batch.get_ordinals().len() >= MIN_PROXIMITY_BATCH_LENGTH.max(sources.len() * 4)
+            if scan.batch.ordinals.len() >= MIN_PROXIMITY_BATCH_LENGTH.max(sources.len() * 4)
                 && cost_limit < proximity_limit
             {
                 let mut sources = sources.clone();
@@ -232,16 +232,16 @@ impl Workspace {
             }
             proximity_clauses.retain(|clause| clause.alternative.is_selective());
             for clause in &mut proximity_clauses {
-                if scan.batch.get_ordinals().len() >= MIN_PROXIMITY_BATCH_LENGTH {
+                if scan.batch.ordinals.len() >= MIN_PROXIMITY_BATCH_LENGTH {
                     clause.retain_candidates(set, &mut scan, &mut self.position_masks);
                 }
             }
-            if scan.batch.get_ordinals().is_empty() {
+            if scan.batch.ordinals.is_empty() {
                 continue;
             }
             self.batch_scorer.gather_occurrences(set, &mut scan, &sources);
             self.competitive.clear();
-            for (candidate, &ordinal) in scan.batch.get_ordinals().iter().enumerate() {
+            for (candidate, &ordinal) in scan.batch.ordinals.iter().enumerate() {
                 let cost = self.batch_scorer.get_cost(set, scorer, candidate);
                 if cost < cost_limit {
                     self.competitive.push((cost, ordinal));

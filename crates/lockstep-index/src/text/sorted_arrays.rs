@@ -1,0 +1,223 @@
+//! Operations on sorted arrays of ordinals, with AVX-512 versions that are selected at run time.
+
+use std::ops::Range;
+
+/// A binary search costs about as much as merging this many values.
+const SEARCH_COST: usize = 48;
+
+/// Whether [`locate_values`] takes a fraction of a nanosecond per element, instead of about one.
+#[inline]
+pub fn is_search_vectorized() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return avx512::is_available();
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+/// For each of the sorted `values` that occurs in the sorted `members`, sets its element of
+/// `locations` to one plus the index of an equal member. Leaves the other elements unchanged.
+/// `u32::MAX` is in neither array.
+pub fn locate_values(values: &[u32], members: &[u32], locations: &mut [u32]) {
+    assert_eq!(values.len(), locations.len());
+    if members.len() * SEARCH_COST < values.len() {
+        for (location, member) in (1..).zip(members) {
+            let start = values.partition_point(|value| value < member);
+            let count = values[start..].iter().take_while(|&value| value == member).count();
+            locations[start..start + count].fill(location);
+        }
+        return;
+    }
+    #[cfg(target_arch = "x86_64")]
+    if avx512::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { avx512::locate_values(values, members, locations) };
+    }
+    locate_portably(values, members, locations);
+}
+
+fn locate_portably(values: &[u32], members: &[u32], locations: &mut [u32]) {
+    let mut rest = members;
+    for (&value, location) in values.iter().zip(locations) {
+        while rest.get(15).is_some_and(|&member| member < value) {
+            rest = &rest[16..];
+        }
+        let is_before = |&member: &u32| u32::from(member < value);
+        let count: u32 = match rest.first_chunk::<16>() {
+            Some(chunk) => chunk.iter().map(is_before).sum(),
+            None => rest.iter().map(is_before).sum(),
+        };
+        let found = (members.len() - rest.len()) as u32 + count + 1;
+        let is_found = rest.get(count as usize) == Some(&value);
+        *location = std::hint::select_unpredictable(is_found, found, *location);
+    }
+}
+
+/// Keeps the `values` whose element of `keys` is in `range`.
+pub fn retain_by_keys(values: &mut Vec<u32>, keys: &[u32], range: Range<u32>) {
+    assert_eq!(values.len(), keys.len());
+    #[cfg(target_arch = "x86_64")]
+    if avx512::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { avx512::retain_by_keys(values, keys, range) };
+    }
+    retain_values(values, |index, _| range.contains(&keys[index]));
+}
+
+/// Keeps the `values` for which `predicate(index, value)` holds, without a branch on the result.
+#[inline(always)]
+pub fn retain_values(values: &mut Vec<u32>, mut predicate: impl FnMut(usize, u32) -> bool) {
+    let (slice, mut length) = (&mut values[..], 0);
+    for index in 0..slice.len() {
+        let value = slice[index];
+        slice[length] = value;
+        length += usize::from(predicate(index, value));
+    }
+    values.truncate(length);
+}
+
+/// Adds the sorted `additions` to the sorted `values`.
+pub fn merge_sorted(values: &mut Vec<u32>, additions: &[u32]) {
+    let (mut end, mut remaining) = (values.len(), additions.len());
+    values.resize(end + remaining, 0);
+    let values = &mut values[..];
+    if remaining * 8 < end {
+        for (index, &addition) in additions.iter().enumerate().rev() {
+            let start = values[..end].partition_point(|&value| value < addition);
+            values.copy_within(start..end, start + index + 1);
+            values[start + index] = addition;
+            end = start;
+        }
+        return;
+    }
+    while end > 0 && remaining > 0 {
+        let (value, addition) = (values[end - 1], additions[remaining - 1]);
+        values[end + remaining - 1] = value.max(addition);
+        end -= usize::from(value > addition);
+        remaining -= usize::from(value <= addition);
+    }
+    values[..remaining].copy_from_slice(&additions[..remaining]);
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx512 {
+    use std::arch::x86_64::*;
+    use std::ops::Range;
+
+    #[inline]
+    pub fn is_available() -> bool {
+        is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt")
+    }
+
+    /// The mask of the first `length` lanes.
+    #[inline(always)]
+    fn mask_lanes(length: usize) -> u16 {
+        ((1u32 << length.min(16)) - 1) as u16
+    }
+
+    /// The 16 values from `start` on, with `u32::MAX` beyond the end.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn load_padded(values: &[u32], start: usize) -> __m512i {
+        let pointer = values.as_ptr().wrapping_add(start);
+        if start + 16 <= values.len() {
+            // SAFETY: the elements are in bounds, and the load needs no alignment.
+            return unsafe { _mm512_loadu_si512(pointer.cast()) };
+        }
+        let mask = mask_lanes(values.len().saturating_sub(start));
+        // SAFETY: `mask` limits the load to the elements of `values`.
+        unsafe { _mm512_mask_loadu_epi32(_mm512_set1_epi32(-1), mask, pointer.cast()) }
+    }
+
+    /// Each step is a binary search for 16 values among 32 members, in registers.
+    #[target_feature(enable = "avx512f")]
+    pub fn locate_values(values: &[u32], members: &[u32], locations: &mut [u32]) {
+        assert_eq!(values.len(), locations.len());
+        let splat = |value: usize| _mm512_set1_epi32(value as i32);
+        let (mut value_start, mut member_start) = (0, 0);
+        while value_start < values.len() && member_start < members.len() {
+            let searched = load_padded(values, value_start);
+            let (low, high) =
+                (load_padded(members, member_start), load_padded(members, member_start + 16));
+            let mut indexes = splat(0);
+            for step in [16, 8, 4, 2, 1] {
+                let next = _mm512_or_si512(indexes, splat(step));
+                let pivots = _mm512_permutex2var_epi32(low, next, high);
+                let is_after = _mm512_cmple_epu32_mask(pivots, searched);
+                indexes = _mm512_mask_mov_epi32(indexes, is_after, next);
+            }
+            let found = _mm512_permutex2var_epi32(low, indexes, high);
+            let is_value = _mm512_cmpneq_epu32_mask(searched, _mm512_set1_epi32(-1));
+            let mask = _mm512_mask_cmpeq_epu32_mask(is_value, found, searched);
+            let indexes = _mm512_add_epi32(indexes, splat(member_start + 1));
+            // SAFETY: `mask` excludes the padding, and `locations` is as long as `values`.
+            unsafe {
+                _mm512_mask_storeu_epi32(
+                    locations.as_mut_ptr().add(value_start).cast(),
+                    mask,
+                    indexes,
+                )
+            };
+            let get_element = |array: &[u32], index| array.get(index).copied().unwrap_or(u32::MAX);
+            let is_done =
+                get_element(values, value_start + 15) <= get_element(members, member_start + 31);
+            value_start += usize::from(is_done) * 16;
+            member_start += usize::from(!is_done) * 32;
+        }
+    }
+
+    #[target_feature(enable = "avx512f,popcnt")]
+    pub fn retain_by_keys(values: &mut Vec<u32>, keys: &[u32], range: Range<u32>) {
+        let [first, count] = [range.start, range.len() as u32].map(|n| _mm512_set1_epi32(n as i32));
+        values.resize(keys.len().next_multiple_of(16), 0);
+        let mut length = 0;
+        for start in (0..keys.len()).step_by(16) {
+            // The padding is in no range, because the end is exclusive.
+            let mask =
+                _mm512_cmplt_epu32_mask(_mm512_sub_epi32(load_padded(keys, start), first), count);
+            let chunk = load_padded(&values[..start + 16], start);
+            let output = values[length..length + 16].as_mut_ptr().cast();
+            // SAFETY: the slice has 64 bytes, and the store needs no alignment.
+            unsafe { _mm512_storeu_si512(output, _mm512_maskz_compress_epi32(mask, chunk)) };
+            length += mask.count_ones() as usize;
+        }
+        values.truncate(length);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn operations_equal_their_definitions() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for _ in 0..3000 {
+            let bound = 1 << random.random_range(1..12);
+            let [values, members] = [(); 2].map(|()| {
+                let length = random.random_range(0..500) >> random.random_range(0..8);
+                (0..length).map(|_| random.random_range(0..bound)).sorted().collect_vec()
+            });
+            for locate in [locate_values, locate_portably] {
+                let mut locations = vec![u32::MAX; values.len()];
+                locate(&values, &members, &mut locations);
+                for (value, location) in values.iter().zip(locations) {
+                    let expected = members.contains(value).then_some(value);
+                    assert_eq!(members.get(location as usize - 1), expected);
+                }
+            }
+
+            let mut merged = values.clone();
+            merge_sorted(&mut merged, &members);
+            assert_eq!(merged, values.iter().chain(&members).copied().sorted().collect_vec());
+
+            let keys = values.iter().map(|value| value % 7).collect_vec();
+            let mut retained = values.clone();
+            retain_by_keys(&mut retained, &keys, 2..5);
+            let expected = values.into_iter().filter(|value| (2..5).contains(&(value % 7)));
+            assert_eq!(retained, expected.collect_vec());
+        }
+    }
+}
