@@ -14,6 +14,10 @@ use super::batch::Batch;
 use super::clauses::Clause;
 use super::sources::{Postings, SourceSet};
 
+/// A probe costs about as much as decoding and intersecting this many occurrences.
+const VECTORIZED_PROBE_COST: u64 = 20;
+const PORTABLE_PROBE_COST: u64 = 6;
+
 /// A binary search in the candidates costs about as much as merging this many of them.
 const SEARCH_COST: usize = 16;
 
@@ -23,10 +27,9 @@ const MIN_MERGED_LENGTH: usize = 32;
 /// Candidates are probed in chunks of this length, while the next two chunks are prefetched.
 const PROBE_CHUNK_LENGTH: usize = 16;
 
-/// A probe costs about as much as decoding and intersecting this many occurrences.
 #[inline]
 fn get_probe_cost() -> u64 {
-    if is_search_vectorized() { 20 } else { 6 }
+    if is_search_vectorized() { VECTORIZED_PROBE_COST } else { PORTABLE_PROBE_COST }
 }
 
 #[derive(Default)]
