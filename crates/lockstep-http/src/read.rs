@@ -183,7 +183,9 @@ async fn read_locally(
         Some(MinTask { uid, .. }) if last_task_uid < Some(uid) => {
             Err(api_error!(ErrorCode::MinTaskNotApplied, "This node has not applied task {uid}."))
         }
-        _ => execute(&ReadContext { api, request, access, version: &version, freshness }),
+        _ => lockstep_search::limit_rendering_memory(|| {
+            execute(&ReadContext { api, request, access, version: &version, freshness })
+        }),
     });
     drop(permit);
 

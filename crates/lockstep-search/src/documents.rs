@@ -9,8 +9,9 @@ use lockstep_index::{IndexView, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode};
 
 use crate::hits::{AttributeSet, write_attributes};
-use crate::json::{check_response_size, write_member, write_separator};
+use crate::json::{write_member, write_separator};
 use crate::ranking::SortCriterion;
+use crate::response_size::check_response_size;
 use crate::search::check_sortable;
 use crate::{FetchRequest, GetDocumentRequest};
 

@@ -13,14 +13,15 @@ mod json;
 mod query;
 mod ranking;
 mod request;
+mod response_size;
 mod search;
 
 pub use documents::{fetch_documents, get_document};
 pub use facet_search::execute_facet_search;
 pub use federation::execute_multi_search;
-pub use json::MAX_RESPONSE_BYTES;
 pub use request::{
     FacetSearchRequest, FetchRequest, Freshness, GetDocumentRequest, IndexQuery, MAX_QUERY_COUNT,
     MultiSearchRequest, SearchRequest,
 };
+pub use response_size::{MAX_RESPONSE_BYTES, limit_rendering_memory};
 pub use search::execute_search;

@@ -7,9 +7,10 @@ use serde::Serialize;
 
 use super::crop::find_crop_range;
 use super::projection::{AttributeSet, Coverage, Projection};
-use crate::json::{MAX_RESPONSE_BYTES, write_value};
+use crate::json::write_value;
 use crate::query::{Matcher, TextMatch};
 use crate::request::HitOptions;
+use crate::response_size::reserve_response_bytes;
 
 const DEFAULT_CROP_LENGTH: usize = 10;
 
@@ -98,7 +99,7 @@ impl<'a> Formatter<'a> {
         let mut offset = range.start;
         for found in self.matches.iter().filter(|_| is_highlighted) {
             let (start, end) = (found.start.max(offset), found.end.min(range.end));
-            if start < end && formatted.len() <= MAX_RESPONSE_BYTES {
+            if start < end && reserve_response_bytes(formatted.len()) {
                 formatted.extend([&text[offset..start], pre_tag, &text[start..end], post_tag]);
                 offset = end;
             }
@@ -138,7 +139,7 @@ impl Projection for Formatter<'_> {
         let is_highlighted = self.highlighted.get_coverage(path) == Coverage::Full;
         let crop_length = self.get_crop_length(path);
         // An oversized response is refused after this hit, so it must not keep growing by tags.
-        if (is_highlighted || crop_length.is_some()) && output.len() <= MAX_RESPONSE_BYTES {
+        if (is_highlighted || crop_length.is_some()) && reserve_response_bytes(output.len()) {
             write_value(
                 output,
                 self.format_text(path, &unescape_string(escaped), is_highlighted, crop_length),

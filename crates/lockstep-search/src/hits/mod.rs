@@ -10,9 +10,10 @@ use lockstep_types::ApiError;
 use self::formatter::{Formatter, PositionCollector};
 use self::projection::write_projection;
 pub(crate) use self::projection::{AttributeSet, write_attributes};
-use crate::json::{check_response_size, write_key, write_member, write_separator};
+use crate::json::{write_key, write_member, write_separator};
 use crate::ranking::{RankedHit, Ranking};
 use crate::request::HitOptions;
+use crate::response_size::check_response_size;
 
 /// Writes the hits of one ranking.
 pub(crate) struct HitWriter<'a> {
