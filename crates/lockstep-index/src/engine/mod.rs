@@ -34,7 +34,10 @@ use crate::{MergePolicy, Version};
 const MIN_PARALLEL_PAYLOAD_BYTES: usize = 32 << 10;
 
 /// Preparations that read this much JSON run on a background pool.
-const MIN_BACKGROUND_INPUT_BYTES: u64 = 1 << 20;
+const MIN_BACKGROUND_INPUT_BYTES: u64 = 256 << 10;
+
+/// Beyond this many smaller preparations at once, spare CPU time evidently does not suffice.
+const MAX_BACKGROUND_MEDIUM_PREPARATIONS: usize = 4;
 
 /// Payloads of this size are prepared one at a time, which bounds memory.
 const MIN_BULK_INPUT_BYTES: u64 = 32 << 20;
@@ -103,8 +106,8 @@ pub struct Engine {
     /// Runs the preparations that do not get a background pool.
     nice_pool: ThreadPool,
     bulk_preparation_lock: Mutex<()>,
-    /// Held by the one preparation of a smaller payload that may run on a background pool.
-    medium_preparation_lock: Mutex<()>,
+    /// One is held by each preparation of a smaller payload that runs on a background pool.
+    medium_preparation_locks: [Mutex<()>; MAX_BACKGROUND_MEDIUM_PREPARATIONS],
     background: BackgroundThreads,
 }
 
@@ -127,7 +130,7 @@ impl Engine {
             foreground_pool: create_foreground_pool("index-apply", thread_count)?,
             nice_pool: create_nice_pool("index-prepare", thread_count)?,
             bulk_preparation_lock: Mutex::default(),
-            medium_preparation_lock: Mutex::default(),
+            medium_preparation_locks: Default::default(),
             background: BackgroundThreads::start(&shared)?,
             shared,
         })
@@ -271,7 +274,7 @@ impl IndexEngine for Engine {
             preparations.prepare_once(operation, payload.hash, input_bytes, queue_lock, |reserve| {
                 let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)
                     .contains(&input_bytes)
-                    .then(|| self.medium_preparation_lock.try_lock());
+                    .then(|| self.medium_preparation_locks.iter().find_map(Mutex::try_lock));
                 if input_bytes < MIN_BACKGROUND_INPUT_BYTES || matches!(medium_guard, Some(None)) {
                     return self.nice_pool.install(prepare);
                 }

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lockstep_types::{ApiError, DocumentFormat, SharedBytes};
 
-use super::{CsvHeader, RecordConverter, Splitter, TextPosition, check_payload_limits};
+use super::{
+    CsvHeader, RecordConverter, Splitter, TextPosition, check_payload_limits, decode_utf8,
+};
 use crate::parallel::{map_in_parallel, split_range};
 
 /// Documents that one thread converts at a time.
@@ -93,7 +95,7 @@ impl DocumentPayload {
         let (&end, earlier_ends) =
             chunk.ends.get(..=(position % CHUNK_LENGTH) as usize)?.split_last()?;
         match earlier_ends.last().copied().unwrap_or(0) {
-            start if start == end => str::from_utf8(self.get_record(position)).ok(),
+            start if start == end => decode_utf8(self.get_record(position)).ok(),
             start => chunk.text.get(start as usize..end as usize),
         }
     }

@@ -60,6 +60,10 @@ fn check_document_size(size_bytes: usize) -> Result<(), SyntaxError> {
 }
 
 fn decode_utf8(bytes: &[u8]) -> Result<&str, SyntaxError> {
+    if bytes.is_ascii() {
+        // SAFETY: ASCII is UTF-8. For short records this check is faster than `from_utf8`.
+        return Ok(unsafe { str::from_utf8_unchecked(bytes) });
+    }
     std::str::from_utf8(bytes).map_err(|error| {
         SyntaxError::new(error.valid_up_to(), "invalid UTF-8 (save the file as UTF-8)")
     })
