@@ -10,6 +10,7 @@ mod formation;
 mod handle;
 mod leadership;
 mod network;
+mod replication;
 mod snapshot_transfer;
 mod storage;
 mod supervisor;

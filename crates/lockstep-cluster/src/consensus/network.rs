@@ -4,21 +4,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::Stream;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use lockstep_runtime::{Lane, Request};
 use lockstep_types::NodeId;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
-    TransferLeaderError, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, SnapshotResponse, TransferLeaderError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{Instant, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{Instant, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Member;
 use super::handle::Shared;
+use super::replication::{AppendEntries, AppendResponse};
 use super::storage::{Snapshot, SnapshotData};
 use super::types::{LogId, Raft, RaftInstant, RaftTypes, Vote};
 
@@ -60,48 +64,6 @@ impl<M: RaftMessage> Request for Addressed<M> {
     type Response = Result<M::Reply, Rejection>;
     const SERVICE: &'static str = M::SERVICE;
     const LANE: Lane = M::LANE;
-}
-
-#[derive(Serialize, Deserialize)]
-struct AppendEntries {
-    request: AppendEntriesRequest<RaftTypes>,
-    /// The last entry that the target had acknowledged to the sender before this message.
-    acknowledged: Option<LogId>,
-}
-
-/// The serializable form of [`AppendResult`].
-#[derive(Serialize, Deserialize)]
-enum AppendReply {
-    Matched(Option<LogId>),
-    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
-    HigherVote(Vote),
-}
-
-impl RaftMessage for AppendEntries {
-    type Reply = AppendReply;
-    const SERVICE: &'static str = "raft.append";
-
-    async fn handle_message(self, shared: &Shared, raft: Raft) -> Result<AppendReply, Rejection> {
-        let Self { request, acknowledged } = self;
-        let expected_indexes = request.prev_log_id.next_index()..;
-        if request.entries.iter().zip(expected_indexes).any(|(e, index)| e.log_id.index != index) {
-            return Err(Rejection::InvalidMessage);
-        }
-        // Only a later leader may truncate acknowledged entries, so the vote is read second.
-        if shared.stores.get_last_log_id() < acknowledged
-            && shared.stores.log.read_log(|log| log.header.vote) <= Some(request.vote)
-        {
-            shared.retired_id.send_replace(Some(*raft.node_id()));
-            return Err(Rejection::LogReverted);
-        }
-        Ok(match raft.append_entries(request).await.map_err(|_| Rejection::NotRunning)? {
-            Ok(log_id) => AppendReply::Matched(log_id),
-            Err(AppendError::Conflict { log_id, hint }) => {
-                AppendReply::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
-            }
-            Err(AppendError::HigherVote(vote)) => AppendReply::HigherVote(vote),
-        })
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -201,7 +163,6 @@ impl RaftNetworkFactory<RaftTypes> for RaftNetwork {
             address: member.address.clone(),
             acknowledgement: self.acknowledgements.entry(target_id).or_default().clone(),
             next_heartbeat_at: None,
-            delivered_commit: None,
         }
     }
 
@@ -213,14 +174,12 @@ impl RaftNetworkFactory<RaftTypes> for RaftNetwork {
 
 pub(super) struct PeerClient {
     pub shared: Arc<Shared>,
-    target_id: NodeId,
+    pub target_id: NodeId,
     address: String,
-    acknowledgement: Acknowledgement,
+    pub acknowledgement: Acknowledgement,
     /// The earliest time of the next heartbeat to a read replica. `None` unless the client sends
     /// heartbeats.
-    next_heartbeat_at: Option<tokio::time::Instant>,
-    /// The last entry that a read replica holds and knows to be committed.
-    delivered_commit: Option<LogId>,
+    pub next_heartbeat_at: Option<tokio::time::Instant>,
 }
 
 pub(super) fn build_rpc_error(error: impl std::error::Error + 'static) -> RPCError<RaftTypes> {
@@ -240,58 +199,6 @@ impl PeerClient {
         let response = self.shared.endpoint.call(address, &request, timeout).await;
         response.map_err(build_rpc_error)?.map_err(build_rpc_error)
     }
-
-    /// No quorum contains a read replica, so its messages yield to those of the voters. It gets an
-    /// entry after the commit, in one message instead of two, and no heartbeat for each read index.
-    async fn append_to_read_replica(
-        &mut self,
-        mut request: AppendEntriesRequest<RaftTypes>,
-    ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
-        let heartbeat_interval = self.shared.config.raft.heartbeat_interval;
-        if let Some(next_heartbeat_at) = &mut self.next_heartbeat_at {
-            tokio::time::sleep_until(*next_heartbeat_at).await;
-            *next_heartbeat_at = tokio::time::Instant::now() + heartbeat_interval * 2;
-        } else if let Some(last) = request.entries.last().map(|entry| entry.log_id) {
-            let mut applied = self.shared.stores.state.watch_applied();
-            // A position of a later term may belong to a log that has replaced these entries.
-            let term = request.vote.leader_id.term;
-            let committed =
-                applied.wait_for(|position| position.term == term && position.index >= last.index);
-            if tokio::time::timeout(heartbeat_interval, committed).await.is_ok() {
-                request.leader_commit = request.leader_commit.max(Some(last));
-            }
-        } else if self.delivered_commit.is_some() && self.delivered_commit == request.prev_log_id {
-            return Ok(Ok(request.prev_log_id));
-        }
-        let leader_commit = request.leader_commit;
-        let result = self.send_entries(request).await?;
-        self.delivered_commit = result.as_ref().map_or(None, |matched| leader_commit.min(*matched));
-        Ok(result)
-    }
-
-    async fn send_entries(
-        &self,
-        request: AppendEntriesRequest<RaftTypes>,
-    ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
-        let config = &self.shared.config.raft;
-        // openraft sends the next heartbeat only after this one has ended.
-        let timeout =
-            if request.entries.is_empty() { config.leader_lease } else { config.call_timeout };
-        let term = request.vote.leader_id.term;
-        let (acknowledged_term, acknowledged) = *self.acknowledgement.lock();
-        let acknowledged = acknowledged.filter(|_| acknowledged_term == term);
-        Ok(match self.send_message(AppendEntries { request, acknowledged }, timeout).await? {
-            AppendReply::Matched(log_id) => {
-                let mut acknowledgement = self.acknowledgement.lock();
-                *acknowledgement = (term, log_id).max(*acknowledgement);
-                Ok(log_id)
-            }
-            AppendReply::Conflict { log_id, hint } => {
-                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
-            }
-            AppendReply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-        })
-    }
 }
 
 impl RaftNetworkV2<RaftTypes> for PeerClient {
@@ -301,15 +208,19 @@ impl RaftNetworkV2<RaftTypes> for PeerClient {
         &mut self,
         request: AppendEntriesRequest<RaftTypes>,
         _option: RPCOption,
-    ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
-        let view = self.shared.get_view();
-        let is_non_voting =
-            view.members.get(&self.target_id).is_some_and(|member| !member.is_voting);
-        if is_non_voting && !view.is_voter(self.target_id) {
-            self.append_to_read_replica(request).await
-        } else {
-            self.send_entries(request).await
-        }
+    ) -> AppendResponse {
+        self.send_entries(request, false).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, AppendResponse>, RPCError<RaftTypes>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
+    {
+        Box::pin(async { Ok(self.replicate_entries(requests).await) })
     }
 
     async fn vote(

@@ -22,12 +22,13 @@ pub struct LogStore {
     /// Each runs once all changes that preceded it are durable.
     callbacks: Mutex<Vec<SyncCallback>>,
     commit_requested: Notify,
+    entries_changed: Notify,
 }
 
 impl LogStore {
     pub(super) fn new(file: DurableFile, log: Log) -> Arc<Self> {
-        let (callbacks, commit_requested) = Default::default();
-        Arc::new(Self { file, log: Mutex::new(log), callbacks, commit_requested })
+        let (callbacks, commit_requested, entries_changed) = Default::default();
+        Arc::new(Self { file, log: Mutex::new(log), callbacks, commit_requested, entries_changed })
     }
 
     pub fn read_log<T>(&self, reader: impl FnOnce(&Log) -> T) -> T {
@@ -36,6 +37,18 @@ impl LogStore {
 
     pub fn get_identity(&self) -> Identity {
         self.read_log(|log| log.header.identity.clone())
+    }
+
+    /// Waits until the log holds `log_id`, durably or not, or has purged it.
+    pub async fn wait_for_entry(&self, log_id: LogId) {
+        loop {
+            let changed = self.entries_changed.notified();
+            if self.read_log(|log| log.contains_log_id(log_id) || log.header.purged > Some(log_id))
+            {
+                return;
+            }
+            changed.await;
+        }
     }
 
     /// Applies `update` atomically, and waits until the whole log is durable.
@@ -145,6 +158,7 @@ impl RaftLogStorage<RaftTypes> for Arc<LogStore> {
         entries.into_iter().try_for_each(|entry| log.append_entry(&entry))?;
         drop(log);
         self.request_commit(Box::new(move || callback.io_completed(Ok(()))));
+        self.entries_changed.notify_waiters();
         Ok(())
     }
 
@@ -157,6 +171,7 @@ impl RaftLogStorage<RaftTypes> for Arc<LogStore> {
     /// Does not wait for the disk, because openraft sends no heartbeat until this returns.
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         self.log.lock().purge_through(log_id);
+        self.entries_changed.notify_waiters();
         self.commit_requested.notify_one();
         Ok(())
     }
