@@ -21,7 +21,10 @@ fn main() {
     };
     for (name, filter) in support::list_filters(&state) {
         let tasks = measure_median(&|| state.list_tasks(&filter, page).total);
-        let batches = measure_median(&|| state.list_batches(&filter, page).total);
-        println!("{name:<18} {tasks} tasks, {batches} batches");
+        let batches = measure_median(&|| state.list_batches(&filter, page).into_page().total);
+        let start_time = Instant::now();
+        std::hint::black_box(state.list_batches(&filter, page));
+        let locked = start_time.elapsed();
+        println!("{name:<18} {tasks} tasks, {batches} batches ({locked:.1?} under the lock)");
     }
 }

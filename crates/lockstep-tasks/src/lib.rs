@@ -22,7 +22,7 @@ pub use batching::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};
 pub use command::*;
 pub use history::{Batch, Task, TaskStatus, TaskSummary, TaskType};
 pub use idempotency::IdempotencyKey;
-pub use query::{Page, PageRequest, TaskFilter, TimeRange, matches_index_pattern};
+pub use query::{BatchListing, Page, PageRequest, TaskFilter, TimeRange, matches_index_pattern};
 pub use retention::{MemberRetention, PayloadStatus, Retention};
 pub use state::TaskState;
 pub use table::{DecodeError, RecordChange};

@@ -88,6 +88,25 @@ pub struct Page<T> {
     pub next: Option<u64>,
 }
 
+/// A page of batches whose total is not counted yet. Counting takes tens of milliseconds for a
+/// million tasks, so the caller first releases its lock on the state.
+pub struct BatchListing {
+    page: Page<Batch>,
+    /// The matching batched tasks, and the first task of every batch. `None` without a filter.
+    uid_sets: Option<(RoaringTreemap, RoaringTreemap)>,
+}
+
+impl BatchListing {
+    pub fn into_page(self) -> Page<Batch> {
+        let Some((task_uids, first_uids)) = self.uid_sets else { return self.page };
+        let mut first_uids = first_uids.iter().peekable();
+        let enters_new_batch = |task_uid: &TaskUid| {
+            std::iter::from_fn(|| first_uids.next_if(|first_uid| first_uid <= task_uid)).count() > 0
+        };
+        Page { total: task_uids.iter().filter(enters_new_batch).count() as u64, ..self.page }
+    }
+}
+
 fn build_page<'a, T: Clone + 'a>(
     mut rows: impl Iterator<Item = &'a T>,
     total: u64,
@@ -119,7 +138,7 @@ impl TaskState {
     }
 
     /// Lists the batches that contain a matching task.
-    pub fn list_batches(&self, filter: &TaskFilter, request: PageRequest) -> Page<Batch> {
+    pub fn list_batches(&self, filter: &TaskFilter, request: PageRequest) -> BatchListing {
         let PageRequest { from, limit, reverse } = request;
         let mut task_uids = self.find_task_uids(filter);
         task_uids.remove_range(self.header.next_unbatched_task_uid..);
@@ -141,21 +160,10 @@ impl TaskState {
                 batch.first_task_uid.checked_sub(1)?
             })
         });
-        let total = if *filter == TaskFilter::default() {
-            self.batches.len() as u64
-        } else {
-            self.count_batches(&task_uids)
-        };
-        build_page(batches, total, limit, |batch| batch.uid)
-    }
-
-    /// Counts the batches that contain one of `task_uids`, which are all batched.
-    fn count_batches(&self, task_uids: &RoaringTreemap) -> u64 {
-        let mut first_uids = self.batch_first_task_uids.iter().peekable();
-        let enters_new_batch = |task_uid: &TaskUid| {
-            std::iter::from_fn(|| first_uids.next_if(|first_uid| first_uid <= task_uid)).count() > 0
-        };
-        task_uids.iter().filter(enters_new_batch).count() as u64
+        let page = build_page(batches, self.batches.len() as u64, limit, |batch| batch.uid);
+        let is_filtered = *filter != TaskFilter::default();
+        let uid_sets = is_filtered.then(|| (task_uids, self.batch_first_task_uids.clone()));
+        BatchListing { page, uid_sets }
     }
 
     pub(crate) fn find_task_uids(&self, filter: &TaskFilter) -> RoaringTreemap {

@@ -45,7 +45,7 @@ fn listings_equal_a_scan_before_and_after_a_restart() {
             let task_uids = tasks.clone().map(|task| task.uid).collect();
             assert_eq!(actual, build_expected_page(task_uids, request), "{name}, {request:?}");
 
-            let page = state.list_batches(&filter, request);
+            let page = state.list_batches(&filter, request).into_page();
             let actual =
                 (page.results.iter().map(|batch| batch.uid).collect(), page.total, page.next);
             let batch_uids = tasks.clone().filter_map(|task| task.batch_uid).collect();

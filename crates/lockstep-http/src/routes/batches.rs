@@ -96,7 +96,7 @@ pub(super) async fn list_batches(api: &Api, request: &mut Request, access: &Acce
     let access_filter = build_access_filter(access);
     let render_listing = || {
         let Page { results, total, next } =
-            api.node.read_state(|state| state.list_batches(&filter, page_request));
+            api.node.read_state(|state| state.list_batches(&filter, page_request)).into_page();
         let results = results
             .iter()
             .filter_map(|batch| render_batch(api, batch.uid, &access_filter))
