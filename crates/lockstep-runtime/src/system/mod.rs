@@ -35,7 +35,7 @@ pub fn create_runtime(
         disk: Arc::new(SystemDisk),
         network: Arc::new(client::TcpNetwork::new(server, tls)),
         executor: Arc::new(SystemExecutor {
-            foreground: ThreadPool::new("foreground", || {})?,
+            foreground: ThreadPool::new("foreground", shorten_time_slice)?,
             background: ThreadPool::new("background", lower_thread_priority)?,
         }),
     })
@@ -101,6 +101,28 @@ impl Drop for ThreadPool {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
+        }
+    }
+}
+
+/// Lets the calling thread preempt a search when it wakes, instead of waiting up to a few
+/// milliseconds for the end of the search's time slice. Its share of the CPU stays the same, so this
+/// needs no privilege. It has no effect before Linux 6.12.
+pub fn shorten_time_slice() {
+    #[cfg(target_os = "linux")]
+    {
+        const TIME_SLICE_NANOS: u64 = 300_000;
+        let size_bytes = size_of::<libc::sched_attr>();
+        // SAFETY: all zeros is a valid `sched_attr`, and the calls access only its `size_bytes`.
+        let has_failed = unsafe {
+            let mut attributes: libc::sched_attr = std::mem::zeroed();
+            libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_bytes, 0) != 0 || {
+                attributes.sched_runtime = TIME_SLICE_NANOS;
+                libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) != 0
+            }
+        };
+        if has_failed {
+            tracing::debug!(error = %io::Error::last_os_error(), "cannot shorten the time slice");
         }
     }
 }
