@@ -3,6 +3,7 @@
 //! [`Node`] is the entry point. The crate reaches the clock, the network, the disk and randomness
 //! only through [`lockstep_runtime::Runtime`], so it runs unchanged in the seeded simulator.
 
+mod background_tasks;
 pub mod backup;
 mod config;
 pub mod consensus;

@@ -8,10 +8,10 @@ use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_tasks::{PayloadStatus, TaskState};
 use lockstep_types::IndexEngine;
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::ClusterConfig;
+use crate::background_tasks::BackgroundTasks;
 use crate::backup::OpenBackups;
 use crate::consensus::{ClusterView, Consensus, StoreError};
 use crate::leader_call::RecentAttempts;
@@ -40,7 +40,7 @@ pub struct Node {
     /// Held by the leader throughout each membership change.
     pub(crate) membership_lock: tokio::sync::Mutex<()>,
     pub(crate) open_backups: OpenBackups,
-    background_tasks: Mutex<JoinSet<()>>,
+    background_tasks: BackgroundTasks,
     weak_self: Weak<Self>,
 }
 
@@ -95,7 +95,7 @@ impl Node {
             recent_attempts: Mutex::default(),
             membership_lock: Default::default(),
             open_backups: OpenBackups::default(),
-            background_tasks: Mutex::default(),
+            background_tasks: BackgroundTasks::default(),
             weak_self: weak_self.clone(),
         });
         node.register_write_services();
@@ -154,6 +154,15 @@ impl Node {
         }
     }
 
+    /// Returns the message of the first background task that panics. The caller must then end the
+    /// process without a graceful shutdown, which could persist inconsistent state.
+    pub async fn wait_for_panic(&self) -> &str {
+        tokio::select! {
+            message = self.background_tasks.wait_for_panic() => message,
+            message = self.replica.background_tasks.wait_for_panic() => message,
+        }
+    }
+
     /// First step of a graceful shutdown: hands over leadership and releases the read lease. The
     /// node still serves every request, so the caller drains its connections afterward.
     pub async fn begin_shutdown(&self) {
@@ -170,8 +179,7 @@ impl Node {
             tracing::warn!("the task state was not synced; the next start replays the log");
         }
         self.endpoint.close();
-        let mut tasks = std::mem::take(&mut *self.background_tasks.lock());
-        tasks.shutdown().await;
+        self.background_tasks.stop_tasks().await;
         self.consensus.close().await;
     }
 
@@ -183,7 +191,7 @@ impl Node {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        self.background_tasks.lock().spawn(build_task(self.to_arc()));
+        self.background_tasks.spawn_task(build_task(self.to_arc()));
     }
 
     async fn follow_membership(&self) {

@@ -48,7 +48,6 @@ use lockstep_runtime::{CallError, Endpoint, Priority, Request, Runtime};
 use lockstep_types::{EngineError, IndexEngine, NodeId, PayloadId, VerifiedPayload};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::task::JoinSet;
 
 pub use config::ReplicaConfig;
 pub use freshness::Freshness;
@@ -58,6 +57,7 @@ pub use scrub::ScrubResult;
 pub use status::*;
 
 use crate::ClusterConfig;
+use crate::background_tasks::BackgroundTasks;
 use crate::consensus::Consensus;
 
 /// Drives one [`IndexEngine`] from the log, and tells readers how fresh it is.
@@ -87,7 +87,7 @@ pub struct Replica {
     transfer_source: Mutex<transfer_source::TransferSource>,
     leader: Mutex<Option<leader::LeaderState>>,
     report_arrived: Notify,
-    background_tasks: Mutex<JoinSet<()>>,
+    pub(crate) background_tasks: BackgroundTasks,
 }
 
 impl Replica {
@@ -142,18 +142,17 @@ impl Replica {
         replica.register_service(Self::handle_scrub);
         replica.register_service(Self::handle_status_request);
 
-        let mut tasks = JoinSet::new();
-        tasks.spawn(replica.clone().run_applier());
-        tasks.spawn(replica.clone().run_verifier());
-        tasks.spawn(replica.clone().run_reporter());
-        tasks.spawn(replica.clone().run_lease_renewal());
-        tasks.spawn(replica.clone().run_finisher());
-        tasks.spawn(replica.clone().run_checkpoints());
-        tasks.spawn(replica.clone().run_retention());
-        tasks.spawn(replica.clone().run_payload_repair());
-        tasks.spawn(replica.clone().run_cleanup());
-        tasks.spawn(replica.clone().run_scrub());
-        *replica.background_tasks.lock() = tasks;
+        let tasks = &replica.background_tasks;
+        tasks.spawn_task(replica.clone().run_applier());
+        tasks.spawn_task(replica.clone().run_verifier());
+        tasks.spawn_task(replica.clone().run_reporter());
+        tasks.spawn_task(replica.clone().run_lease_renewal());
+        tasks.spawn_task(replica.clone().run_finisher());
+        tasks.spawn_task(replica.clone().run_checkpoints());
+        tasks.spawn_task(replica.clone().run_retention());
+        tasks.spawn_task(replica.clone().run_payload_repair());
+        tasks.spawn_task(replica.clone().run_cleanup());
+        tasks.spawn_task(replica.clone().run_scrub());
         replica
     }
 
@@ -165,8 +164,7 @@ impl Replica {
                 "no final checkpoint was committed; the next start replays from the log"
             );
         }
-        let mut tasks = std::mem::take(&mut *self.background_tasks.lock());
-        tasks.shutdown().await;
+        self.background_tasks.stop_tasks().await;
         self.forwarding.handler.lock().take();
         self.clear_attempts().await;
     }

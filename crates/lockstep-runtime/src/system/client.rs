@@ -105,7 +105,10 @@ impl TcpNetwork {
         let mut pools = self.pools.lock();
         let pool = pools.entry((address.to_owned(), lane)).or_default();
         loop {
-            pool.retain(|connection| !connection.state.calls.lock().is_closed);
+            // A task that has panicked is finished without having closed its call table.
+            pool.retain(|connection| {
+                !connection.task.is_finished() && !connection.state.calls.lock().is_closed
+            });
             let is_full = pool.len() >= get_max_connection_count(lane);
             let least_busy = pool
                 .iter()

@@ -60,6 +60,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     let cluster_runtime = tokio::runtime::Builder::new_multi_thread()
         .thread_name("cluster")
         .worker_threads(CLUSTER_WORKER_COUNT)
+        .on_thread_start(lockstep_runtime::system::shorten_time_slice)
         .enable_all()
         .build()?;
     let node = cluster_runtime.block_on(async {
@@ -67,6 +68,12 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
             lockstep_runtime::system::create_runtime(peer_listener, cluster_secret.as_deref())?;
         anyhow::Ok(Node::start(cluster, runtime, engine.clone()).await?)
     })?;
+    let supervised_node = node.clone();
+    cluster_runtime.spawn(async move {
+        let panic_message = supervised_node.wait_for_panic().await;
+        tracing::error!(panic_message, "a background task panicked; exiting");
+        std::process::exit(1)
+    });
     let api =
         Api::new(http, search_admission, node.clone(), engine, cluster_runtime.handle().clone())?;
     cluster_runtime.block_on(node.wait_for_startup());

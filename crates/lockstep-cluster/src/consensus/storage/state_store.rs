@@ -59,24 +59,29 @@ impl StateHeader {
 pub struct AppliedState {
     pub header: StateHeader,
     pub tasks: TaskState,
+    /// Stays set if applying an entry panics.
+    pub(super) is_applying: bool,
 }
 
 impl AppliedState {
     pub(super) fn from_records(records: &Records) -> Result<Self, StoreError> {
         let tasks = TaskState::from_records(records.iter().filter(|(key, _)| *key != HEADER_KEY))
             .map_err(|error| StoreError::Corrupt(error.to_string()))?;
-        Ok(Self { header: StateHeader::from_records(records)?, tasks })
+        Ok(Self { header: StateHeader::from_records(records)?, tasks, is_applying: false })
     }
 
     pub(super) fn to_records(&self) -> Records {
+        self.assert_consistent();
         self.tasks.to_records().chain([self.header.to_record()]).collect()
     }
 
     pub(super) fn apply_entry(&mut self, entry: Entry) -> Reply {
         let position = to_position(entry.log_id);
+        self.is_applying = true;
         self.header.meta.last_log_id = Some(entry.log_id);
+        let mut reply = Reply::Applied;
         match entry.payload {
-            EntryPayload::Normal(command) => return self.tasks.apply(position, command),
+            EntryPayload::Normal(command) => reply = self.tasks.apply(position, command),
             EntryPayload::Blank => self.tasks.apply_blank(position),
             EntryPayload::Membership(membership) => {
                 self.tasks.apply_membership(position, membership.get_joint_config().clone());
@@ -84,7 +89,15 @@ impl AppliedState {
                     StoredMembership::new(Some(entry.log_id), membership);
             }
         }
-        Reply::Applied
+        self.is_applying = false;
+        reply
+    }
+
+    /// Ends the process, through its background task, instead of storing or extending a state that
+    /// holds part of an entry.
+    fn assert_consistent(&self) {
+        let log_id = self.header.meta.last_log_id;
+        assert!(!self.is_applying, "applying the log entry {log_id:?} panicked");
     }
 
     fn get_position(&self) -> LogPosition {
@@ -151,7 +164,9 @@ impl StateStore {
         cluster_id: Option<ClusterId>,
     ) -> StateMachine {
         let guard = self.state_machine_lock.clone().lock_owned().await;
-        self.state.write().header.cluster_id = cluster_id;
+        let mut state = self.state.write();
+        state.assert_consistent();
+        state.header.cluster_id = cluster_id;
         StateMachine { store: self.clone(), _guard: guard }
     }
 
@@ -205,6 +220,7 @@ impl StateStore {
             let state = self.state.clone();
             let take_changes = move || {
                 let mut state = state.write();
+                state.assert_consistent();
                 (state.tasks.take_changes(), state.header.clone())
             };
             let (mut changes, header) =
