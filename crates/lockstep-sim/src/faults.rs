@@ -237,12 +237,6 @@ impl FaultInjector {
             return None;
         }
         let Simulation { now, random, hosts, checker, .. } = simulation;
-        // Two rolled-back nodes accept each other's answers. That is safe only without a
-        // third failure, and other faults are unlimited.
-        let is_rolled_back =
-            |other: &Host| other.config.raft.vote_floor_timeout == ROLLBACK_TIMEOUT;
-        let is_only_rollback =
-            hosts.iter().all(|other| other.index == index || !is_rolled_back(other));
         let host = &mut hosts[index];
         match fault {
             Fault::WipedDisk => {
@@ -251,7 +245,7 @@ impl FaultInjector {
                 checker.lock().record_wipe(index);
             }
             Fault::RolledBackDisk => {
-                let image = self.old_images.get(&index).filter(|_| is_only_rollback)?.clone();
+                let image = self.old_images.get(&index)?.clone();
                 host.stop_process(*now, outage, random);
                 *host.disk.lock_image() = image;
                 checker.lock().record_rollback(index);

@@ -25,7 +25,6 @@ pub struct Host {
     pub clock: Arc<SimulatedClock>,
     pub disk: SimulatedDisk,
     pub process: Option<Process>,
-    pub start_count: u32,
     /// Until this time a stopped process stays stopped, and a started one is paused.
     pub resume_at: Duration,
     /// What happens when the process next stops by itself or at a scheduled disk operation.
@@ -78,7 +77,6 @@ impl Host {
             clock: Arc::default(),
             disk: SimulatedDisk::default(),
             process: None,
-            start_count: 0,
             resume_at,
             next_outage: Outage { loses_power: true, ..Outage::default() },
             is_leaving: false,
@@ -109,7 +107,6 @@ impl Host {
             return;
         }
         if self.process.is_none() {
-            self.start_count += 1;
             self.process = Some(self.start_process(now, router, random));
         }
         let Some(process) = &mut self.process else { return };

@@ -70,13 +70,10 @@ impl Simulation {
             let result = self.run_until(&workload, |simulation| {
                 simulation.check_progress(&majority, task_count)
             });
-            self.checker.lock().count_event(match result {
-                Ok(()) => "runs with progress during a lasting minority fault",
-                Err(_) if self.is_blocked_by_vote_floor(&majority) => {
-                    "runs blocked by a vote floor"
-                }
-                Err(reason) => panic!("liveness with an impaired minority: {reason}"),
-            });
+            if let Err(reason) = result {
+                panic!("liveness with an impaired minority: {reason}");
+            }
+            self.checker.lock().count_event("runs with progress during a lasting minority fault");
             faults.heal_faults(&mut self);
         }
         if let Err(reason) = self.run_until(&workload, Self::check_convergence) {
@@ -156,29 +153,6 @@ impl Simulation {
             node.replica().is_fresh() && finished.is_some_and(|last| last.task_uid >= task_uid)
         });
         has_progress.then_some(()).ok_or("a connected majority finished no task".into())
-    }
-
-    /// I12 keeps a restarted voter from voting while it reaches a peer with a longer log, even one
-    /// that cannot win an election: it cannot tell that state from a rollback of its own disk.
-    fn is_blocked_by_vote_floor(&self, majority: &[usize]) -> bool {
-        let (inside, outside): (Vec<_>, Vec<_>) =
-            self.hosts.iter().partition(|host| majority.contains(&host.index));
-        let get_last_index =
-            |host: &&Host| host.get_node()?.consensus().get_log_status().last_index;
-        let get_leader_id = |host: &&Host| host.get_node()?.consensus().get_view().leader_id;
-        let blocked_links = &self.router.lock().blocked_links;
-        let reaches_restarted_voter = |peer: &Host| {
-            inside.iter().any(|host| {
-                let links = [(host.index, peer.index), (peer.index, host.index)];
-                host.start_count > 1 && !links.iter().any(|link| blocked_links.contains(link))
-            })
-        };
-        inside.iter().all(|host| get_leader_id(host).is_none())
-            && outside.iter().any(|peer| {
-                peer.resume_at <= self.now
-                    && reaches_restarted_voter(peer)
-                    && get_last_index(peer) > inside.iter().filter_map(get_last_index).max()
-            })
     }
 
     /// Succeeds when every member is fresh and current in the intended membership, and the

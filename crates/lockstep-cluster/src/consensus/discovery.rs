@@ -35,6 +35,8 @@ pub(crate) struct NodeDescription {
     pub member: Member,
     pub view: Arc<ClusterView>,
     pub may_campaign: bool,
+    /// Whether the node has ruled out a rollback of its disk, or has made up for one (I12).
+    pub(super) has_reached_vote_floor: bool,
     pub(super) cluster_id: Option<ClusterId>,
     pub(super) has_earlier_data: bool,
     pub(super) term: u64,
@@ -79,6 +81,7 @@ impl Shared {
             member: Member::from_config(&self.config),
             view: self.get_view(),
             may_campaign: self.may_campaign() && self.get_raft().is_some(),
+            has_reached_vote_floor: self.get_raft().is_some() && !self.is_below_vote_floor(),
             cluster_id,
             has_earlier_data: header.identity.has_earlier_data || discovery.is_entering_cluster,
             term: header.vote.map_or(0, |vote| vote.leader_id.term),

@@ -32,7 +32,7 @@ pub(super) struct LastGrants {
 impl Shared {
     /// Whether this node may become the leader.
     pub fn may_campaign(&self) -> bool {
-        *self.vote_floor.lock() <= self.stores.get_last_log_id()
+        !self.is_below_vote_floor()
             && self.stores.get_error().is_none()
             && !self.is_shutting_down.load(Ordering::Relaxed)
     }

@@ -118,6 +118,7 @@ impl Consensus {
         shared.register_discovery_service();
         shared.register_raft_services();
         shared.register_snapshot_service();
+        shared.register_log_copy_service();
         Ok(Self { shared })
     }
 

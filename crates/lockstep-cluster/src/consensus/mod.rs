@@ -9,6 +9,7 @@ mod election;
 mod formation;
 mod handle;
 mod leadership;
+mod log_copy;
 mod network;
 mod replication;
 mod snapshot_transfer;

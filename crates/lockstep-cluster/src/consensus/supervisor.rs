@@ -10,6 +10,7 @@ use openraft::{ServerState, SnapshotPolicy};
 use tokio::time::{sleep, timeout};
 
 use super::handle::Shared;
+use super::log_copy::LogTail;
 use super::network::RaftNetwork;
 use super::storage::generate_node_id;
 use super::types::{Membership, Raft, RaftInstant, RaftMetrics};
@@ -22,6 +23,8 @@ enum StopReason {
     /// openraft never steps down by itself, and its heartbeats could still suppress elections. This
     /// also ends a failed transfer, during which the leader sends no heartbeat.
     MajorityLost,
+    /// Only a peer's entries can lift this node to its vote floor (I12).
+    LogTailFetched(LogTail),
     Failed(String),
 }
 
@@ -64,6 +67,7 @@ impl Shared {
             match reason {
                 StopReason::IdRetired => self.replace_node_id().await,
                 StopReason::MajorityLost => tracing::warn!("stepped down: no majority answers"),
+                StopReason::LogTailFetched(tail) => self.adopt_log_tail(tail).await,
                 StopReason::Failed(error) => {
                     tracing::error!(%error, "Raft stopped; restarting it");
                     sleep(self.config.raft.election_timeout).await;
@@ -112,6 +116,7 @@ impl Shared {
         let identity = self.stores.log.get_identity();
         let config = build_openraft_config(&self.config.raft).map_err(|error| error.to_string())?;
         let state_machine = self.stores.state.acquire_state_machine(identity.cluster_id).await;
+        self.stores.align_log_with_state().await;
         let (network, log) = (RaftNetwork::new(self.clone()), self.stores.log.clone());
         let raft = Raft::new(identity.node_id, Arc::new(config), network, log, state_machine)
             .await
@@ -122,13 +127,12 @@ impl Shared {
 
     async fn run_raft(&self, raft: &Raft) -> StopReason {
         let mut retired_id = self.retired_id.subscribe();
-        let run_timers =
-            futures::future::join(self.run_election_timer(raft), self.lower_vote_floor());
         tokio::select! {
             biased;
             _ = retired_id.wait_for(|id| *id == Some(*raft.node_id())) => StopReason::IdRetired,
             reason = self.follow_metrics(raft) => reason,
-            _ = run_timers => StopReason::Failed("the election timer stopped".to_owned()),
+            Some(tail) = self.lower_vote_floor() => StopReason::LogTailFetched(tail),
+            () = self.run_election_timer(raft) => StopReason::Failed("the election timer stopped".to_owned()),
         }
     }
 

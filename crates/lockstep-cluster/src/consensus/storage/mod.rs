@@ -17,8 +17,7 @@ use durable_file::{DurableFile, restore_reserve_file};
 use lockstep_runtime::Runtime;
 use lockstep_tasks::TaskState;
 use lockstep_types::NodeId;
-pub use log::Identity;
-use log::Log;
+pub use log::{Identity, Log};
 use log_store::LogStore;
 use openraft::{EntryPayload, LogIdOptionExt};
 pub use record_file::{Records, StoreError};
@@ -123,6 +122,14 @@ impl Stores {
         };
         let write_state = self.state.run_writer(config.raft.state_sync_interval);
         futures::future::join3(self.log.run_writer(), write_state, maintain_reserve_file).await;
+    }
+
+    /// Repairs the log of a Raft instance that stopped between installing a snapshot and purging.
+    pub async fn align_log_with_state(&self) {
+        let applied = self.state.read_state(|state| state.header.meta.last_log_id);
+        if applied.is_some_and(|log_id| !self.log.read_log(|log| log.contains_log_id(log_id))) {
+            self.log.update_log(|log| align_log(log, applied)).await;
+        }
     }
 
     /// Returns the error on which a write is being retried.
