@@ -12,6 +12,7 @@ mod membership;
 mod operator_reports;
 mod random_schedule;
 mod rejoining;
+mod replica_faults;
 mod retention;
 
 use lockstep_verify::ClusterOptions;
