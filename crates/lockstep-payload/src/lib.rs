@@ -12,6 +12,7 @@
 //! verification.
 
 mod fetch;
+mod journal;
 mod local;
 mod messages;
 mod quorum;
@@ -25,6 +26,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use journal::decode_journal;
 use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId};
 use parking_lot::{Mutex, RwLock};
@@ -42,6 +44,11 @@ pub struct PayloadConfig {
     pub disk_reserve_bytes: u64,
     /// The timeout of one call to a peer. The store's other timeouts are multiples of it.
     pub call_timeout: Duration,
+    /// The number of 16 KiB slots in the journal. While none is free, a write creates a file.
+    pub journal_slot_count: usize,
+    /// How long a payload stays in the journal before it moves to a file. It exceeds the usual time
+    /// to the payload's deletion.
+    pub journal_residence: Duration,
 }
 
 impl Default for PayloadConfig {
@@ -51,6 +58,8 @@ impl Default for PayloadConfig {
             chunk_bytes: 256 << 10,
             disk_reserve_bytes: 256 << 20,
             call_timeout: Duration::from_secs(3),
+            journal_slot_count: 1024,
+            journal_residence: Duration::from_secs(10),
         }
     }
 }
@@ -135,14 +144,15 @@ struct Members {
 }
 
 impl PayloadStore {
-    /// Opens or creates `directory` and registers the peer services on `endpoint`.
+    /// Opens or creates `directory` and the journal `<directory>.journal`, and registers the peer
+    /// services on `endpoint`.
     pub async fn open(
         runtime: Runtime,
         endpoint: Endpoint,
         directory: PathBuf,
         config: PayloadConfig,
     ) -> Result<Self, PayloadError> {
-        let files = local::PayloadFiles::open(runtime.clone(), directory).await?;
+        let files = local::PayloadFiles::open(runtime.clone(), directory, &config).await?;
         let shared = Shared {
             runtime,
             endpoint,
@@ -180,7 +190,7 @@ impl PayloadStore {
         self.shared.files.get_durable_hash(id).is_some()
     }
 
-    /// Returns the id and the size in bytes of each local payload file, in id order.
+    /// Returns the id and the size in bytes of each local payload, in id order.
     pub fn list_payloads(&self) -> Vec<(PayloadId, u64)> {
         self.shared.files.list_files()
     }

@@ -1,7 +1,7 @@
 //! The payload files of one node.
 //!
 //! Payload `(term, sequence)` is the file `<term>-<sequence>.v<format version>`, which holds
-//! exactly its bytes. A small payload is written under its final name, which saves the journal
+//! exactly its bytes, or a record in the [`Journal`]. A small payload is written under its final name, which saves the journal
 //! commit of a rename. A file that is found at startup may therefore be incomplete or unsynced,
 //! and counts as durable only after [`FileLock::confirm_file`].
 
@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_runtime::{Disk, DiskFile, OpenMode, Priority, Runtime};
@@ -16,8 +17,9 @@ use lockstep_types::{Digest, FORMAT_VERSION, PayloadId, PayloadRef, SharedBytes,
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
+use crate::journal::Journal;
 use crate::staging::StagedFile;
-use crate::{PayloadError, compute_hash};
+use crate::{PayloadConfig, PayloadError, compute_hash};
 
 const STAGING_DIRECTORY: &str = "staging";
 /// A larger file is mapped instead of copied, and is processed at background priority.
@@ -31,6 +33,9 @@ pub(crate) struct PayloadFiles {
     runtime: Runtime,
     directory: PathBuf,
     entries: Mutex<BTreeMap<PayloadId, Entry>>,
+    /// A payload that moves to a file enters `entries` before it leaves this, so read this first.
+    journal: Journal,
+    journal_residence: Duration,
     /// The content of small payloads whose write is in progress, so that reads need not wait.
     pending_writes: Mutex<BTreeMap<PayloadId, VerifiedPayload>>,
     locks: Mutex<BTreeMap<PayloadId, Weak<tokio::sync::Mutex<()>>>>,
@@ -45,30 +50,51 @@ struct Entry {
 }
 
 impl PayloadFiles {
-    pub async fn open(runtime: Runtime, directory: PathBuf) -> io::Result<Arc<Self>> {
+    pub async fn open(
+        runtime: Runtime,
+        directory: PathBuf,
+        config: &PayloadConfig,
+    ) -> io::Result<Arc<Self>> {
         let (disk, path) = (runtime.disk.clone(), directory.clone());
-        let scan = move || scan_directory(&*disk, &path);
-        let entries = runtime.run_blocking(Priority::Foreground, scan).await?;
-        Ok(Arc::new(Self {
+        let (slot_count, reserve_bytes) = (config.journal_slot_count, config.disk_reserve_bytes);
+        let scan = move || {
+            let entries = scan_directory(&*disk, &path)?;
+            let journal_path = path.with_added_extension("journal");
+            io::Result::Ok((
+                entries,
+                Journal::open(&*disk, journal_path, slot_count, reserve_bytes)?,
+            ))
+        };
+        let (entries, journal) = runtime.run_blocking(Priority::Foreground, scan).await?;
+        let files = Arc::new(Self {
             runtime,
             directory,
             entries: Mutex::new(entries),
+            journal,
+            journal_residence: config.journal_residence,
             pending_writes: Mutex::default(),
             locks: Mutex::default(),
             write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
-        }))
+        });
+        for (id, _) in files.journal.list_records() {
+            tokio::spawn(files.clone().evict_from_journal(id));
+        }
+        Ok(files)
     }
 
     pub fn contains_file(&self, id: PayloadId) -> bool {
-        self.entries.lock().contains_key(&id)
+        self.journal.get_content(id).is_some() || self.entries.lock().contains_key(&id)
     }
 
     pub fn get_durable_hash(&self, id: PayloadId) -> Option<Digest> {
-        self.entries.lock().get(&id)?.durable_hash
+        let journaled_hash = self.journal.get_content(id).map(|content| content.hash);
+        journaled_hash.or_else(|| self.entries.lock().get(&id)?.durable_hash)
     }
 
     pub fn list_files(&self) -> Vec<(PayloadId, u64)> {
-        self.entries.lock().iter().map(|(id, entry)| (*id, entry.size_bytes)).collect()
+        let mut sizes = BTreeMap::from_iter(self.journal.list_records());
+        sizes.extend(self.entries.lock().iter().map(|(id, entry)| (*id, entry.size_bytes)));
+        sizes.into_iter().collect()
     }
 
     pub fn generate_staging_path(&self) -> PathBuf {
@@ -90,7 +116,8 @@ impl PayloadFiles {
     /// Returns `None` if the local copy is missing, unreadable or corrupt.
     pub async fn read_verified(&self, payload: PayloadRef) -> Option<VerifiedPayload> {
         let pending = self.pending_writes.lock().get(&payload.id).cloned();
-        if let Some(content) = pending.filter(|content| content.hash == payload.hash) {
+        let in_memory = pending.or_else(|| self.journal.get_content(payload.id));
+        if let Some(content) = in_memory.filter(|content| content.hash == payload.hash) {
             return Some(content);
         }
         if !self.contains_file(payload.id) {
@@ -103,10 +130,29 @@ impl PayloadFiles {
 
     /// Reads without verification: the receiver verifies the whole payload.
     pub async fn read_range(&self, id: PayloadId, offset: u64, length: u32) -> io::Result<Bytes> {
+        if let Some(content) = self.journal.get_content(id) {
+            let tail = (*content.bytes).as_ref().get(offset as usize..);
+            let range = tail.and_then(|tail| tail.get(..length as usize));
+            return range.map(Bytes::copy_from_slice).ok_or(io::ErrorKind::UnexpectedEof.into());
+        }
         let (disk, path) = (self.runtime.disk.clone(), self.get_path(id));
         let read =
             move || read_file_range(&*disk.open_file(&path, OpenMode::Read)?, offset, length);
         self.runtime.run_blocking(Priority::Background, read).await
+    }
+
+    /// Moves the payload to a file after `journal_residence`, unless it is deleted by then.
+    async fn evict_from_journal(self: Arc<Self>, id: PayloadId) {
+        loop {
+            tokio::time::sleep(self.journal_residence).await;
+            let lock = self.lock_file(id).await;
+            let Some(content) = self.journal.get_content(id) else { return };
+            let _permit = self.write_permits.acquire().await;
+            match lock.copy_to_file(content).await {
+                Ok(()) => return self.journal.remove_record(id),
+                Err(error) => tracing::debug!(%error, %id, "cannot move a payload to a file"),
+            }
+        }
     }
 
     fn get_path(&self, id: PayloadId) -> PathBuf {
@@ -132,6 +178,38 @@ impl FileLock {
     /// Serves reads from `content` until the lock is released.
     pub fn publish_pending_write(&self, content: VerifiedPayload) {
         self.files.pending_writes.lock().insert(self.id, content);
+    }
+
+    /// Stores `content` in the journal if it fits, and otherwise in a file.
+    pub async fn write_small_payload(
+        self: &Arc<Self>,
+        content: VerifiedPayload,
+        reserve_bytes: u64,
+    ) -> Result<(), PayloadError> {
+        let record = content.clone();
+        let write_record = self.run_job(Priority::Foreground, move |lock, disk, _| {
+            let size_bytes = (*record.bytes).as_ref().len() as u64;
+            check_space(disk, &lock.files.directory, size_bytes, reserve_bytes)?;
+            lock.files.journal.write_record(disk, lock.id, &record)
+        });
+        if write_record.await != Ok(true) {
+            return self.write_file(content, reserve_bytes).await;
+        }
+        tokio::spawn(self.files.clone().evict_from_journal(self.id));
+        Ok(())
+    }
+
+    /// Keeps an intact file from before a restart, and replaces any other.
+    async fn copy_to_file(self: &Arc<Self>, content: VerifiedPayload) -> Result<(), PayloadError> {
+        let size_bytes = (*content.bytes).as_ref().len() as u64;
+        let payload = PayloadRef { id: self.id, size_bytes, hash: content.hash };
+        if self.files.entries.lock().contains_key(&self.id) {
+            if self.verify_and_sync_file(payload).await? {
+                return Ok(());
+            }
+            self.run_job(Priority::Foreground, Self::remove_entry).await?;
+        }
+        self.write_file(content, 0).await
     }
 
     pub async fn write_file(
@@ -170,18 +248,27 @@ impl FileLock {
         .await
     }
 
-    /// Returns whether the file holds `payload`, and if so makes it durable.
+    /// Returns whether this node holds `payload`, and if so makes it durable.
     pub async fn confirm_file(self: &Arc<Self>, payload: PayloadRef) -> Result<bool, PayloadError> {
-        if !self.files.contains_file(self.id) {
-            return Ok(false);
+        match self.files.journal.get_content(self.id) {
+            Some(content) => Ok(content.hash == payload.hash),
+            None if self.files.contains_file(self.id) => self.verify_and_sync_file(payload).await,
+            None => Ok(false),
         }
+    }
+
+    async fn verify_and_sync_file(
+        self: &Arc<Self>,
+        payload: PayloadRef,
+    ) -> Result<bool, PayloadError> {
         self.run_job(select_priority(payload.size_bytes), move |lock, disk, path| {
             let file = match disk.open_file(path, OpenMode::Read) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
                 result => result?,
             };
             let is_intact = read_and_verify(&*file, payload)?.is_some();
-            if is_intact && lock.files.get_durable_hash(lock.id).is_none() {
+            let entry = lock.files.entries.lock().get(&lock.id).copied();
+            if is_intact && entry.is_none_or(|entry| entry.durable_hash.is_none()) {
                 file.sync_data()?;
                 lock.sync_entry(disk, payload.size_bytes, payload.hash)?;
             }
@@ -191,6 +278,10 @@ impl FileLock {
     }
 
     pub async fn delete_file(self: &Arc<Self>) -> Result<(), PayloadError> {
+        self.files.journal.remove_record(self.id);
+        if !self.files.contains_file(self.id) {
+            return Ok(());
+        }
         self.run_job(Priority::Background, Self::remove_entry).await
     }
 

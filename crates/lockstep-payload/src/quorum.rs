@@ -117,7 +117,7 @@ impl PayloadStore {
                 let _permit = timeout(config.call_timeout, files.write_permits.acquire())
                     .await
                     .map_err(|_| PayloadError::Io("the disk's write queue is full".into()))?;
-                lock.write_file(content, config.disk_reserve_bytes).await
+                lock.write_small_payload(content, config.disk_reserve_bytes).await
             }
             UploadContent::Staged(announcement) => {
                 let file = self.join_upload(announcement);

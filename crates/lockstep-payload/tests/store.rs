@@ -31,13 +31,15 @@ struct Cluster {
     _root: tempfile::TempDir,
 }
 
-async fn open_member(runtime: Runtime, directory: PathBuf) -> Member {
+async fn open_member(runtime: Runtime, directory: PathBuf, journal_slot_count: usize) -> Member {
     let endpoint = Endpoint::new(&runtime);
     endpoint.set_cluster_id(1);
     let config = PayloadConfig {
         max_inline_bytes: INLINE_BYTES,
         chunk_bytes: CHUNK_BYTES,
         disk_reserve_bytes: 0,
+        journal_slot_count,
+        journal_residence: Duration::from_secs(3),
         ..PayloadConfig::default()
     };
     let store = PayloadStore::open(runtime.clone(), endpoint.clone(), directory.clone(), config);
@@ -45,14 +47,21 @@ async fn open_member(runtime: Runtime, directory: PathBuf) -> Member {
 }
 
 impl Cluster {
+    /// Every payload gets a file at once.
     async fn start(member_count: u64) -> Self {
+        Self::start_with_journal(member_count, 0).await
+    }
+
+    async fn start_with_journal(member_count: u64, journal_slot_count: usize) -> Self {
         let root = tempfile::tempdir().unwrap();
         let (mut members, mut addresses) = (Vec::new(), BTreeMap::new());
         for id in 0..member_count {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             addresses.insert(id, listener.local_addr().unwrap().to_string());
             let runtime = create_runtime(listener, None).unwrap();
-            members.push(open_member(runtime, root.path().join(id.to_string())).await);
+            members.push(
+                open_member(runtime, root.path().join(id.to_string()), journal_slot_count).await,
+            );
         }
         for (id, member) in (0..).zip(&members) {
             member.store.set_members(id, addresses.clone());
@@ -214,12 +223,52 @@ async fn truncated_file_does_not_count_after_a_restart() {
     let payload = cluster.store_everywhere(b"content").await;
     let stopped = &cluster.members[2];
     fs::write(stopped.get_path(payload), b"con").unwrap();
-    let restarted = open_member(stopped.runtime.clone(), stopped.directory.clone()).await;
+    let restarted = open_member(stopped.runtime.clone(), stopped.directory.clone(), 0).await;
     restarted.store.set_members(2, cluster.addresses.clone());
     assert!(!restarted.store.contains_payload(payload.id));
     restarted.store.repair_payload(payload).await.unwrap();
     assert!(restarted.store.contains_payload(payload.id));
     assert_eq!(fs::read(restarted.get_path(payload)).unwrap(), b"content");
+}
+
+#[tokio::test]
+async fn journal_survives_a_restart_and_drops_a_corrupt_record() {
+    let cluster = Cluster::start_with_journal(3, 4).await;
+    let intact = cluster.store_everywhere(b"intact").await;
+    let corrupt = cluster.store_everywhere(b"corrupted").await;
+    let directory = cluster.members[2].directory.with_file_name("restarted");
+    let mut journal = fs::read(cluster.members[2].directory.with_extension("journal")).unwrap();
+    let offset = journal.windows(9).position(|bytes| bytes == b"corrupted").unwrap();
+    journal[offset] ^= 1;
+    fs::write(directory.with_extension("journal"), journal).unwrap();
+
+    let restarted = open_member(cluster.members[2].runtime.clone(), directory, 4).await;
+    assert_eq!(restarted.store.list_payloads(), [(intact.id, 6)]);
+    assert!(restarted.store.contains_payload(intact.id));
+    restarted.assert_content(intact, b"intact").await;
+    restarted.store.set_members(2, cluster.addresses.clone());
+    restarted.assert_content(corrupt, b"corrupted").await;
+    wait_until(|| fs::read(restarted.get_path(intact)).is_ok_and(|bytes| bytes == b"intact")).await;
+}
+
+#[tokio::test]
+async fn full_journal_falls_back_to_files_until_a_slot_is_free() {
+    let cluster = Cluster::start_with_journal(2, 1).await;
+    let member = &cluster.members[0];
+    let list_journaled_ids = || {
+        let journal = fs::read(member.directory.with_extension("journal")).unwrap();
+        Vec::from_iter(lockstep_payload::decode_journal(&journal).map(|(id, _)| id))
+    };
+    let first = cluster.store_everywhere(b"a").await;
+    let second = cluster.store_everywhere(b"bb").await;
+    member.assert_content(first, b"a").await;
+    member.assert_content(second, b"bb").await;
+    assert_eq!(member.store.get_usage().payload_bytes, 3);
+
+    member.store.delete_payloads(vec![first.id, second.id]).await.unwrap();
+    let third = cluster.store_everywhere(b"ccc").await;
+    assert_eq!(list_journaled_ids(), [third.id]);
+    assert_eq!(member.store.list_payloads(), [(third.id, 3)]);
 }
 
 #[tokio::test]

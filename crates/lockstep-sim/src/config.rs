@@ -12,7 +12,8 @@ use crate::environment::SeededRandom;
 
 pub const RAFT_DIRECTORY: &str = "/data/raft";
 pub const TASK_DIRECTORY: &str = "/data/tasks";
-pub const PAYLOAD_DIRECTORY: &str = "/data/payloads";
+pub const PAYLOAD_DIRECTORY: &str = "/data/payloads/";
+pub const PAYLOAD_JOURNAL_PATH: &str = "/data/payloads.journal";
 pub const INDEX_DIRECTORY: &str = "/data/indexes";
 
 /// A host's name is also its address.
@@ -49,6 +50,8 @@ pub fn generate_config(random: &SeededRandom) -> ClusterConfig {
             chunk_bytes: 1024,
             disk_reserve_bytes: 16 << 10,
             call_timeout: choose_millis(&[600, 3000]),
+            journal_slot_count: random.choose_item(&[0, 2, 12]),
+            journal_residence: choose_millis(&[20, 500, 10_000]),
         },
         replica: ReplicaConfig {
             max_lag_behind_agreement: Duration::from_secs(5),

@@ -12,8 +12,8 @@ use lockstep_runtime::Random;
 use strum::VariantArray;
 
 use crate::config::{
-    INDEX_DIRECTORY, PAYLOAD_DIRECTORY, RAFT_DIRECTORY, TASK_DIRECTORY, create_peers,
-    format_host_name,
+    INDEX_DIRECTORY, PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, TASK_DIRECTORY,
+    create_peers, format_host_name,
 };
 use crate::engine::compute_hash;
 use crate::environment::{DiskImage, LinkConditions, SeededRandom};
@@ -255,8 +255,13 @@ impl FaultInjector {
                 // A founder with a corrupt log cannot confirm that it is empty, and waits for an
                 // operator (I10).
                 checker.lock().list_voter_hosts().first()?;
-                let directories =
-                    [RAFT_DIRECTORY, TASK_DIRECTORY, PAYLOAD_DIRECTORY, INDEX_DIRECTORY];
+                let directories = [
+                    RAFT_DIRECTORY,
+                    TASK_DIRECTORY,
+                    PAYLOAD_DIRECTORY,
+                    PAYLOAD_JOURNAL_PATH,
+                    INDEX_DIRECTORY,
+                ];
                 let directory = random.choose_item(&directories);
                 // redb may abort the process, here the simulator, if a file changes under it.
                 if directories[..2].contains(&directory) || random.sample_bool(0.5) {

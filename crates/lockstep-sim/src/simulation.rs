@@ -183,6 +183,7 @@ impl Simulation {
             require(node.replica().is_fresh(), "has no read lease")?;
             let file_count = host.disk.lock_image().list_files(PAYLOAD_DIRECTORY).count();
             require(file_count == 0, "still has payload files")?;
+            require(node.payloads().get_usage().payload_count == 0, "still has journal records")?;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use lockstep_tasks::TaskState;
 use lockstep_types::{AppliedPosition, Digest, FORMAT_VERSION, NodeId, PayloadRef, TaskUid};
 
 use super::Checker;
-use crate::config::{PAYLOAD_DIRECTORY, RAFT_DIRECTORY, TASK_DIRECTORY};
+use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, TASK_DIRECTORY};
 use crate::engine::{compute_hash, find_durable_checkpoint};
 use crate::host::Host;
 
@@ -163,7 +163,11 @@ pub fn check_log_has_no_payload(host: &Host) {
 
 fn holds_payload(host: &Host, payload: PayloadRef) -> bool {
     let image = host.disk.lock_image();
-    image.get_durable_content(&format_payload_path(payload)).map(compute_hash) == Some(payload.hash)
+    let journal = image.get_durable_content(PAYLOAD_JOURNAL_PATH).unwrap_or_default();
+    let records = lockstep_payload::decode_journal(journal).filter(|(id, _)| *id == payload.id);
+    let file = image.get_durable_content(&format_payload_path(payload));
+    let mut copies = file.into_iter().chain(records.map(|(_, content)| content));
+    copies.any(|content| compute_hash(content) == payload.hash)
 }
 
 fn holds_checkpoint(host: &Host, floor: AppliedPosition) -> bool {
@@ -172,5 +176,5 @@ fn holds_checkpoint(host: &Host, floor: AppliedPosition) -> bool {
 }
 
 fn format_payload_path(payload: PayloadRef) -> String {
-    format!("{PAYLOAD_DIRECTORY}/{}.v{FORMAT_VERSION}", payload.id)
+    format!("{PAYLOAD_DIRECTORY}{}.v{FORMAT_VERSION}", payload.id)
 }

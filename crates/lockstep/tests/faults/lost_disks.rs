@@ -105,7 +105,11 @@ async fn nodes_recover_from_a_flipped_bit_in_each_kind_of_file() -> Result<()> {
             workload.wait_for_writes(5).await?;
             cluster.kill_node(node);
             seed += 1;
-            assert_ne!(cluster.flip_bits(node, subdirectory, seed), 0, "{subdirectory} is empty");
+            let mut file_count = cluster.flip_bits(node, subdirectory, seed);
+            if subdirectory == "payloads" {
+                file_count += cluster.flip_bits(node, "payloads.journal", seed);
+            }
+            assert_ne!(file_count, 0, "{subdirectory} is empty");
             cluster.start_node(node)?;
             cluster.wait_until_all_vote().await?;
         }
