@@ -98,7 +98,7 @@ impl PayloadStore {
     }
 
     async fn store_locally(&self, request: StorePayload) -> Result<(), PayloadError> {
-        let StorePayload { payload, content, .. } = request;
+        let (payload, content) = (request.payload, request.content.clone());
         let (files, config) = (&self.shared.files, &self.shared.config);
         let lock = files.lock_file(payload.id).await;
         self.check_not_obsolete(payload.id)?;
@@ -121,7 +121,16 @@ impl PayloadStore {
             }
             UploadContent::Staged(announcement) => {
                 let file = self.join_upload(announcement);
-                file.wait_until_durable(payload).await?;
+                tokio::select! {
+                    biased;
+                    result = file.wait_until_durable(payload) => result?,
+                    () = file.wait_for_stall(config.call_timeout) => {
+                        // The origin may be paused. The lock keeps a reader from asking other peers.
+                        drop(lock);
+                        file.wait_until_durable(payload).await?;
+                        return Box::pin(self.store_locally(request)).await;
+                    }
+                }
                 self.check_not_obsolete(payload.id)?;
                 lock.link_file(file, payload).await
             }

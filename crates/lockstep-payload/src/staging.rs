@@ -7,11 +7,14 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_runtime::{DiskFile, OpenMode, Priority, Runtime};
 use lockstep_types::{Digest, PayloadRef};
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use crate::PayloadError;
 use crate::local::{check_space, read_file_range, select_priority};
@@ -25,6 +28,7 @@ pub(crate) struct StagedFile {
     /// Set by the first append.
     file: OnceLock<Arc<dyn DiskFile>>,
     progress: watch::Sender<Progress>,
+    last_append_at: Mutex<Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -45,8 +49,9 @@ pub(crate) struct StagedWriter {
 
 impl StagedWriter {
     pub fn new(runtime: Runtime, path: PathBuf, reserve_bytes: u64) -> Self {
-        let progress = watch::Sender::default();
-        let file = Arc::new(StagedFile { path, runtime, file: OnceLock::new(), progress });
+        let (progress, last_append_at) = (watch::Sender::default(), Mutex::new(Instant::now()));
+        let file =
+            Arc::new(StagedFile { path, runtime, file: OnceLock::new(), progress, last_append_at });
         let flushed_file = file.clone();
         tokio::spawn(async move {
             match flushed_file.write_back_file().await {
@@ -76,6 +81,7 @@ impl StagedWriter {
         let result = self.file.runtime.run_blocking(priority, append).await;
         self.hasher =
             result.inspect_err(|error: &PayloadError| self.file.set_error(error.clone()))?;
+        *self.file.last_append_at.lock() = Instant::now();
         self.file.progress.send_modify(|progress| progress.written_bytes = self.hasher.count());
         Ok(())
     }
@@ -126,6 +132,18 @@ impl StagedFile {
             return Err(PayloadError::Transfer(message));
         }
         Ok(())
+    }
+
+    /// Returns once the file is incomplete and has not grown for `timeout`.
+    pub async fn wait_for_stall(&self, timeout: Duration) {
+        while self.progress.borrow().hash.is_none() {
+            let deadline = *self.last_append_at.lock() + timeout;
+            if Instant::now() >= deadline {
+                return;
+            }
+            sleep_until(deadline).await;
+        }
+        std::future::pending().await
     }
 
     async fn write_back_file(&self) -> Result<(), PayloadError> {
