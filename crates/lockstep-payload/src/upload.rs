@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -13,6 +14,9 @@ use tokio::time::timeout;
 use crate::messages::{AnnounceUpload, ChunkLocation, LocateChunk, ReportUpload, UploadContent};
 use crate::relay::{StagedUpload, Tracker, WINDOW_CHUNK_COUNT};
 use crate::{PayloadError, PayloadStore, compute_hash};
+
+/// Bytes that wait for a larger append are written once the client has paused for this long.
+const MAX_BUFFERED_PAUSE: Duration = Duration::from_millis(50);
 
 /// Names a staged body to any node. Holds the bytes of a small body; cheap to clone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +40,8 @@ impl PayloadStore {
     ) -> Result<Upload, ApiError> {
         let config = &self.shared.config;
         let mut body = pin!(body.fuse());
-        let mut chunk = read_at_least(&mut body, config.max_inline_bytes + 1).await?;
+        let mut chunk =
+            read_at_least(&mut body, config.max_inline_bytes + 1, Duration::MAX).await?;
         if chunk.len() <= config.max_inline_bytes {
             let (size_bytes, hash) = (chunk.len() as u64, compute_hash(&chunk));
             let content = UploadContent::Inline(chunk);
@@ -62,7 +67,10 @@ impl PayloadStore {
             // Appends grow, because each waits for a thread, which takes long on a busy node.
             let next_bytes = (2 * chunk.len()).min(self.get_window_bytes() as usize);
             let append = async { Ok(writer.append_chunks(vec![chunk]).await?) };
-            ((), chunk) = futures::try_join!(append, read_at_least(&mut body, next_bytes))?;
+            ((), chunk) = futures::try_join!(
+                append,
+                read_at_least(&mut body, next_bytes, MAX_BUFFERED_PAUSE)
+            )?;
         }
         let hash = writer.finish_file();
         let size_bytes = upload.file.get_written_bytes();
@@ -146,15 +154,17 @@ impl PayloadStore {
     }
 }
 
-/// Returns fewer than `min_bytes` only at the end of `body`.
+/// Returns fewer than `min_bytes` only at the end of `body`, or after it has yielded some bytes and
+/// then none for `max_pause`.
 async fn read_at_least(
     body: &mut (impl Stream<Item = Result<Bytes, ApiError>> + Unpin),
     min_bytes: usize,
+    max_pause: Duration,
 ) -> Result<Bytes, ApiError> {
     let mut buffer = BytesMut::new();
-    while buffer.len() < min_bytes
-        && let Some(bytes) = body.try_next().await?
-    {
+    while buffer.len() < min_bytes {
+        let pause = if buffer.is_empty() { Duration::MAX } else { max_pause };
+        let Some(bytes) = timeout(pause, body.try_next()).await.unwrap_or(Ok(None))? else { break };
         if buffer.is_empty() && bytes.len() >= min_bytes {
             return Ok(bytes);
         }
