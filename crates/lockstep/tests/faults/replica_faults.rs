@@ -28,7 +28,13 @@ async fn search_locally(client: &Client) -> Result<Value> {
 async fn replica_with_a_wrong_digest_restores_itself() -> Result<()> {
     let mut other_cluster = Cluster::start(create_options().with_node_count(1)).await?;
     set_price(&other_cluster.get_client(0), 1, 999).await?;
+    other_cluster.verify_convergence().await?;
     other_cluster.terminate_node(0).await?;
+    let saved_directory = tempfile::tempdir()?;
+    let other_indexes = saved_directory.path().join("indexes");
+    fs::rename(other_cluster.get_data_directory(0).join("indexes"), &other_indexes)?;
+    // The harness limits the number of concurrent clusters.
+    drop(other_cluster);
 
     let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
     let (writer, node) = (cluster.get_client(0), 2);
@@ -36,7 +42,7 @@ async fn replica_with_a_wrong_digest_restores_itself() -> Result<()> {
     cluster.terminate_node(node).await?;
     let index_directory = cluster.get_data_directory(node).join("indexes");
     fs::remove_dir_all(&index_directory)?;
-    fs::rename(other_cluster.get_data_directory(0).join("indexes"), index_directory)?;
+    fs::rename(other_indexes, index_directory)?;
     set_price(&writer, 2, 20).await?;
     cluster.start_node(node)?;
 
@@ -51,7 +57,6 @@ async fn replica_with_a_wrong_digest_restores_itself() -> Result<()> {
     assert_eq!(read_status_number(&cluster, node, "/replica/counters/divergenceCount").await?, 1);
     assert_eq!(read_status_number(&cluster, node, "/replica/counters/corruptionCount").await?, 0);
     assert_eq!(read_status_number(&cluster, node, INSTALLED_SNAPSHOTS).await?, 1);
-    other_cluster.verify_convergence().await?;
     cluster.verify_convergence().await
 }
 
