@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use lockstep_index::text::PositionSet;
+
 use super::sources::SourceSet;
 
 /// A clause's density counts as much as this many observed candidates.
@@ -31,6 +33,28 @@ impl ClauseSource {
             source,
             slots: None,
             occurrence_count: set.sources[source as usize].occurrence_count,
+        }
+    }
+
+    /// Covers at least the occurrences at `positions`, a mask as in [`PositionSet`] that intersects
+    /// the summary of `source`.
+    pub fn with_positions(set: &SourceSet<'_>, source: u32, positions: u32) -> Self {
+        let (entry, summary) = (Self::new(set, source), set.sources[source as usize].summary);
+        let all = summary.positions.positions;
+        let (first, last) = ((all & positions).trailing_zeros(), (all & positions).ilog2());
+        let covered = all & u32::MAX << first & u32::MAX >> (PositionSet::MAX_POSITION - last);
+        if covered == all {
+            return entry;
+        }
+        let find_slot = |position: u32| {
+            let (slots, key) = (set.text.get_slots(), (summary.field, position));
+            slots.partition_point(|slot| (slot.field, slot.position.into()) < key) as u32
+        };
+        let end = if last == PositionSet::MAX_POSITION { u32::MAX } else { last + 1 };
+        Self {
+            source,
+            slots: Some(find_slot(first)..find_slot(end)),
+            occurrence_count: (entry.occurrence_count / all.count_ones()) * covered.count_ones(),
         }
     }
 

@@ -1,14 +1,13 @@
 //! Finds the occurrences of a phrase in one segment.
 
 use croaring::Bitmap;
-use foldhash::HashMap;
-use lockstep_index::text::{Namespace, Occurrence, PositionSet, TermRange, TextReader};
+use itertools::Itertools;
+use lockstep_index::text::{Namespace, Occurrence, PositionSet, TermRange, TextReader, sort_by_ordinal};
 
-use super::clauses::{Clause, Conjunction};
-use super::positions::Positions;
+use super::clauses::{Clause, ClauseSource, Conjunction};
 use super::scan::{DocumentFilter, Scan, ScanBuffers};
 use super::scorer::{Derivation, MatchClass};
-use super::sources::{FieldScope, FieldSelection, Source, SourceSet};
+use super::sources::{FieldScope, FieldSelection, SourceSet};
 use crate::query::Phrase;
 
 /// The occurrences of a phrase's last word that end the phrase, in ordinal order.
@@ -16,6 +15,13 @@ use crate::query::Phrase;
 pub(super) struct PhraseOccurrences {
     pub occurrences: Vec<Occurrence>,
     pub document_count: usize,
+}
+
+impl PhraseOccurrences {
+    fn new(occurrences: Vec<Occurrence>) -> Self {
+        let documents = occurrences.chunk_by(|left, right| left.ordinal == right.ordinal);
+        Self { document_count: documents.count(), occurrences }
+    }
 }
 
 /// Finds `phrase` in the live documents and the searched fields of `segment`. May stop early, with
@@ -49,10 +55,7 @@ pub(super) fn find_phrase(
     });
     let mut occurrences = all_occurrences.to_vec();
     occurrences.retain(|occurrence| live.documents.contains(occurrence.ordinal));
-    PhraseOccurrences {
-        document_count: occurrences.chunk_by(|left, right| left.ordinal == right.ordinal).count(),
-        occurrences,
-    }
+    PhraseOccurrences::new(occurrences)
 }
 
 fn scan_phrase(
@@ -63,81 +66,91 @@ fn scan_phrase(
     max_document_count: usize,
     buffers: &mut ScanBuffers,
 ) -> PhraseOccurrences {
-    let mut result = PhraseOccurrences::default();
     let mut set = SourceSet::new(text, fields);
-    let mut word_sources = Vec::new();
     for (node, &(term, _)) in (0..).zip(words) {
-        let start = set.sources.len();
-        set.add_terms(
-            Derivation { node, class: MatchClass::Exact, phrase_span: 0 },
-            FieldScope::All,
-            &[term],
-        );
-        word_sources.push(start..set.sources.len());
+        let derivation = Derivation { node, class: MatchClass::Exact, phrase_span: 0 };
+        set.add_terms(derivation, FieldScope::All, &[term]);
     }
-
-    // Keep the sources whose summaries allow the previous and the next word beside them.
-    let mut positions: HashMap<(usize, u32), PositionSet> = HashMap::default();
-    for Source { summary, .. } in &set.sources {
-        positions
-            .entry((summary.derivation.node.into(), summary.field))
-            .or_default()
-            .insert_all(summary.positions);
-    }
-    let is_usable = |word: usize, Source { summary, .. }: &Source<'_>| {
-        let get_positions =
-            |word| positions.get(&(word, summary.field)).copied().unwrap_or_default();
-        let get_distance = |word: usize| u32::from(words[word + 1].1 - words[word].1);
-        (word == 0 || get_positions(word - 1).precedes(summary.positions, get_distance(word - 1)))
-            && (word + 1 == words.len()
-                || summary.positions.precedes(get_positions(word + 1), get_distance(word)))
-    };
-    let create_clause = |word: usize| {
-        Clause::new(
-            &set,
-            word_sources[word]
-                .clone()
-                .filter(|&index| is_usable(word, &set.sources[index]))
-                .map(|index| index as u32),
-        )
-    };
-    let word_clauses: Vec<_> = (0..word_sources.len()).map(create_clause).collect();
-    let mut clauses: Conjunction = word_clauses.iter().cloned().collect();
-
-    // Each element is a packed candidate index, field and start position, and a slot index.
-    let (mut starts, mut word_starts) = (Vec::<(u64, u32)>::new(), Vec::new());
-    let mut scan = Scan::new(&set, filter, buffers, max_document_count.saturating_mul(16));
-    while result.document_count < max_document_count && scan.advance_batch(&mut clauses) {
-        for (clause, &(_, offset)) in word_clauses.iter().zip(words) {
-            word_starts.clear();
-            scan.visit_occurrences(clause.iterate_sources(), |_, candidate, slot_index| {
-                let slot = text.get_slots()[slot_index as usize];
-                if let Some(start) = slot.position.checked_sub(offset) {
-                    word_starts.push((
-                        (candidate as u64) << 48 | u64::from(slot.field) << 16 | u64::from(start),
-                        slot_index,
-                    ));
-                }
-            });
-            word_starts.sort_by_key(|&(start, _)| start);
-            if offset > 0 {
-                let mut previous = starts.iter().map(|&(start, _)| start).peekable();
-                word_starts.retain(|&(start, _)| {
-                    while previous.next_if(|&other| other < start).is_some() {}
-                    previous.peek() == Some(&start)
-                });
-            }
-            std::mem::swap(&mut starts, &mut word_starts);
-            if starts.is_empty() {
+    // A word has one source per field, and the sort keeps the words in order.
+    let get_field = |&source: &u32| set.sources[source as usize].summary.field;
+    let mut sources: Vec<u32> = (0..set.sources.len() as u32).collect();
+    sources.sort_by_key(get_field);
+    let mut occurrences = Vec::new();
+    for sources in sources.chunk_by(|left, right| get_field(left) == get_field(right)) {
+        if sources.len() == words.len() {
+            let field_words = sources.iter().zip(words).map(|(&source, &(_, offset))| (source, offset));
+            let scan = Scan::new(&set, filter, buffers, max_document_count.saturating_mul(16));
+            if scan_field(&set, field_words.collect(), scan, max_document_count, &mut occurrences) {
                 break;
             }
         }
-        for &(start, slot_index) in &starts {
-            let ordinal = scan.batch.ordinals[(start >> 48) as usize];
-            result.document_count +=
-                usize::from(result.occurrences.last().is_none_or(|last| last.ordinal != ordinal));
-            result.occurrences.push(Occurrence { ordinal, slot_index });
-        }
     }
-    result
+    sort_by_ordinal(&mut occurrences);
+    PhraseOccurrences::new(occurrences)
+}
+
+/// Appends the phrase's occurrences in one field to `output`. `words` holds the source and the offset
+/// of each word. Returns whether `max_document_count` documents were found.
+fn scan_field(
+    set: &SourceSet<'_>,
+    mut words: Vec<(u32, u16)>,
+    mut scan: Scan<'_>,
+    max_document_count: usize,
+    output: &mut Vec<Occurrence>,
+) -> bool {
+    let last_offset = words[words.len() - 1].1;
+    let get_positions = |source: u32| set.sources[source as usize].summary.positions.positions;
+    // Sign extension repeats the highest bit, which stands for all later positions.
+    let start_positions = words.iter().fold(u32::MAX, |starts, &(source, offset)| {
+        starts & (get_positions(source) as i32 >> offset.min(31)) as u32
+    });
+    if start_positions == 0 {
+        return false;
+    }
+    words.sort_by_key(|&(source, _)| set.sources[source as usize].occurrence_count);
+    let (rarest, offset) = words[0];
+    let shifted = u64::from(start_positions) << offset.min(31);
+    let positions = shifted as u32 | u32::from(shifted >> 32 != 0) << PositionSet::MAX_POSITION;
+    let driver = ClauseSource::with_positions(set, rarest, positions);
+    let mut clauses = Conjunction::from_iter([Clause::from_sources(set, vec![driver])]);
+    // Every candidate has the rarest word, so it is read last, when few are left.
+    words.rotate_left(1);
+
+    // Each element is an ordinal and a start position, and the slot index of the last word.
+    let (mut starts, mut word_starts) = (Vec::<(u64, u32)>::new(), Vec::new());
+    let (mut candidates, mut document_count) = (Vec::new(), 0);
+    while document_count < max_document_count && scan.advance_batch(&mut clauses) {
+        for (number, &(source, offset)) in words.iter().enumerate() {
+            word_starts.clear();
+            candidates.clone_from(&scan.batch.ordinals);
+            scan.visit_occurrences(std::iter::once(source), |_, candidate, slot_index| {
+                let position = set.text.get_slots()[slot_index as usize].position;
+                if let Some(start) = position.checked_sub(offset) {
+                    word_starts
+                        .push((u64::from(candidates[candidate]) << 16 | u64::from(start), slot_index));
+                }
+            });
+            word_starts.sort_unstable();
+            if number > 0 {
+                let mut previous = starts.iter().peekable();
+                word_starts.retain_mut(|(start, slot_index)| {
+                    while previous.next_if(|other| other.0 < *start).is_some() {}
+                    let found = previous.next_if(|other| other.0 == *start);
+                    if let Some(other) = found.filter(|_| offset != last_offset) {
+                        *slot_index = other.1;
+                    }
+                    found.is_some()
+                });
+            }
+            std::mem::swap(&mut starts, &mut word_starts);
+            scan.batch.ordinals.clear();
+            scan.batch.ordinals.extend(starts.iter().map(|&(start, _)| (start >> 16) as u32).dedup());
+        }
+        document_count += scan.batch.ordinals.len();
+        output.extend(
+            (starts.iter())
+                .map(|&(start, slot_index)| Occurrence { ordinal: (start >> 16) as u32, slot_index }),
+        );
+    }
+    document_count >= max_document_count
 }

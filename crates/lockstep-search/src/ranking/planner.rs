@@ -186,21 +186,8 @@ impl Planner {
         while remaining.count_ones() > 1 && try_add_positions(1 << remaining.trailing_zeros()) {
             remaining &= remaining - 1;
         }
-        if remaining != all && remaining != 0 {
-            let find_slot = |position: u32| {
-                let key = (summary.field, position);
-                set.text
-                    .get_slots()
-                    .partition_point(|slot| (slot.field, slot.position.into()) < key)
-                    as u32
-            };
-            let end = match remaining.ilog2() {
-                PositionSet::MAX_POSITION => u32::MAX,
-                last => last + 1,
-            };
-            entry.slots = Some(find_slot(remaining.trailing_zeros())..find_slot(end));
-            entry.occurrence_count =
-                entry.occurrence_count / all.count_ones() * remaining.count_ones();
+        if remaining != 0 {
+            *entry = ClauseSource::with_positions(set, entry.source, remaining);
         }
         remaining != 0
     }
