@@ -1,6 +1,8 @@
 //! The inner loops that decode posting lists, with BMI2 and AVX-512 versions that are selected at
 //! run time.
 
+use std::mem::MaybeUninit;
+
 use super::encoding::read_u64;
 
 /// The kernels may read this many bytes from the last element of an array on.
@@ -46,16 +48,18 @@ pub(super) fn append_unary(
     append_unary_with(bytes, bit, base, count, output, expand_word);
 }
 
+/// Writes at least one of `values` for each set bit of `word`.
 #[inline(always)]
-fn expand_word(mut word: u64, base: u32, values: &mut [u32; 64]) {
+fn expand_word(mut word: u64, base: u32, values: &mut [MaybeUninit<u32>; 64]) {
     let mut index = 0;
     while word != 0 {
-        values[index as usize % 64] = base + word.trailing_zeros() - index;
+        values[index as usize % 64].write(base + word.trailing_zeros() - index);
         word &= word - 1;
         index += 1;
     }
 }
 
+/// `expand_word` is a version of [`expand_word`].
 #[inline(always)]
 fn append_unary_with(
     bytes: &[u8],
@@ -63,18 +67,19 @@ fn append_unary_with(
     mut base: u32,
     count: usize,
     output: &mut Vec<u32>,
-    expand_word: impl Fn(u64, u32, &mut [u32; 64]),
+    expand_word: impl Fn(u64, u32, &mut [MaybeUninit<u32>; 64]),
 ) {
-    let (mut length, end) = (output.len(), output.len() + count);
-    output.resize(end + 64, 0);
-    while length < end {
+    output.reserve(count + 64);
+    let (values, mut length) = (output.spare_capacity_mut(), 0);
+    while length < count {
         let word = read_window(bytes, bit) & ((1 << WINDOW_BITS) - 1);
-        expand_word(word, base, output[length..].first_chunk_mut().expect("64 values follow end"));
+        expand_word(word, base, values[length..].first_chunk_mut().expect("64 more are reserved"));
         length += word.count_ones() as usize;
         base += WINDOW_BITS - word.count_ones();
         bit += WINDOW_BITS as usize;
     }
-    output.truncate(end);
+    // SAFETY: `expand_word` initialized the first `length` spare elements.
+    unsafe { output.set_len(output.len() + count) };
 }
 
 /// Shifts each of `values` left by `bit_count`, and adds `base` and the next element of the packed

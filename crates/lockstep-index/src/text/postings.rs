@@ -13,7 +13,7 @@
 
 use std::ops::Range;
 
-use super::encoding::{get_index_bits, prefetch_line, read_u32, write_u32};
+use super::encoding::{get_index_bits, prefetch_line, prefetch_range, read_u32, write_u32};
 use super::kernels::{self, PADDING_BYTES, WINDOW_BITS, read_bits, read_window};
 use super::{Occurrence, PositionSet, Slot};
 use crate::columns::packed::{PackedLayout, find_partition_point};
@@ -21,6 +21,9 @@ use crate::columns::packed::{PackedLayout, find_partition_point};
 pub(super) const DESCRIPTOR_BYTES: usize = 34;
 const SAMPLE_INTERVAL: u32 = 16;
 const MAX_LOW_BITS: u32 = 24;
+
+/// The hardware prefetcher takes over in a longer sequential read.
+const MAX_PREFETCHED_BYTES: usize = 2048;
 
 /// For each number of low bits, a word with the lowest bit of each array element set.
 const ELEMENT_STARTS: [u64; MAX_LOW_BITS as usize + 1] = {
@@ -325,8 +328,11 @@ impl<'a> PostingList<'a> {
         }
         let (start, bucket) = (output.len(), start_ordinal >> self.low_bits);
         let unary_bit = self.unary_offset as usize * 8 + indexes.start as usize + bucket as usize;
-        kernels::append_unary(self.bytes, unary_bit, bucket, indexes.len(), output);
         let low_bit = self.get_low_bit(indexes.start);
+        prefetch_range(self.bytes, unary_bit / 8, (indexes.len() / 4).min(MAX_PREFETCHED_BYTES));
+        let low_bytes = indexes.len() * usize::from(self.low_bits) / 8;
+        prefetch_range(self.bytes, low_bit / 8, low_bytes.min(MAX_PREFETCHED_BYTES));
+        kernels::append_unary(self.bytes, unary_bit, bucket, indexes.len(), output);
         kernels::shift_in_bits(self.bytes, low_bit, self.low_bits, 0, &mut output[start..]);
     }
 

@@ -1,4 +1,5 @@
 //! Operations on sorted arrays of ordinals, with AVX-512 versions that are selected at run time.
+//! No array contains `u32::MAX`, which pads partial vectors.
 
 use std::ops::Range;
 
@@ -16,7 +17,6 @@ pub fn is_search_vectorized() -> bool {
 
 /// For each of the sorted `values` that occurs in the sorted `members`, sets its element of
 /// `locations` to one plus the index of an equal member. Leaves the other elements unchanged.
-/// `u32::MAX` is in neither array.
 pub fn locate_values(values: &[u32], members: &[u32], locations: &mut [u32]) {
     assert_eq!(values.len(), locations.len());
     if members.len() * SEARCH_COST < values.len() {
@@ -75,33 +75,46 @@ pub fn retain_values(values: &mut Vec<u32>, mut predicate: impl FnMut(usize, u32
     values.truncate(length);
 }
 
-/// Adds the sorted `additions` to the sorted `values`.
-pub fn merge_sorted(values: &mut Vec<u32>, additions: &[u32]) {
-    let (mut end, mut remaining) = (values.len(), additions.len());
-    values.resize(end + remaining, 0);
-    let values = &mut values[..];
-    if remaining * 8 < end {
-        for (index, &addition) in additions.iter().enumerate().rev() {
-            let start = values[..end].partition_point(|&value| value < addition);
-            values.copy_within(start..end, start + index + 1);
-            values[start + index] = addition;
-            end = start;
+/// Appends the elements of the sorted arrays `long` and `short` to `output`, in order.
+pub fn merge_sorted(mut long: &[u32], short: &[u32], output: &mut Vec<u32>) {
+    if short.len() * SEARCH_COST < long.len() {
+        for &value in short {
+            let (before, after) = long.split_at(long.partition_point(|&other| other < value));
+            output.extend_from_slice(before);
+            output.push(value);
+            long = after;
         }
-        return;
+        return output.extend_from_slice(long);
     }
-    while end > 0 && remaining > 0 {
-        let (value, addition) = (values[end - 1], additions[remaining - 1]);
-        values[end + remaining - 1] = value.max(addition);
-        end -= usize::from(value > addition);
-        remaining -= usize::from(value <= addition);
+    #[cfg(target_arch = "x86_64")]
+    if avx512::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { avx512::merge_sorted(long, short, output) };
     }
-    values[..remaining].copy_from_slice(&additions[..remaining]);
+    merge_portably(long, short, output);
+}
+
+/// The element at `index`, or the padding beyond the end.
+#[inline(always)]
+fn get_padded(values: &[u32], index: usize) -> u32 {
+    values.get(index).copied().unwrap_or(u32::MAX)
+}
+
+fn merge_portably(left: &[u32], right: &[u32], output: &mut Vec<u32>) {
+    let mut left_index = 0;
+    output.extend((0..left.len() + right.len()).map(|index| {
+        let values = (get_padded(left, left_index), get_padded(right, index - left_index));
+        left_index += usize::from(values.0 < values.1);
+        values.0.min(values.1)
+    }));
 }
 
 #[cfg(target_arch = "x86_64")]
 mod avx512 {
     use std::arch::x86_64::*;
     use std::ops::Range;
+
+    use super::get_padded;
 
     #[inline]
     pub fn is_available() -> bool {
@@ -157,12 +170,51 @@ mod avx512 {
                     indexes,
                 )
             };
-            let get_element = |array: &[u32], index| array.get(index).copied().unwrap_or(u32::MAX);
             let is_done =
-                get_element(values, value_start + 15) <= get_element(members, member_start + 31);
+                get_padded(values, value_start + 15) <= get_padded(members, member_start + 31);
             value_start += usize::from(is_done) * 16;
             member_start += usize::from(!is_done) * 32;
         }
+    }
+
+    /// Sorts lanes that first ascend and then descend, or the reverse.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn sort_bitonic(mut vector: __m512i, is_descending: bool) -> __m512i {
+        for upper_lanes in [0xFF00, 0xF0F0, 0xCCCC, 0xAAAA] {
+            let partners = match upper_lanes {
+                0xFF00 => _mm512_shuffle_i32x4::<0b0100_1110>(vector, vector),
+                0xF0F0 => _mm512_shuffle_i32x4::<0b1011_0001>(vector, vector),
+                0xCCCC => _mm512_shuffle_epi32::<0b0100_1110>(vector),
+                _ => _mm512_shuffle_epi32::<0b1011_0001>(vector),
+            };
+            let mask = if is_descending { !upper_lanes } else { upper_lanes };
+            vector =
+                _mm512_mask_max_epu32(_mm512_min_epu32(vector, partners), mask, vector, partners);
+        }
+        vector
+    }
+
+    /// Each step merges the next 16 values of one array with the 16 largest so far.
+    #[target_feature(enable = "avx512f")]
+    pub fn merge_sorted(left: &[u32], right: &[u32], output: &mut Vec<u32>) {
+        let (start, length) = (output.len(), left.len() + right.len());
+        output.resize(start + length.next_multiple_of(16), 0);
+        let mut largest = sort_bitonic(load_padded(left, 0), true);
+        let (mut left_start, mut right_start) = (16, 0);
+        for chunk in output[start..].as_chunks_mut::<16>().0 {
+            let is_left = get_padded(left, left_start) < get_padded(right, right_start);
+            let (values, index) =
+                std::hint::select_unpredictable(is_left, (left, left_start), (right, right_start));
+            left_start += usize::from(is_left) * 16;
+            right_start += usize::from(!is_left) * 16;
+            let next = load_padded(values, index);
+            let smallest = sort_bitonic(_mm512_min_epu32(next, largest), false);
+            largest = sort_bitonic(_mm512_max_epu32(next, largest), true);
+            // SAFETY: `chunk` has 64 bytes, and the store needs no alignment.
+            unsafe { _mm512_storeu_si512(chunk.as_mut_ptr().cast(), smallest) };
+        }
+        output.truncate(start + length);
     }
 
     #[target_feature(enable = "avx512f,popcnt")]
@@ -209,9 +261,11 @@ mod tests {
                 }
             }
 
-            let mut merged = values.clone();
-            merge_sorted(&mut merged, &members);
-            assert_eq!(merged, values.iter().chain(&members).copied().sorted().collect_vec());
+            for merge in [merge_sorted, merge_portably] {
+                let mut merged = Vec::new();
+                merge(&values, &members, &mut merged);
+                assert_eq!(merged, values.iter().chain(&members).copied().sorted().collect_vec());
+            }
 
             let keys = values.iter().map(|value| value % 7).collect_vec();
             let mut retained = values.clone();

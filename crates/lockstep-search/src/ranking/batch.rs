@@ -36,6 +36,10 @@ impl Batch {
         if additions.len() > self.ordinals.len() {
             std::mem::swap(&mut self.ordinals, additions);
         }
-        merge_sorted(&mut self.ordinals, additions);
+        if !additions.is_empty() {
+            self.flags.clear();
+            merge_sorted(&self.ordinals, additions, &mut self.flags);
+            std::mem::swap(&mut self.ordinals, &mut self.flags);
+        }
     }
 }

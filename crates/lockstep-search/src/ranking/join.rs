@@ -23,6 +23,7 @@ const SEARCH_COST: usize = 16;
 
 /// Shorter parts of a union are sorted together instead of merged one by one.
 const MIN_MERGED_LENGTH: usize = 32;
+const MAX_MERGED_PART_COUNT: usize = 16;
 
 /// Candidates are probed in chunks of this length, while the next two chunks are prefetched.
 const PROBE_CHUNK_LENGTH: usize = 16;
@@ -110,7 +111,7 @@ impl Joiner {
         }
         // Each merge moves the whole batch, so the parts of many sources are sorted instead.
         let total_length: usize = index_ranges.iter().map(Range::len).sum();
-        let min_merged_length = MIN_MERGED_LENGTH.max(total_length / 8);
+        let min_merged_length = MIN_MERGED_LENGTH.max(total_length / MAX_MERGED_PART_COUNT);
         self.short_parts.clear();
         for (entry, indexes) in clause.sources.iter().zip(index_ranges.drain(..)) {
             let source = &set.sources[entry.source as usize];

@@ -2,7 +2,9 @@
 
 use croaring::Bitmap;
 use itertools::Itertools;
-use lockstep_index::text::{Namespace, Occurrence, PositionSet, TermRange, TextReader, sort_by_ordinal};
+use lockstep_index::text::{
+    Namespace, Occurrence, PositionSet, TermRange, TextReader, sort_by_ordinal,
+};
 
 use super::clauses::{Clause, ClauseSource, Conjunction};
 use super::scan::{DocumentFilter, Scan, ScanBuffers};
@@ -78,7 +80,8 @@ fn scan_phrase(
     let mut occurrences = Vec::new();
     for sources in sources.chunk_by(|left, right| get_field(left) == get_field(right)) {
         if sources.len() == words.len() {
-            let field_words = sources.iter().zip(words).map(|(&source, &(_, offset))| (source, offset));
+            let field_words =
+                sources.iter().zip(words).map(|(&source, &(_, offset))| (source, offset));
             let scan = Scan::new(&set, filter, buffers, max_document_count.saturating_mul(16));
             if scan_field(&set, field_words.collect(), scan, max_document_count, &mut occurrences) {
                 break;
@@ -126,8 +129,10 @@ fn scan_field(
             scan.visit_occurrences(std::iter::once(source), |_, candidate, slot_index| {
                 let position = set.text.get_slots()[slot_index as usize].position;
                 if let Some(start) = position.checked_sub(offset) {
-                    word_starts
-                        .push((u64::from(candidates[candidate]) << 16 | u64::from(start), slot_index));
+                    word_starts.push((
+                        u64::from(candidates[candidate]) << 16 | u64::from(start),
+                        slot_index,
+                    ));
                 }
             });
             word_starts.sort_unstable();
@@ -144,12 +149,16 @@ fn scan_field(
             }
             std::mem::swap(&mut starts, &mut word_starts);
             scan.batch.ordinals.clear();
-            scan.batch.ordinals.extend(starts.iter().map(|&(start, _)| (start >> 16) as u32).dedup());
+            scan.batch
+                .ordinals
+                .extend(starts.iter().map(|&(start, _)| (start >> 16) as u32).dedup());
         }
         document_count += scan.batch.ordinals.len();
         output.extend(
-            (starts.iter())
-                .map(|&(start, slot_index)| Occurrence { ordinal: (start >> 16) as u32, slot_index }),
+            (starts.iter()).map(|&(start, slot_index)| Occurrence {
+                ordinal: (start >> 16) as u32,
+                slot_index,
+            }),
         );
     }
     document_count >= max_document_count
