@@ -220,6 +220,7 @@ impl<'a> PostingList<'a> {
     }
 
     /// The position after the `count`th clear bit from `bit` on.
+    #[inline(always)]
     fn skip_buckets(&self, mut bit: usize, mut count: u32) -> usize {
         while count > 0 {
             let zeros = !read_window(self.bytes, bit) & ((1 << WINDOW_BITS) - 1);
@@ -241,13 +242,23 @@ impl<'a> PostingList<'a> {
         } else if ordinal > self.last_ordinal {
             return self.occurrence_count;
         }
+        self.search_bucket(self.find_bucket(ordinal), ordinal & ((1 << self.low_bits) - 1))
+    }
+
+    /// The occurrence indexes of the bucket of `ordinal`, which is at most `last_ordinal`.
+    #[inline(always)]
+    fn find_bucket(&self, ordinal: u32) -> Range<u32> {
         let (sample_index, sample_bit) = self.read_sample(ordinal);
         let skipped_count = (ordinal >> self.low_bits) % SAMPLE_INTERVAL;
         let bit = self.skip_buckets(sample_bit, skipped_count);
         let start = sample_index + (bit - sample_bit) as u32 - skipped_count;
-        let end = start + (self.skip_buckets(bit, 1) - bit) as u32 - 1;
-        let low = ordinal & ((1 << self.low_bits) - 1);
-        find_partition_point(start..end, |index| {
+        start..start + (self.skip_buckets(bit, 1) - bit) as u32 - 1
+    }
+
+    /// The first of `indexes` whose low bits are at least `low`.
+    #[inline(always)]
+    fn search_bucket(&self, indexes: Range<u32>, low: u32) -> u32 {
+        find_partition_point(indexes, |index| {
             read_bits(self.bytes, self.get_low_bit(index), self.low_bits) < low
         })
     }
@@ -316,8 +327,11 @@ impl<'a> PostingList<'a> {
     #[cold]
     #[inline(never)]
     fn probe_large_bucket(&self, ordinal: u32) -> (u32, u32) {
-        let index = self.find_index(ordinal);
-        (index, self.find_index(ordinal + 1) - index)
+        let (bucket, low) = (self.find_bucket(ordinal), ordinal & ((1 << self.low_bits) - 1));
+        let index = self.search_bucket(bucket.clone(), low);
+        let is_equal =
+            |&index: &u32| read_bits(self.bytes, self.get_low_bit(index), self.low_bits) == low;
+        (index, (index..bucket.end).take_while(is_equal).count() as u32)
     }
 
     /// Appends the ordinals of the occurrences `indexes`, where `indexes.start` is the result of

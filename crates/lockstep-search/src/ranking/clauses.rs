@@ -16,6 +16,10 @@ const MAX_OPTIONAL_PASS_RATE: f32 = 0.6;
 /// Reading an occurrence that its slot excludes costs this share of handling a candidate.
 const EXCLUDED_OCCURRENCE_COST: f32 = 0.12;
 
+/// A sample of a source is some runs of consecutive occurrences, each about one cache miss.
+const SAMPLE_RUN_COUNT: u64 = 8;
+const SAMPLE_RUN_LENGTH: u64 = 8;
+
 /// The occurrences of a source that satisfy a clause.
 #[derive(Clone, Debug)]
 pub(super) struct ClauseSource {
@@ -37,25 +41,39 @@ impl ClauseSource {
     }
 
     /// Covers at least the occurrences at `positions`, a mask as in [`PositionSet`] that intersects
-    /// the summary of `source`.
-    pub fn with_positions(set: &SourceSet<'_>, source: u32, positions: u32) -> Self {
+    /// the summary of `source`. With `requires_last`, those at the first of the positions count only
+    /// if they end the field.
+    pub fn with_positions(
+        set: &SourceSet<'_>,
+        source: u32,
+        positions: u32,
+        requires_last: bool,
+    ) -> Self {
         let (entry, summary) = (Self::new(set, source), set.sources[source as usize].summary);
         let all = summary.positions.positions;
         let (first, last) = ((all & positions).trailing_zeros(), (all & positions).ilog2());
-        let covered = all & u32::MAX << first & u32::MAX >> (PositionSet::MAX_POSITION - last);
-        if covered == all {
+        if (first, last, requires_last) == (all.trailing_zeros(), all.ilog2(), false) {
             return entry;
         }
-        let find_slot = |position: u32| {
-            let (slots, key) = (set.text.get_slots(), (summary.field, position));
-            slots.partition_point(|slot| (slot.field, slot.position.into()) < key) as u32
+        let find_slot = |position: u32, is_last: bool| {
+            let (slots, key) = (set.text.get_slots(), (summary.field, position, is_last));
+            slots.partition_point(|slot| (slot.field, slot.position.into(), slot.is_last) < key)
+                as u32
         };
         let end = if last == PositionSet::MAX_POSITION { u32::MAX } else { last + 1 };
-        Self {
-            source,
-            slots: Some(find_slot(first)..find_slot(end)),
-            occurrence_count: (entry.occurrence_count / all.count_ones()) * covered.count_ones(),
-        }
+        let slots = find_slot(first, requires_last)..find_slot(end, false);
+        // Positions are far from uniform, so a sample estimates their share.
+        let length = u64::from(entry.occurrence_count);
+        let sample_indexes =
+            itertools::iproduct!(0..SAMPLE_RUN_COUNT, 0..SAMPLE_RUN_LENGTH).map(|(run, offset)| {
+                (length * (run * 2 + 1) / (SAMPLE_RUN_COUNT * 2) + offset).min(length - 1)
+            });
+        let match_count = sample_indexes
+            .map(|index| set.get_slot_index(&set.sources[source as usize], index as u32))
+            .filter(|slot_index| slots.contains(slot_index))
+            .count() as u64;
+        let estimate = length * (match_count + 1) / (SAMPLE_RUN_COUNT * SAMPLE_RUN_LENGTH + 1);
+        Self { source, slots: Some(slots), occurrence_count: estimate.max(1) as u32 }
     }
 
     fn is_within(&self, other: &Self) -> bool {

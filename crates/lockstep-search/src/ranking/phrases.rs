@@ -114,7 +114,7 @@ fn scan_field(
     let (rarest, offset) = words[0];
     let shifted = u64::from(start_positions) << offset.min(31);
     let positions = shifted as u32 | u32::from(shifted >> 32 != 0) << PositionSet::MAX_POSITION;
-    let driver = ClauseSource::with_positions(set, rarest, positions);
+    let driver = ClauseSource::with_positions(set, rarest, positions, false);
     let mut clauses = Conjunction::from_iter([Clause::from_sources(set, vec![driver])]);
     // Every candidate has the rarest word, so it is read last, when few are left.
     words.rotate_left(1);

@@ -165,17 +165,17 @@ impl Planner {
     ) -> bool {
         let summary = set.sources[entry.source as usize].summary;
         let PositionSet { positions: all, last_positions } = summary.positions;
-        let mut try_add_positions = |positions: u32| {
+        let mut try_add_positions = |positions: u32, last_positions: u32| {
             let positions = PositionSet { positions, last_positions: last_positions & positions };
             self.try_add_summary(&Match { positions, ..summary }, scorer, cost_limit)
         };
         let mut remaining = all;
         // Most attempts fail at the last position. Otherwise, a binary search finds the boundary.
         let (mut low, mut high) = (all.trailing_zeros(), all.ilog2());
-        if try_add_positions(1 << high) {
+        if try_add_positions(1 << high, last_positions) {
             while low < high {
                 let middle = (low + high) / 2;
-                if try_add_positions(all >> middle << middle) {
+                if try_add_positions(all >> middle << middle, last_positions) {
                     high = middle;
                 } else {
                     low = middle + 1;
@@ -183,11 +183,16 @@ impl Planner {
             }
             remaining &= (1 << high) - 1;
         }
-        while remaining.count_ones() > 1 && try_add_positions(1 << remaining.trailing_zeros()) {
+        while remaining.count_ones() > 1
+            && try_add_positions(1 << remaining.trailing_zeros(), last_positions)
+        {
             remaining &= remaining - 1;
         }
         if remaining != 0 {
-            *entry = ClauseSource::with_positions(set, entry.source, remaining);
+            // Often only a field that equals the query can still win.
+            let first = 1 << remaining.trailing_zeros();
+            let requires_last = last_positions & first != 0 && try_add_positions(first, 0);
+            *entry = ClauseSource::with_positions(set, entry.source, remaining, requires_last);
         }
         remaining != 0
     }

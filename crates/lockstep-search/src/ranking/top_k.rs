@@ -27,6 +27,8 @@ const PLANNING_COST: u64 = 8;
 /// whenever their number has grown by this factor.
 const LEARNING_FACTOR: usize = 3;
 
+/// Proximity clauses are derived for a batch of at least this many candidates per source.
+const PROXIMITY_PLANNING_COST: usize = 16;
 /// Smaller batches are scored without proximity clauses.
 const MIN_PROXIMITY_BATCH_LENGTH: usize = 32;
 
@@ -219,7 +221,7 @@ impl Workspace {
             {
                 threshold.bound.retain_matches(&mut scan.batch.ordinals);
             }
-            if scan.batch.ordinals.len() >= MIN_PROXIMITY_BATCH_LENGTH.max(sources.len() * 4)
+            if scan.batch.ordinals.len() >= sources.len() * PROXIMITY_PLANNING_COST
                 && cost_limit < proximity_limit
             {
                 let mut sources = sources.clone();
