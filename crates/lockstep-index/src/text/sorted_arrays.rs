@@ -27,6 +27,12 @@ pub fn locate_values(values: &[u32], members: &[u32], locations: &mut [u32]) {
         }
         return;
     }
+    if values.len() * SEARCH_COST < members.len() {
+        for (value, location) in values.iter().zip(locations) {
+            *location = members.binary_search(value).map_or(*location, |index| index as u32 + 1);
+        }
+        return;
+    }
     #[cfg(target_arch = "x86_64")]
     if avx512::is_available() {
         // SAFETY: the processor has the features that the function enables.

@@ -11,15 +11,12 @@ use lockstep_index::text::{
 };
 
 use super::batch::Batch;
-use super::clauses::Clause;
+use super::clauses::{Clause, ClauseSource};
 use super::sources::{Postings, SourceSet};
 
 /// A probe costs about as much as decoding and intersecting this many occurrences.
 const VECTORIZED_PROBE_COST: u64 = 20;
 const PORTABLE_PROBE_COST: u64 = 6;
-
-/// A binary search in the candidates costs about as much as merging this many of them.
-const SEARCH_COST: usize = 16;
 
 /// Shorter parts of a union are sorted together instead of merged one by one.
 const MIN_MERGED_LENGTH: usize = 32;
@@ -43,7 +40,6 @@ pub(super) struct Joiner {
     /// For each source of a clause, its occurrences in `range`.
     index_ranges: Vec<Range<u32>>,
     locations: Vec<u32>,
-    located_candidates: Vec<u32>,
     matches: Vec<ProbeMatch>,
 }
 
@@ -115,13 +111,7 @@ impl Joiner {
         self.short_parts.clear();
         for (entry, indexes) in clause.sources.iter().zip(index_ranges.drain(..)) {
             let source = &set.sources[entry.source as usize];
-            self.ordinals.clear();
-            set.append_ordinals(source, self.range.start, indexes.clone(), &mut self.ordinals);
-            if let Some(slots) = &entry.slots {
-                self.slot_indexes.clear();
-                set.append_slot_indexes(source, indexes, &mut self.slot_indexes);
-                retain_by_keys(&mut self.ordinals, &self.slot_indexes, slots.clone());
-            }
+            self.decode_entry(set, entry, indexes);
             if self.ordinals.len() < min_merged_length {
                 self.short_parts.extend_from_slice(&self.ordinals);
             } else {
@@ -139,16 +129,34 @@ impl Joiner {
         let (candidates, flags) = (&batch.ordinals[..], &mut batch.flags[..]);
         self.prefetch_sources(set, clause.iterate_sources(), candidates, clause.has_slots());
         for entry in &clause.sources {
-            if let Some(slots) = &entry.slots {
-                self.visit_slots(set, entry.source, candidates, |candidate, slot_index| {
-                    flags[candidate] |= u32::from(slots.contains(&slot_index))
-                });
-            } else if self.decode_source(set, entry.source, candidates.len()).is_some() {
+            let source = &set.sources[entry.source as usize];
+            if let Some(indexes) =
+                self.plan_decoding(set, entry.source, candidates.len(), get_probe_cost())
+            {
+                self.decode_entry(set, entry, indexes);
                 locate_values(candidates, &self.ordinals, flags);
-            } else {
-                let matches = self.probe_source(set, entry.source, candidates, false);
-                matches.iter().for_each(|found| flags[found.candidate as usize] = 1);
+                continue;
             }
+            for found in self.probe_source(set, entry.source, candidates, entry.slots.is_some()) {
+                let is_within = |slots: &Range<u32>| {
+                    (found.index..found.index + found.count)
+                        .any(|index| slots.contains(&set.get_slot_index(source, index)))
+                };
+                flags[found.candidate as usize] |=
+                    u32::from(entry.slots.as_ref().is_none_or(is_within));
+            }
+        }
+    }
+
+    /// Fills `ordinals` from those occurrences `indexes` of `entry` that lie in its slots.
+    fn decode_entry(&mut self, set: &SourceSet<'_>, entry: &ClauseSource, indexes: Range<u32>) {
+        let source = &set.sources[entry.source as usize];
+        self.ordinals.clear();
+        set.append_ordinals(source, self.range.start, indexes.clone(), &mut self.ordinals);
+        if let Some(slots) = &entry.slots {
+            self.slot_indexes.clear();
+            set.append_slot_indexes(source, indexes, &mut self.slot_indexes);
+            retain_by_keys(&mut self.ordinals, &self.slot_indexes, slots.clone());
         }
     }
 
@@ -181,61 +189,50 @@ impl Joiner {
         mut visit: impl FnMut(usize, u32),
     ) {
         let source = &set.sources[source_index as usize];
-        if let Some(first_index) = self.decode_source(set, source_index, candidates.len()) {
-            if self.ordinals.len() * SEARCH_COST < candidates.len() + SEARCH_COST {
-                for (index, ordinal) in (first_index..).zip(&self.ordinals) {
-                    if let Ok(candidate) = candidates.binary_search(ordinal) {
-                        visit(candidate, set.get_slot_index(source, index));
-                    }
-                }
-                return;
-            }
-            self.locations.clear();
-            self.locations.resize(candidates.len(), 0);
-            locate_values(candidates, &self.ordinals, &mut self.locations);
-            self.located_candidates.clear();
-            self.located_candidates.extend(0..candidates.len() as u32);
-            retain_by_keys(&mut self.located_candidates, &self.locations, 1..u32::MAX);
-            for candidate in self.located_candidates.iter().map(|&candidate| candidate as usize) {
-                let is_match =
-                    |offset: usize| self.ordinals.get(offset) == Some(&candidates[candidate]);
-                let mut offset = self.locations[candidate] as usize - 1;
-                while is_match(offset.wrapping_sub(1)) {
-                    offset -= 1;
-                }
-                while is_match(offset) {
-                    visit(candidate, set.get_slot_index(source, first_index + offset as u32));
-                    offset += 1;
-                }
-            }
-        } else {
+        // Slot indexes double the cost of decoding.
+        let probe_cost = get_probe_cost() / 2;
+        let Some(indexes) = self.plan_decoding(set, source_index, candidates.len(), probe_cost)
+        else {
             for found in self.probe_source(set, source_index, candidates, true) {
                 for index in found.index..found.index + found.count {
                     visit(found.candidate as usize, set.get_slot_index(source, index));
                 }
             }
+            return;
+        };
+        if indexes.is_empty() {
+            return;
+        }
+        self.decode_entry(set, &ClauseSource::new(set, source_index), indexes.clone());
+        self.locations.clear();
+        self.locations.resize(indexes.len(), 0);
+        locate_values(&self.ordinals, candidates, &mut self.locations);
+        if self.locations.iter().all(|&location| location == 0) {
+            return;
+        }
+        self.slot_indexes.clear();
+        set.append_slot_indexes(source, indexes, &mut self.slot_indexes);
+        retain_by_keys(&mut self.slot_indexes, &self.locations, 1..u32::MAX);
+        self.ordinals.clone_from(&self.locations);
+        retain_by_keys(&mut self.ordinals, &self.locations, 1..u32::MAX);
+        for (&location, &slot_index) in self.ordinals.iter().zip(&self.slot_indexes) {
+            visit(location as usize - 1, slot_index);
         }
     }
 
-    /// Decodes the range of `source` into `ordinals` and returns its first index, unless probing
-    /// `candidate_count` candidates is cheaper.
-    fn decode_source(
-        &mut self,
+    /// Returns the occurrences of `source` in the range, unless it is cheaper to probe
+    /// `candidate_count` candidates at the cost of decoding `probe_cost` occurrences each.
+    fn plan_decoding(
+        &self,
         set: &SourceSet<'_>,
         source: u32,
         candidate_count: usize,
-    ) -> Option<u32> {
-        let max_count = candidate_count as u64 * get_probe_cost();
-        if self.estimate_count(set, source) > max_count {
-            return None;
-        }
-        let indexes = self.find_indexes(set, source);
-        (indexes.len() as u64 <= max_count * 2).then(|| {
-            let (source, first_index) = (&set.sources[source as usize], indexes.start);
-            self.ordinals.clear();
-            set.append_ordinals(source, self.range.start, indexes, &mut self.ordinals);
-            first_index
-        })
+        probe_cost: u64,
+    ) -> Option<Range<u32>> {
+        let max_count = candidate_count as u64 * probe_cost;
+        (self.estimate_count(set, source) <= max_count)
+            .then(|| self.find_indexes(set, source))
+            .filter(|indexes| indexes.len() as u64 <= max_count * 2)
     }
 
     fn probe_source(

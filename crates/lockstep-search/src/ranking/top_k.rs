@@ -17,7 +17,7 @@ use super::sources::SourceSet;
 /// remaining candidates.
 const SORT_DRIVER_COST: u64 = 16;
 
-const COST_CACHE_LENGTH: usize = 512;
+const COST_CACHE_LENGTH: usize = 2048;
 
 /// Planning costs about as much as this many candidates per source, and grows quadratically with
 /// very many sources.
@@ -50,8 +50,8 @@ pub(super) struct BatchScorer {
     /// The hash and the first link of each candidate.
     candidates: Vec<(u64, u32)>,
     links: Vec<Link>,
-    /// For each source, its number of links.
-    link_counts: Vec<usize>,
+    /// For each gathered source, its derivation as the high bits of a hashed value.
+    identities: Vec<u64>,
     matches: Vec<Match<Slot>>,
     cached_costs: Vec<(u64, Cost)>,
     /// Part of every hash. Changing it invalidates the cache.
@@ -83,20 +83,29 @@ impl BatchScorer {
         self.candidates.clear();
         self.candidates.resize(scan.batch.ordinals.len(), (self.salt, NO_LINK));
         self.links.clear();
-        self.link_counts.clear();
-        self.link_counts.resize(set.sources.len(), 0);
-        scan.visit_occurrences(sources.iter().copied(), |number, candidate, slot_index| {
-            let source = sources[number];
+        self.identities.clear();
+        self.identities.extend(sources.iter().map(|&source| {
             let derivation = set.sources[source as usize].summary.derivation;
-            let identity = u64::from(derivation.node) << 50
+            u64::from(derivation.node) << 50
                 | (derivation.class as u64) << 48
-                | u64::from(derivation.phrase_span) << 32;
-            let (hash, first_link) = &mut self.candidates[candidate];
-            *hash = hash.wrapping_add(mix_bits(identity | u64::from(slot_index)));
+                | u64::from(derivation.phrase_span) << 32
+        }));
+        let (candidates, identities) = (&mut self.candidates[..], &self.identities[..]);
+        scan.visit_occurrences(sources.iter().copied(), |number, candidate, slot_index| {
+            let (hash, first_link) = &mut candidates[candidate];
+            *hash = hash.wrapping_add(mix_bits(identities[number] | u64::from(slot_index)));
             let next = std::mem::replace(first_link, self.links.len() as u32);
-            self.links.push(Link { next, source, slot_index });
-            self.link_counts[source as usize] += 1;
+            self.links.push(Link { next, source: sources[number], slot_index });
         });
+    }
+
+    /// For each source, its number of occurrences in the last gathered batch.
+    fn count_links(&self, set: &SourceSet<'_>) -> Vec<usize> {
+        let mut counts = vec![0; set.sources.len()];
+        for links in self.links.chunk_by(|left, right| left.source == right.source) {
+            counts[links[0].source as usize] = links.len();
+        }
+        counts
     }
 
     /// The matches of a candidate of the last gathered batch, ordered by node.
@@ -200,10 +209,11 @@ impl Workspace {
                 }
                 if rejected_count >= learning_threshold {
                     // Sources are correlated, so look for a clause without those of the last batch.
+                    let link_counts = self.batch_scorer.count_links(set);
                     let mut sources = sources.clone();
                     sources.sort_unstable_by_key(|&index| {
                         Reverse((
-                            self.batch_scorer.link_counts[index as usize],
+                            link_counts[index as usize],
                             set.sources[index as usize].occurrence_count,
                         ))
                     });
