@@ -59,6 +59,7 @@ impl Searcher<'_, '_> {
             let set = &mut segment.sources;
             match node.kind {
                 NodeKind::PartNumber => {
+                    let source_count = set.sources.len();
                     add_word(
                         set,
                         index,
@@ -67,11 +68,12 @@ impl Searcher<'_, '_> {
                         MatchClass::Exact,
                         FieldScope::All,
                     );
-                    // A plain word matches these terms at a lower cost.
-                    if self
-                        .query
-                        .iterate_terms(node.terms)
-                        .any(|term| term.text != node.text || (node.is_prefix && !term.is_prefix))
+                    // Without keys to combine them with, a plain word matches these terms at a
+                    // lower cost.
+                    if set.sources.len() > source_count
+                        || self.query.iterate_terms(node.terms).any(|term| {
+                            term.text != node.text || (node.is_prefix && !term.is_prefix)
+                        })
                     {
                         add_word(
                             set,
