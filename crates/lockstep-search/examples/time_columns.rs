@@ -7,7 +7,7 @@ use lockstep_index::columns::{ColumnOverlay, ColumnsBuilder, OverlayPatch};
 use lockstep_index::{Flattener, Settings};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: lockstep_runtime::CachingAllocator = lockstep_runtime::CachingAllocator;
 
 const CATALOG: Catalog = Catalog { seed: 1, document_count: 4_000_000, index_count: 1 };
 

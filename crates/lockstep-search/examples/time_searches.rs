@@ -19,7 +19,7 @@ use lockstep_types::{ApiError, IndexEngine, IndexOperation, WriteMethod};
 use serde_json::{Value, json};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: lockstep_runtime::CachingAllocator = lockstep_runtime::CachingAllocator;
 
 const WORST_CASE_COUNT: u64 = 16;
 const DOCUMENTS_PER_TASK: u64 = 750_000;
