@@ -93,12 +93,12 @@ pub(crate) fn count_columns<'a, 'b>(
 ) -> Vec<(&'b str, Vec<ColumnCounts<'a>>)> {
     let mut outputs: Vec<_> = paths.into_iter().map(|path| (path, Vec::new())).collect();
     for (segment, candidates) in index.segments().iter().zip(candidates) {
-        if candidates.documents.is_empty() {
+        if candidates.count_documents() == 0 {
             continue;
         }
         let terms = &candidates.frequent_terms;
         let postings = filter
-            .filter(|_| terms.is_empty())
+            .filter(|_| terms.is_empty() && candidates.base.is_none())
             .map(|filter| filter.bind_segment(segment).find_anchors());
         let anchors: Vec<_> = (terms.iter())
             .map(|term| CountAnchor { key: term.key, documents: &term.documents })
@@ -109,7 +109,10 @@ pub(crate) fn count_columns<'a, 'b>(
                     .map(|(key, documents)| CountAnchor { key: *key, documents }),
             )
             .collect();
-        count_values(segment, &candidates.documents, &anchors, &mut outputs);
+        let base = candidates.base.as_ref().map(|(term, deleted)| {
+            (CountAnchor { key: term.key, documents: &term.documents }, deleted)
+        });
+        count_values(segment, base, &candidates.documents, &anchors, &mut outputs);
     }
     outputs
 }

@@ -234,7 +234,7 @@ fn unite_candidates(group: &[&RankedQuery<'_>]) -> Vec<SegmentCandidates> {
     for result in group {
         for (target, candidates) in union.iter_mut().zip(result.ranking.candidates.iter().flatten())
         {
-            target.documents.or_inplace(&candidates.documents);
+            target.documents.or_inplace(&candidates.clone().into_documents());
         }
     }
     union

@@ -4,6 +4,7 @@
 //! of a few anchors, whose counts are precomputed, so only the difference is read.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use croaring::Bitmap;
@@ -38,10 +39,14 @@ struct Decomposition<'a> {
 impl<'a> Decomposition<'a> {
     fn new(
         segment: &SegmentView,
+        base: Option<&'a (CountAnchor<'a>, &'a Bitmap)>,
         candidates: &'a Bitmap,
         anchors: impl Iterator<Item = &'a CountAnchor<'a>>,
     ) -> Self {
-        let (mut snapshots, mut added, mut subtracted) = (Vec::new(), Vec::new(), Vec::new());
+        let mut parts = Self { snapshots: Vec::new(), added: Vec::new(), subtracted: Vec::new() };
+        if let Some((anchor, missing)) = base {
+            parts.add_anchor(segment, anchor, missing);
+        }
         let mut remaining = Cow::Borrowed(candidates);
         for anchor in anchors {
             let (anchor_size, remaining_count) =
@@ -59,15 +64,20 @@ impl<'a> Decomposition<'a> {
             } else {
                 remaining.andnot(anchor.documents)
             });
-            let snapshot = segment.columns().anchors.get_snapshot(segment, anchor);
-            if missing != snapshot.excluded {
-                added.push(Cow::Owned(snapshot.excluded.andnot(&missing)));
-                subtracted.push(missing.andnot(&snapshot.excluded));
-            }
-            snapshots.push((anchor, snapshot));
+            parts.add_anchor(segment, anchor, &missing);
         }
-        added.push(remaining);
-        Self { snapshots, added, subtracted }
+        parts.added.push(remaining);
+        parts
+    }
+
+    /// Adds the documents of `anchor` except `missing`.
+    fn add_anchor(&mut self, segment: &SegmentView, anchor: &'a CountAnchor<'a>, missing: &Bitmap) {
+        let snapshot = segment.columns().anchors.get_snapshot(segment, anchor);
+        if *missing != snapshot.excluded {
+            self.added.push(Cow::Owned(snapshot.excluded.andnot(missing)));
+            self.subtracted.push(missing.andnot(&snapshot.excluded));
+        }
+        self.snapshots.push((anchor, snapshot));
     }
 
     /// The cost of [`Self::tally_codes`], in documents read.
@@ -176,34 +186,46 @@ impl<'a> ColumnCounts<'a> {
     }
 }
 
-/// Counts the values of `candidates` for each path of `outputs`, and appends the counts of each of
-/// the field's runs to it. `anchors` affect only the speed.
+/// Counts the values of the candidates for each path of `outputs`, and appends the counts of each of
+/// the field's runs to it. The candidates are the documents of `base`'s anchor that are not in its
+/// bitmap, and `others`, which lie outside that anchor. `anchors` affect only the speed.
 pub fn count_values<'a>(
     segment: &'a SegmentView,
-    candidates: &Bitmap,
+    base: Option<(CountAnchor<'_>, &Bitmap)>,
+    others: &Bitmap,
     anchors: &[CountAnchor<'_>],
     outputs: &mut [(&str, Vec<ColumnCounts<'a>>)],
 ) {
-    let is_majority = candidates.cardinality() > u64::from(segment.document_count() / 2);
+    let (candidate_count, base) = (others.cardinality(), base.as_ref());
+    let is_majority = candidate_count > u64::from(segment.document_count() / 2);
+    let candidate_count = base.map_or(candidate_count, |(anchor, missing)| {
+        candidate_count + anchor.documents.cardinality() - missing.cardinality()
+    });
+    let candidates = LazyCell::new(|| match base {
+        Some((anchor, missing)) => Cow::Owned(anchor.documents.andnot(missing).or(others)),
+        None => Cow::Borrowed(others),
+    });
     let all_documents = is_majority.then(|| Bitmap::from_range(0..segment.document_count()));
     let last_anchor = all_documents
         .as_ref()
         .map(|documents| CountAnchor { key: AnchorKey::AllDocuments, documents });
-    let decomposition = Decomposition::new(segment, candidates, anchors.iter().chain(&last_anchor));
+    let decomposition =
+        Decomposition::new(segment, base, others, anchors.iter().chain(&last_anchor));
     for (path, output) in outputs {
         let field = FieldView::new(segment, path);
-        let patched = field.partition_by_layer(candidates);
+        let patched =
+            if field.has_layers() { field.partition_by_layer(&candidates) } else { Vec::new() };
         for (run, column) in field.iterate_runs() {
             output.push(match patched.get(run) {
                 Some(documents) => column.count_directly(documents),
-                None if decomposition.estimate_cost(column) < candidates.cardinality() => {
+                None if decomposition.estimate_cost(column) < candidate_count => {
                     let mut counts = decomposition.tally_codes(segment, column);
                     patched
                         .iter()
                         .for_each(|documents| column.adjust_counts(documents, -1, &mut counts));
                     column.compact_counts(&counts)
                 }
-                None => column.count_directly(&subtract_all(candidates, &patched)),
+                None => column.count_directly(&subtract_all(&candidates, &patched)),
             });
         }
     }

@@ -138,6 +138,10 @@ impl<'a> FieldView<'a> {
         compact_ordinals(ordinals, |_| results.next() == Some(true))
     }
 
+    pub(super) fn has_layers(&self) -> bool {
+        !self.layers.is_empty()
+    }
+
     /// Returns the index of the run that `ordinal` belongs to.
     #[inline]
     pub(super) fn find_run(&self, ordinal: u32) -> usize {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use croaring::Bitmap;
+use itertools::Itertools;
 use lockstep_index::text::{DocumentSetBuilder, TermDocuments, retain_values};
 
 use super::expansion::ANY_TYPO_COUNT;
@@ -10,28 +11,52 @@ use super::planner::{create_term_clauses, select_sources};
 use super::rules::NO_MATCH;
 use super::scan::Scan;
 use super::searcher::{Searcher, SegmentState};
-use super::sources::{Postings, SourceSet};
+use super::sources::Postings;
 use crate::query::{Query, TermMask};
 
 /// The matching documents of one segment.
 #[derive(Clone, Default)]
 pub struct SegmentCandidates {
+    /// The matches outside `base`.
     pub documents: Bitmap,
-    /// The frequent terms whose documents, before filters and deletes, make up most of the set.
+    /// A frequent term whose live documents all match, and its deleted documents. Leaving the former
+    /// implicit saves several passes over them.
+    pub base: Option<(Arc<TermDocuments>, Bitmap)>,
+    /// The other frequent terms whose documents, before filters and deletes, make up most of the set.
     pub frequent_terms: Vec<Arc<TermDocuments>>,
+}
+
+impl SegmentCandidates {
+    pub fn count_documents(&self) -> u64 {
+        let base_counts = (self.base.iter())
+            .map(|(term, deleted)| term.documents.cardinality() - deleted.cardinality());
+        self.documents.cardinality() + base_counts.sum::<u64>()
+    }
+
+    pub fn into_documents(mut self) -> Bitmap {
+        if let Some((term, deleted)) = &self.base {
+            self.documents.or_inplace(&term.documents.andnot(deleted));
+        }
+        self.documents
+    }
 }
 
 /// The documents of `universe` that match a node that satisfies `is_selected(node's terms)`.
 fn unite_sources(
-    set: &SourceSet<'_>,
+    segment: &SegmentState<'_>,
     query: &Query,
     universe: &Bitmap,
     is_selected: impl Fn(TermMask) -> bool,
 ) -> SegmentCandidates {
+    let set = &segment.sources;
     let is_node_selected = |node: u16| is_selected(query.nodes[node as usize].terms);
     let frequent_terms = set.frequent_terms.iter().filter(|(node, _)| is_node_selected(*node));
-    let frequent_terms: Vec<_> =
+    let mut frequent_terms: Vec<_> =
         frequent_terms.map(|&(_, terms)| set.text.get_term_documents(terms)).collect();
+    let is_unfiltered = std::ptr::eq(universe, segment.view.live());
+    let base_term = (frequent_terms.iter().filter(|_| is_unfiltered))
+        .position_max_by_key(|term| term.documents.cardinality())
+        .map(|index| frequent_terms.remove(index));
     let sources = set
         .sources
         .iter()
@@ -51,7 +76,7 @@ fn unite_sources(
     });
     let parts: Vec<&Bitmap> =
         frequent_terms.iter().map(|term| &term.documents).chain(&rare_documents).collect();
-    let documents = match parts[..] {
+    let mut documents = match parts[..] {
         [] => Bitmap::new(),
         [part] => part.and(universe),
         [first, second, ref rest @ ..] => {
@@ -61,7 +86,13 @@ fn unite_sources(
             documents
         }
     };
-    SegmentCandidates { documents, frequent_terms }
+    let base = base_term.map(|term| {
+        documents = documents.andnot(&term.documents);
+        let has_deletes = segment.view.live_count() < segment.view.document_count();
+        let deleted = if has_deletes { term.documents.andnot(universe) } else { Bitmap::new() };
+        (term, deleted)
+    });
+    SegmentCandidates { documents, base, frequent_terms }
 }
 
 impl Searcher<'_, '_> {
@@ -69,9 +100,8 @@ impl Searcher<'_, '_> {
         if self.query.nodes.last().is_some_and(|node| node.terms == 0) {
             for segment in &mut self.segments {
                 let allowed = segment.get_filter().documents;
-                let excluded =
-                    unite_sources(&segment.sources, self.query, allowed, |terms| terms == 0);
-                segment.set_allowed_documents(allowed.andnot(&excluded.documents));
+                let excluded = unite_sources(segment, self.query, allowed, |terms| terms == 0);
+                segment.set_allowed_documents(allowed.andnot(&excluded.into_documents()));
             }
         }
     }
@@ -80,11 +110,9 @@ impl Searcher<'_, '_> {
     pub fn count_term_documents(&mut self, term: TermMask) -> u64 {
         self.expand_nodes(ANY_TYPO_COUNT, |terms| terms & term != 0);
         let unions = self.segments.iter().map(|segment| {
-            unite_sources(&segment.sources, self.query, segment.view.live(), |terms| {
-                terms & term != 0
-            })
+            unite_sources(segment, self.query, segment.view.live(), |terms| terms & term != 0)
         });
-        unions.map(|union| union.documents.cardinality()).sum()
+        unions.map(|union| union.count_documents()).sum()
     }
 
     /// Expands the mandatory terms, and clears `may_match` of the segments that lack one for certain or
@@ -124,7 +152,7 @@ impl Searcher<'_, '_> {
             let segment = &self.segments[number];
             if mandatory_terms != 0 && is_union {
                 return unite_sources(
-                    &segment.sources,
+                    segment,
                     self.query,
                     segment.get_filter().documents,
                     is_mandatory,

@@ -213,7 +213,7 @@ fn run_search<'a>(
     let is_complete =
         |hits: &[RankedHit<'_>]| hits.len() < hit_count || request.score_threshold.is_some();
     let count_candidates = |candidates: &[SegmentCandidates]| {
-        candidates.iter().map(|segment| segment.documents.cardinality() as usize).sum()
+        candidates.iter().map(|segment| segment.count_documents() as usize).sum()
     };
     let mut hits = Vec::new();
     // The matching documents other than `hits`.
@@ -222,7 +222,7 @@ fn run_search<'a>(
         for (candidates, segment) in
             searcher.find_candidates().into_iter().zip(&mut searcher.segments)
         {
-            segment.set_allowed_documents(candidates.documents);
+            segment.set_allowed_documents(candidates.into_documents());
         }
         let mut distinct = DistinctFilter::new(searcher.index, attribute);
         hits = distinct.collect_hits(searcher, hit_count, is_acceptable);
@@ -263,7 +263,7 @@ fn run_search<'a>(
     hits.iter().for_each(|hit| remaining[hit.segment].add(hit.ordinal));
     let candidates: Vec<_> = remaining
         .into_iter()
-        .map(|documents| SegmentCandidates { documents, frequent_terms: Vec::new() })
+        .map(|documents| SegmentCandidates { documents, ..SegmentCandidates::default() })
         .collect();
     (hits, count_candidates(&candidates), Some(candidates))
 }
