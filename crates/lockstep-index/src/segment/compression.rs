@@ -4,11 +4,14 @@
 
 use std::io;
 
-use onpair::{CompactDictionary, Dictionary, OwnedDictionaryStorage, WideDictionary};
+use onpair::{
+    CompactDictionary, Dictionary, DictionaryView, MAX_TOKEN_SIZE, OwnedDictionaryStorage,
+};
 use serde::{Deserialize, Serialize};
 
 use super::ascending::load_u64;
 use crate::storage::create_corruption_error;
+use crate::text::prefetch_range;
 
 /// 16-bit codes save 2% more space, with a dictionary four times as large to keep in cache.
 const MAX_CODE_BITS: u8 = 14;
@@ -70,8 +73,9 @@ impl Compressor {
 }
 
 pub(super) struct Decompressor {
-    /// Tokens have a fixed stride, so that decoding one takes no dependent load.
-    dictionary: WideDictionary,
+    /// Padded to a fixed stride, so that a token's address needs no load.
+    tokens: Vec<[u8; MAX_TOKEN_SIZE]>,
+    token_lengths: Vec<u8>,
     code_bits: usize,
 }
 
@@ -80,7 +84,14 @@ impl Decompressor {
         let storage = OwnedDictionaryStorage::new(table.bytes, table.offsets);
         let dictionary =
             CompactDictionary::validate_safety(storage).map_err(create_corruption_error)?;
-        Ok(Self { code_bits: get_code_bits(&dictionary), dictionary: dictionary.to_wide() })
+        let view = dictionary.as_view();
+        let pad_token = |code: usize| {
+            let (token, mut padded) = (view.token(code as u16), [0; MAX_TOKEN_SIZE]);
+            padded[..token.len()].copy_from_slice(token);
+            (padded, token.len() as u8)
+        };
+        let (tokens, token_lengths) = (0..dictionary.num_tokens()).map(pad_token).unzip();
+        Ok(Self { tokens, token_lengths, code_bits: get_code_bits(&dictionary) })
     }
 
     /// Appends the document in `section[range]` to `output`.
@@ -92,25 +103,29 @@ impl Decompressor {
     ) {
         let mut remaining_count = range.len() * 8 / self.code_bits;
         let mut bit_offset = range.start * 8;
-        let mut batch = [0; CODE_BATCH_LENGTH];
+        // The code of each token and its offset in the batch's text.
+        let mut batch = [(0_u16, 0_u16); CODE_BATCH_LENGTH];
         while remaining_count > 0 {
-            let codes = &mut batch[..remaining_count.min(CODE_BATCH_LENGTH)];
-            for code in codes.iter_mut() {
+            let entries = &mut batch[..remaining_count.min(CODE_BATCH_LENGTH)];
+            let mut length = 0;
+            // No address of this loop depends on a token, so its cache misses overlap.
+            for entry in entries.iter_mut() {
                 let bits = load_u64(section, bit_offset / 8) >> (bit_offset % 8);
-                *code = (bits & ((1 << self.code_bits) - 1)) as u16;
+                let code = (bits & ((1 << self.code_bits) - 1)) as usize;
+                prefetch_range(self.tokens.as_flattened(), code * MAX_TOKEN_SIZE, 0);
+                *entry = (code as u16, length as u16);
+                length += usize::from(self.token_lengths[code]);
                 bit_offset += self.code_bits;
             }
-            remaining_count -= codes.len();
-            output.reserve(codes.len() * onpair::MAX_TOKEN_SIZE);
-            let length = onpair::decompress_into(
-                codes,
-                self.dictionary.as_view(),
-                output.spare_capacity_mut(),
-            )
-            .expect("the capacity fits the longest token for every code")
-            .len();
-            // SAFETY: `decompress_into` initialized the first `length` bytes of the spare capacity.
-            unsafe { output.set_len(output.len() + length) };
+            remaining_count -= entries.len();
+            let start = output.len();
+            output.resize(start + length + MAX_TOKEN_SIZE, 0);
+            let text = &mut output[start..];
+            for &(code, offset) in &*entries {
+                text[offset.into()..][..MAX_TOKEN_SIZE]
+                    .copy_from_slice(&self.tokens[code as usize]);
+            }
+            output.truncate(start + length);
         }
     }
 }
