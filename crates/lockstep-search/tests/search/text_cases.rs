@@ -194,3 +194,8 @@ fn words_match_across_many_fields() {
         assert_eq!(engine.search_ids(json!({"q": query, "limit": 3})), [7777, 0, 1]);
     }
 }
+
+#[test]
+fn a_part_number_combines_the_position_of_a_key_with_an_exact_last_word() {
+    assert_hits(&index_part_numbers(&["a 27k x", "a 27k x a27"]), &[("a27", &[1, 0])]);
+}
