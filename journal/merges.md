@@ -58,5 +58,35 @@ An unprivileged thread cannot leave the idle class, and there it would starve on
 
 ## Later bugs
 
-- **The applier waited for starved preparations.** With 12,000 tasks a minute and a bulk task every 15 s on contended cores, small tasks became visible after 7 s (median). Payloads of a few megabytes were acknowledged after 2 s, which suggests that their idle-class preparations were unfinished at registration, and the applier waited up to 5 s for each. It now waits 20 ms and then redoes the task, and only one such preparation runs at low priority at a time. This did not improve that run: repeated on cores that other jobs also used, the median was 8 s and p99 53 s. Bulk preparations there passed their 60 s deadline, and the applier waits for those as long as the probe finds 5% of a core. The next step would be to bound that wait and cancel the preparation.
+- **The applier waited for starved preparations.** With 12,000 tasks a minute and a bulk task every 15 s on contended cores, small tasks became visible after 7 s (median). Payloads of a few megabytes were acknowledged after 2 s, which suggests that their idle-class preparations were unfinished at registration, and the applier waited up to 5 s for each. It now waits 20 ms and then redoes the task, and only one such preparation runs at low priority at a time. This did not improve that run: repeated on cores that other jobs also used, the median was 8 s and p99 53 s. Bulk preparations there passed their 60 s deadline, and the applier waits for those as long as the probe finds 5% of a core. The wait is now bounded (see below).
 - `run_pending_merges` returned an error when a background worker made its merge obsolete. Seed 712 of the model test found it. The server does not call that function.
+
+## What delays searches around a bulk task
+
+One node on 2 cores with 1.5 million documents, traced with `perf record --switch-events`. The machine was shared, and equal runs differed by up to 45% in bulk time.
+
+| Suspect | Finding |
+| --- | --- |
+| Preparation in the idle class | Harmless: p99 of 6-10 ms in its seconds at 1,500 searches/s, as before it |
+| Run queue waits | A preempted search waited during 3-20% of an idle-class thread's run time, and 24-47% of a nice-10 thread's |
+| Cold caches of a merged segment | No second above 20 ms at six installations on 8 million documents. Warming was not built |
+| **Search cost after publication** | The cause: 1.0 core before and 1.75 after, which overloaded the node and left the merge 0.1 core. No function stood out. Half of the old segment is deleted, and there were up to six segments |
+
+Changes, whose gains were not separated from the noise or from simultaneous work on search itself:
+
+- A large merge used to pin the small segments too, and new writes then formed a second tail. It now leaves out groups 64 times smaller than its first. With this and the Bloom filters of the dictionary, search CPU rose by 10-35% after publication instead of 75%.
+- Small merges and small preparations moved from normal priority to nice 10, and preparations use the idle class from 256 KiB instead of 1 MiB.
+- The thread that installs a large merge frees the replaced version, instead of the last search that reads it.
+
+The last run served 2,200 searches/s on 2 cores at p99 11.6 ms over 70 s, with a 300 MB task, a price list and a complete merge.
+
+**Wrong guess:** that the probe mistakes other idle-class threads for saturation and picks nice 10 too early. Scaling its timeout by their number was built and removed: the unscaled probe still chose the idle class with 12% of spare CPU time.
+
+Not built:
+
+- **Merging before the task is registered** would remove the expensive state. It doubles the time to visibility, and the merge would depend on when each replica began, so files would differ.
+- **Restarting a starved merge at nice 10.** The abandoned threads need CPU time to free their memory, so the heap would hold two merges.
+
+## Lending priority to a preparation
+
+A thread cannot leave the idle class, so a preparation's pool has as many unstarted workers as started ones. A batch that has to wait starts them, and they inherit its priority and steal the remaining work. An idle-class thread can still hold a chunk, so the wait ends after 1 s for each 20 MB. A preparation that is still queued when its batch arrives is skipped. A unit test covers the takeover; its gain on a slow replica is not measured.

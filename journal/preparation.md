@@ -48,5 +48,5 @@ indexing (15 s against 1.5 s), so a client's timeout must allow for that.
 
 ## Limits
 
-A deletion by filter is not prepared: its cost does not show in its payload size. A client that
-times out and retries with the same idempotency key is applied once, but may be prepared twice.
+Every deletion by filter is prepared, because its cost does not show in its payload size. That adds
+a round trip to a small one. A client that times out and retries with the same idempotency key is applied once, but may be prepared twice.

@@ -37,6 +37,10 @@ const MEDIUM_MERGE_BYTES: u64 = 128 << 20;
 /// about as much heap as its input has bytes.
 const MAX_CONCURRENT_MERGE_BYTES: u64 = 1 << 30;
 
+/// A merge is installed once it lacks at most this many patches, or after this many attempts.
+const MAX_LOCKED_PATCH_COUNT: usize = 1024;
+const MAX_CATCH_UP_COUNT: usize = 8;
+
 /// Deferral spares merges that rewrite less than the total size divided by this. They add little
 /// to a transfer, and without them searches would slow down while it lasts.
 const DEFERRED_MERGE_DIVISOR: u64 = 128;
@@ -83,7 +87,7 @@ impl BackgroundThreads {
             background
                 .spawn_maintenance_loop("index-compact", |shared| shared.compact_overlay(true))?;
             background.spawn_maintenance_loop("index-refresh", |shared| {
-                shared.refresh_preparations(MIN_REFRESH_CHANGE_COUNT, true).map(|()| false)
+                shared.refresh_preparations(MIN_REFRESH_CHANGE_COUNT).map(|()| false)
             })?;
             for input_bytes in
                 [MEDIUM_MERGE_BYTES..u64::MAX, MEDIUM_MERGE_BYTES..u64::MAX, 0..MEDIUM_MERGE_BYTES]
@@ -324,13 +328,21 @@ impl<'a> MergeJob<'a> {
         let mut outputs = pool.install(|| self.build_outputs())?;
         before_install();
         // Catching up without the lock leaves only the changes made meanwhile for the locked pass.
-        for _ in 0..2 {
-            let Some((_, index)) = self.find_published_index() else { return Ok(()) };
+        let mut catch_up_count = 0;
+        let (guard, uid, index) = loop {
+            let guard = self.shared.publish_lock.lock();
+            let Some((uid, index)) = self.find_published_index() else { return Ok(()) };
+            let patch_count: usize =
+                outputs.iter().map(|output| output.estimate_missing_patches(&index)).sum();
+            if catch_up_count == MAX_CATCH_UP_COUNT
+                || catch_up_count > 0 && patch_count <= MAX_LOCKED_PATCH_COUNT
+            {
+                break (guard, uid, index);
+            }
+            drop(guard);
             outputs.iter_mut().try_for_each(|output| output.catch_up(builder, &index))?;
-        }
-
-        let guard = self.shared.publish_lock.lock();
-        let Some((uid, index)) = self.find_published_index() else { return Ok(()) };
+            catch_up_count += 1;
+        };
         let mut index = IndexView::clone(&index);
         let group = self.find_group(&index).expect("a valid merge has an input");
         for output in &mut outputs {

@@ -13,18 +13,10 @@ use crate::{IndexView, SegmentView, Version};
 /// A preparation is rebased once this many documents have changed.
 pub(super) const MIN_REFRESH_CHANGE_COUNT: usize = 1024;
 
-const MAINTENANCE_THREAD_COUNT: usize = 2;
+const COMPACTION_THREAD_COUNT: usize = 2;
 
 /// Longest wait for the searches that still read a replaced version.
 const READER_TIMEOUT: Duration = Duration::from_millis(100);
-
-/// Runs a job and returns its result, on a low-priority pool if `is_background`.
-fn run_job<T: Send>(is_background: bool, job: impl FnOnce() -> T + Send) -> io::Result<T> {
-    if !is_background {
-        return Ok(job());
-    }
-    Ok(create_background_pool("index-maintain", MAINTENANCE_THREAD_COUNT)?.install(job))
-}
 
 /// Frees `version` on this thread. A search would take milliseconds to free segments and caches.
 pub(super) fn release_after_readers(version: Arc<Version>) {
@@ -38,8 +30,12 @@ impl Shared {
     /// Compacts the overlay of one segment. Returns `false` if none needs it.
     pub(super) fn compact_overlay(&self, is_background: bool) -> io::Result<bool> {
         let Some(segment) = self.find_overlay_to_compact() else { return Ok(false) };
-        let layers =
-            run_job(is_background, || segment.overlay().compact_layers(&self.files.directory))?;
+        let compact = || segment.overlay().compact_layers(&self.files.directory);
+        let layers = if is_background {
+            create_background_pool("index-compact", COMPACTION_THREAD_COUNT)?.install(compact)
+        } else {
+            compact()
+        };
 
         let guard = self.publish_lock.lock();
         let previous = self.get_published_version()?;
@@ -66,19 +62,9 @@ impl Shared {
     }
 
     /// Rebases each finished preparation whose index has had `min_change_count` changes since.
-    pub(super) fn refresh_preparations(
-        &self,
-        min_change_count: usize,
-        is_background: bool,
-    ) -> io::Result<()> {
+    pub(super) fn refresh_preparations(&self, min_change_count: usize) -> io::Result<()> {
         self.preparations.replace_preparations(|index_uid, preparation| {
-            let refresh = || self.refresh_preparation(index_uid, preparation, min_change_count);
-            match self.find_index(index_uid) {
-                Some(index) if preparation.is_stale(&index, min_change_count) => {
-                    run_job(is_background, refresh)?
-                }
-                _ => Ok(None),
-            }
+            self.refresh_preparation(index_uid, preparation, min_change_count)
         })
     }
 
@@ -89,15 +75,11 @@ impl Shared {
         preparation: &Preparation,
         min_change_count: usize,
     ) -> io::Result<Option<Preparation>> {
-        match self.find_index(index_uid) {
+        match self.version.load_full().and_then(|version| version.indexes.get(index_uid).cloned()) {
             Some(index) if preparation.is_stale(&index, min_change_count) => {
-                preparation.refresh(&self.files, &index)
+                self.nice_pool.install(|| preparation.refresh(&self.files, &index))
             }
             _ => Ok(None),
         }
-    }
-
-    fn find_index(&self, uid: &str) -> Option<Arc<IndexView>> {
-        self.version.load_full()?.indexes.get(uid).cloned()
     }
 }

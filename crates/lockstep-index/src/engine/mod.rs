@@ -27,7 +27,9 @@ use self::maintenance::MIN_REFRESH_CHANGE_COUNT;
 use self::preparations::PreparationCache;
 use self::priority::{create_background_pool, create_foreground_pool, create_nice_pool};
 use crate::storage::FileStore;
-use crate::update::{Preparation, TaskApplier, estimate_input_bytes, prepare_task};
+use crate::update::{
+    MIN_BULK_INPUT_BYTES, Preparation, TaskApplier, estimate_input_bytes, prepare_task,
+};
 use crate::{MergePolicy, Version};
 
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
@@ -38,9 +40,6 @@ const MIN_BACKGROUND_INPUT_BYTES: u64 = 256 << 10;
 
 /// Beyond this many smaller preparations at once, spare CPU time evidently does not suffice.
 const MAX_BACKGROUND_MEDIUM_PREPARATIONS: usize = 4;
-
-/// Payloads of this size are prepared one at a time, which bounds memory.
-const MIN_BULK_INPUT_BYTES: u64 = 32 << 20;
 
 /// Most rebases that a preparation runs to catch up with the tasks applied while it ran.
 const MAX_REFRESH_COUNT: usize = 4;
@@ -80,6 +79,8 @@ struct Shared {
     checkpoint_lock: ReentrantMutex<()>,
     retention: Mutex<Retention>,
     preparations: PreparationCache,
+    /// Runs small preparations and all rebases, which must outpace the batches.
+    nice_pool: ThreadPool,
     merges: MergeControl,
     /// Corruption that a merge found in the published version. It fails every later batch.
     corruption: Mutex<Option<String>>,
@@ -103,8 +104,6 @@ impl Shared {
 pub struct Engine {
     shared: Arc<Shared>,
     foreground_pool: ThreadPool,
-    /// Runs the preparations that do not get a background pool.
-    nice_pool: ThreadPool,
     bulk_preparation_lock: Mutex<()>,
     /// One is held by each preparation of a smaller payload that runs on a background pool.
     medium_preparation_locks: [Mutex<()>; MAX_BACKGROUND_MEDIUM_PREPARATIONS],
@@ -123,12 +122,12 @@ impl Engine {
             checkpoint_lock: ReentrantMutex::default(),
             retention: Mutex::default(),
             preparations: PreparationCache::default(),
+            nice_pool: create_nice_pool("index-prepare", thread_count)?,
             merges: MergeControl::default(),
             corruption: Mutex::default(),
         });
         Ok(Self {
             foreground_pool: create_foreground_pool("index-apply", thread_count)?,
-            nice_pool: create_nice_pool("index-prepare", thread_count)?,
             bulk_preparation_lock: Mutex::default(),
             medium_preparation_locks: Default::default(),
             background: BackgroundThreads::start(&shared)?,
@@ -153,27 +152,26 @@ impl Engine {
 
     /// Rebases the finished preparations onto the published version, as a background thread does.
     pub fn refresh_preparations(&self) -> Result<(), EngineError> {
-        catch_failures(|| self.shared.refresh_preparations(0, false))
+        catch_failures(|| self.shared.refresh_preparations(0))
     }
 
-    /// Prepares a task, and catches up with the tasks that were applied meanwhile.
-    fn build_preparation(
+    /// Catches up with the tasks that were applied while `preparation` was built.
+    fn catch_up_preparation(
         &self,
-        operation: &IndexOperation,
-        payload: &VerifiedPayload,
-    ) -> io::Result<Option<Preparation>> {
-        let Some(version) = self.get_version() else { return Ok(None) };
-        let preparation = prepare_task(&self.shared.files, &version, operation, &payload.bytes)?;
-        let Some((mut preparation, uid)) = preparation.zip(operation.index_uid()) else {
-            return Ok(None);
-        };
+        index_uid: &str,
+        mut preparation: Preparation,
+    ) -> io::Result<Preparation> {
         for _ in 0..MAX_REFRESH_COUNT {
-            match self.shared.refresh_preparation(uid, &preparation, MIN_REFRESH_CHANGE_COUNT)? {
+            match self.shared.refresh_preparation(
+                index_uid,
+                &preparation,
+                MIN_REFRESH_CHANGE_COUNT,
+            )? {
                 Some(refreshed) => preparation = refreshed,
                 None => break,
             }
         }
-        Ok(Some(preparation))
+        Ok(preparation)
     }
 
     fn apply_tasks(&self, batch: &BatchInput) -> io::Result<BatchResult> {
@@ -263,10 +261,13 @@ impl IndexEngine for Engine {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
-        let Shared { options, preparations, .. } = &*self.shared;
+        let Shared { files, options, preparations, nice_pool, .. } = &*self.shared;
         let is_bulk_payload = get_payload_size(payload) as u64 >= MIN_BULK_INPUT_BYTES;
         let queue_lock = is_bulk_payload.then_some(&self.bulk_preparation_lock);
-        let prepare = || self.build_preparation(operation, payload);
+        let prepare = || match self.get_version() {
+            Some(version) => prepare_task(files, &version, operation, &payload.bytes),
+            None => Ok(None),
+        };
         catch_failures(|| {
             let input_bytes = self.get_version().map_or(0, |version| {
                 estimate_input_bytes(&version, operation, (*payload.bytes).as_ref())
@@ -275,10 +276,15 @@ impl IndexEngine for Engine {
                 let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)
                     .contains(&input_bytes)
                     .then(|| self.medium_preparation_locks.iter().find_map(Mutex::try_lock));
-                if input_bytes < MIN_BACKGROUND_INPUT_BYTES || matches!(medium_guard, Some(None)) {
-                    return self.nice_pool.install(prepare);
-                }
-                reserve.run_job("index-prepare", options.indexing_thread_count, prepare)?
+                let preparation = if input_bytes < MIN_BACKGROUND_INPUT_BYTES
+                    || matches!(medium_guard, Some(None))
+                {
+                    nice_pool.install(prepare)?
+                } else {
+                    reserve.run_job("index-prepare", options.indexing_thread_count, prepare)??
+                };
+                let catch_up = |(preparation, uid)| self.catch_up_preparation(uid, preparation);
+                preparation.zip(operation.index_uid()).map(catch_up).transpose()
             })
         })
     }

@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
-use super::MIN_BULK_INPUT_BYTES;
 use super::priority::ReserveWorkers;
-use crate::update::Preparation;
+use crate::update::{MIN_BULK_INPUT_BYTES, Preparation};
 
 /// A preparation that is neither applied nor discarded is dropped after this time.
 const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);

@@ -129,6 +129,14 @@ impl MergedSegment {
         self.output.add_patches(builder, &patches)
     }
 
+    /// An upper bound on the patches that `catch_up` would apply.
+    pub fn estimate_missing_patches(&self, index: &IndexView) -> usize {
+        let estimate = |input: &SegmentView| {
+            Some(index.find_segment(input)?.patches.estimate_patches_since(&input.patches))
+        };
+        self.inputs.iter().filter_map(estimate).sum()
+    }
+
     /// Replaces the inputs in `index`, with which the output has caught up.
     pub fn install(&self, index: &mut IndexView) {
         let is_input =

@@ -21,6 +21,9 @@ use crate::merge::{MergePolicy, plan_merges};
 use crate::storage::FileStore;
 use crate::{IndexView, SettingsPatch, Version};
 
+/// Payloads of this size are prepared one at a time, which bounds memory.
+pub(crate) const MIN_BULK_INPUT_BYTES: u64 = 32 << 20;
+
 #[derive(Debug, thiserror::Error)]
 enum TaskError {
     /// Caused by the input: the outcome of the task on every replica (I4).
@@ -52,10 +55,10 @@ impl Preparation {
     /// Whether `refresh` would account for at least `min_change_count` changes to `index`.
     pub fn is_stale(&self, index: &IndexView, min_change_count: usize) -> bool {
         matches!(self, Self::Write(write)
-            if write.estimate_changes(index) >= min_change_count && write.is_valid_for(index))
+            if write.estimate_changes(index) >= min_change_count && write.can_refresh(index))
     }
 
-    /// Rebases a stale preparation onto `index`. Returns `None` if its task would fail there.
+    /// Brings a stale preparation up to `index`. Returns `None` if its task would fail there.
     pub fn refresh(&self, files: &FileStore, index: &IndexView) -> io::Result<Option<Self>> {
         let Self::Write(write) = self else { return Ok(None) };
         Ok(split_error(write.refresh(files, index))?.ok().map(Box::new).map(Self::Write))

@@ -12,10 +12,10 @@ use std::sync::Arc;
 use croaring::Bitmap;
 use lockstep_types::WriteMethod;
 
-use super::TaskError;
 use super::keyed_payload::KeyedPayload;
 use super::resolve::WriteScope;
 use super::write::{WriteRequest, finish_write, select_primary_key, write_documents};
+use super::{MIN_BULK_INPUT_BYTES, TaskError};
 use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
 use crate::parallel::map_in_parallel;
 use crate::segment::{LiveSet, ReadBuffers, SegmentBuilder};
@@ -26,12 +26,21 @@ use crate::{DocumentAddress, IndexView, SegmentView};
 /// Changed documents that one thread compares with the payload at a time.
 const CHUNK_LENGTH: usize = 1024;
 
-/// Indexing one document costs about as much as comparing this many changed ones.
-const MAX_CHANGES_PER_DOCUMENT: usize = 12;
+/// Writing this many payload bytes costs about as much as a rebase over one changed document.
+const PAYLOAD_BYTES_PER_CHANGE: usize = 32;
+
+/// A rebase over this many changed documents takes a few milliseconds, whatever the payload.
+const MIN_REBASED_CHANGE_COUNT: usize = 4096;
+
+/// What stays the same when a preparation is rebased or repeated.
+struct PreparedRequest {
+    payload: KeyedPayload,
+    payload_bytes: usize,
+    primary_key: Option<String>,
+}
 
 pub(crate) struct PreparedWrite {
-    payload: Arc<KeyedPayload>,
-    requested_primary_key: Option<String>,
+    request: Arc<PreparedRequest>,
     base: IndexView,
     /// Has the segments of `base` at the same indexes, and then the new ones.
     result: IndexView,
@@ -44,28 +53,62 @@ impl PreparedWrite {
         mut base: IndexView,
         request: &WriteRequest,
     ) -> Result<Self, TaskError> {
+        let request = Arc::new(PreparedRequest {
+            payload: request.parse_payload(&mut base)?,
+            payload_bytes: (**request.payload).as_ref().len(),
+            primary_key: request.primary_key.map(str::to_owned),
+        });
+        Self::build(files, request, base, None)
+    }
+
+    /// Rebases `previous` onto `base`, or else writes every document.
+    fn build(
+        files: &FileStore,
+        request: Arc<PreparedRequest>,
+        mut base: IndexView,
+        previous: Option<&Self>,
+    ) -> Result<Self, TaskError> {
         base.pending_merges.clear();
-        let payload = Arc::new(request.parse_payload(&mut base)?);
-        let mut result = base.clone();
-        let representatives = &payload.representatives;
-        let delta =
-            write_documents(files, &mut result, &payload, representatives, WriteScope::Complete)?;
-        let requested_primary_key = request.primary_key.map(str::to_owned);
-        Ok(Self { payload, requested_primary_key, base, result, delta })
+        let (mut result, payload) = (base.clone(), &request.payload);
+        let delta = match previous {
+            Some(previous) => previous.rebase_onto(files, &mut result)?,
+            None => write_documents(
+                files,
+                &mut result,
+                payload,
+                &payload.representatives,
+                WriteScope::Complete,
+            )?,
+        };
+        Ok(Self { request, base, result, delta })
     }
 
     /// Whether the preparation used the settings and primary key that its task gets in `index`.
     pub(super) fn is_valid_for(&self, index: &IndexView) -> bool {
-        let Self { payload, requested_primary_key, base, .. } = self;
+        let base = &self.base;
         // After a bulk task or a large merge, repeating a small write is faster than rebasing it.
         let max_change_count =
-            payload.representatives.len().max(CHUNK_LENGTH) * MAX_CHANGES_PER_DOCUMENT;
+            MIN_REBASED_CHANGE_COUNT.max(self.request.payload_bytes / PAYLOAD_BYTES_PER_CHANGE);
         (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
             && self.estimate_changes(index) <= max_change_count
             && base.schema.has_same_text(&index.schema)
             && base.schema.has_same_columns(&index.schema)
-            && select_primary_key(index, requested_primary_key.as_deref(), &payload.documents)
-                .is_ok_and(|primary_key| primary_key == base.metadata.primary_key)
+            && self.has_primary_key_of(index)
+    }
+
+    fn has_primary_key_of(&self, index: &IndexView) -> bool {
+        let PreparedRequest { payload, primary_key, .. } = &*self.request;
+        select_primary_key(index, primary_key.as_deref(), &payload.documents)
+            .is_ok_and(|primary_key| primary_key == self.base.metadata.primary_key)
+    }
+
+    /// A bulk payload is never repeated, because only one may be indexed at a time.
+    pub(super) fn can_refresh(&self, index: &IndexView) -> bool {
+        if (self.request.payload_bytes as u64) < MIN_BULK_INPUT_BYTES {
+            self.has_primary_key_of(index)
+        } else {
+            self.is_valid_for(index)
+        }
     }
 
     /// Estimates how many documents of `index` were written, deleted or moved since `base`.
@@ -82,15 +125,11 @@ impl PreparedWrite {
             + removed.map(|old| old.live_count() as usize).sum::<usize>()
     }
 
-    /// Returns the preparation of the same task against `index`, for which `self` must be valid.
+    /// Returns the preparation of the same task against `index`, if `can_refresh` allows it.
     pub(super) fn refresh(&self, files: &FileStore, index: &IndexView) -> Result<Self, TaskError> {
-        let mut base = IndexView { pending_merges: Default::default(), ..index.clone() };
+        let mut base = index.clone();
         base.metadata.primary_key.clone_from(&self.base.metadata.primary_key);
-        let mut result = base.clone();
-        let delta = self.rebase_onto(files, &mut result)?;
-        let (payload, requested_primary_key) =
-            (self.payload.clone(), self.requested_primary_key.clone());
-        Ok(Self { payload, requested_primary_key, base, result, delta })
+        Self::build(files, self.request.clone(), base, self.is_valid_for(index).then_some(self))
     }
 
     /// Has the effect and the result of `WriteRequest::apply_to`.
@@ -101,13 +140,13 @@ impl PreparedWrite {
     ) -> Result<u64, TaskError> {
         index.metadata.primary_key.clone_from(&self.base.metadata.primary_key);
         let delta = self.rebase_onto(files, index)?;
-        finish_write(index, &self.payload, &delta)
+        finish_write(index, &self.request.payload, &delta)
     }
 
     /// Whether the new documents are the same whatever the index contains. A conflict then repeats
     /// only the deletion of the stored document.
     fn has_fixed_insertions(&self) -> bool {
-        self.payload.method == WriteMethod::Replace && !self.payload.skip_creation
+        self.request.payload.method == WriteMethod::Replace && !self.request.payload.skip_creation
     }
 
     /// Has the effect and the result of `write_documents` for the whole payload.
@@ -116,7 +155,7 @@ impl PreparedWrite {
         files: &FileStore,
         index: &mut IndexView,
     ) -> Result<TotalsDelta, TaskError> {
-        let Self { payload, base, result, .. } = self;
+        let (Self { base, result, .. }, payload) = (self, &self.request.payload);
         let conflicts = self.find_conflicts(index)?;
 
         let mut delta = self.delta.clone();
@@ -169,7 +208,7 @@ impl PreparedWrite {
     /// Returns the delta that cancels the prepared writes of `conflicts`, and their addresses before
     /// and after those writes.
     fn revert_conflicts(&self, conflicts: &[u32]) -> (TotalsDelta, Vec<DocumentAddress>) {
-        let Self { payload, base, result, .. } = self;
+        let (Self { base, result, .. }, payload) = (self, &self.request.payload);
         let (mut delta, mut addresses) = (TotalsDelta::default(), Vec::new());
         let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
         for &representative in conflicts {
@@ -210,7 +249,9 @@ impl PreparedWrite {
             let ReadBuffers { converter, stored, .. } = &mut ReadBuffers::default();
             let find_representative = |&ordinal| {
                 segment.load_unpatched_document(ordinal, stored);
-                self.payload.find_representative(self.payload.get_id(stored), converter)
+                self.request
+                    .payload
+                    .find_representative(self.request.payload.get_id(stored), converter)
             };
             io::Result::Ok(Vec::from_iter(ordinals.iter().filter_map(find_representative)))
         };

@@ -29,7 +29,7 @@ const CHUNK_LENGTH: usize = 2048;
 const BULK_CONCURRENT_SEGMENT_COUNT: usize = 2;
 
 pub(super) struct WriteRequest<'a> {
-    payload: &'a SharedBytes,
+    pub payload: &'a SharedBytes,
     format: DocumentFormat,
     method: WriteMethod,
     pub primary_key: Option<&'a str>,

@@ -116,3 +116,16 @@ fn small_segments_keep_merging_while_a_large_merge_is_pending() {
     assert_eq!(segment_counts, [4, 3], "the two small segments merge first");
     assert_eq!(engine.get_index().segments().len(), 2);
 }
+
+#[test]
+fn a_refresh_repeats_a_small_preparation_after_a_bulk_task() {
+    let engine = create_engine(30_000);
+    let price_list = create_price_list(0..3_000, 9);
+    engine.prepare_task(&price_list);
+    engine.apply_task(create_documents(1_000..30_000, 1));
+    engine.engine.refresh_preparations().unwrap();
+    engine.apply_task(create_price_list(2_990..3_010, 2));
+    engine.apply_task(price_list);
+    assert_eq!([0, 1, 2, 9].map(|price| count_price(&engine, price)), [0, 26_990, 10, 3_000]);
+    assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+}

@@ -1,0 +1,30 @@
+# Heap
+
+## Problem
+
+With 60 million documents under the reference load, a node's anonymous memory rose from 720 MiB to 2,830 MiB in 35 minutes, with peaks of 4,216-4,347 MiB during price lists. The limit is 4 GiB. The figures below are `RssAnon` of one node at a smaller scale, from single runs on a shared machine.
+
+## Causes
+
+No leak was found. Besides the search caches, which now share one limit:
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| Column overlays were on the heap, about 450 MB at full scale | Layers of 1 MiB are unnamed mapped files | A test with three price lists retains at most 1 byte per row |
+| A price list plans a merge of every segment, and two ran at once with over 1 GB each | The largest merges run one at a time | With the next row: a peak of 1,624 MiB instead of 2,572 MiB on 8 million documents with a bulk task every 30 s. A later run peaked at 1,801 MiB |
+| A price list held 16 bytes per id, 24 per patch and all column chunks, until its end | 8 bytes per id and per patch, freed by segment; 16 chunks at a time | 7.5 million rows peak at 1,120-1,220 MiB, the idle node included |
+| mimalloc purges only when some thread frees a page after the delay, so an idle node kept its last peak, and on a busy one a search did the purging | A thread purges every second | 272 MiB instead of 596 MiB after loading 8 million documents |
+| A prepared payload stayed referenced until the retention floor passed it, which a stopped member delays for hours. One of up to 8 MiB is on the heap | It is released once it is applied | Found by reading, not measured |
+
+Five uploads of 300 MB and a price list of 7.5 million rows at once peaked at 1,088 MiB: uploads stream to disk, and one bulk payload is prepared at a time.
+
+## Huge pages
+
+mimalloc purges whole huge pages only, so one live block keeps 2 MiB. Two nodes ran side by side for 200 s with 4 million documents in 10 indexes, 4,000 tasks a minute and 100 MB every 15 s, before the purge thread existed:
+
+| Allocator | Peaks of 5 s in the last 100 s, MiB | Bulk task, median s | Search p99, ms |
+| --- | --- | --- | --- |
+| **Default** | 794-1,092 | 6.6 | 7.5 |
+| No huge pages, purge delay 10 ms | 573-915 | 12.3 | 11.9 |
+
+The default stays: about 200 MiB is cheaper than the page faults. The second row also loses huge pages for the index files, because mimalloc disables them for the process.
