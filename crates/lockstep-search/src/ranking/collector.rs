@@ -98,6 +98,10 @@ impl<'a, 'r> Collector<'a, 'r> {
         self.earlier_sequences.sort_unstable();
     }
 
+    pub fn count_hits(&self) -> usize {
+        self.hits.len()
+    }
+
     /// The hit that the next accepted document evicts.
     #[inline]
     fn get_last_hit(&self) -> Option<&RankedHit<'a>> {

@@ -122,6 +122,9 @@ impl<'a: 's, 's> Searcher<'a, 's> {
         searcher.exclude_negations();
         searcher.indexed_terms = searcher.find_indexed_terms();
         searcher.term_sets = searcher.list_term_sets(request.matching_strategy);
+        for segment in &mut searcher.segments {
+            segment.may_match = segment.allowed_count > 0;
+        }
         searcher
     }
 }
@@ -195,6 +198,7 @@ impl<'a, 's> Searcher<'a, 's> {
             return self.collect_all_documents(collector);
         }
         let typo_unit = self.rules.get_unit(TextRule::Typo);
+        let allowed_count: u64 = self.segments.iter().map(|segment| segment.allowed_count).sum();
         for set_index in 0..self.term_sets.len() {
             let required_terms = self.term_sets[set_index];
             let mut scorer = self.create_scorer(required_terms);
@@ -208,7 +212,9 @@ impl<'a, 's> Searcher<'a, 's> {
             };
             let mut cost_floor = scorer.get_base_cost();
             for &typo_limit in typo_limits {
-                if collector.get_cost_limit(|_| true) <= cost_floor {
+                if collector.get_cost_limit(|_| true) <= cost_floor
+                    || collector.count_hits() as u64 == allowed_count
+                {
                     return;
                 }
                 // Above the ceiling, a derivation that is not expanded yet could lower a cost.
