@@ -10,6 +10,7 @@ use super::overlay::{Layer, get_top_level_name};
 use super::select::visit_batches;
 use super::{AnchorKey, CodeSet, Column, ColumnValue, compact_ordinals};
 use crate::SegmentView;
+use crate::text::DocumentSetBuilder;
 
 /// A code set with more codes yields no anchors.
 const MAX_ANCHOR_CODES: usize = 16;
@@ -74,12 +75,13 @@ impl<'a> FieldView<'a> {
             || Some(Bitmap::new()),
             |column| column.select_documents(base_codes, universe, universe.cardinality() as usize),
         ) else {
-            let mut documents = Bitmap::new();
+            let document_count = universe.maximum().map_or(0, |ordinal| ordinal + 1);
+            let mut builder = DocumentSetBuilder::new(document_count, universe.cardinality());
             visit_batches(universe, |batch| {
                 let length = self.retain_matches(codes, batch);
-                documents.add_many(&batch[..length]);
+                builder.add_ordinals(&batch[..length]);
             });
-            return documents;
+            return builder.finish();
         };
         for (run, (layer, column)) in self.layers.iter().enumerate().rev() {
             // Unlike `andnot_inplace`, `andnot` is vectorized.

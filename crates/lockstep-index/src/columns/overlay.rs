@@ -41,6 +41,8 @@ pub(super) struct Layer {
     pub columns: BTreeMap<String, Column>,
     /// A bitset of `documents` modulo its length, which is a power of two.
     prefilter: Vec<u64>,
+    /// Below this ordinal, `prefilter` has no false positives.
+    exact_end: usize,
 }
 
 impl Layer {
@@ -52,7 +54,13 @@ impl Layer {
         for ordinal in documents.to_vec() {
             prefilter[(ordinal as usize / 64) & (word_count - 1)] |= 1 << (ordinal % 64);
         }
-        Self { documents, columns, prefilter }
+        let is_exact = documents.maximum().is_none_or(|last| (last as usize) < word_count * 64);
+        Self {
+            documents,
+            columns,
+            prefilter,
+            exact_end: if is_exact { word_count * 64 } else { 0 },
+        }
     }
 
     fn is_large(&self) -> bool {
@@ -62,7 +70,8 @@ impl Layer {
     #[inline]
     pub fn contains(&self, ordinal: u32) -> bool {
         let word = self.prefilter[(ordinal as usize / 64) & (self.prefilter.len() - 1)];
-        word >> (ordinal % 64) & 1 == 1 && self.documents.contains(ordinal)
+        word >> (ordinal % 64) & 1 == 1
+            && ((ordinal as usize) < self.exact_end || self.documents.contains(ordinal))
     }
 }
 
