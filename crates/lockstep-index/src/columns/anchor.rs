@@ -16,8 +16,8 @@ use crate::cache::{SectionCache, estimate_bitmap_bytes};
 use crate::text::TermRange;
 
 /// Memory requests, in bytes per document of the segment.
-const SNAPSHOT_BYTES: u64 = 2;
-const TABLE_BYTES: u64 = 6;
+const SNAPSHOT_BYTES: u64 = 4;
+const TABLE_BYTES: u64 = 20;
 
 /// Equal keys must denote equal sets for as long as the segment's columns live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

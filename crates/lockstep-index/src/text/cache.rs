@@ -13,9 +13,9 @@ use crate::cache::{SectionCache, estimate_bitmap_bytes};
 use crate::columns::AnchorKey;
 
 /// Memory requests, in bytes per document of the section.
-const TERM_DOCUMENTS_BYTES: u64 = 18;
-const TYPO_MATCHES_BYTES: u64 = 6;
-const PHRASE_OCCURRENCES_BYTES: u64 = 3;
+const TERM_DOCUMENTS_BYTES: u64 = 52;
+const TYPO_MATCHES_BYTES: u64 = 24;
+const PHRASE_OCCURRENCES_BYTES: u64 = 12;
 
 pub struct TermDocuments {
     /// Stays the same when the entry is evicted and decoded again.
