@@ -53,6 +53,7 @@ pub(crate) struct LiveSet {
     count: u32,
     /// Built by the first search that needs it.
     bitset: OnceLock<Bitset>,
+    deleted: OnceLock<Bitmap>,
     /// Serialized by the first checkpoint that needs it.
     section: OnceLock<Arc<Section>>,
 }
@@ -63,6 +64,7 @@ impl LiveSet {
             count: bitmap.cardinality() as u32,
             bitmap,
             bitset: OnceLock::new(),
+            deleted: OnceLock::new(),
             section: OnceLock::new(),
         })
     }
@@ -131,6 +133,11 @@ impl SegmentView {
     /// The live ordinals in a form that is faster to probe.
     pub fn get_live_bitset(&self) -> &Bitset {
         self.live.bitset.get_or_init(|| self.live().to_bitset().expect("allocation succeeds"))
+    }
+
+    /// The complement of [`Self::live`]. It is usually sparse, and then faster to combine with.
+    pub fn get_deleted(&self) -> &Bitmap {
+        self.live.deleted.get_or_init(|| self.live().flip(0..self.document_count()))
     }
 
     pub fn live_count(&self) -> u32 {

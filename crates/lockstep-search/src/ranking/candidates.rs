@@ -88,8 +88,7 @@ fn unite_sources(
     };
     let base = base_term.map(|term| {
         documents = documents.andnot(&term.documents);
-        let has_deletes = segment.view.live_count() < segment.view.document_count();
-        let deleted = if has_deletes { term.documents.andnot(universe) } else { Bitmap::new() };
+        let deleted = term.documents.and(segment.view.get_deleted());
         (term, deleted)
     });
     SegmentCandidates { documents, base, frequent_terms }
