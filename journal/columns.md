@@ -44,6 +44,17 @@ The second scan cut the slowest sorted text search from 187-331 ms to 15-19 ms. 
 
 The prefetch gains nothing measurable on a 350 µs search; its expected gain is 9 µs.
 
+### Counting a filtered and sorted search
+
+Counting to `maxTotalHits` was 56% of such a search, most of it loads from the forward array at 30 ns each. Builds shared one core, at 1.5 million documents.
+
+| Change | Filtered and sorted |
+| --- | --- |
+| Prefetch a batch's slots before reading them | 459 to 429 µs |
+| Trust a layer's prefilter where it is exact, and build the result bitmap in one step (together) | 482 to 423 µs |
+| Test ranges with the quantile bitsets first | 6% alone, but 2% after prefetching, and 2% slower for text with ranges. Removed |
+| Select from the whole segment and subtract the deleted set, instead of intersecting with the live set | 1%, and 7% slower for text with a vehicle filter. Removed |
+
 ## Overlay
 
 A hash map or a copy-on-write array makes updates cheap, but every filter and sort would then scan all updated documents. Instead, a batch of updates becomes a small column of the same format, and layers merge at a size ratio of 8. The other two were not built.

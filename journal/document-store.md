@@ -23,6 +23,19 @@ The OnPair times leave out bit unpacking. On a real catalog of 6,461 hard drives
 
 The plan had been zstd, trading speed for size. OnPair, which the research had not tried, was both the smallest and the fastest, so there was no trade. 16-bit codes gain 1-3 bytes and quadruple a dictionary that each of 40 indexes keeps in cache, so codes have at most 14 bits. Raising the sample cap from 3 to 12 MB took the index of 750,000 documents from 0.889 to 0.880 of the JSON. Segments under 1 MiB are not compressed: training would take longer than the rest of a small task.
 
+## Reading a page of hits
+
+Hits were 7% of the search mix. Gains are shares of the mix, from builds that shared one core.
+
+| Change | Gain by itself |
+| --- | --- |
+| Prefetch offsets and patch buckets of all hits, then the documents | 0.2%, within the noise |
+| Tokens at a fixed stride of 16 bytes, so that their address needs no load | 1.1% |
+| Sum the token lengths and prefetch the tokens first, and copy them in a second loop | 0.8% |
+| Find the members of a document with 64-byte bit masks, as simdjson does | None. Removed |
+
+Wrong guess: projection was to be bound by mispredicted string ends. Visiting each comma and colon cost as much.
+
 ## Ids
 
 An FST of ids would store every id a second time. Every caller of a lookup reads the document anyway, so the table holds only a 32-bit word per document (ordinal plus at least 10 bits of hash) and the document confirms the match: 4.5 bytes, and one needless read in about 130 lookups on the largest segments. Offsets and sequences take 2 and 1 bytes as distances from a base per 64 documents.

@@ -28,6 +28,15 @@ Subtracting deleted documents would be linear too, so a table excludes those tha
 - Tables live with the columns, and anchor keys were numbered by each text section. A change of `searchableAttributes` rebuilds the text and keeps the columns, so a word could get another word's counts. The property tests missed it because they changed no settings; it was found by reading the reindexing code. Keys now include the section's identity, and a regression test fails without it.
 - The first fix gave each decoded bitmap a new key, so evicting a bitmap also orphaned its tables. Keys now name the terms.
 
+## Implicit candidates
+
+An unfiltered search built its candidates from the word's bitmap and then compared them with the same bitmap: four linear passes. The most frequent term now stays implicit, and one pass finds its deleted documents. Two builds shared one core.
+
+| Change | Facet searches, 1.5M | 6M, another seed |
+| --- | --- | --- |
+| Implicit term | 520 to 500 µs | Not measured |
+| Intersect with the sparse deleted set instead of subtracting the live set | 386 to 376 µs | 1,052 to 969 µs |
+
 ## What is left
 
-Probes are sublinear, but building the candidate bitmap and comparing it with the anchor are still linear passes: about a fifth of a facet search at 15 million documents, and nearly all of the 2.3 ms of a search without a query. Avoiding them needs candidates that stay implicit and a log of deletes. The estimated gain was 2-4% of the search mix, so it was not built. A facet with 100,000 distinct values, such as price, gains little from tables of that length.
+One pass over the word's bitmap is still linear, and so is a search without a query (2.3 ms at 15 million documents). Avoiding them needs a log of deletes. A facet with 100,000 distinct values, such as price, gains little from tables of that length.

@@ -220,6 +220,19 @@ fn facet_counts_of_frequent_words_follow_deletes_and_reindexing() {
 }
 
 #[test]
+fn facet_counts_of_a_frequent_word_include_its_typos_and_partial_updates() {
+    let name_by_id = |id: u64| if id < 100 { "rotar" } else { ["rotor", "hose"][id as usize % 2] };
+    let documents = (0..12_000).map(|id| json!({"id": id, "name": name_by_id(id), "brand": "a"}));
+    let settings = json!({"searchableAttributes": ["name"], "filterableAttributes": ["brand"]});
+    let engine = TestEngine::with_index(settings, documents.collect());
+    engine.delete_documents(INDEX_UID, json!([0, 200, 201]).to_string());
+    let patches = [1, 300, 301].map(|id| json!({"id": id, "brand": "b"}));
+    engine.write_documents(INDEX_UID, WriteMethod::Update, json!(patches).to_string());
+    let response = engine.run_search(json!({"q": "rotor", "facets": ["brand"]})).unwrap();
+    assert_eq!(response["facetDistribution"]["brand"], json!({"a": 6046, "b": 2}));
+}
+
+#[test]
 fn partial_updates_keep_dotted_keys_that_share_a_prefix() {
     let settings = json!({"searchableAttributes": ["name"], "filterableAttributes": ["value"], "sortableAttributes": ["value"]});
     let documents =

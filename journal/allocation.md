@@ -1,0 +1,36 @@
+# Small allocations
+
+## Problem
+
+The allocator was 4% of a search in `examples/time_searches.rs` and 5% in a loaded server, half of it in
+mimalloc's fast path. That path only pops a free list, so the likely cost is a cache miss: mimalloc
+hands out all free blocks of a page before it reuses a freed one.
+
+## Options
+
+The method is that of [term-expansion.md](term-expansion.md).
+
+| Option | Gain by itself |
+| --- | --- |
+| **A per-thread stack of freed blocks for each size class** | 2.2% and 2.3% of the mix, in two runs |
+| The same for CRoaring, through its Rust allocator hook | Another 1.1%. Removed: its size header moves each 8 KiB bitset to a larger class, and a server's heap was 369 MB against 286 MB in one run |
+| Reuse buffers at each call site | Not built: the allocations are spread over dozens of functions |
+| jemalloc, which has such stacks | Not tried: purging and heap limits are tuned for mimalloc |
+
+Two servers on the same two cores, at 1,000 searches a second each, took 614, 549 and 620 µs of user time
+per search without the stacks and 473, 559 and 584 µs with them. That is too noisy to show more than
+the example does. Two earlier comparisons, 12% faster and 54% slower, measured each server in a
+different time window and were discarded.
+
+## Why a server costs more than the example
+
+A two-core server at 2,000 searches a second took about 625 µs of CPU per search under the profiler, where
+the example took 400 µs. The ranking of functions was nearly the same.
+
+| Part | Share of the server |
+| --- | --- |
+| Kernel | 14%, of which 8 points are context switches and wakeups of idle cores |
+| Threads other than the HTTP workers, their kernel time included | 5% |
+
+The rest, about 110 µs, is spread evenly over the engine. Likely causes, not separated: caches that
+are cold after an idle period, and typo caches that start empty after each merge of the small segments.
