@@ -83,14 +83,21 @@ impl PostingsWriter {
         self.descriptors.extend_from_slice(&[low_bits as u8, slot_bits as u8]);
 
         let bucket_count = (last_ordinal >> low_bits) as usize + 1;
-        let mut samples = vec![0u32; bucket_count.div_ceil(SAMPLE_INTERVAL as usize)];
+        let sample_count = bucket_count.div_ceil(SAMPLE_INTERVAL as usize);
+        let mut samples = vec![0u32; sample_count + 1];
         let mut unary = vec![0u8; (count + bucket_count).div_ceil(8)];
+        let (mut byte_index, mut byte) = (0, 0);
         for (index, occurrence) in occurrences.iter().enumerate() {
             let bucket = (occurrence.ordinal >> low_bits) as usize;
-            samples[bucket / SAMPLE_INTERVAL as usize] += 1;
-            unary[(bucket + index) / 8] |= 1 << ((bucket + index) % 8);
+            samples[bucket / SAMPLE_INTERVAL as usize + 1] = index as u32 + 1;
+            let is_same_byte =
+                std::mem::replace(&mut byte_index, (bucket + index) / 8) == byte_index;
+            byte = (byte * u8::from(is_same_byte)) | 1 << ((bucket + index) % 8);
+            unary[byte_index] = byte;
         }
-        super::occurrence::convert_counts_to_offsets(&mut samples);
+        // A group of buckets without occurrences wrote no sample.
+        samples.truncate(sample_count);
+        (1..sample_count).for_each(|index| samples[index] = samples[index].max(samples[index - 1]));
         self.bodies.truncate(start);
         self.write_array(get_index_bits(count as u32), samples.into_iter());
         self.bodies.extend_from_slice(&unary);
