@@ -16,6 +16,9 @@ const MAX_OPTIONAL_PASS_RATE: f32 = 0.6;
 /// Reading an occurrence that its slot excludes costs this share of handling a candidate.
 const EXCLUDED_OCCURRENCE_COST: f32 = 0.12;
 
+/// A shorter source is in a clause with all its positions.
+pub(super) const MIN_NARROWED_LENGTH: u32 = 2048;
+
 /// A sample of a source is some runs of consecutive occurrences, each about one cache miss.
 const SAMPLE_RUN_COUNT: u64 = 8;
 const SAMPLE_RUN_LENGTH: u64 = 8;
@@ -52,7 +55,9 @@ impl ClauseSource {
         let (entry, summary) = (Self::new(set, source), set.sources[source as usize].summary);
         let all = summary.positions.positions;
         let (first, last) = ((all & positions).trailing_zeros(), (all & positions).ilog2());
-        if (first, last, requires_last) == (all.trailing_zeros(), all.ilog2(), false) {
+        if entry.occurrence_count < MIN_NARROWED_LENGTH
+            || (first, last, requires_last) == (all.trailing_zeros(), all.ilog2(), false)
+        {
             return entry;
         }
         let find_slot = |position: u32, is_last: bool| {

@@ -111,13 +111,12 @@ fn scan_field(
         return false;
     }
     words.sort_by_key(|&(source, _)| set.sources[source as usize].occurrence_count);
-    let (rarest, offset) = words[0];
-    let shifted = u64::from(start_positions) << offset.min(31);
-    let positions = shifted as u32 | u32::from(shifted >> 32 != 0) << PositionSet::MAX_POSITION;
-    let driver = ClauseSource::with_positions(set, rarest, positions, false);
-    let mut clauses = Conjunction::from_iter([Clause::from_sources(set, vec![driver])]);
-    // Every candidate has the rarest word, so it is read last, when few are left.
-    words.rotate_left(1);
+    let create_clause = |&(source, offset): &(u32, u16)| {
+        let shifted = u64::from(start_positions) << offset.min(31);
+        let positions = shifted as u32 | u32::from(shifted >> 32 != 0) << PositionSet::MAX_POSITION;
+        Clause::from_sources(set, vec![ClauseSource::with_positions(set, source, positions, false)])
+    };
+    let mut clauses: Conjunction = words.iter().map(create_clause).collect();
 
     // Each element is an ordinal and a start position, and the slot index of the last word.
     let (mut starts, mut word_starts) = (Vec::<(u64, u32)>::new(), Vec::new());

@@ -9,14 +9,11 @@ use std::cmp::Reverse;
 
 use lockstep_index::text::PositionSet;
 
-use super::clauses::{Clause, ClauseSource, Conjunction};
+use super::clauses::{Clause, ClauseSource, Conjunction, MIN_NARROWED_LENGTH};
 use super::rules::Cost;
 use super::scorer::{Match, MatchClass, Scorer};
 use super::sources::SourceSet;
 use crate::query::{NodeKind, Query, TermMask};
-
-/// A shorter source is in a clause with all its positions.
-const MIN_NARROWED_LENGTH: u32 = 2048;
 
 /// The sources whose nodes satisfy `is_selected(node's terms)`, ordered by node.
 pub(super) fn select_sources(
