@@ -1,4 +1,4 @@
-//! Operations on sorted arrays of ordinals, with AVX-512 versions that are selected at run time.
+//! Operations on sorted arrays of ordinals, with vector versions that are selected at run time.
 //! No array contains `u32::MAX`, which pads partial vectors.
 
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::ops::Range;
 /// A binary search costs about as much as merging this many values.
 const SEARCH_COST: usize = 48;
 
-/// Whether [`locate_values`] takes a fraction of a nanosecond per element, instead of about one.
+/// Whether the operations use AVX-512, which makes them several times faster.
 #[inline]
 pub fn is_search_vectorized() -> bool {
     #[cfg(target_arch = "x86_64")]
@@ -37,12 +37,49 @@ pub fn locate_values(values: &[u32], members: &[u32], locations: &mut [u32]) {
     if avx512::is_available() {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { avx512::locate_values(values, members, locations) };
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: as above.
+        return unsafe { locate_with_avx2(values, members, locations) };
     }
-    locate_portably(values, members, locations);
+    locate_portably(values, members, 0, locations);
 }
 
-fn locate_portably(values: &[u32], members: &[u32], locations: &mut [u32]) {
-    let mut rest = members;
+/// Each step is a binary search for 8 values among 8 members, in registers.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn locate_with_avx2(values: &[u32], members: &[u32], locations: &mut [u32]) {
+    use std::arch::x86_64::*;
+    // SAFETY: both types consist of eight 32-bit integers.
+    let load = |chunk: &[u32; 8]| unsafe { std::mem::transmute::<[u32; 8], __m256i>(*chunk) };
+    let (mut value_start, mut member_start) = (0, 0);
+    while let (Some(value_chunk), Some(member_chunk), Some(location_chunk)) = (
+        values[value_start..].first_chunk(),
+        members[member_start..].first_chunk(),
+        locations[value_start..].first_chunk_mut(),
+    ) {
+        let (searched, pivots) = (load(value_chunk), load(member_chunk));
+        let mut indexes = _mm256_setzero_si256();
+        for step in [4, 2, 1] {
+            let step = _mm256_set1_epi32(step);
+            let pivots = _mm256_permutevar8x32_epi32(pivots, _mm256_or_si256(indexes, step));
+            let is_after = _mm256_cmpeq_epi32(_mm256_min_epu32(pivots, searched), pivots);
+            indexes = _mm256_or_si256(indexes, _mm256_and_si256(is_after, step));
+        }
+        let is_found = _mm256_cmpeq_epi32(_mm256_permutevar8x32_epi32(pivots, indexes), searched);
+        let indexes = _mm256_add_epi32(indexes, _mm256_set1_epi32(member_start as i32 + 1));
+        let updated = _mm256_blendv_epi8(load(location_chunk), indexes, is_found);
+        // SAFETY: as above.
+        *location_chunk = unsafe { std::mem::transmute::<__m256i, [u32; 8]>(updated) };
+        let is_done = value_chunk[7] <= member_chunk[7];
+        value_start += usize::from(is_done) * 8;
+        member_start += usize::from(!is_done) * 8;
+    }
+    locate_portably(&values[value_start..], members, member_start, &mut locations[value_start..]);
+}
+
+/// Ignores the members before `member_start`.
+fn locate_portably(values: &[u32], members: &[u32], member_start: usize, locations: &mut [u32]) {
+    let mut rest = &members[member_start..];
     for (&value, location) in values.iter().zip(locations) {
         while rest.get(15).is_some_and(|&member| member < value) {
             rest = &rest[16..];
@@ -249,16 +286,28 @@ mod tests {
 
     use super::*;
 
+    type Locator = fn(&[u32], &[u32], &mut [u32]);
+
     #[test]
     fn operations_equal_their_definitions() {
         let random = &mut StdRng::seed_from_u64(1);
+        let mut locators: Vec<Locator> = vec![locate_values, |values, members, output| {
+            locate_portably(values, members, 0, output)
+        }];
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the processor has the feature that the function enables.
+            locators.push(|values, members, output| unsafe {
+                locate_with_avx2(values, members, output)
+            });
+        }
         for _ in 0..3000 {
             let bound = 1 << random.random_range(1..12);
             let [values, members] = [(); 2].map(|()| {
                 let length = random.random_range(0..500) >> random.random_range(0..8);
                 (0..length).map(|_| random.random_range(0..bound)).sorted().collect_vec()
             });
-            for locate in [locate_values, locate_portably] {
+            for locate in &locators {
                 let mut locations = vec![u32::MAX; values.len()];
                 locate(&values, &members, &mut locations);
                 for (value, location) in values.iter().zip(locations) {

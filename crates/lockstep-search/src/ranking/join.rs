@@ -16,7 +16,7 @@ use super::sources::{Postings, SourceSet};
 
 /// A probe costs about as much as decoding and intersecting this many occurrences.
 const VECTORIZED_PROBE_COST: u64 = 20;
-const PORTABLE_PROBE_COST: u64 = 6;
+const PORTABLE_PROBE_COST: u64 = 4;
 
 /// Shorter parts of a union are sorted together instead of merged one by one.
 const MIN_MERGED_LENGTH: usize = 32;
