@@ -18,6 +18,9 @@ use super::sources::{Postings, SourceSet};
 const VECTORIZED_PROBE_COST: u64 = 20;
 const PORTABLE_PROBE_COST: u64 = 4;
 
+/// Bounds the memory of a batch when the estimate for a range of slots is too low.
+const MAX_DRIVER_LENGTH: usize = 1 << 16;
+
 /// Shorter parts of a union are sorted together instead of merged one by one.
 const MIN_MERGED_LENGTH: usize = 32;
 const MAX_MERGED_PART_COUNT: usize = 16;
@@ -99,7 +102,9 @@ impl Joiner {
                 indexes.len() as u64 * u64::from(entry.occurrence_count)
                     / u64::from(set.sources[entry.source as usize].occurrence_count)
             });
-            if counts.sum::<u64>() <= target_length as u64 * 2 + 16 || self.range.len() == 1 {
+            let is_small = counts.sum::<u64>() <= target_length as u64 * 2 + 16
+                && index_ranges.iter().map(Range::len).sum::<usize>() <= MAX_DRIVER_LENGTH;
+            if is_small || self.range.len() == 1 {
                 break;
             }
             self.range.end -= self.range.len() as u32 / 2;
