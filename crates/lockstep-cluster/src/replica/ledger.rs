@@ -188,8 +188,11 @@ impl Ledger {
         now: Duration,
     ) -> Result<(BatchResult, Vec<Duration>), FinishBlocker> {
         let mut votes: BTreeMap<NodeId, (Duration, &BatchResult)> = BTreeMap::new();
+        // A node that takes a new id (I12) keeps its nonce, and must not confirm its own result.
+        let mut counted_nonces = BTreeSet::new();
         for (id, session) in &self.sessions {
             if let Some(report) = session.get_report(batch)
+                && counted_nonces.insert(id.nonce)
                 && votes.get(&id.node_id).is_none_or(|vote| vote.0 < report.0)
             {
                 votes.insert(id.node_id, report);
@@ -245,7 +248,7 @@ mod tests {
     }
 
     fn create_session(node_id: NodeId) -> SessionId {
-        SessionId { node_id, nonce: 0 }
+        SessionId { node_id, nonce: node_id << 32 }
     }
 
     fn report_digest(ledger: &mut Ledger, id: SessionId, digest_byte: u8, seconds: u64) {
@@ -305,6 +308,14 @@ mod tests {
         let mut ledger = create_ledger();
         report_digest(&mut ledger, create_session(1), 7, 10);
         report_digest(&mut ledger, SessionId { node_id: 1, nonce: 1 }, 7, 11);
+        assert_eq!(decide_digest(&mut ledger, 11), Err(FinishBlocker::TooFewReports));
+    }
+
+    #[test]
+    fn session_has_one_vote_across_an_id_change() {
+        let mut ledger = create_ledger();
+        report_digest(&mut ledger, create_session(1), 7, 10);
+        report_digest(&mut ledger, SessionId { node_id: 2, ..create_session(1) }, 7, 11);
         assert_eq!(decide_digest(&mut ledger, 11), Err(FinishBlocker::TooFewReports));
     }
 
