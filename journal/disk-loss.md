@@ -62,11 +62,25 @@ If too few peers answer within 3 s, the node trusts its disk. Otherwise one rest
 nodes down would stop the cluster. The cost was measured as a write gap of 4.2 s when all five nodes
 were killed and only three restarted.
 
+**Two rolled-back nodes vouched for each other** (seed 4896, with a third node down). The first
+response was to stop simulating that, as three failures among five nodes. But the documents promised
+detection whenever three peers answer. A responder that is still below its own floor now counts as
+possibly rolled back, up to the tolerated number. Three voters are unaffected. Of five, nodes that
+restart together while one stays down now wait for the timeout.
+
 The floor has no timeout while its peers answer. In simulator seed 11899 that cost 90 s without a
 leader: one node was paused, and the node with the longest log reached only a node that had just
-restarted. The extra entries were uncommitted, but the restarted node would see exactly the same after
-a rollback that lost acknowledged tasks. We kept the stall. Copying the longer log from that peer
-would be both safe and live, and is not built.
+restarted.
+
+| Option | Verdict |
+| --- | --- |
+| Vote after a timeout | The node sees exactly the same after a rollback that lost acknowledged tasks |
+| Prove by counting holders that the tail is uncommitted | The node, the peer and the paused node may have been a majority |
+| **Copy the longer log, with Raft stopped** | Safe by Raft's own voting rule: a log with a higher last id holds all that can be committed |
+
+The first version measured its four election timeouts from the start of the process, so a node that
+had waited for its survey copied at once and raced an ordinary election. In runs with frequent
+rollbacks that made about one copy a run, which tested the copy well. It now waits from Raft's start.
 
 ## Full disk
 

@@ -60,10 +60,12 @@ majority. In two runs of 6 s that brought p50 to 14 and 20 ms.
 
 ## Roofline
 
-A write to a follower takes three round trips (forwarding, payload, log) and four sequential fsyncs
-(payload, directory, two for redb). Here their medians are 1.9, 0.4, 1.0 and 1.0 ms: 4.3 ms of the
-7.5 ms. I6 forbids overlapping the payload and the log. A one-phase commit would save 1 ms, and can
-lose a commit silently ([log store](log-store.md)).
+A write to a follower takes three round trips (forwarding, payload, log), because I6 forbids
+overlapping the payload and the log. It needs one fsync for each of the last two. The first version
+took four round trips under load and four fsyncs (payload, directory, two for redb); it now takes
+three of each. A one-phase commit would save the third fsync, and can lose a commit silently
+([log store](log-store.md)). Sending the payload from the receiving node, with acknowledgements to the
+leader, would save half a round trip, and needs ids issued in advance. Neither is built.
 
 On separate hosts with a 2 ms round trip and 12,000 searches/s, p50 was 18.7 ms and p99 97 ms, which
 misses the target. We guessed that creating a payload file waits for the ext4 journal, and that a
@@ -75,7 +77,47 @@ otherwise:
 | Create, sync, sync the directory | 106, 122, 163 | 30, 44, 65 |
 | Overwrite in place, sync | 92, 95, 125 | 26, 38, 53 |
 
-Both wait for the device, so we did not build that log. Uploads and index files are already paced.
+Both wait for the device, so at first we did not build that log. The probe was misleading: it deleted
+no files. Timers inside five nodes under search load gave, over two runs:
+
+| Step | p50, ms | p99, ms |
+| --- | --- | --- |
+| Create a payload file, with no payload being deleted (one run) | 0.08 | 0.5 |
+| The same beside the usual deletions | 0.3, 1.1 | 1.8, 8.0 |
+| Create, write, sync, sync the directory | 1.8, 2.9 | 17.4, 15.1 |
+| One sync of redb, which overwrites in place | 0.6, 0.6 | 3.5, 5.2 |
+
+We suspect that ext4 without a journal scans past recently deleted inodes.
+
+## Three changes to the write path
+
+Each row adds one change. Times are p50 / p99 in ms, from builds run alternately on seven cores of a
+busy machine, with 4,000 writes a minute for 4 s.
+
+| Build | Acknowledged | Acknowledged, three sites | Visible, three sites |
+| --- | --- | --- | --- |
+| Before | 8.1 / 15, 8.3 / 17 | 107 / 138, 106 / 136 | 136 / 169, 135 / 169 |
+| Pipelined appends | 7.4 / 9, 8.7 / 15 | 101 / 107, 102 / 111 | 102 / 110, 103 / 112 |
+| Short time slices and the payload journal | 6.2 / 8, 6.4 / 54 | 100 / 107, 102 / 163 | 101 / 111, 107 / 164 |
+
+The next table is from `lockstep-bench run` with 100,000 documents and five nodes of one core each.
+
+| Load | Build | Acknowledged |
+| --- | --- | --- |
+| 3,500 searches/s, 2,000 tasks a minute | Before | 8.0 / 24, 7.8 / 27 |
+| | Pipelined appends | 8.7 / 24, 8.1 / 23 |
+| | Short time slices | 8.2 / 20, 8.2 / 21 |
+| 3,000 searches/s, 3,000 tasks a minute | Short time slices | 13.6 / 189, 8.5 / 21, 9.2 / 55 |
+| | Payload journal | 8.1 / 25, 5.6 / 13, 8.2 / 22 |
+
+- **Pipelining** gains a round trip where that is long, and nothing on loopback. The transport runs
+  each request in its own task, so the follower restores the order by waiting for the preceding entry.
+  A conflict in reply to a pipelined message would look like a reverted log, so it is an error instead.
+- **A 0.3 ms time slice** for the cluster and fsync threads lets them preempt a search. Raising their
+  priority needs a privilege, and lowering the searches' would favor indexing over them.
+- **The journal** is described in [payload-store.md](payload-store.md).
+
+None of the three was measured on separate hosts or beside a 300 MB task.
 
 ## Read replicas
 
@@ -90,4 +132,6 @@ on three cores and 400 writes a minute:
 | Sent by the leader in 8 s, kB | 1,954, 1,954, 1,919 | 1,369, 1,373, 1,378 |
 | Acknowledgement p50, ms | 19.5, 15.3, 23.9 | 15.2, 21.4, 15.5 |
 
-The latency difference is within the noise.
+The latency difference is within the noise. After the three changes above, 15 nodes and their proxies
+on seven cores had a p50 of 8.8, 9.2 and 8.7 ms at 4,000 writes a minute (before: 7.5, 9.6 and 17.1),
+against 6.3 ms for five nodes. That misses the 20% target, on cores and a disk that all nodes share.

@@ -73,11 +73,12 @@ while the write is in progress.
 | Layout | Syncs | Verdict |
 | --- | --- | --- |
 | Temporary file, fsync, rename, fsync the directory | Two journal commits | Not built |
-| Final name, fsync, fsync the directory | One journal commit on ext4 | Chosen |
+| Final name, fsync, fsync the directory | One journal commit on ext4 | Chosen above 16 KiB, and when no slot is free |
 | The same with the two syncs overlapped on two threads | The same | Built and removed: p50 1.6, 4.0 and 3.5 ms against 3.8, 2.6 and 1.8 ms, so no gain on this disk |
 | Shared append-only file | One, shared by concurrent writes | Not built: needs an index, recovery and compaction, for 7 to 67 tasks a second |
+| Preallocated file of 16 KiB slots | One, with no metadata | Chosen up to 16 KiB. A payload that outlives 10 s moves to a file, so there is no compaction. [failover.md](failover.md) has the measurements |
 
-The cost of the chosen layout is that a crash can leave a torn file under a valid name. A file that
+The cost of writing under the final name is that a crash can leave a torn file under a valid name. A file that
 is found at startup therefore does not count as held until it has been hashed and fsynced.
 
 ## Bugs
@@ -86,3 +87,5 @@ is found at startup therefore does not count as held until it has been hashed an
   origin that was asked to store its own lost upload joined it as a member, asked itself for chunks,
   and then told every other member that the next chunk had not arrived yet. Only the process that
   received the body now answers as the origin.
+- Growing appends kept up to 1.5 MiB in memory while a client paused. A fault test that pauses halfway
+  then sometimes never saw a third of the body staged. Buffered bytes are now written after 50 ms.

@@ -36,10 +36,8 @@ process-wide task ids, and their destructors woke other hosts and drew random nu
 - At most a minority has lost data at once, and a rolled-back node never reaches the timeout after
   which it would trust its disk (I12). A host that ever lost data is excused from the durability
   checks for the rest of its run.
-- One node at a time is rolled back. Seed 4896 rolled back two of five while a third was down, and
-  lost entries that exactly those three had held: each rolled-back node accepted the other's answer.
-  That is three failures, one more than five nodes tolerate. Two rollbacks with no other failure are
-  tolerated, and no longer simulated.
+- Any minority may be rolled back at once. For a while only one node was, because seed 4896 lost
+  entries with two rollbacks and a third node down. That restriction hid a real gap (see the table).
 - No file is corrupted before the cluster forms. Such a founder refuses to confirm that it is empty,
   and waits for an operator (seed 1887).
 - After a restart, the staleness of a task from before the restart comes from the wall clock until
@@ -63,15 +61,36 @@ process-wide task ids, and their destructors woke other hosts and drew random nu
 | 2, 21, 83 and more | `stalenessMs` up to 4% too low | The bound by process uptime had no margin for clock drift |
 | 123, 1518, 2234 | Staged files never deleted | A restarted origin copied its lost upload from itself ([payload-store.md](payload-store.md)) |
 | 40189 | An applier stopped at a batch that had never failed | Three power losses each kept the unsynced record of an attempt and lost the record of its success. The record is now synced after a repeated attempt |
-| 11899 | No leader although a majority was connected | A restarted voter's vote floor stayed at the uncommitted tail of a peer that it could reach but that could never win. Not fixed: the voter sees exactly what it would see after a rollback, so voting would trade data for time. The liveness check exempts and counts this state |
+| 4896 | Committed entries lost | Two rolled-back nodes accepted each other's answers, although the documents promised detection whenever three peers answer. A peer below its own floor is now no witness ([disk-loss.md](disk-loss.md)) |
+| 11899 | No leader although a majority was connected | A restarted voter's vote floor stayed at the uncommitted tail of a peer that it could reach but that could never win. The liveness check first exempted this state. The voter now copies the tail, and the exemption is gone |
+| 3000870 | A replica applied nothing for 90 s | It was copying an upload when the origin was paused, and held the payload's lock through three chunk timeouts while the leader had the payload. The lock is now released after 3 s without progress |
 | 11216, 17264 | No write although four of five nodes were healthy | A leader with a full disk that reached two followers had a Raft majority and no payload majority, and never stepped down. It now hands over leadership |
 
-The last two appeared only after a phase was added in which a minority stays impaired and the rest
+Seeds 11899, 11216 and 17264 appeared only after a phase was added in which a minority stays impaired and the rest
 must make progress. Healing every fault at once had hidden them.
 
 The checker was wrong five times: an added host's clock started at zero; a restart within one step
 was missed (752, 985); a step could end between applying a digest and comparing it (699); a batch
 below the floor has no digest to compare with (3154); and an unsynced write undid a bit flip (437).
+
+## Three failures without a known cause
+
+A binary that was not kept failed seeds 701917 and 702308 (I15) and 710682 (staleness). They pass on
+each of 17 commits from the period of that run, although the same builds reproduce seeds 664, 2819
+and 10665, so that binary probably had uncommitted changes. Fresh seeds found neither symptom:
+
+| Build | Seeds | Failures |
+| --- | --- | --- |
+| Before pipelining and the payload journal | About 8,900 | 0 |
+| With pipelining; frequent divergences, rollbacks, pauses and partitions in every run | 2,500 | 0 |
+| The same; five voters with frequent rollbacks, crashes and partitions | 2,500 | 0 |
+| With the journal, before the fix of seed 3000870 | Over 870 | That seed |
+| After that fix | About 4,400 | 0 |
+
+Reading the code for an explanation found one way to log a wrong digest. A rolled-back node that takes
+a new id reported its results under both ids, and so confirmed itself. The leader now counts a session
+once. No seed has shown this, so it is not known to be the cause. The staleness estimate gained its
+1 s allowance for clock skew in the same period.
 
 ## Defects introduced on purpose
 

@@ -10,4 +10,6 @@ machine:
 | Batches by the same | 243-584 ms | 7-35 ms |
 
 Timestamps need no bitmap: they never decrease with the uid, so a time range is a binary search. What
-remains for batches is the count of distinct batches for `total`, a merge of two bitmaps.
+remains for batches is the count of distinct batches for `total`, a merge of two bitmaps. It now runs
+on copies of them after the lock is released, so a batch listing holds the lock for 0.02-0.6 ms.
+Counting only the tasks that are not first in their batch was rejected: under load most are not.
