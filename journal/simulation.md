@@ -69,6 +69,9 @@ process-wide task ids, and their destructors woke other hosts and drew random nu
 Seeds 11899, 11216 and 17264 appeared only after a phase was added in which a minority stays impaired and the rest
 must make progress. Healing every fault at once had hidden them.
 
+The simulator was wrong once (5133, 6086): healing ended a pause early but advanced the node's timers
+by the whole planned pause, so a key change stopped waiting for leases after 0.2 s of real time.
+
 The checker was wrong five times: an added host's clock started at zero; a restart within one step
 was missed (752, 985); a step could end between applying a digest and comparing it (699); a batch
 below the floor has no digest to compare with (3154); and an unsynced write undid a bit flip (437).
@@ -101,6 +104,8 @@ Each was a patch in a temporary copy, run on seeds 0 to 39. None exists in any c
 | Acknowledge when one node has the payload | I6: no majority of disks holds it | 36 |
 | Skip the payload's fsync | I6 | 40 |
 | Skip the payload directory's fsync | I6 | 40 |
+| Skip the payload journal's fsync | I6 | 30 |
+| Free a journal slot without writing the file | Liveness (13), I6 (3) | 16 |
 | Skip redb's fsync | No convergence (27), P2: nodes disagree on a task (1) | 28 |
 | Delete payloads once their batch is finished | I8: deleted above the floor | 40 |
 | Reuse payload ids, with the state machine's closed ids removed too | No convergence | 40 |
@@ -114,7 +119,7 @@ Each was a patch in a temporary copy, run on seeds 0 to 39. None exists in any c
 | No vote floor | I12: two leaders in a term (1), I5: early read barrier (1) | 2 of 600 |
 | Change voters without waiting for their data | I9 (4), I6 (1) | 5 of 600 |
 
-The last two need a long run: the 40 seeds of the test suite would usually miss them.
+Only the two journal defects were run after the journal was added. The last two need a long run: the 40 seeds of the test suite would usually miss them.
 
 ## Exhaustive models
 

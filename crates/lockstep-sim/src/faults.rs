@@ -105,6 +105,11 @@ impl FaultInjector {
         }
         for host in simulation.hosts.iter_mut().filter(|host| host.resume_at != Duration::MAX) {
             host.disk.schedule_crash(None);
+            // Timers must not advance by more than the shortened pause has lasted.
+            if let Some(process) = &mut host.process {
+                let remaining_pause = host.resume_at.saturating_sub(simulation.now);
+                process.skipped_time = process.skipped_time.saturating_sub(remaining_pause);
+            }
             host.resume_at = simulation.now;
         }
     }
