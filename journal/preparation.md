@@ -45,8 +45,15 @@ indexing (15 s against 1.5 s), so a client's timeout must allow for that.
   gain is not measured.
 - **A deadline of 60 s.** A 300 MB price list took 45 s at peak load, and a reindex of 12 million
   documents is estimated at three minutes. The deadline is now five minutes.
+- **Four times the majority's time, for medium tasks too.** A replica that shared its spare time
+  with a merge was often slower than that, and its applier then repeated the task. Three nodes with
+  2 cores each, 3 million documents in 10 indexes, 3,000 searches/s, 4,000 tasks a minute and two
+  bulk tasks in 100 s: small tasks had a p99 of 140 ms. The minority now also gets 2 s for each
+  megabyte, up to 10 s. The p99 was then 62 ms, and that of medium tasks 6.3 s instead of 5.0 s (one
+  run each; the second had a quieter machine).
 
 ## Limits
 
 Every deletion by filter is prepared, because its cost does not show in its payload size. That adds
-a round trip to a small one. A client that times out and retries with the same idempotency key is applied once, but may be prepared twice.
+a round trip to a small one. Deleting 878,946 documents took 0.6 s, of which the batch took 3 ms.
+A client that times out and retries with the same idempotency key is applied once, but may be prepared twice.

@@ -24,6 +24,12 @@ const HOLDER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A replica that is not ready blocks its small tasks, which is worse than a late bulk task.
 const MAX_MINORITY_SLOWDOWN: u32 = 4;
+
+/// The duration of a short preparation depends on the replica's other background work, so the
+/// minority also gets this long for each megabyte of payload, up to a maximum.
+const MINORITY_TIME_PER_MEGABYTE: Duration = Duration::from_secs(2);
+const MAX_MINORITY_PAYLOAD_TIME: Duration = Duration::from_secs(10);
+
 const MIN_SERIALIZED_PAYLOAD_BYTES: u64 = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -47,10 +53,16 @@ fn is_bulk_task(operation: &IndexOperation, payload: PayloadRef) -> bool {
         || matches!(operation, IndexOperation::UpdateSettings { .. })
 }
 
+/// How long the leader waits for all preparations, given how long a majority took.
+fn compute_minority_timeout(majority_duration: Duration, payload_bytes: u64) -> Duration {
+    let payload_time = MINORITY_TIME_PER_MEGABYTE.mul_f64(payload_bytes as f64 / 1e6);
+    (majority_duration * MAX_MINORITY_SLOWDOWN).max(payload_time.min(MAX_MINORITY_PAYLOAD_TIME))
+}
+
 impl Replica {
     /// Has all replicas prepare a stored payload before its `RegisterTask` is proposed. Returns at
-    /// once for a small task. Otherwise waits for every lease holder, but at most four times as long as
-    /// a majority took, and at most `preparation_timeout`.
+    /// once for a small task. Otherwise waits for every lease holder, but at most for
+    /// `compute_minority_timeout`, and at most `preparation_timeout`.
     ///
     /// Bulk tasks and settings changes of one index are prepared one after the other: revalidating
     /// one against another would take seconds in the applier. The caller therefore holds the returned
@@ -125,8 +137,9 @@ impl Replica {
                 pending.remove(id);
                 prepared_count += usize::from(reply == Ok(true));
                 if prepared_count > view.members.len() / 2 {
-                    deadline =
-                        deadline.min(started_at + started_at.elapsed() * MAX_MINORITY_SLOWDOWN);
+                    let timeout =
+                        compute_minority_timeout(started_at.elapsed(), payload.size_bytes);
+                    deadline = deadline.min(started_at + timeout);
                 }
             }
         }
@@ -210,6 +223,25 @@ impl Replica {
             self.runtime
                 .run_blocking(Priority::Background, move || engine.discard_preparation(hash))
                 .await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_minority_timeout_follows_the_majority_and_the_payload() {
+        for (majority_ms, payload_bytes, expected_ms) in [
+            (2, 100, 8),
+            (30, 500_000, 1_000),
+            (1_000, 300_000_000, 10_000),
+            (5_000, 300_000_000, 20_000),
+        ] {
+            let timeout =
+                compute_minority_timeout(Duration::from_millis(majority_ms), payload_bytes);
+            assert_eq!(timeout, Duration::from_millis(expected_ms));
         }
     }
 }
