@@ -69,12 +69,12 @@ One node on 2 cores with 1.5 million documents, traced with `perf record --switc
 | --- | --- |
 | Preparation in the idle class | Harmless: p99 of 6-10 ms in its seconds at 1,500 searches/s, as before it |
 | Run queue waits | A preempted search waited during 3-20% of an idle-class thread's run time, and 24-47% of a nice-10 thread's |
-| Cold caches of a merged segment | No second above 20 ms at six installations on 8 million documents. Warming was not built |
+| Cold caches of a merged segment | No second above 20 ms at seven installations on 8 million documents. Warming was not built |
 | **Search cost after publication** | The cause: 1.0 core before and 1.75 after, which overloaded the node and left the merge 0.1 core. No function stood out. Half of the old segment is deleted, and there were up to six segments |
 
 Changes, whose gains were not separated from the noise or from simultaneous work on search itself:
 
-- A large merge used to pin the small segments too, and new writes then formed a second tail. It now leaves out groups 64 times smaller than its first. With this and the Bloom filters of the dictionary, search CPU rose by 10-35% after publication instead of 75%.
+- A large merge used to pin the small segments too, and new writes then formed a second tail. It now leaves out groups 64 times smaller than its first. Search CPU still rose by 10-80% between publication and the end of the merge in four later runs, so the cause remains.
 - Small merges and small preparations moved from normal priority to nice 10, and preparations use the idle class from 256 KiB instead of 1 MiB.
 - The thread that installs a large merge frees the replaced version, instead of the last search that reads it.
 
