@@ -30,6 +30,8 @@ the rules. These were estimated, and only the last was built:
 | Positional lists, one level of prefix lists | 105 | A one-letter prefix is 200-500 lists, and each scored document probes all |
 | **Positional lists per field and dominant position, prefix covers where expansion is slow** | 135 | Scoring a document decodes a block of each list |
 
+Lists were later reduced to one per field, in Elias-Fano encoding; see [ranking.md](ranking.md).
+
 The dictionary is a burst trie and not an FST, because a node then maps to one range of postings: a
 prefix needs no enumeration of terms. The two were not measured against each other.
 
