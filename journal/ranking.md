@@ -121,7 +121,7 @@ quarter of the time. Three measurements chose the design:
 | Vector selection of slots; a cost cache of 2,048 entries | None; 15% on the repeated LEGO names |
 | An AVX2 search, with AVX-512 disabled | 10% |
 
-Other data, before and after the first seven rows, with equal responses. Queries of the real catalogs
+Other data, before and after the changes up to the bitonic merge, with equal responses. Queries of the real catalogs
 are one to four words of a name, some cut off or misspelled:
 
 | Catalog | Mean µs | p99 µs |
@@ -133,7 +133,8 @@ are one to four words of a name, some cut off or misspelled:
 
 Costs: writing lists rose from 3.2% to 5.3% of the CPU time of a load that includes generating the
 documents. Sorted data no longer compresses better; that index has 275 bytes per document in both formats.
-With AVX-512 disabled the mix gained only 11% before the AVX2 search, against 37% with it enabled.
+With AVX-512 disabled the mix gained only 11% before the AVX2 search, against 37% with it enabled; both
+include the allocator and facet changes.
 
 Tried without a gain:
 

@@ -276,7 +276,7 @@ impl TextBuilder {
     }
 }
 
-/// The occurrences of a chunk of documents, sorted by [`Term::sort_key`].
+/// The occurrences of a chunk of documents, sorted by the first bytes of their terms.
 pub struct TextRun {
     document_count: u32,
     field_names: Vec<String>,
