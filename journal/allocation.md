@@ -13,6 +13,7 @@ The method is that of [term-expansion.md](term-expansion.md).
 | Option | Gain by itself |
 | --- | --- |
 | **A per-thread stack of freed blocks for each size class** | 2.2% and 2.3% of the mix, in two runs |
+| Keep each stack in an array instead of linking its blocks | None in the example. In one server profile each, allocating fell from 2.0% to 0.8%, and `memmove` rose by 0.4 points. Kept, because it writes nothing into free blocks |
 | The same for CRoaring, through its Rust allocator hook | Another 1.1%. Removed: its size header moves each 8 KiB bitset to a larger class, and a server's heap was 369 MB against 286 MB in one run |
 | Reuse buffers at each call site | Not built: the allocations are spread over dozens of functions |
 | jemalloc, which has such stacks | Not tried: purging and heap limits are tuned for mimalloc |

@@ -55,6 +55,20 @@ Wrong guess: huge pages were to give a large gain. The kernel already mapped 96%
 After the ranking changes, typos are 15% of the mix and splits 7%. Both are mostly first uses of a
 word, which no cache answers.
 
+## Result on another seed
+
+Mean µs of the mix in three runs, each with the three builds on one core. The second build also has most
+changes of [allocation.md](allocation.md), [facets.md](facets.md) and
+[document-store.md](document-store.md), and lacks the last two changes above.
+
+| Build | µs |
+| --- | --- |
+| Before | 442, 439, 418 |
+| With the word filter and overlapped lookups | 394, 404, 378 |
+| With all changes, those of the posting scans included | 250, 247, 240 |
+
+The last build took 168 µs on one core and 246 µs on another at the same time.
+
 ## Real catalogs
 
 A server from before these changes and those of the posting scans ran beside one from after, on one

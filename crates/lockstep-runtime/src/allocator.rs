@@ -16,6 +16,7 @@ const MAX_BLOCK_BYTES: usize = 32 << 10;
 const SIZE_CLASS_COUNT: usize = 40;
 /// A stack accepts no block once it holds this many bytes.
 const MAX_STACK_BYTES: usize = 32 << 10;
+const MAX_STACK_LENGTH: usize = 63;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct SizeClass(usize);
@@ -40,10 +41,16 @@ impl SizeClass {
     }
 }
 
-/// Each free block starts with a pointer to the next.
+/// An array, because following links would read blocks that are no longer in the CPU cache.
 struct FreeStack {
-    top: Cell<*mut u8>,
-    byte_count: Cell<usize>,
+    length: Cell<usize>,
+    blocks: [Cell<*mut u8>; MAX_STACK_LENGTH],
+}
+
+impl FreeStack {
+    const fn new() -> Self {
+        Self { length: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; _] }
+    }
 }
 
 struct ThreadCache([FreeStack; SIZE_CLASS_COUNT]);
@@ -51,23 +58,24 @@ struct ThreadCache([FreeStack; SIZE_CLASS_COUNT]);
 impl ThreadCache {
     #[inline(always)]
     fn pop_block(&self, class: SizeClass) -> Option<*mut u8> {
-        let FreeStack { top, byte_count } = &self.0[class.0];
-        let block = Some(top.get()).filter(|block| !block.is_null())?;
-        // SAFETY: `push_block` wrote this pointer, and the stack owns the block.
-        top.set(unsafe { block.cast::<*mut u8>().read() });
-        byte_count.set(byte_count.get() - class.get_layout().size());
+        let FreeStack { length, blocks } = &self.0[class.0];
+        let block = blocks.get(length.get().wrapping_sub(1))?.get();
+        length.set(length.get() - 1);
         Some(block)
     }
 
-    /// Returns whether the stack took `block`, which must be an unused allocation of `class`.
+    /// Returns whether the stack took `block`.
+    ///
+    /// # Safety
+    ///
+    /// `block` is an unused allocation of mimalloc with the layout of `class`.
     #[inline(always)]
     unsafe fn push_block(&self, class: SizeClass, block: *mut u8) -> bool {
-        let FreeStack { top, byte_count } = &self.0[class.0];
-        let has_capacity = byte_count.get() < MAX_STACK_BYTES;
+        let FreeStack { length, blocks } = &self.0[class.0];
+        let has_capacity = length.get() < MAX_STACK_LENGTH
+            && length.get() * class.get_layout().size() < MAX_STACK_BYTES;
         if has_capacity {
-            // SAFETY: every class is large and aligned enough for a pointer.
-            unsafe { block.cast::<*mut u8>().write(top.replace(block)) };
-            byte_count.set(byte_count.get() + class.get_layout().size());
+            blocks[length.replace(length.get() + 1)].set(block);
         }
         has_capacity
     }
@@ -85,10 +93,7 @@ impl Drop for ThreadCache {
 }
 
 thread_local!(static THREAD_CACHE: ThreadCache = const {
-    ThreadCache(
-        [const { FreeStack { top: Cell::new(ptr::null_mut()), byte_count: Cell::new(0) } };
-            SIZE_CLASS_COUNT],
-    )
+    ThreadCache([const { FreeStack::new() }; _])
 });
 
 /// mimalloc, with at most 1.5 MiB of recently freed blocks kept for each thread.
@@ -183,6 +188,6 @@ mod tests {
         let allocate_blocks = || Vec::from_iter((0..10_000).map(|_| Box::new([1_u8; 64])));
         drop(std::hint::black_box(std::thread::spawn(allocate_blocks).join().unwrap()));
         let class = SizeClass::from_layout(Layout::new::<[u8; 64]>()).unwrap();
-        assert_eq!(THREAD_CACHE.with(|cache| cache.0[class.0].byte_count.get()), MAX_STACK_BYTES);
+        assert_eq!(THREAD_CACHE.with(|cache| cache.0[class.0].length.get()), MAX_STACK_LENGTH);
     }
 }
