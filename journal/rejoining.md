@@ -51,6 +51,10 @@ written, so the transfer needs no second pass.
 - That version found a node that did not converge. It fetched 32 payloads of 2 MB at once over the
   slow link and completed almost none, and its applier waited 97 s for one of them without checking
   its backlog. Large fetches now run two at a time, and the applier's wait is bounded.
+- The same test later failed once on an overloaded machine: the node got no lease reply during the
+  whole 60 s of throttling. The leader refuses a bulk write only after its upload, so the node kept
+  copying every refused retry over its slow link. It now ignores announcements while it has writes
+  throttled. The cause was inferred from the history and the code; the link's traffic was not recorded.
 
 ## Measurements
 

@@ -24,6 +24,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use journal::decode_journal;
@@ -134,6 +135,7 @@ struct Shared {
     uploads: Mutex<BTreeMap<messages::UploadId, Arc<relay::StagedUpload>>>,
     members: RwLock<Arc<Members>>,
     is_obsolete: RwLock<Arc<dyn Fn(PayloadId) -> bool + Send + Sync>>,
+    are_announcements_ignored: AtomicBool,
 }
 
 #[derive(Default)]
@@ -161,6 +163,7 @@ impl PayloadStore {
             uploads: Mutex::default(),
             members: RwLock::default(),
             is_obsolete: RwLock::new(Arc::new(|_| false)),
+            are_announcements_ignored: AtomicBool::new(false),
         };
         let store = Self { shared: Arc::new(shared) };
         store.register_services();
@@ -182,6 +185,12 @@ impl PayloadStore {
         is_obsolete: impl Fn(PayloadId) -> bool + Send + Sync + 'static,
     ) {
         *self.shared.is_obsolete.write() = Arc::new(is_obsolete);
+    }
+
+    /// While set, this node copies an upload only once it is asked to store it, so that uploads
+    /// which the leader refuses do not occupy its link.
+    pub fn set_announcements_ignored(&self, are_ignored: bool) {
+        self.shared.are_announcements_ignored.store(are_ignored, Ordering::Relaxed);
     }
 
     /// Whether this node holds `id` durably. A file from before a restart counts only once

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -113,6 +114,9 @@ impl PayloadStore {
         &self,
         request: AnnounceUpload,
     ) -> Result<(), PayloadError> {
+        if self.shared.are_announcements_ignored.load(Ordering::Relaxed) {
+            return Ok(());
+        }
         self.join_upload(request);
         Ok(())
     }

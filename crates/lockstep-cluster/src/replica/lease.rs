@@ -204,6 +204,8 @@ impl Replica {
         let requested_at = self.get_time();
         let retention = self.build_retention_report();
         let catch_up_stage = self.activity.lock().catch_up.get_stage(requested_at);
+        self.payloads
+            .set_announcements_ignored(catch_up_stage == CatchUpStage::BulkWritesThrottled);
         let request = {
             let progress = self.progress.borrow();
             let can_use_lease = progress.has_verified_base() && !progress.is_shutting_down;
