@@ -4,7 +4,7 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lockstep_verify::{Client, Cluster, DEFAULT_TIMEOUT, Method, Response, wait_until};
 use serde_json::{Value, json};
 
@@ -39,6 +39,12 @@ async fn replica_with_a_wrong_digest_restores_itself() -> Result<()> {
     let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
     let (writer, node) = (cluster.get_client(0), 2);
     set_price(&writer, 1, 10).await?;
+    // While batch 0 is retained, the replica restores itself by replay instead of from a snapshot.
+    wait_until("the retention floor passes batch 0", async || {
+        ensure!(read_status_number(&cluster, node, "/replication/retentionFloor").await? > 0);
+        Ok(())
+    })
+    .await?;
     cluster.terminate_node(node).await?;
     let index_directory = cluster.get_data_directory(node).join("indexes");
     fs::remove_dir_all(&index_directory)?;
