@@ -4,7 +4,7 @@
 
 The promises must hold under combinations of faults that a real-process test reaches a few times an
 hour and cannot repeat. The simulator runs the production cluster, payload and task code, with
-openraft and redb, for about 30 simulated seconds in 0.4 s of CPU time.
+openraft and redb, for about 30 simulated seconds in 0.3 s of CPU time.
 
 ## Design
 
