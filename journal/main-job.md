@@ -29,3 +29,11 @@ took 205 µs a search without HTTP.
   must contain a bulk task, a merge and a checkpoint.
 - Timers fire on 1 ms ticks and latency runs from the scheduled time, so every figure includes about
   1 ms of the driver's own delay.
+
+## Baseline
+
+The tag `baseline` is commit `3817f76e617dd37bd8d2e9d50334b5a6760eb253`. The benchmark command is
+`target/release/lockstep-bench main-job`. With `--seed 5` on five 2-core nodes, the baseline's figure
+was 0 in three of three runs: at 6,000 searches/s, 29,000-39,000 of 120,000 searches failed. `ca9a081`
+had at that rate a p99 of 78, 12.9 and 344 ms, and scored 0, 600 and 0 per core.
+[full-scale.md](full-scale.md) has the baseline at 60 million documents.
