@@ -6,6 +6,7 @@ use lockstep_verify::history::Availability;
 use lockstep_verify::{Client, Cluster, Method, Workload, WorkloadOptions, wait_until};
 use serde_json::{Value, json};
 
+use crate::catalog::{DOCUMENTS_PATH, generate_parts};
 use crate::create_options;
 
 /// Returns once every node has truncated its log, so that recovery needs snapshots.
@@ -124,21 +125,31 @@ async fn rolled_back_node_copies_the_log_of_a_peer_that_cannot_win() -> Result<(
 #[tokio::test]
 async fn nodes_recover_from_a_flipped_bit_in_each_kind_of_file() -> Result<()> {
     let (mut cluster, workload) = start_cluster_with_history().await?;
-    let mut seed = 0;
+    let (mut seed, mut payload_file_count, mut journal_count) = (0, 0, 0);
     for node in cluster.list_nodes() {
         for subdirectory in ["raft", "tasks", "payloads", "indexes"] {
             workload.wait_for_writes(5).await?;
+            if subdirectory == "payloads" {
+                // This payload is too large for the journal, so it gets a file of its own.
+                let (client, parts) = (cluster.get_client(node), generate_parts(0..2000));
+                client.run_task(Method::POST, DOCUMENTS_PATH, &parts).await?;
+            }
             cluster.kill_node(node);
             seed += 1;
             let mut file_count = cluster.flip_bits(node, subdirectory, seed);
             if subdirectory == "payloads" {
-                file_count += cluster.flip_bits(node, "payloads.journal", seed);
+                let flipped_count = cluster.flip_bits(node, "payloads.journal", seed);
+                payload_file_count += file_count;
+                journal_count += flipped_count;
+                file_count += flipped_count;
             }
             assert_ne!(file_count, 0, "{subdirectory} is empty");
             cluster.start_node(node)?;
             cluster.wait_until_all_vote().await?;
         }
     }
+    assert_ne!(payload_file_count, 0, "no payload file was corrupted");
+    assert_ne!(journal_count, 0, "no payload journal was corrupted");
     cluster.verify_workload(workload).await.map(drop)
 }
 
