@@ -37,3 +37,10 @@ The tag `baseline` is commit `3817f76e617dd37bd8d2e9d50334b5a6760eb253`. The ben
 was 0 in three of three runs: at 6,000 searches/s, 29,000-39,000 of 120,000 searches failed. `ca9a081`
 had at that rate a p99 of 78, 12.9 and 344 ms, and scored 0, 600 and 0 per core.
 [full-scale.md](full-scale.md) has the baseline at 60 million documents.
+
+## First comparison with a peer
+
+[The manual](../docs/performance.md) has the figures. Tests ran on four other cores during the first
+round. OpenSearch's cold warm-up at 1,500 searches/s failed 21,456 of 60,000 searches, so its JIT
+compiler may not have finished in the measured runs. Meilisearch refused the 300 MB loads with its
+default 100 MB limit, and needs `--http-payload-size-limit`; that run was not repeated.
