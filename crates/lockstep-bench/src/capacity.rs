@@ -1,5 +1,8 @@
 //! The search for the highest rate at which the 99th percentile stays within its limit.
 
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +25,9 @@ pub struct CapacityOptions {
     pub step_seconds: u64,
     #[arg(long, default_value_t = 5)]
     pub warmup_seconds: u64,
+    /// Append one row per step to this CSV file: searches/s per core, p50 and p99 in ms.
+    #[arg(long)]
+    pub curve: Option<PathBuf>,
 }
 
 /// Prints each step, the report of the best step, and the headline figure last.
@@ -43,6 +49,10 @@ pub async fn measure_capacity(
             "{rate:.0} searches/s offered: p50 {p50:.1} ms, p99 {p99:.1} ms, {} failed",
             report.count_failed_searches()
         );
+        if let Some(path) = &options.curve {
+            let mut file = File::options().create(true).append(true).open(path)?;
+            writeln!(file, "{},{p50},{p99}", rate / core_count as f64)?;
+        }
         if p99 <= P99_LIMIT_MS {
             best = Some((rate, report));
         } else {

@@ -29,10 +29,10 @@ pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
             .await?;
         } else {
             let settings = Catalog::build_settings().to_string().into();
-            let task_uid = target
+            let receipt = target
                 .submit_task(0, Method::PATCH, &format!("/indexes/{uid}/settings"), &uid, settings)
                 .await?;
-            target.wait_for_success(task_uid).await?;
+            target.wait_for_success(receipt.task_uid).await?;
         }
         let size = catalog.compute_index_size(index);
         updates.extend((0..size).step_by(DOCUMENTS_PER_TASK as usize).map(|start| {
@@ -44,9 +44,9 @@ pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
     let uploads = futures::stream::iter(updates).map(|update| async move {
         let bodies = target.encode_update(catalog, &update).await?;
         let size_bytes: usize = bodies.iter().map(|body| body.len()).sum();
-        let task_uid = target.send_update(&update, bodies).await?;
+        let receipt = target.send_update(&update, bodies).await?;
         if !is_opensearch {
-            target.wait_for_success(task_uid).await?;
+            target.wait_for_success(receipt.task_uid).await?;
         }
         anyhow::Ok(size_bytes)
     });
@@ -77,12 +77,13 @@ pub async fn time_bulk_tasks(target: &Target, catalog: Catalog) -> Result<()> {
         let update = catalog.generate_bulk_update(0, number, change, size_bytes);
         let bodies = target.encode_update(catalog, &update).await?;
         let start_time = Instant::now();
-        let task_uid = target.send_update(&update, bodies).await?;
-        target.wait_until_visible(0, task_uid).await?;
+        let receipt = target.send_update(&update, bodies).await?;
+        target.wait_until_visible(0, receipt.task_uid).await?;
         println!(
-            "{change:?} of {} documents: first byte to visible in {:.3} s",
+            "{change:?} of {} documents: visible {:.3} s after the first byte, {:.3} s after the last",
             update.ids.iter().count(),
-            start_time.elapsed().as_secs_f64()
+            start_time.elapsed().as_secs_f64(),
+            receipt.upload_end_time.elapsed().as_secs_f64()
         );
         tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     }

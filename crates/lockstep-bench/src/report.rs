@@ -27,6 +27,12 @@ impl Latencies {
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
         self.0.value_at_quantile(quantile) as f64 / 1000.0
     }
+
+    fn count_slower(&self, limit_ms: u64) -> u64 {
+        let values = self.0.iter_recorded();
+        let slow_values = values.filter(|value| value.value_iterated_to() > limit_ms * 1000);
+        slow_values.map(|value| u64::from(value.count_at_value())).sum()
+    }
 }
 
 /// The requests that were scheduled in one second.
@@ -81,7 +87,8 @@ impl Report {
     /// while the node has no index version or does not answer.
     pub fn format_timeline(&self, node_count: usize) -> Result<String, fmt::Error> {
         let mut csv = String::from(
-            "unix_time,searches,failed,stale,p50_ms,p99_ms,max_acknowledgement_ms,max_visibility_ms",
+            "unix_time,searches,failed,stale,p50_ms,p99_ms,max_acknowledgement_ms,max_visibility_ms,\
+             over_10_ms,over_20_ms",
         );
         for node in 1..=node_count {
             write!(csv, ",fresh_{node},lag_{node}")?;
@@ -101,6 +108,7 @@ impl Report {
                 second.max_small_acknowledgement.as_millis(),
                 second.max_small_visibility.as_millis()
             )?;
+            write!(csv, ",{},{}", searches.count_slower(10), searches.count_slower(20))?;
             let newest_uid = nodes.iter().filter_map(|(_, uid)| *uid).max().unwrap_or(0);
             for node in 0..node_count {
                 let (is_fresh, uid) = nodes.get(node).copied().unwrap_or_default();
@@ -120,14 +128,14 @@ impl fmt::Display for Report {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             output,
-            "{:<28}{:>10}{:>10}{:>10}{:>10}{:>10}",
+            "{:<30}{:>10}{:>10}{:>10}{:>10}{:>10}",
             "latency, ms", "count", "p50", "p99", "p99.9", "max"
         )?;
         let searches = self.searches.iter().map(|(name, latencies)| (*name, latencies));
         for (name, latencies) in
             searches.chain(self.updates.iter().map(|(name, latencies)| (name.as_str(), latencies)))
         {
-            write!(output, "{name:<28}{:>10}", latencies.0.len())?;
+            write!(output, "{name:<30}{:>10}", latencies.0.len())?;
             for quantile in [0.5, 0.99, 0.999, 1.0] {
                 write!(output, "{:>10.1}", latencies.get_quantile_ms(quantile))?;
             }

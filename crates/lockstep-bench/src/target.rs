@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use reqwest::{Method, RequestBuilder, StatusCode};
+use parking_lot::Mutex;
+use reqwest::{Body, Method, RequestBuilder, StatusCode};
 use serde_json::Value;
 
 use crate::check::Answer;
@@ -17,6 +18,7 @@ use crate::workload::{Catalog, Change, Search, Update};
 const SEARCH_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(900);
+const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Engine {
@@ -50,6 +52,13 @@ pub struct Target {
     client: reqwest::Client,
 }
 
+/// An acknowledged update.
+pub struct Receipt {
+    pub task_uid: u64,
+    /// When the HTTP client took the last chunk of the body that was acknowledged.
+    pub upload_end_time: Instant,
+}
+
 #[derive(Debug)]
 struct StatusError(StatusCode, Bytes);
 
@@ -70,6 +79,15 @@ pub async fn send_request(request: RequestBuilder) -> Result<Bytes> {
 
 pub async fn fetch_json(request: RequestBuilder) -> Result<Value> {
     Ok(serde_json::from_slice(&send_request(request).await?)?)
+}
+
+/// Returns `bytes` as a body that stores the current time in `chunk_time` whenever a chunk is read.
+fn build_timed_body(bytes: Bytes, chunk_time: Arc<Mutex<Instant>>) -> Body {
+    let offsets = (0..bytes.len()).step_by(UPLOAD_CHUNK_BYTES);
+    Body::wrap_stream(futures::stream::iter(offsets).map(move |offset| {
+        *chunk_time.lock() = Instant::now();
+        anyhow::Ok(bytes.slice(offset..bytes.len().min(offset + UPLOAD_CHUNK_BYTES)))
+    }))
 }
 
 fn build_client() -> reqwest::Client {
@@ -199,18 +217,19 @@ impl Target {
         Ok(bodies.await?.into_iter().map(Bytes::from).collect())
     }
 
-    /// Sends an update until it is acknowledged, and returns its task uid. OpenSearch has no tasks:
-    /// the call returns the update's number once the update is visible.
-    pub async fn send_update(&self, update: &Update, bodies: Vec<Bytes>) -> Result<u64> {
+    /// Sends an update until it is acknowledged. OpenSearch has no tasks and indexes during the
+    /// upload: its receipt has the update's number and the upload's start, once the update is visible.
+    pub async fn send_update(&self, update: &Update, bodies: Vec<Bytes>) -> Result<Receipt> {
         let index_uid = Catalog::get_index_uid(update.index);
         if self.options.engine == Engine::Opensearch {
+            let upload_end_time = Instant::now();
             let path = format!("/{index_uid}/_bulk?refresh=wait_for&filter_path=errors");
             let requests: Vec<_> = bodies
                 .into_iter()
                 .map(|body| send_request(self.build_request(0, Method::POST, &path).body(body)))
                 .collect();
             futures::stream::iter(requests).buffer_unordered(8).try_collect::<Vec<_>>().await?;
-            return Ok(update.number);
+            return Ok(Receipt { task_uid: update.number, upload_end_time });
         }
         let (method, suffix) = match update.change {
             Change::Write => (Method::POST, "?primaryKey=id"),
@@ -223,7 +242,7 @@ impl Target {
         self.submit_task(update.number, method, &path, &key, bodies[0].clone()).await
     }
 
-    /// Retries on successive nodes with one idempotency key, and returns the task uid.
+    /// Retries on successive nodes with one idempotency key.
     pub async fn submit_task(
         &self,
         mut number: u64,
@@ -231,18 +250,22 @@ impl Target {
         path: &str,
         key: &str,
         body: Bytes,
-    ) -> Result<u64> {
+    ) -> Result<Receipt> {
         let deadline = Instant::now() + WRITE_TIMEOUT;
         let attempt_timeout = Duration::from_secs(10 + body.len() as u64 / 1_000_000);
         loop {
-            let request = self.build_request(self.select_node(number), method.clone(), path);
-            match fetch_json(
-                request.header("idempotency-key", key).timeout(attempt_timeout).body(body.clone()),
-            )
-            .await
-            {
+            let chunk_time = Arc::new(Mutex::new(Instant::now()));
+            let request = self
+                .build_request(self.select_node(number), method.clone(), path)
+                .header("idempotency-key", key)
+                .header("content-length", body.len())
+                .timeout(attempt_timeout)
+                .body(build_timed_body(body.clone(), chunk_time.clone()));
+            match fetch_json(request).await {
                 Ok(summary) => {
-                    return summary["taskUid"].as_u64().context("the response has no taskUid");
+                    let task_uid =
+                        summary["taskUid"].as_u64().context("the response has no taskUid")?;
+                    return Ok(Receipt { task_uid, upload_end_time: *chunk_time.lock() });
                 }
                 Err(error) => {
                     let is_permanent =

@@ -9,6 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::Run;
+use crate::target::Receipt;
 use crate::workload::{Change, Random, Update, UpdateSize};
 
 /// Bodies are generated this long before their send time, so that latency excludes generation.
@@ -60,7 +61,7 @@ async fn execute_update(run: Arc<Run>, update: Update, scheduled_time: Instant) 
     let driver = &run.driver;
     let bodies = driver.target.encode_update(driver.catalog, &update).await?;
     sleep_until(scheduled_time).await;
-    let task_uid = driver.target.send_update(&update, bodies).await?;
+    let Receipt { task_uid, upload_end_time } = driver.target.send_update(&update, bodies).await?;
     let acknowledgement = scheduled_time.elapsed();
     let Update { index, size, change, .. } = update;
     driver.model.write().record_update(task_uid, update);
@@ -75,6 +76,10 @@ async fn execute_update(run: Arc<Run>, update: Update, scheduled_time: Instant) 
         if size == UpdateSize::Bulk && change == Change::Price { "price list" } else { "task" };
     for (event, latency) in [("acknowledged", acknowledgement), ("visible", visibility)] {
         report.updates.entry(format!("{size} {name} {event}")).or_default().record(latency);
+    }
+    if size == UpdateSize::Bulk {
+        let latencies = report.updates.entry(format!("{size} {name} after upload")).or_default();
+        latencies.record(upload_end_time.elapsed());
     }
     if size == UpdateSize::Small {
         let second = report.seconds.entry((scheduled_time - run.start).as_secs()).or_default();
