@@ -187,8 +187,8 @@ async fn load_sample(target: &Target) -> Result<()> {
     ] {
         let (path, idempotency_key) =
             (format!("{SAMPLE_INDEX_PATH}/{resource}"), format!("sample-{resource}"));
-        let task_uid = target.submit_task(0, method, &path, &idempotency_key, body.into()).await?;
-        target.wait_for_success(task_uid).await?;
+        let receipt = target.submit_task(0, method, &path, &idempotency_key, body.into()).await?;
+        target.wait_for_success(receipt.task_uid).await?;
     }
     Ok(())
 }
