@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 use super::maintenance::{MIN_REFRESH_CHANGE_COUNT, release_after_readers};
-use super::priority::{create_background_pool, create_nice_pool};
+use super::priority::{PoolThreads, create_nice_pool};
 use super::{Shared, catch_failures};
 use crate::merge::{MergedSegment, PendingMerge, partition_inputs, pin_merge_inputs};
 use crate::segment::{GroupId, SegmentBuilder};
@@ -23,6 +23,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 const FAILED_MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Longest wait of a large merge or an overlay merge for spare CPU time. Either becomes due when a
+/// bulk task is published, which is when searches cost most.
+pub(super) const SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Longest delay of a finished large merge by the preparations that its installation would slow.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(180);
@@ -60,7 +64,7 @@ impl MergeControl {
         self.defers_large_merges.store(deferred, Ordering::Relaxed);
     }
 
-    fn is_stopping(&self) -> bool {
+    pub fn is_stopping(&self) -> bool {
         self.is_stopping.load(Ordering::Relaxed)
     }
 }
@@ -158,8 +162,12 @@ impl BackgroundThreads {
                 let pool = match &small_merge_pool {
                     Some(pool) => pool,
                     None => {
-                        background_pool =
-                            create_background_pool("index-merge", MERGE_THREAD_COUNT)?;
+                        let threads = PoolThreads::wait_for_spare_time(
+                            MERGE_THREAD_COUNT,
+                            SPARE_TIME_TIMEOUT,
+                            || job.is_cancelled(),
+                        );
+                        background_pool = threads.create_pool("index-merge")?;
                         &background_pool
                     }
                 };

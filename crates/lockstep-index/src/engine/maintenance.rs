@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::Shared;
-use super::priority::create_background_pool;
+use super::background::SPARE_TIME_TIMEOUT;
+use super::priority::PoolThreads;
 use crate::update::Preparation;
 use crate::{IndexView, SegmentView, Version};
 
@@ -32,7 +33,14 @@ impl Shared {
         let Some(segment) = self.find_overlay_to_compact() else { return Ok(false) };
         let compact = || segment.overlay().compact_layers(&self.files.directory);
         let layers = if is_background {
-            create_background_pool("index-compact", COMPACTION_THREAD_COUNT)?.install(compact)
+            let is_stopping = || self.merges.is_stopping();
+            PoolThreads::wait_for_spare_time(
+                COMPACTION_THREAD_COUNT,
+                SPARE_TIME_TIMEOUT,
+                is_stopping,
+            )
+            .create_pool("index-compact")?
+            .install(compact)
         } else {
             compact()
         };

@@ -12,6 +12,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use lockstep_types::{
@@ -25,7 +26,7 @@ use self::background::{BackgroundThreads, MergeControl};
 use self::checkpoint::Retention;
 use self::maintenance::MIN_REFRESH_CHANGE_COUNT;
 use self::preparations::PreparationCache;
-use self::priority::{create_background_pool, create_foreground_pool, create_nice_pool};
+use self::priority::{PoolThreads, create_foreground_pool, create_nice_pool};
 use crate::storage::FileStore;
 use crate::update::{
     MIN_BULK_INPUT_BYTES, Preparation, TaskApplier, estimate_input_bytes, prepare_task,
@@ -40,6 +41,10 @@ const MIN_BACKGROUND_INPUT_BYTES: u64 = 256 << 10;
 
 /// Beyond this many smaller preparations at once, spare CPU time evidently does not suffice.
 const MAX_BACKGROUND_MEDIUM_PREPARATIONS: usize = 4;
+
+/// A preparation waits this long for spare CPU time for each megabyte of input, up to a maximum.
+const SPARE_TIME_TIMEOUT_PER_MEGABYTE: Duration = Duration::from_millis(100);
+const MAX_SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Most rebases that a preparation runs to catch up with the tasks applied while it ran.
 const MAX_REFRESH_COUNT: usize = 4;
@@ -222,6 +227,10 @@ fn get_payload_size(payload: &VerifiedPayload) -> usize {
     (*payload.bytes).as_ref().len()
 }
 
+fn compute_spare_time_timeout(input_bytes: u64) -> Duration {
+    SPARE_TIME_TIMEOUT_PER_MEGABYTE.mul_f64(input_bytes as f64 / 1e6).min(MAX_SPARE_TIME_TIMEOUT)
+}
+
 fn is_small_task(task: &TaskInput) -> bool {
     let may_read_whole_index = matches!(
         task.operation,
@@ -281,7 +290,13 @@ impl IndexEngine for Engine {
                 {
                     nice_pool.install(prepare)?
                 } else {
-                    reserve.run_job("index-prepare", options.indexing_thread_count, prepare)??
+                    let timeout = compute_spare_time_timeout(input_bytes);
+                    reserve.run_job(
+                        "index-prepare",
+                        options.indexing_thread_count,
+                        timeout,
+                        prepare,
+                    )??
                 };
                 let catch_up = |(preparation, uid)| self.catch_up_preparation(uid, preparation);
                 preparation.zip(operation.index_uid()).map(catch_up).transpose()
@@ -350,7 +365,8 @@ impl IndexEngine for Engine {
 
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
         catch_failures(|| {
-            create_background_pool("index-scrub", 1)?.install(|| self.shared.scrub_state())
+            let threads = PoolThreads::wait_for_spare_time(1, MAX_SPARE_TIME_TIMEOUT, || false);
+            threads.create_pool("index-scrub")?.install(|| self.shared.scrub_state())
         })
     }
 

@@ -3,10 +3,12 @@
 //! A thread with a nice value still finishes its time slice before a search gets the core. A
 //! thread of the idle scheduling class is preempted at once, but gets almost no time on a
 //! saturated machine and cannot leave that class without privileges. So each long job starts its own
-//! pool, in the idle class only if the machine has spare CPU time.
+//! pool, in the idle class once the machine has spare CPU time. Only a lasting saturation gives
+//! it a few threads with a nice value: each of those can take most of a core from searches.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
@@ -20,18 +22,70 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// About a tenth of the CPU share of a search thread.
 const BACKGROUND_NICE_VALUE: i32 = 10;
 
+/// On a saturated machine, a job gets one thread for this many cores.
+const CORES_PER_NICE_THREAD: usize = 4;
+
+/// The threads of a pool.
+#[derive(Clone, Copy)]
+pub(super) struct PoolThreads {
+    count: usize,
+    set_priority: fn() -> io::Result<()>,
+}
+
+impl PoolThreads {
+    fn new(count: usize, set_priority: fn() -> io::Result<()>) -> Self {
+        Self { count: resolve_thread_count(count), set_priority }
+    }
+
+    /// Selects the threads of one job that must not delay searches. Waits for spare CPU time until
+    /// `timeout` has passed or `stops_waiting` returns `true`, and probes for it at least once.
+    pub fn wait_for_spare_time(
+        count: usize,
+        timeout: Duration,
+        stops_waiting: impl Fn() -> bool,
+    ) -> Self {
+        Self::select_by_probe(count, timeout, stops_waiting, has_spare_cpu_time)
+    }
+
+    fn select_by_probe(
+        count: usize,
+        timeout: Duration,
+        stops_waiting: impl Fn() -> bool,
+        mut probe: impl FnMut() -> bool,
+    ) -> Self {
+        let (start, idle_threads) = (Instant::now(), Self::new(count, enter_idle_class));
+        while !probe() {
+            if start.elapsed() >= timeout || stops_waiting() {
+                let max_count = count_cores().div_ceil(CORES_PER_NICE_THREAD);
+                return Self::new(idle_threads.count.min(max_count), raise_nice_value);
+            }
+        }
+        idle_threads
+    }
+
+    pub fn create_pool(self, name: &'static str) -> io::Result<ThreadPool> {
+        build_pool(name, self, None)
+    }
+}
+
+fn count_cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// A `thread_count` of 0 means one thread for each core.
+fn resolve_thread_count(thread_count: usize) -> usize {
+    if thread_count == 0 { count_cores() } else { thread_count }
+}
+
+/// `reserve` receives as many further, unstarted workers as its second element says.
 fn build_pool(
     name: &'static str,
-    thread_count: usize,
-    set_priority: fn() -> io::Result<()>,
-    reserve: Option<&ReserveWorkers>,
+    PoolThreads { count, set_priority }: PoolThreads,
+    reserve: Option<(&ReserveWorkers, usize)>,
 ) -> io::Result<ThreadPool> {
-    let thread_count =
-        if thread_count == 0 { thread::available_parallelism()?.get() } else { thread_count };
     let spawn_worker = |worker: ThreadBuilder| {
-        if let Some(reserve) = reserve.filter(|_| worker.index() >= thread_count) {
-            reserve.0.lock().push(worker);
+        if let Some((reserve, _)) = reserve.filter(|_| worker.index() >= count) {
+            reserve.workers.lock().push(worker);
             return Ok(());
         }
         let run_worker = move || {
@@ -43,7 +97,7 @@ fn build_pool(
         thread::Builder::new().name(name.to_owned()).spawn(run_worker).map(drop)
     };
     ThreadPoolBuilder::new()
-        .num_threads(thread_count * (1 + usize::from(reserve.is_some())))
+        .num_threads(count + reserve.map_or(0, |(_, reserve_count)| reserve_count))
         .spawn_handler(spawn_worker)
         .build()
         .map_err(io::Error::other)
@@ -53,44 +107,45 @@ pub(super) fn create_foreground_pool(
     name: &'static str,
     thread_count: usize,
 ) -> io::Result<ThreadPool> {
-    build_pool(name, thread_count, || Ok(()), None)
+    PoolThreads::new(thread_count, || Ok(())).create_pool(name)
 }
 
 /// Creates a pool for short jobs, which yield to searches but must never starve.
 pub(super) fn create_nice_pool(name: &'static str, thread_count: usize) -> io::Result<ThreadPool> {
-    build_pool(name, thread_count, raise_nice_value, None)
-}
-
-/// Creates the pool for one job that must not delay searches.
-pub(super) fn create_background_pool(
-    name: &'static str,
-    thread_count: usize,
-) -> io::Result<ThreadPool> {
-    build_pool(name, thread_count, select_background_priority(), None)
+    PoolThreads::new(thread_count, raise_nice_value).create_pool(name)
 }
 
 /// Workers of a background pool that are not started yet. They give the pool's job the priority
 /// of a thread that waits for it.
 #[derive(Default)]
-pub(super) struct ReserveWorkers(Mutex<Vec<ThreadBuilder>>);
+pub(super) struct ReserveWorkers {
+    workers: Mutex<Vec<ThreadBuilder>>,
+    is_awaited: AtomicBool,
+}
 
 impl ReserveWorkers {
-    /// Runs `job` on a background pool that has one reserve worker for each thread.
+    /// Runs `job` on a background pool with `thread_count` reserve workers, after waiting at most
+    /// `spare_time_timeout` for spare CPU time.
     pub fn run_job<T: Send>(
         &self,
         name: &'static str,
         thread_count: usize,
+        spare_time_timeout: Duration,
         job: impl FnOnce() -> T + Send,
     ) -> io::Result<T> {
-        let pool = build_pool(name, thread_count, select_background_priority(), Some(self))?;
+        let is_awaited = || self.is_awaited.load(Ordering::Relaxed);
+        let threads =
+            PoolThreads::wait_for_spare_time(thread_count, spare_time_timeout, is_awaited);
+        let pool = build_pool(name, threads, Some((self, resolve_thread_count(thread_count))))?;
         let result = pool.install(job);
-        self.0.lock().clear();
+        self.workers.lock().clear();
         Ok(result)
     }
 
     /// Starts the workers at the priority of the calling thread.
     pub fn start_workers(&self) {
-        for worker in self.0.lock().drain(..) {
+        self.is_awaited.store(true, Ordering::Relaxed);
+        for worker in self.workers.lock().drain(..) {
             let builder = thread::Builder::new().name("index-reserve".to_owned());
             if let Err(error) = builder.spawn(|| worker.run()) {
                 tracing::debug!(%error, "cannot start a reserve worker");
@@ -99,18 +154,23 @@ impl ReserveWorkers {
     }
 }
 
-fn select_background_priority() -> fn() -> io::Result<()> {
-    if is_idle_class_starved() { raise_nice_value } else { enter_idle_class }
-}
-
-fn is_idle_class_starved() -> bool {
+/// Returns `false` no earlier than after `PROBE_TIMEOUT`.
+fn has_spare_cpu_time() -> bool {
     let (sender, receiver) = mpsc::channel();
+    let (probe_sender, deadline) = (sender.clone(), Instant::now() + PROBE_TIMEOUT);
     let probe = thread::Builder::new().name("index-probe".to_owned()).spawn(move || {
-        enter_idle_class().ok()?;
-        while Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).ok()? < PROBE_CPU_TIME {}
-        sender.send(()).ok()
+        // Without an idle class, waiting for spare time gains nothing.
+        if enter_idle_class().is_ok() {
+            while Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).ok()? < PROBE_CPU_TIME {
+                deadline.checked_duration_since(Instant::now())?;
+            }
+        }
+        probe_sender.send(()).ok()
     });
-    probe.is_err() || receiver.recv_timeout(PROBE_TIMEOUT).is_err()
+    if let Err(error) = probe {
+        tracing::debug!(%error, "cannot probe for spare CPU time");
+    }
+    receiver.recv_timeout(PROBE_TIMEOUT).is_ok()
 }
 
 fn raise_nice_value() -> io::Result<()> {
@@ -121,7 +181,10 @@ fn raise_nice_value() -> io::Result<()> {
     Ok(())
 }
 
+/// Raises the nice value first, which still applies if the class is refused.
 fn enter_idle_class() -> io::Result<()> {
+    // An error means that the thread already has a higher nice value.
+    let _ = raise_nice_value();
     #[cfg(target_os = "linux")]
     // SAFETY: all zeros is a valid `sched_param`, and the call only reads it.
     if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
@@ -135,6 +198,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_a_lasting_saturation_selects_nice_threads() {
+        let count_threads = |timeout, is_cancelled| {
+            let mut results = [false, false, true].into_iter();
+            PoolThreads::select_by_probe(
+                10_000,
+                timeout,
+                || is_cancelled,
+                || results.next().unwrap(),
+            )
+            .count
+        };
+        let nice_count = count_cores().div_ceil(CORES_PER_NICE_THREAD);
+        assert_eq!(count_threads(Duration::MAX, false), 10_000);
+        assert_eq!(count_threads(Duration::MAX, true), nice_count);
+        assert_eq!(count_threads(Duration::ZERO, false), nice_count);
+    }
+
+    #[test]
     fn reserve_workers_take_over_from_a_thread_that_makes_no_progress() {
         let reserve = ReserveWorkers::default();
         let (start_sender, start_receiver) = mpsc::channel();
@@ -145,8 +226,9 @@ mod tests {
         };
         let send_name = move || name_sender.send(thread::current().name().map(str::to_owned));
         let (name, _) = thread::scope(|scope| {
-            let job =
-                scope.spawn(|| reserve.run_job("test", 1, || rayon::join(block_worker, send_name)));
+            let job = scope.spawn(|| {
+                reserve.run_job("test", 1, Duration::ZERO, || rayon::join(block_worker, send_name))
+            });
             start_receiver.recv().unwrap();
             reserve.start_workers();
             job.join().unwrap().unwrap()
