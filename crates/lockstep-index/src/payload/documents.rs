@@ -1,18 +1,27 @@
 //! Random access to the documents of a complete payload.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lockstep_types::{ApiError, DocumentFormat, SharedBytes};
 
+use super::json::JsonSplitter;
 use super::{
-    CsvHeader, RecordConverter, Splitter, TextPosition, check_payload_limits, decode_utf8,
+    CsvHeader, FormatSplitter, RecordConverter, Splitter, TextPosition, check_payload_limits,
+    decode_utf8,
 };
 use crate::parallel::{map_in_parallel, split_range};
 
 /// Documents that one thread converts at a time.
 const CHUNK_LENGTH: u32 = 2048;
+
+/// Bytes of a JSON payload that one thread splits at a time.
+const SPLIT_CHUNK_BYTES: u32 = 1 << 20;
+
+/// Limits the memory for the records of a chunk to half its size.
+const MAX_RUN_LENGTH: usize = SPLIT_CHUNK_BYTES as usize / 16;
 
 /// Indexing reads each document five times. Converted documents are kept up to these sizes, for a
 /// payload and for a chunk; the others are converted again on each read.
@@ -39,15 +48,25 @@ pub(crate) struct DocumentPayload {
 impl DocumentPayload {
     pub fn split(format: DocumentFormat, shared_bytes: SharedBytes) -> Result<Self, ApiError> {
         let bytes = (*shared_bytes).as_ref();
+        check_payload_limits(bytes.len() as u64, 0)?;
         let mut splitter = Splitter::new(format);
         let mut records = Vec::new();
         let mut offset = 0;
+        let mut runs = predict_record_runs(format, bytes).into_iter().peekable();
         while let Some(record) = splitter
             .find_record(bytes, &mut offset, true)
             .map_err(|error| TextPosition::default().describe_error(format, bytes, error))?
         {
-            check_payload_limits(bytes.len() as u64, records.len() as u64 + 1)?;
-            records.push(record.start as u32..record.end as u32);
+            let start = record.start as u32;
+            while runs.next_if(|run| run[0].start < start).is_some() {}
+            match runs.next_if(|run| run[0].start == start) {
+                Some(run) => {
+                    offset = run[run.len() - 1].end as usize;
+                    records.extend(run);
+                }
+                None => records.push(start..record.end as u32),
+            }
+            check_payload_limits(bytes.len() as u64, records.len() as u64)?;
         }
         let csv_header = splitter.get_csv_header().cloned();
         Ok(Self { format, bytes: shared_bytes, records, csv_header, converted_chunks: Vec::new() })
@@ -119,5 +138,66 @@ impl DocumentPayload {
         converter
             .convert_record(bytes, start as usize..end as usize, self.csv_header.as_ref())
             .map_err(|error| TextPosition::default().describe_error(self.format, bytes, error))
+    }
+}
+
+/// Splits the chunks of a JSON payload in parallel, each from the first position that looks like a
+/// record boundary. A run is correct if the sequential split arrives at its first record, because
+/// that leaves both splitters in the same state. No run is empty.
+fn predict_record_runs(format: DocumentFormat, bytes: &[u8]) -> Vec<Vec<Range<u32>>> {
+    let state = match format {
+        DocumentFormat::Json => JsonSplitter::AfterComma,
+        DocumentFormat::Ndjson => JsonSplitter::Stream,
+        DocumentFormat::Csv { .. } => return Vec::new(),
+    };
+    let split_chunk = |range: Range<u32>| {
+        let chunk = &bytes[range.start as usize..range.end as usize];
+        let follows_object = |&offset: &usize| {
+            let head = chunk[..offset].trim_ascii_end();
+            head.strip_suffix(b",").unwrap_or(head).trim_ascii_end().ends_with(b"}")
+        };
+        let mut offset =
+            memchr::memchr_iter(b'{', chunk).find(follows_object).unwrap_or(chunk.len());
+        let mut splitter = Splitter { inner: FormatSplitter::Json(state), is_at_start: false };
+        // The sequential split reports the errors.
+        let records =
+            std::iter::from_fn(|| splitter.find_record(chunk, &mut offset, false).ok()?);
+        let to_absolute = |record: Range<usize>| {
+            range.start + record.start as u32..range.start + record.end as u32
+        };
+        Ok::<_, Infallible>(Vec::from_iter(records.take(MAX_RUN_LENGTH).map(to_absolute)))
+    };
+    let ranges = split_range(SPLIT_CHUNK_BYTES..bytes.len() as u32, SPLIT_CHUNK_BYTES);
+    let Ok(mut runs) = map_in_parallel(ranges, split_chunk);
+    runs.retain(|run| !run.is_empty());
+    runs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn false_record_boundaries_do_not_change_the_split() {
+        let shapes =
+            [r#"{"a":"},{}{},{"}"#, r#"{"a":[{"b":1},{"b":2},{"b":3}]}"#, r#"{"a":"\"},{"}"#];
+        let expected = Vec::from_iter((0..400_000).map(|index| shapes[index % 7 % 3]));
+        let split = |format, text: String| DocumentPayload::split(format, Arc::new(text));
+        for (format, text) in [
+            (DocumentFormat::Json, format!("[{}]", expected.join(","))),
+            (DocumentFormat::Json, format!("[{}]", expected.join(" ,\r\n"))),
+            (DocumentFormat::Ndjson, expected.join("\n")),
+        ] {
+            assert!(
+                predict_record_runs(format, text.as_bytes()).iter().any(|run| run.len() > 1000)
+            );
+            let payload = split(format, text).unwrap();
+            let records =
+                (0..payload.document_count()).map(|position| payload.get_record(position));
+            assert!(records.eq(expected.iter().map(|record| record.as_bytes())));
+        }
+        let records = expected.join(",");
+        let error = split(DocumentFormat::Json, format!("[{records}\n{records}]")).err().unwrap();
+        assert!(error.message.contains("expected `,` or `]` at line 2 column 1"), "{error}");
     }
 }

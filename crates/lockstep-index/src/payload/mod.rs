@@ -1,6 +1,6 @@
 //! Document payloads in JSON, NDJSON and CSV.
 //!
-//! A payload is first split into records, which is sequential and cheap. Each record then converts
+//! A payload is first split into records, which is cheap. Each record then converts
 //! to a canonical document independently. Upload validation and indexing share both steps, so the
 //! engine accepts exactly the payloads that the validator accepts.
 
