@@ -151,27 +151,66 @@ impl IndexView {
         self.load_document(id, &mut String::new())
     }
 
-    /// Starts to load the documents that may have `id_hashes`, so that their cache misses overlap.
-    pub(crate) fn prefetch_documents(&self, id_hashes: &[u64]) {
-        for segment in &self.segments {
-            let documents = &segment.documents;
-            // Each pass has independent loads: bucket bounds, then buckets, then documents.
-            let buckets =
-                Vec::from_iter(id_hashes.iter().map(|&hash| documents.find_candidates(hash)));
-            let ordinals = Vec::from_iter(buckets.into_iter().flatten());
-            ordinals.into_iter().for_each(|ordinal| documents.prefetch_document(ordinal));
+    /// Finds a live document that probably has each of `id_hashes`, and starts to load it. `None`
+    /// proves that no document has the id. Ids tend to cluster, so the segment `first_index` is
+    /// searched first.
+    pub(crate) fn find_candidates(
+        &self,
+        id_hashes: &[u64],
+        first_index: usize,
+    ) -> Vec<Option<DocumentAddress>> {
+        let mut addresses = vec![None; id_hashes.len()];
+        let mut missing = Vec::from_iter(addresses.iter_mut().zip(id_hashes));
+        for segment_index in (first_index..self.segments.len()).chain(0..first_index) {
+            let segment = &self.segments[segment_index];
+            segment.documents.prefetch_candidates(missing.iter().map(|(_, hash)| **hash));
+            missing.retain_mut(|(address, hash)| {
+                let ordinal = segment.find_candidates(**hash).next();
+                **address = ordinal.map(|ordinal| DocumentAddress { segment_index, ordinal });
+                ordinal.is_none()
+            });
         }
+        let found = addresses.iter().flatten();
+        SegmentView::prefetch_documents(
+            found.map(|address| (&self.segments[address.segment_index], address.ordinal)),
+        );
+        addresses
+    }
+
+    /// Like `load_document`, given the result of `find_candidates` for `id`.
+    pub(crate) fn confirm_candidate(
+        &self,
+        id: &str,
+        candidate: DocumentAddress,
+        document: &mut String,
+    ) -> Option<DocumentAddress> {
+        let segment = &self.segments[candidate.segment_index];
+        if self.load_if_matching(id, segment, candidate.ordinal, document) {
+            return Some(candidate);
+        }
+        self.load_document(id, document)
+    }
+
+    /// Loads a document and returns whether it has `id`.
+    fn load_if_matching(
+        &self,
+        id: &str,
+        segment: &SegmentView,
+        ordinal: u32,
+        document: &mut String,
+    ) -> bool {
+        segment.load_document(ordinal, document);
+        extract_document_id(document, self.primary_key().unwrap_or_default())
+            .is_ok_and(|stored_id| stored_id == id)
     }
 
     /// Finds a live document. If there is one, `document` receives its JSON.
     pub(crate) fn load_document(&self, id: &str, document: &mut String) -> Option<DocumentAddress> {
-        let primary_key = self.primary_key()?;
         let hash = hash_document_id(id);
         self.segments.iter().enumerate().find_map(|(segment_index, segment)| {
-            let ordinal = segment.find_candidates(hash).find(|&ordinal| {
-                segment.load_document(ordinal, document);
-                extract_document_id(document, primary_key).is_ok_and(|stored_id| stored_id == id)
-            })?;
+            let ordinal = segment
+                .find_candidates(hash)
+                .find(|&ordinal| self.load_if_matching(id, segment, ordinal, document))?;
             Some(DocumentAddress { segment_index, ordinal })
         })
     }

@@ -10,8 +10,11 @@ const MAX_EXCERPT_BYTES: usize = 600;
 
 /// Whether `id` has 1 to 511 bytes of `A-Z a-z 0-9 _ -`.
 pub fn is_valid_document_id(id: &str) -> bool {
-    (1..=MAX_DOCUMENT_ID_BYTES).contains(&id.len())
-        && id.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_')
+    (1..=MAX_DOCUMENT_ID_BYTES).contains(&id.len()) && id.bytes().all(is_id_byte)
+}
+
+fn is_id_byte(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_'
 }
 
 /// Returns the id that a canonical JSON value denotes. `1` and `"1"` denote the same id.
@@ -42,6 +45,27 @@ fn collect_nested_values<'a>(object: &'a str, path: &str, values: &mut Vec<&'a s
     }
 }
 
+/// Handles the common case: a valid id in the first field, whose name needs no escape.
+#[inline]
+fn read_leading_id<'a>(document: &'a str, primary_key: &str) -> Option<&'a str> {
+    let (bytes, key_end) = (document.as_bytes(), primary_key.len() + 2);
+    let is_plain_match =
+        |(stored, expected): (&u8, u8)| *stored == expected && is_id_byte(expected);
+    let has_key = bytes.get(2..key_end)?.iter().zip(primary_key.bytes()).all(is_plain_match);
+    let value = bytes[key_end..].strip_prefix(b"\":").filter(|_| has_key)?;
+    let (start, length) = match value {
+        [b'"', content @ ..] => {
+            let length = content.iter().position(|&byte| !is_id_byte(byte))?;
+            (key_end + 3, Some(length).filter(|&length| content[length] == b'"')?)
+        }
+        _ => {
+            let length = value.iter().position(|byte| !byte.is_ascii_digit())?;
+            (key_end + 2, Some(length).filter(|&length| matches!(value[length], b',' | b'}'))?)
+        }
+    };
+    document.get(start..start + length).filter(|_| (1..=MAX_DOCUMENT_ID_BYTES).contains(&length))
+}
+
 pub(crate) fn extract_document_id<'a>(
     document: &'a str,
     primary_key: &str,
@@ -50,6 +74,9 @@ pub(crate) fn extract_document_id<'a>(
         let excerpt = format_excerpt(document);
         ApiError::new(code, format!("Document {problem} `{primary_key}` attribute: `{excerpt}`."))
     };
+    if let Some(id) = read_leading_id(document, primary_key) {
+        return Ok(id);
+    }
     let value = if primary_key.contains('.') {
         let mut values = Vec::new();
         collect_nested_values(document, primary_key, &mut values);
@@ -99,4 +126,27 @@ pub(crate) fn infer_primary_key(document: &str) -> Result<String, ApiError> {
          manually using the `primaryKey` query parameter."
     );
     Err(ApiError::new(code, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_is_the_same_in_the_first_field_and_in_a_later_one() {
+        let long_values = [0, 1].map(|excess| "1".repeat(MAX_DOCUMENT_ID_BYTES + excess));
+        let values = r#"7 -7 7.5 7e1 "" "a-B_7" "a\"" "a.b" "é" null [7] {"id":7}"#.split(' ');
+        for value in values.chain(long_values.iter().map(String::as_str)) {
+            for key in ["id", "i", "id2"] {
+                let documents = [
+                    format!(r#"{{"{key}":{value},"a":1}}"#),
+                    format!(r#"{{"a":1,"{key}":{value}}}"#),
+                ];
+                let [first, later] = documents.each_ref().map(|document| {
+                    extract_document_id(document, "id").map_err(|error| error.code)
+                });
+                assert_eq!(first, later, "{key}: {value}");
+            }
+        }
+    }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ascending::{append_u32_array, load_u32_element};
 use crate::storage::SectionWriter;
+use crate::text::prefetch_range;
 
 const MEAN_BUCKET_LENGTH: usize = 8;
 
@@ -52,16 +53,31 @@ impl KeyTable {
         (((hash >> 32) * self.bucket_count as u64) >> 32) as usize
     }
 
-    /// Returns the ordinals of the documents whose id may have `hash`.
+    /// Loads what [`Self::find_candidates`] reads for `hashes`, so that the cache misses overlap.
+    pub fn prefetch_buckets(self, section: &[u8], hashes: impl Iterator<Item = u64> + Clone) {
+        for hash in hashes.clone() {
+            prefetch_range(section, self.bucket_starts_offset + self.get_bucket(hash) * 4, 4);
+        }
+        for range in hashes.map(|hash| self.locate_bucket(section, hash)) {
+            prefetch_range(section, range.start, range.len());
+        }
+    }
+
     #[inline]
-    pub fn find_candidates(self, section: &[u8], hash: u64) -> impl Iterator<Item = u32> {
+    fn locate_bucket(self, section: &[u8], hash: u64) -> std::ops::Range<usize> {
         let bucket = self.get_bucket(hash);
         let [start, end] = [bucket, bucket + 1].map(|bucket| {
             let entry_index = load_u32_element(section, self.bucket_starts_offset, bucket);
             self.entries_offset + entry_index as usize * 4
         });
+        start..end
+    }
+
+    /// Returns the ordinals of the documents whose id may have `hash`.
+    #[inline]
+    pub fn find_candidates(self, section: &[u8], hash: u64) -> impl Iterator<Item = u32> {
         let fingerprint = hash as u32 & !self.ordinal_mask;
-        let entries = section[start..end].as_chunks().0.iter();
+        let entries = section[self.locate_bucket(section, hash)].as_chunks().0.iter();
         entries
             .map(move |entry| u32::from_le_bytes(*entry) ^ fingerprint)
             .filter(move |&ordinal| ordinal <= self.ordinal_mask)

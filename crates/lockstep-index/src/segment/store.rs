@@ -96,6 +96,10 @@ impl DocumentStore {
         self.layout.keys.find_candidates(&self.section.bytes, id_hash)
     }
 
+    pub fn prefetch_candidates(&self, id_hashes: impl Iterator<Item = u64> + Clone) {
+        self.layout.keys.prefetch_buckets(&self.section.bytes, id_hashes);
+    }
+
     #[inline]
     pub fn prefetch_offsets(&self, ordinal: u32) {
         self.layout.offsets.prefetch_range(&self.section.bytes, ordinal as usize);

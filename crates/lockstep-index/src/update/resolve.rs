@@ -11,6 +11,8 @@ use crate::{DocumentAddress, IndexView, apply_patch, iterate_fields, push_field}
 /// Documents whose lookups overlap their cache misses.
 const PREFETCH_BATCH_LENGTH: usize = 32;
 
+const MAX_CACHED_KEY_COUNT: usize = 8;
+
 /// A document for a new segment.
 #[derive(Clone, Copy)]
 pub(super) struct NewDocument {
@@ -61,6 +63,14 @@ pub(super) enum WriteScope {
     DeletionsOnly,
 }
 
+#[derive(Default)]
+struct UpdateBuffers {
+    document: String,
+    changed_fields: String,
+    /// Some keys whose changes the overlay can hold.
+    patchable_keys: Vec<String>,
+}
+
 pub(super) struct Resolver<'a> {
     index: &'a IndexView,
     payload: &'a KeyedPayload,
@@ -80,19 +90,25 @@ impl<'a> Resolver<'a> {
         let mut resolution = Resolution { segments, ..Resolution::default() };
         let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
         let update_buffers = &mut Default::default();
+        let (mut candidates, mut last_segment_index) = (Vec::new(), 0);
         for (position, &representative) in representatives.iter().enumerate() {
             if position % PREFETCH_BATCH_LENGTH == 0 {
                 let batch = representatives[position..].iter().take(PREFETCH_BATCH_LENGTH);
-                index.prefetch_documents(&Vec::from_iter(batch.map(|&representative| {
+                let id_hashes = Vec::from_iter(batch.map(|&representative| {
                     hash_document_id(payload.get_id(payload.read_document(
                         representative,
                         converter,
                         combined,
                     )))
-                })));
+                }));
+                candidates = index.find_candidates(&id_hashes, last_segment_index);
             }
             let document = payload.read_document(representative, converter, combined);
-            match index.load_document(payload.get_id(document), stored) {
+            let address = candidates[position % PREFETCH_BATCH_LENGTH].and_then(|candidate| {
+                last_segment_index = candidate.segment_index;
+                index.confirm_candidate(payload.get_id(document), candidate, stored)
+            });
+            match address {
                 Some(address) if payload.method == WriteMethod::Update => {
                     self.resolve_update(
                         &mut resolution,
@@ -128,14 +144,19 @@ impl<'a> Resolver<'a> {
         resolution: &mut Resolution,
         (representative, update): (u32, &str),
         (DocumentAddress { segment_index, ordinal }, stored): (DocumentAddress, &str),
-        [document, changed_fields]: &mut [String; 2],
+        UpdateBuffers { document, changed_fields, patchable_keys }: &mut UpdateBuffers,
     ) -> Result<(), ApiError> {
         stored.clone_into(document);
         "{}".clone_into(changed_fields);
         let mut needs_rewrite = false;
         apply_patch(document, update, |field, is_new| {
-            needs_rewrite |=
-                field.key.contains('.') || self.index.schema.affects_text(&field.name());
+            if !patchable_keys.iter().any(|key| key == field.key) {
+                if field.key.contains('.') || self.index.schema.affects_text(&field.name()) {
+                    needs_rewrite = true;
+                } else if patchable_keys.len() < MAX_CACHED_KEY_COUNT {
+                    patchable_keys.push(field.key.to_owned());
+                }
+            }
             push_field(changed_fields, field);
             if is_new {
                 resolution.delta.count_field(field.key, 1);

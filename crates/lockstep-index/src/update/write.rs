@@ -25,8 +25,8 @@ use crate::{IndexView, SegmentView, apply_patch, infer_primary_key};
 /// Documents that one thread resolves at a time.
 const CHUNK_LENGTH: usize = 2048;
 
-/// Segments that a task with millions of documents changes at a time, which bounds its memory.
-const BULK_CONCURRENT_SEGMENT_COUNT: usize = 2;
+/// Patches that a task adds to its segments at a time, which bounds its memory.
+const MAX_CONCURRENT_PATCH_COUNT: usize = 2 * MAX_SEGMENT_DOCUMENT_COUNT as usize;
 
 pub(super) struct WriteRequest<'a> {
     pub payload: &'a SharedBytes,
@@ -130,11 +130,14 @@ pub(super) fn write_documents(
     }
 
     let builder = SegmentBuilder::new(files, index);
-    let is_bulk = representatives.len() > MAX_SEGMENT_DOCUMENT_COUNT as usize;
-    let concurrent_count = if is_bulk { BULK_CONCURRENT_SEGMENT_COUNT } else { usize::MAX };
     let mut segments = Vec::with_capacity(changes.len() + 1);
     while !changes.is_empty() {
-        let changes = changes.drain(..changes.len().min(concurrent_count)).collect();
+        let mut patch_count = 0;
+        let fitting = changes.iter().take_while(|(_, chunks)| {
+            patch_count += count_patches(chunks);
+            patch_count <= MAX_CONCURRENT_PATCH_COUNT
+        });
+        let changes = changes.drain(..fitting.count().max(1)).collect();
         segments.extend(map_in_parallel(changes, |(segment, chunks)| {
             change_segment(builder, segment.clone(), &chunks)
         })?);
@@ -157,13 +160,17 @@ pub(super) fn write_documents(
     Ok(delta)
 }
 
+fn count_patches(chunks: &[SegmentChanges]) -> usize {
+    chunks.iter().map(SegmentChanges::get_patch_count).sum()
+}
+
 fn change_segment(
     builder: SegmentBuilder,
     mut segment: SegmentView,
     chunks: &[SegmentChanges],
 ) -> io::Result<SegmentView> {
     let mut deleted = Bitmap::new();
-    let mut patches = Vec::with_capacity(chunks.iter().map(SegmentChanges::get_patch_count).sum());
+    let mut patches = Vec::with_capacity(count_patches(chunks));
     for changes in chunks {
         deleted.add_many(&changes.deleted_ordinals);
         patches.extend(changes.iterate_patches());
