@@ -63,10 +63,13 @@ pub fn fetch_documents(
     let attribute_sets = [AttributeSet::All, AttributeSet::new(request.fields.as_deref())];
     let mut buffer = Vec::new();
     output.extend_from_slice(br#"{"results":["#);
-    for (segment, ordinal) in page {
-        write_separator(output);
-        write_attributes(segment.read_document(ordinal, &mut buffer), attribute_sets, output);
-        check_response_size(output)?;
+    for documents in page.chunks(SegmentView::PREFETCH_BATCH_LENGTH) {
+        SegmentView::prefetch_documents(documents.iter().copied());
+        for &(segment, ordinal) in documents {
+            write_separator(output);
+            write_attributes(segment.read_document(ordinal, &mut buffer), attribute_sets, output);
+            check_response_size(output)?;
+        }
     }
     output.push(b']');
     write_member(output, "offset", &request.pagination.offset.unwrap_or(0));

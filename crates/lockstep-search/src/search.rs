@@ -39,12 +39,12 @@ pub fn execute_search(
     let ranking = rank_request(index, index_uid, request, scope)?;
 
     output.extend_from_slice(br#"{"hits":["#);
-    SegmentView::prefetch_documents(
-        ranking.hits.iter().map(|hit| (&index.segments()[hit.segment], hit.ordinal)),
-    );
     let mut hit_writer = HitWriter::new(index, &ranking, &request.hit_options);
-    for hit in &ranking.hits {
-        hit_writer.write_hit(hit, output)?;
+    for hits in ranking.hits.chunks(SegmentView::PREFETCH_BATCH_LENGTH) {
+        SegmentView::prefetch_documents(
+            hits.iter().map(|hit| (&index.segments()[hit.segment], hit.ordinal)),
+        );
+        hits.iter().try_for_each(|hit| hit_writer.write_hit(hit, output))?;
     }
     output.push(b']');
     write_member(output, "query", &request.query);

@@ -7,6 +7,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::find_string_end;
+use super::members::Members;
 
 /// Patches with more fields than this are looked up by hash instead of by linear search.
 const LINEAR_SEARCH_FIELD_COUNT: usize = 16;
@@ -21,6 +22,13 @@ pub struct RawField<'a> {
 }
 
 impl<'a> RawField<'a> {
+    /// Splits `"key":value`.
+    #[inline]
+    pub fn from_member(member: &'a str) -> Option<Self> {
+        let (key_end, _) = find_string_end(member.as_bytes(), 1)?;
+        Some(Self { key: member.get(1..key_end)?, value: member.get(key_end + 2..)? })
+    }
+
     /// The unescaped key.
     pub fn name(&self) -> Cow<'a, str> {
         unescape_string(self.key)
@@ -46,56 +54,16 @@ pub fn unescape_string(content: &str) -> Cow<'_, str> {
     serde_json::from_str(&format!("\"{content}\"")).map_or(Cow::Borrowed(content), Cow::Owned)
 }
 
-/// Returns the offset after the string whose opening quote is at `start`.
-#[inline]
-fn skip_string(bytes: &[u8], start: usize) -> usize {
-    find_string_end(bytes, start + 1).map_or(bytes.len(), |(quote_offset, _)| quote_offset + 1)
-}
-
-/// Returns the offset of the delimiter after the value that begins at `offset`.
-#[inline]
-fn skip_value(bytes: &[u8], mut offset: usize) -> usize {
-    let mut depth = 0_usize;
-    while let Some(&byte) = bytes.get(offset) {
-        match byte {
-            b'"' => {
-                offset = skip_string(bytes, offset);
-                continue;
-            }
-            b',' | b'}' | b']' if depth == 0 => break,
-            b'{' | b'[' => depth += 1,
-            b'}' | b']' => depth -= 1,
-            _ => {}
-        }
-        offset += 1;
-    }
-    offset
-}
-
 /// Iterates over the members of a canonical JSON object.
+#[inline]
 pub fn iterate_fields(object: &str) -> impl Iterator<Item = RawField<'_>> + Clone {
-    let bytes = object.as_bytes();
-    let mut offset = 1;
-    std::iter::from_fn(move || {
-        if bytes.get(offset) != Some(&b'"') {
-            return None;
-        }
-        let colon_offset = skip_string(bytes, offset);
-        let value_end = skip_value(bytes, colon_offset + 1);
-        let key = object.get(offset + 1..colon_offset - 1)?;
-        offset = value_end + 1;
-        Some(RawField { key, value: object.get(colon_offset + 1..value_end)? })
-    })
+    iterate_members(object).map_while(RawField::from_member)
 }
 
-/// Iterates over the JSON text of the elements of a canonical JSON array.
-pub fn iterate_elements(array: &str) -> impl Iterator<Item = &str> + Clone {
-    let mut offset = 1;
-    std::iter::from_fn(move || {
-        let start = offset;
-        offset = skip_value(array.as_bytes(), start) + 1;
-        array.get(start..offset - 1).filter(|element| !element.is_empty())
-    })
+/// Iterates over the JSON text of the elements of a canonical array, or the members of an object.
+#[inline]
+pub fn iterate_members(json: &str) -> impl Iterator<Item = &str> + Clone {
+    Members::new(json)
 }
 
 /// Merges the top-level fields of `patch` into `document`. An existing field keeps its position,

@@ -6,10 +6,11 @@
 
 mod fields;
 mod flatten;
+mod members;
 mod normalize;
 mod primary_key;
 
-pub use fields::{RawField, iterate_elements, iterate_fields, unescape_string};
+pub use fields::{RawField, iterate_fields, iterate_members, unescape_string};
 pub(crate) use fields::{apply_patch, push_field};
 pub use flatten::{FlatDocument, FlatField, FlatValue, Flattener};
 pub(crate) use normalize::{Normalizer, SyntaxError, find_string_end, is_json_number};

@@ -3,6 +3,7 @@
 //! A compressed document is a sequence of bit-packed token codes, padded to a whole byte.
 
 use std::io;
+use std::ops::Range;
 
 use onpair::{
     CompactDictionary, Dictionary, DictionaryView, MAX_TOKEN_SIZE, OwnedDictionaryStorage,
@@ -16,7 +17,7 @@ use crate::text::prefetch_range;
 /// 16-bit codes save 2% more space, with a dictionary four times as large to keep in cache.
 const MAX_CODE_BITS: u8 = 14;
 
-/// Codes unpacked at a time.
+/// Codes for which output is reserved at a time. A multiple of 8, so that they fill whole bytes.
 const CODE_BATCH_LENGTH: usize = 128;
 
 /// The stored form of a dictionary.
@@ -94,38 +95,38 @@ impl Decompressor {
         Ok(Self { tokens, token_lengths, code_bits: get_code_bits(&dictionary) })
     }
 
+    /// Iterates over the codes of the document in `section[range]`.
+    #[inline]
+    fn iterate_codes(&self, section: &[u8], range: Range<usize>) -> impl Iterator<Item = usize> {
+        let (code_bits, mask) = (self.code_bits, (1 << self.code_bits) - 1);
+        (0..range.len() * 8 / code_bits).map(move |index| {
+            let bit_offset = range.start * 8 + index * code_bits;
+            (load_u64(section, bit_offset / 8) >> (bit_offset % 8)) as usize & mask
+        })
+    }
+
+    /// Starts loading the tokens of the document in `section[range]`.
+    #[inline]
+    pub fn prefetch_tokens(&self, section: &[u8], range: Range<usize>) {
+        for code in self.iterate_codes(section, range) {
+            prefetch_range(self.tokens.as_flattened(), code * MAX_TOKEN_SIZE, 0);
+            prefetch_range(&self.token_lengths, code, 0);
+        }
+    }
+
     /// Appends the document in `section[range]` to `output`.
-    pub fn decompress_document(
-        &self,
-        section: &[u8],
-        range: std::ops::Range<usize>,
-        output: &mut Vec<u8>,
-    ) {
-        let mut remaining_count = range.len() * 8 / self.code_bits;
-        let mut bit_offset = range.start * 8;
-        // The code of each token and its offset in the batch's text.
-        let mut batch = [(0_u16, 0_u16); CODE_BATCH_LENGTH];
-        while remaining_count > 0 {
-            let entries = &mut batch[..remaining_count.min(CODE_BATCH_LENGTH)];
-            let mut length = 0;
-            // No address of this loop depends on a token, so its cache misses overlap.
-            for entry in entries.iter_mut() {
-                let bits = load_u64(section, bit_offset / 8) >> (bit_offset % 8);
-                let code = (bits & ((1 << self.code_bits) - 1)) as usize;
-                prefetch_range(self.tokens.as_flattened(), code * MAX_TOKEN_SIZE, 0);
-                *entry = (code as u16, length as u16);
-                length += usize::from(self.token_lengths[code]);
-                bit_offset += self.code_bits;
+    pub fn decompress_document(&self, section: &[u8], range: Range<usize>, output: &mut Vec<u8>) {
+        let (tokens, token_lengths) = (&self.tokens[..], &self.token_lengths[..self.tokens.len()]);
+        let batch_bytes = CODE_BATCH_LENGTH / 8 * self.code_bits;
+        for start in range.clone().step_by(batch_bytes) {
+            output.reserve(CODE_BATCH_LENGTH * MAX_TOKEN_SIZE);
+            let (text, mut length) = (output.spare_capacity_mut(), 0);
+            for code in self.iterate_codes(section, start..range.end.min(start + batch_bytes)) {
+                text[length..][..MAX_TOKEN_SIZE].write_copy_of_slice(&tokens[code]);
+                length += usize::from(token_lengths[code]);
             }
-            remaining_count -= entries.len();
-            let start = output.len();
-            output.resize(start + length + MAX_TOKEN_SIZE, 0);
-            let text = &mut output[start..];
-            for &(code, offset) in &*entries {
-                text[offset.into()..][..MAX_TOKEN_SIZE]
-                    .copy_from_slice(&self.tokens[code as usize]);
-            }
-            output.truncate(start + length);
+            // SAFETY: no token is longer than the `MAX_TOKEN_SIZE` bytes that were written for it.
+            unsafe { output.set_len(output.len() + length) };
         }
     }
 }

@@ -105,6 +105,9 @@ pub struct SegmentView {
 }
 
 impl SegmentView {
+    /// More documents in one call of [`Self::prefetch_documents`] would evict each other.
+    pub const PREFETCH_BATCH_LENGTH: usize = 32;
+
     pub(crate) fn new(
         documents: Arc<DocumentStore>,
         text: Arc<OpenSection<TextReader>>,
@@ -162,13 +165,21 @@ impl SegmentView {
         self.metadata.sequence_base + self.documents.get_sequence(ordinal)
     }
 
-    /// Starts to load `documents` into the CPU cache, so that their cache misses overlap.
+    /// Starts to load `documents` into the CPU cache, so that their cache misses overlap. Each
+    /// loop reads the addresses that the previous one has prefetched.
     pub fn prefetch_documents<'a>(documents: impl Iterator<Item = (&'a Self, u32)> + Clone) {
         for (segment, ordinal) in documents.clone() {
             segment.documents.prefetch_offsets(ordinal);
             segment.patches.prefetch_buckets(ordinal);
         }
-        documents.for_each(|(segment, ordinal)| segment.documents.prefetch_document(ordinal));
+        for (segment, ordinal) in documents.clone() {
+            segment.documents.prefetch_document(ordinal);
+            segment.patches.prefetch_entries(ordinal);
+        }
+        for (segment, ordinal) in documents {
+            segment.patches.prefetch_patch(ordinal);
+            segment.documents.prefetch_tokens(ordinal);
+        }
     }
 
     /// Returns the canonical JSON of a document, overlay applied. Overwrites `buffer`.

@@ -59,15 +59,25 @@ impl OrdinalSet {
     }
 
     #[inline]
-    pub fn find_index(&self, section: &[u8], ordinal: u32) -> Option<usize> {
+    pub fn prefetch_ordinals(&self, section: &[u8], index: usize) {
+        prefetch_range(section, self.ordinals_offset + index * 4, 32);
+    }
+
+    /// Returns a lower bound on the index of `ordinal`, or `None` if its cell is empty.
+    #[inline]
+    pub fn find_bucket_start(&self, section: &[u8], ordinal: u32) -> Option<usize> {
         let cell = ordinal >> self.cell_shift;
         let bucket = Some(cell / CELLS_PER_BUCKET).filter(|&bucket| bucket < self.bucket_count)?;
         let load_word =
             |word| load_u32_element(section, self.buckets_offset, bucket as usize * 2 + word);
-        if load_word(0) & 1 << (cell % CELLS_PER_BUCKET) == 0 {
-            return None;
-        }
-        (load_word(1) as usize..self.length)
+        let (occupied_cells, cell_bit) = (load_word(0), 1 << (cell % CELLS_PER_BUCKET));
+        (occupied_cells & cell_bit != 0)
+            .then(|| (load_word(1) + (occupied_cells & (cell_bit - 1)).count_ones()) as usize)
+    }
+
+    #[inline]
+    pub fn find_index(&self, section: &[u8], ordinal: u32) -> Option<usize> {
+        (self.find_bucket_start(section, ordinal)?..self.length)
             .find(|&index| self.get_ordinal(section, index) >= ordinal)
             .filter(|&index| self.get_ordinal(section, index) == ordinal)
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
 use super::ordinal_set::OrdinalSet;
 use crate::storage::{Section, SectionWriter};
+use crate::text::prefetch_range;
 
 /// A new layer absorbs the previous one unless that one is this many times larger.
 const LAYER_SIZE_RATIO: usize = 4;
@@ -167,11 +168,38 @@ impl PatchStack {
         }
     }
 
+    /// Starts loading what [`Self::prefetch_patch`] reads after the buckets.
+    #[inline]
+    pub fn prefetch_entries(&self, ordinal: u32) {
+        for Layer { section, layout, .. } in &self.layers {
+            if let Some(index) = layout.ordinals.find_bucket_start(&section.bytes, ordinal) {
+                layout.ordinals.prefetch_ordinals(&section.bytes, index);
+                layout.offsets.prefetch_range(&section.bytes, index);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_patch(&self, ordinal: u32) {
+        if let Some((Layer { section, layout, .. }, index)) = self.find_entry(ordinal) {
+            prefetch_range(
+                &section.bytes,
+                layout.offsets.get_value(&section.bytes, index) as usize,
+                32,
+            );
+        }
+    }
+
+    #[inline]
+    fn find_entry(&self, ordinal: u32) -> Option<(&Layer, usize)> {
+        self.layers.iter().rev().find_map(|layer| {
+            Some((layer, layer.layout.ordinals.find_index(&layer.section.bytes, ordinal)?))
+        })
+    }
+
     #[inline]
     pub fn find_patch(&self, ordinal: u32) -> Option<&str> {
-        self.layers.iter().rev().find_map(|layer| {
-            Some(layer.get_json(layer.layout.ordinals.find_index(&layer.section.bytes, ordinal)?))
-        })
+        self.find_entry(ordinal).map(|(layer, index)| layer.get_json(index))
     }
 
     /// Lists the current patches that `ancestor` lacks, by ascending ordinal.

@@ -112,6 +112,15 @@ impl DocumentStore {
         prefetch_range(bytes, range.start, range.len().min(MAX_PREFETCHED_BYTES));
     }
 
+    #[inline]
+    pub fn prefetch_tokens(&self, ordinal: u32) {
+        if let Some(decompressor) = &self.decompressor {
+            let bytes = &self.section.bytes;
+            let Range { start, end } = self.layout.offsets.get_range(bytes, ordinal as usize);
+            decompressor.prefetch_tokens(bytes, start..end.min(start + MAX_PREFETCHED_BYTES));
+        }
+    }
+
     pub fn append_document(&self, ordinal: u32, output: &mut Vec<u8>) {
         assert!(ordinal < self.document_count(), "ordinal {ordinal} is outside the segment");
         let bytes = &self.section.bytes;

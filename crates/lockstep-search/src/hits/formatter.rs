@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_index::{IndexView, is_path_within, unescape_string};
+use lockstep_index::{IndexView, is_path_within, iterate_members, unescape_string};
 use serde::Serialize;
 
 use super::crop::find_crop_range;
@@ -120,7 +120,12 @@ fn get_scalar_text(json: &str) -> Option<&str> {
 }
 
 impl Projection for Formatter<'_> {
-    const VISITS_SCALARS: bool = true;
+    fn is_unchanged(&self, path: &str, json: &str) -> bool {
+        let is_string = |json: &str| json.starts_with('"');
+        self.highlighted.get_coverage(path) == Coverage::None
+            && self.get_crop_length(path).is_none()
+            && (is_string(json) || (json.starts_with('[') && iterate_members(json).all(is_string)))
+    }
 
     fn get_coverage(&self, path: &str) -> Coverage {
         let mut coverage = self.retrieved.get_coverage(path);
@@ -169,7 +174,9 @@ pub(super) struct PositionCollector<'a> {
 }
 
 impl Projection for PositionCollector<'_> {
-    const VISITS_SCALARS: bool = true;
+    fn is_unchanged(&self, _: &str, _: &str) -> bool {
+        false
+    }
 
     fn get_coverage(&self, path: &str) -> Coverage {
         self.displayed.get_coverage(path)

@@ -1,6 +1,6 @@
 //! Copies selected attributes of a stored document without parsing their values.
 
-use lockstep_index::{RawField, is_path_within, iterate_elements, iterate_fields};
+use lockstep_index::{RawField, is_path_within, iterate_members};
 
 use crate::json::write_separator;
 
@@ -43,12 +43,12 @@ impl<'a> AttributeSet<'a> {
 
 /// Decides which values of a document are written, and how.
 pub(super) trait Projection {
-    /// Whether [`Self::write_selected`] must receive each scalar separately.
-    const VISITS_SCALARS: bool;
-
     fn get_coverage(&self, path: &str) -> Coverage;
 
-    /// `array_indexes` locate `json` in each of its enclosing arrays.
+    /// Whether the fully selected value `json` is copied, without a visit of its scalars.
+    fn is_unchanged(&self, path: &str, json: &str) -> bool;
+
+    /// Writes a scalar. `array_indexes` locate `json` in each of its enclosing arrays.
     fn write_selected(
         &mut self,
         path: &str,
@@ -60,7 +60,10 @@ pub(super) trait Projection {
 
 /// Selects the attributes that both sets contain.
 impl Projection for [AttributeSet<'_>; 2] {
-    const VISITS_SCALARS: bool = false;
+    #[inline]
+    fn is_unchanged(&self, _: &str, _: &str) -> bool {
+        true
+    }
 
     #[inline]
     fn get_coverage(&self, path: &str) -> Coverage {
@@ -104,18 +107,25 @@ impl<P: Projection> Traversal<'_, P> {
     fn write_object(&mut self, parent_path: Option<&str>, json: &str) -> bool {
         self.output.push(b'{');
         let content_start = self.output.len();
-        for field in iterate_fields(json) {
+        for member in iterate_members(json) {
+            let Some(field) = RawField::from_member(member) else { break };
             let path = match parent_path {
                 Some(parent_path) => format!("{parent_path}.{}", field.name()).into(),
                 None => field.name(),
             };
             let coverage = self.projection.get_coverage(&path);
-            if coverage != Coverage::None {
-                let member_start = self.output.len();
-                RawField { value: "", ..field }.append_to(self.output);
-                if !self.write_value(&path, coverage, field.value) {
-                    self.output.truncate(member_start);
-                }
+            if coverage == Coverage::None {
+                continue;
+            }
+            let member_start = self.output.len();
+            write_separator(self.output);
+            if coverage == Coverage::Full && self.projection.is_unchanged(&path, field.value) {
+                self.output.extend_from_slice(member.as_bytes());
+                continue;
+            }
+            self.output.extend_from_slice(&member.as_bytes()[..member.len() - field.value.len()]);
+            if !self.write_value(&path, coverage, field.value) {
+                self.output.truncate(member_start);
             }
         }
         let has_members = self.output.len() > content_start;
@@ -127,10 +137,9 @@ impl<P: Projection> Traversal<'_, P> {
     #[inline]
     fn write_value(&mut self, path: &str, coverage: Coverage, json: &str) -> bool {
         let is_full = coverage == Coverage::Full;
-        let descends = !is_full || P::VISITS_SCALARS;
         match json.as_bytes()[0] {
-            b'{' if descends => return self.write_object(Some(path), json) || is_full,
-            b'[' if descends => self.write_array(path, coverage, json),
+            b'{' => return self.write_object(Some(path), json) || is_full,
+            b'[' => self.write_array(path, coverage, json),
             _ if is_full => {
                 self.projection.write_selected(path, &self.array_indexes, json, self.output)
             }
@@ -141,7 +150,7 @@ impl<P: Projection> Traversal<'_, P> {
 
     fn write_array(&mut self, path: &str, coverage: Coverage, json: &str) {
         self.output.push(b'[');
-        for (index, element) in iterate_elements(json).enumerate() {
+        for (index, element) in iterate_members(json).enumerate() {
             let element_start = self.output.len();
             write_separator(self.output);
             self.array_indexes.push(index);
