@@ -4,13 +4,12 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use croaring::{Bitmap, BitmapView};
+use smallvec::SmallVec;
 
 use super::column::FIRST_VALUE_CODE;
 use super::overlay::{Layer, get_top_level_name};
-use super::select::visit_batches;
-use super::{AnchorKey, CodeSet, Column, ColumnValue, compact_ordinals};
+use super::{AnchorKey, BATCH_SIZE, CodeSet, Column, ColumnValue, filter_bitmap};
 use crate::SegmentView;
-use crate::text::DocumentSetBuilder;
 
 /// A code set with more codes yields no anchors.
 const MAX_ANCHOR_CODES: usize = 16;
@@ -23,6 +22,8 @@ const MAX_ANCHOR_CODES: usize = 16;
 pub struct FieldView<'a> {
     layers: Vec<(&'a Layer, Option<&'a Column>)>,
     base: Option<&'a Column>,
+    /// That of the segment.
+    pub(super) document_count: u32,
 }
 
 impl<'a> FieldView<'a> {
@@ -31,6 +32,7 @@ impl<'a> FieldView<'a> {
         Self {
             layers: (layers.rev()).map(|layer| (&**layer, layer.columns.get(path))).collect(),
             base: segment.columns().columns.get(path),
+            document_count: segment.document_count(),
         }
     }
 
@@ -63,36 +65,51 @@ impl<'a> FieldView<'a> {
         runs.map(|run| self.get_column(run).map(&resolve).unwrap_or_default()).collect()
     }
 
-    /// An upper bound on the number of documents that have one of their run's `codes`.
+    /// The expected number of documents that have one of their run's `codes`, if updates are
+    /// independent of values.
     pub(crate) fn estimate_matches(&self, codes: &[CodeSet]) -> usize {
-        self.iterate_runs().map(|(run, column)| column.estimate_matches(&codes[run])).sum()
+        let (mut match_count, mut current_fraction) = (0.0, 1.0);
+        for (run, codes) in codes.iter().enumerate() {
+            let count = self.get_column(run).map_or(0, |column| column.estimate_matches(codes));
+            match_count += count as f64 * current_fraction;
+            if let Some((layer, _)) = self.layers.get(run) {
+                current_fraction *=
+                    1.0 - layer.directory.get_length() as f64 / f64::from(self.document_count);
+            }
+        }
+        match_count.ceil() as usize
     }
 
     /// Returns the documents of `universe` that have one of their run's `codes`.
     pub(crate) fn select_documents(&self, codes: &[CodeSet], universe: &Bitmap) -> Bitmap {
-        let base_codes = &codes[self.layers.len()];
-        let Some(mut documents) = self.base.map_or_else(
-            || Some(Bitmap::new()),
-            |column| column.select_documents(base_codes, universe, universe.cardinality() as usize),
-        ) else {
-            let document_count = universe.maximum().map_or(0, |ordinal| ordinal + 1);
-            let mut builder = DocumentSetBuilder::new(document_count, universe.cardinality());
-            visit_batches(universe, |batch| {
-                let length = self.retain_matches(codes, batch);
-                builder.add_ordinals(&batch[..length]);
-            });
-            return builder.finish();
-        };
-        for (run, (layer, column)) in self.layers.iter().enumerate().rev() {
+        self.select_from_postings(codes, universe, universe.cardinality() as usize)
+            .unwrap_or_else(|| filter_bitmap(universe, |batch| self.retain_matches(codes, batch)))
+    }
+
+    /// Like [`Self::select_documents`], but returns `None` if reading the postings costs as much as
+    /// testing `max_cost` documents.
+    pub(crate) fn select_from_postings(
+        &self,
+        codes: &[CodeSet],
+        universe: &Bitmap,
+        max_cost: usize,
+    ) -> Option<Bitmap> {
+        let selections: SmallVec<[_; 4]> = (codes.iter().enumerate())
+            .map(|(run, codes)| Some(self.get_column(run)?.plan_selection(codes)))
+            .collect();
+        if selections.iter().flatten().map(|selection| selection.cost).sum::<usize>() > max_cost {
+            return None;
+        }
+        let mut matches = selections.iter().rev().map(|selection| {
+            selection.as_ref().map_or_else(Bitmap::new, |plan| plan.select_documents(universe))
+        });
+        let mut documents = matches.next()?;
+        for ((layer, _), matches) in self.layers.iter().rev().zip(matches) {
             // Unlike `andnot_inplace`, `andnot` is vectorized.
             documents = documents.andnot(&layer.documents);
-            if let Some(matches) =
-                column.and_then(|column| column.select_documents(&codes[run], universe, usize::MAX))
-            {
-                documents.or_inplace(&matches);
-            }
+            documents.or_inplace(&matches);
         }
-        documents
+        Some(documents)
     }
 
     /// Appends the large postings that make up the matches of `codes`.
@@ -115,29 +132,76 @@ impl<'a> FieldView<'a> {
     /// Moves the ordinals that have one of their run's `codes` to the front, in their original
     /// order, and returns their count.
     pub(crate) fn retain_matches(&self, codes: &[CodeSet], ordinals: &mut [u32]) -> usize {
-        // Runs are tested oldest first, each in one batch, so the newest one decides.
-        let mut results = vec![false; ordinals.len()];
-        if let Some(column) = self.base {
-            column.test_matches(&codes[self.layers.len()], ordinals, |index, is_match| {
-                results[index] = is_match
-            });
-        }
-        for (run, (layer, column)) in self.layers.iter().enumerate().rev() {
-            let members = ordinals
-                .iter()
-                .copied()
-                .enumerate()
-                .filter(|&(_, ordinal)| layer.contains(ordinal));
-            let (indexes, members): (Vec<_>, Vec<_>) = members.unzip();
-            match column {
-                Some(column) => column.test_matches(&codes[run], &members, |index, is_match| {
-                    results[indexes[index]] = is_match
-                }),
-                None => indexes.into_iter().for_each(|index| results[index] = false),
+        let mut length = 0;
+        for start in (0..ordinals.len()).step_by(BATCH_SIZE) {
+            let batch = start..ordinals.len().min(start + BATCH_SIZE);
+            let results = self.test_batch(codes, &ordinals[batch.clone()]);
+            for (index, is_match) in batch.zip(results) {
+                ordinals[length] = ordinals[index];
+                length += usize::from(is_match);
             }
         }
-        let mut results = results.into_iter();
-        compact_ordinals(ordinals, |_| results.next() == Some(true))
+        length
+    }
+
+    /// Returns whether each of `ordinals` has one of its run's `codes`. Reads only that run.
+    fn test_batch(&self, codes: &[CodeSet], ordinals: &[u32]) -> [bool; BATCH_SIZE] {
+        let mut results = [false; BATCH_SIZE];
+        let base = self.base.map(Column::open_forward);
+        if self.layers.is_empty() {
+            let report = |index: usize, is_match| results[index] = is_match;
+            base.inspect(|forward| forward.test_matches(&codes[0], ordinals, report));
+            return results;
+        }
+        // Both hold indexes into `ordinals`. No layer so far contains those of `pending`.
+        let (mut pending, mut members) =
+            (std::array::from_fn::<_, BATCH_SIZE, _>(|index| index as u16), [0; BATCH_SIZE]);
+        let (mut pending_count, mut keys) = (ordinals.len(), [0; BATCH_SIZE]);
+        for (&(Layer { directory, .. }, column), codes) in self.layers.iter().zip(codes) {
+            let mut candidate_count = 0;
+            for position in 0..std::mem::take(&mut pending_count) {
+                let index = pending[position];
+                let is_candidate = directory.may_contain(ordinals[usize::from(index)]);
+                (members[candidate_count], pending[pending_count]) = (index, index);
+                candidate_count += usize::from(is_candidate);
+                pending_count += usize::from(!is_candidate);
+            }
+            // If a sparse column has a row for each document of the layer, ranks are rows.
+            let is_by_rank = column.map(|column| &column.layout.forward).is_some_and(|forward| {
+                forward.is_sparse() && forward.get_row_count() == directory.get_length()
+            });
+            let mut member_count = 0;
+            for position in 0..candidate_count {
+                let (index, ordinal) =
+                    (members[position], ordinals[usize::from(members[position])]);
+                let key = match is_by_rank {
+                    true => directory.find_rank(ordinal),
+                    false => directory.contains(ordinal).then_some(ordinal),
+                };
+                if let Some(key) = key {
+                    (members[member_count], keys[member_count]) = (index, key);
+                    member_count += 1;
+                } else {
+                    pending[pending_count] = index;
+                    pending_count += 1;
+                }
+            }
+            if let Some(forward) = column.map(Column::open_forward) {
+                let forward = if is_by_rank { forward.index_by_row() } else { forward };
+                forward.test_matches(codes, &keys[..member_count], |position, is_match| {
+                    results[usize::from(members[position])] = is_match
+                });
+            }
+        }
+        if let Some(forward) = base {
+            for (key, &index) in keys.iter_mut().zip(&pending[..pending_count]) {
+                *key = ordinals[usize::from(index)];
+            }
+            let report =
+                |position: usize, is_match| results[usize::from(pending[position])] = is_match;
+            forward.test_matches(&codes[self.layers.len()], &keys[..pending_count], report);
+        }
+        results
     }
 
     pub(super) fn has_layers(&self) -> bool {
@@ -147,7 +211,7 @@ impl<'a> FieldView<'a> {
     /// Returns the index of the run that `ordinal` belongs to.
     #[inline]
     pub(super) fn find_run(&self, ordinal: u32) -> usize {
-        let layer = self.layers.iter().position(|(layer, _)| layer.contains(ordinal));
+        let layer = self.layers.iter().position(|(layer, _)| layer.directory.contains(ordinal));
         layer.unwrap_or(self.layers.len())
     }
 
@@ -163,7 +227,7 @@ impl<'a> FieldView<'a> {
 
     /// Like [`Self::iterate_runs`], in descending order of the estimated number of documents.
     pub(super) fn list_runs_by_size(&self) -> Vec<(usize, &'a Column)> {
-        let sizes = self.layers.iter().map(|(layer, _)| layer.documents.cardinality());
+        let sizes = self.layers.iter().map(|(layer, _)| layer.directory.get_length() as u64);
         let mut runs: Vec<_> = self.iterate_runs().collect();
         runs.sort_by_cached_key(|&(run, column)| {
             let size = sizes.clone().nth(run).unwrap_or(column.layout.document_count.into());
@@ -232,7 +296,7 @@ mod tests {
         }
         let layers = overlay.layers["price"].iter().rev();
         let layers = layers.map(|layer| (&**layer, layer.columns.get("price"))).collect();
-        let runs = FieldView { layers, base: None }.list_runs_by_size();
+        let runs = FieldView { layers, base: None, document_count: 20_001 }.list_runs_by_size();
         assert_eq!(Vec::from_iter(runs.iter().map(|(run, _)| *run)), [0, 1]);
     }
 }

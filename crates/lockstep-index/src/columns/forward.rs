@@ -109,6 +109,10 @@ impl ForwardLayout {
         self.row_ordinals.is_some()
     }
 
+    pub fn get_row_count(&self) -> usize {
+        self.slots.length
+    }
+
     pub fn is_multi_valued(&self) -> bool {
         self.spans.is_some()
     }
@@ -133,6 +137,17 @@ pub(super) struct ForwardArray<'a> {
 }
 
 impl<'a> ForwardArray<'a> {
+    #[inline]
+    pub fn is_multi_valued(self) -> bool {
+        self.spans.is_some()
+    }
+
+    /// Returns the array whose ordinals are the row indexes of this one.
+    #[inline]
+    pub fn index_by_row(self) -> Self {
+        Self { row_ordinals: None, ..self }
+    }
+
     /// Iterates over the codes of `ordinal` in ascending order, or yields [`MISSING_CODE`].
     #[inline]
     pub fn iterate_codes(self, ordinal: u32) -> CodeIterator<'a> {

@@ -15,6 +15,7 @@ use croaring::Bitmap;
 
 use super::column::{FIRST_VALUE_CODE, MISSING_CODE, assemble_section};
 use super::encode::{Entry, encode_column};
+use super::rank_directory::RankDirectory;
 use super::{Column, Columns, ColumnsBuilder};
 use crate::parallel::map_in_parallel;
 use crate::storage::spill_bytes;
@@ -25,8 +26,6 @@ use crate::{FlatDocument, Settings};
 const LAYER_SIZE_RATIO: u64 = 8;
 /// An update never merges a layer of this many documents, which bounds its duration.
 const MIN_LARGE_LAYER_SIZE: u64 = 1 << 14;
-/// The inverse of the false positive rate of a layer's prefilter.
-const PREFILTER_BITS_PER_DOCUMENT: u64 = 32;
 
 /// Updated column values of one segment. A clone shares all column data.
 #[derive(Clone, Default)]
@@ -39,39 +38,17 @@ pub(super) struct Layer {
     /// The documents whose top-level field this layer replaces.
     pub documents: Bitmap,
     pub columns: BTreeMap<String, Column>,
-    /// A bitset of `documents` modulo its length, which is a power of two.
-    prefilter: Vec<u64>,
-    /// Below this ordinal, `prefilter` has no false positives.
-    exact_end: usize,
+    /// `documents` in a form that is faster to probe.
+    pub directory: RankDirectory,
 }
 
 impl Layer {
     fn new(documents: Bitmap, columns: BTreeMap<String, Column>) -> Self {
-        let bit_count = (documents.cardinality() * PREFILTER_BITS_PER_DOCUMENT)
-            .min(documents.maximum().unwrap_or(0).into());
-        let word_count = (bit_count as usize / 64 + 1).next_power_of_two();
-        let mut prefilter = vec![0; word_count];
-        for ordinal in documents.to_vec() {
-            prefilter[(ordinal as usize / 64) & (word_count - 1)] |= 1 << (ordinal % 64);
-        }
-        let is_exact = documents.maximum().is_none_or(|last| (last as usize) < word_count * 64);
-        Self {
-            documents,
-            columns,
-            prefilter,
-            exact_end: if is_exact { word_count * 64 } else { 0 },
-        }
+        Self { directory: RankDirectory::new(documents.to_vec()), documents, columns }
     }
 
     fn is_large(&self) -> bool {
         self.documents.cardinality() >= MIN_LARGE_LAYER_SIZE
-    }
-
-    #[inline]
-    pub fn contains(&self, ordinal: u32) -> bool {
-        let word = self.prefilter[(ordinal as usize / 64) & (self.prefilter.len() - 1)];
-        word >> (ordinal % 64) & 1 == 1
-            && ((ordinal as usize) < self.exact_end || self.documents.contains(ordinal))
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use croaring::{Bitmap, Portable};
 
 use super::column::{OTHER_CODE, QuantileLayout};
+use super::forward::ForwardArray;
 use super::{CodeSet, Column};
 
 /// Ordinals are decoded from bitmaps in batches of this size.
@@ -28,6 +29,16 @@ pub(super) fn visit_batches(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) 
     }
 }
 
+/// Returns the members of `documents` that `retain` moves to the front of their batch.
+pub(crate) fn filter_bitmap(documents: &Bitmap, retain: impl Fn(&mut [u32]) -> usize) -> Bitmap {
+    let mut matches = Bitmap::new();
+    visit_batches(documents, |batch| {
+        let length = retain(batch);
+        matches.add_many(&batch[..length]);
+    });
+    matches
+}
+
 /// Moves the ordinals that satisfy `predicate` to the front and returns their count.
 #[inline]
 pub(crate) fn compact_ordinals(
@@ -43,91 +54,115 @@ pub(crate) fn compact_ordinals(
     length
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Method {
+    /// The only code has a bitmap.
+    ReadBitmap,
+    SortPostings,
+    UnitePostings,
+    CombineQuantiles,
+}
+
+/// The cheapest way to find the documents of a code set from the postings.
+pub(super) struct Selection<'a> {
+    column: &'a Column,
+    ranges: &'a [Range<u32>],
+    posting_count: usize,
+    method: Method,
+    /// In probes of the forward array.
+    pub cost: usize,
+}
+
+impl Selection<'_> {
+    /// Returns the selected documents of `universe`.
+    pub fn select_documents(&self, universe: &Bitmap) -> Bitmap {
+        let Self { column, ranges, .. } = *self;
+        let create_bitset = || vec![0u64; (column.layout.document_count as usize).div_ceil(64)];
+        let mut documents = match self.method {
+            Method::ReadBitmap => {
+                let bitmap = column.iterate_bitmaps(ranges[0].clone()).next();
+                return bitmap.expect("a posting without a list has a bitmap").and(universe);
+            }
+            Method::SortPostings => {
+                let mut ordinals = Vec::with_capacity(self.posting_count);
+                for range in ranges {
+                    column.visit_postings(range.clone(), |ordinal| ordinals.push(ordinal));
+                }
+                ordinals.sort_unstable();
+                Bitmap::of(&ordinals)
+            }
+            Method::UnitePostings => {
+                let mut words = create_bitset();
+                for range in ranges {
+                    column.visit_postings(range.clone(), |ordinal| {
+                        words[ordinal as usize / 64] |= 1 << (ordinal % 64);
+                    });
+                }
+                convert_bitset(&words)
+            }
+            Method::CombineQuantiles => {
+                let mut words = create_bitset();
+                for bound in ranges.iter().flat_map(|range| [range.start, range.end]) {
+                    column.toggle_codes_below(bound, &mut words);
+                }
+                convert_bitset(&words)
+            }
+        };
+        documents.and_inplace(universe);
+        documents
+    }
+}
+
+impl ForwardArray<'_> {
+    /// Calls `report` with the index of each of `ordinals` and whether it has one of `codes`.
+    #[inline]
+    pub(super) fn test_matches(
+        self,
+        codes: &CodeSet,
+        ordinals: &[u32],
+        mut report: impl FnMut(usize, bool),
+    ) {
+        let mut buffer = [0; BATCH_SIZE];
+        let slots = self.read_slots(ordinals, &mut buffer).iter().enumerate();
+        if self.is_multi_valued() {
+            slots.for_each(|(index, &slot)| {
+                report(index, self.decode_slot(slot).any(|code| codes.contains(code)))
+            });
+        } else {
+            slots.for_each(|(index, &code)| report(index, codes.contains(code as u32)));
+        }
+    }
+}
+
 impl Column {
     /// An upper bound on the number of documents that have one of `codes`.
     pub fn estimate_matches(&self, codes: &CodeSet) -> usize {
         codes.ranges().iter().map(|range| self.count_postings(range.clone())).sum()
     }
 
-    /// Calls `report` with the index of each of `ordinals` and whether it has one of `codes`.
-    #[inline]
-    pub(super) fn test_matches(
-        &self,
-        codes: &CodeSet,
-        ordinals: &[u32],
-        mut report: impl FnMut(usize, bool),
-    ) {
-        let forward = self.open_forward();
-        let mut buffer = vec![0; ordinals.len()];
-        let slots = forward.read_slots(ordinals, &mut buffer).iter().enumerate();
-        if self.layout.forward.is_multi_valued() {
-            slots.for_each(|(index, &slot)| {
-                report(index, forward.decode_slot(slot).any(|code| codes.contains(code)))
-            });
-        } else {
-            slots.for_each(|(index, &code)| report(index, codes.contains(code as u32)));
-        }
-    }
-
-    /// Returns the documents of `universe` that have one of `codes`, from the postings. Returns
-    /// `None` if that costs more than `max_cost` probes of the forward array.
-    pub(super) fn select_documents(
-        &self,
-        codes: &CodeSet,
-        universe: &Bitmap,
-        max_cost: usize,
-    ) -> Option<Bitmap> {
-        let posting_count = self.estimate_matches(codes);
-        if posting_count == 0 {
-            return Some(Bitmap::new());
-        }
-        let ranges = codes.ranges();
+    /// Plans to find the documents that have one of `codes` from the postings.
+    pub(super) fn plan_selection<'a>(&'a self, codes: &'a CodeSet) -> Selection<'a> {
+        let (ranges, posting_count) = (codes.ranges(), self.estimate_matches(codes));
+        let create_plan =
+            |(cost, method)| Selection { column: self, ranges, posting_count, method, cost };
         if let [range] = ranges
             && range.len() == 1
-            && let Some(bitmap) = self.iterate_bitmaps(range.clone()).next()
+            && posting_count > 0
+            && self.iterate_lists(range.clone()).len() == 0
         {
-            return Some(bitmap.and(universe));
+            return create_plan((0, Method::ReadBitmap));
         }
-
-        // Costs are in probes of the forward array. Setting a bit costs half a probe.
+        // Setting a bit costs half a probe.
         let bitset_cost = self.layout.document_count as usize / BITSET_ORDINALS_PER_PROBE;
-        let sort_cost = posting_count * 4;
-        let union_cost = posting_count / 2 + bitset_cost;
-        let bounds = ranges.iter().flat_map(|range| [range.start, range.end]);
-        let quantile_cost = if self.layout.quantiles.is_empty() {
-            usize::MAX
-        } else {
+        let mut plan = (posting_count * 4, Method::SortPostings)
+            .min((posting_count / 2 + bitset_cost, Method::UnitePostings));
+        if !self.layout.quantiles.is_empty() && plan.0 > 2 * ranges.len() * bitset_cost {
+            let bounds = ranges.iter().flat_map(|range| [range.start, range.end]);
             let get_cost =
                 |bound| self.count_postings(self.find_quantile(bound).1) / 2 + bitset_cost;
-            bounds.clone().map(get_cost).sum()
-        };
-
-        let mut documents = Bitmap::new();
-        if max_cost <= sort_cost.min(union_cost).min(quantile_cost) {
-            return None;
+            plan = plan.min((bounds.map(get_cost).sum(), Method::CombineQuantiles));
         }
-        if sort_cost <= union_cost {
-            let mut ordinals = Vec::with_capacity(posting_count);
-            for range in ranges {
-                self.visit_postings(range.clone(), |ordinal| ordinals.push(ordinal));
-            }
-            ordinals.sort_unstable();
-            documents.add_many(&ordinals);
-        } else {
-            let mut words = vec![0u64; (self.layout.document_count as usize).div_ceil(64)];
-            if union_cost <= quantile_cost {
-                for range in ranges {
-                    self.visit_postings(range.clone(), |ordinal| {
-                        words[ordinal as usize / 64] |= 1 << (ordinal % 64);
-                    });
-                }
-            } else {
-                bounds.for_each(|bound| self.toggle_codes_below(bound, &mut words));
-            }
-            documents = convert_bitset(&words);
-        }
-        documents.and_inplace(universe);
-        Some(documents)
+        create_plan(plan)
     }
 
     /// Calls `visit` with every entry of the postings of `codes`, in no particular order.

@@ -70,7 +70,7 @@ pub struct SortBound<'a> {
 }
 
 impl SortBound<'_> {
-    /// An upper bound on their number.
+    /// Their expected number.
     pub fn estimate_matches(&self) -> u64 {
         self.field.estimate_matches(&self.codes) as u64
     }
@@ -335,19 +335,12 @@ impl<'a> FieldView<'a> {
         selection: &TopSelection<'_>,
         candidate_count: usize,
     ) -> usize {
-        let document_count = self.get_document_count();
+        let document_count = self.document_count as usize;
         // The segment holds only its share of the first documents of all segments so far.
         let share =
             document_count as f64 / (document_count + selection.traversed_document_count) as f64;
         (selection.count as f64 * share * document_count as f64 / candidate_count.max(1) as f64)
             as usize
-    }
-
-    fn get_document_count(&self) -> usize {
-        self.iterate_runs()
-            .map(|(_, column)| column.layout.document_count as usize)
-            .max()
-            .unwrap_or(0)
     }
 
     /// Like [`Self::select_top`] for the documents that `retain` moves to the front of a batch.
@@ -373,7 +366,7 @@ impl<'a> FieldView<'a> {
                 },
             )?);
         }
-        selection.traversed_document_count += self.get_document_count();
+        selection.traversed_document_count += self.document_count as usize;
         (!selection.is_competitive(SortKey::Missing)).then_some(top)
     }
 }

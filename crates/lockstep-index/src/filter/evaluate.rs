@@ -7,12 +7,17 @@ use croaring::{Bitmap, BitmapView};
 
 use super::Expression;
 use crate::SegmentView;
-use crate::columns::{AnchorKey, BATCH_SIZE, CodeSet, FieldView, TopSelection, compact_ordinals};
+use crate::columns::{
+    AnchorKey, BATCH_SIZE, CodeSet, FieldView, TopSelection, compact_ordinals, filter_bitmap,
+};
 
 /// Conditions are deferred only while they accept at least this fraction of the documents.
 const MIN_DEFERRED_SELECTIVITY: f64 = 1.0 / 32.0;
 /// With fewer remaining documents, testing all of them once is cheaper than deferring.
 const MIN_DEFERRED_DOCUMENTS: u64 = 1024;
+
+/// A step of a prefix evaluation extends the prefix by at least one part in this many.
+const MIN_STEP_RATIO: u32 = 8;
 
 /// The cost of finding and ranking one match by evaluating the filter, in postings traversed.
 const EVALUATION_PROBES_PER_MATCH: usize = 16;
@@ -122,16 +127,21 @@ impl<'a> SegmentFilter<'a> {
     /// Returns the live matching documents up to some ordinal: at least the first `count`, or all.
     pub fn evaluate_prefix(&self, count: usize) -> Bitmap {
         let document_count = self.segment.document_count();
-        let mut range_length =
-            ((count as f64 * 1.25 / self.root.selectivity) as u32).max(BATCH_SIZE as u32);
-        if range_length >= document_count {
-            return self.evaluate();
-        }
-        let (mut documents, mut start) = (Bitmap::new(), 0);
-        while (documents.cardinality() as usize) < count && start < document_count {
+        let live_fraction = f64::from(self.segment.live_count()) / f64::from(document_count);
+        let mut density = self.root.selectivity * live_fraction;
+        let (mut documents, mut match_count, mut start) = (Bitmap::new(), 0, 0_u32);
+        while match_count < count && start < document_count {
+            // The margin is two standard deviations. The lower bound keeps the number of steps
+            // logarithmic where matches are clustered.
+            let missing_count = (count - match_count) as f64;
+            let range_length = ((missing_count + 2.0 * missing_count.sqrt()) / density) as u32;
+            let range_length = range_length.max(BATCH_SIZE as u32).max(start / MIN_STEP_RATIO);
             let end = start.saturating_add(range_length).min(document_count);
-            documents.or_inplace(&self.evaluate_range(start..end));
-            (start, range_length) = (end, range_length.saturating_mul(4));
+            let matches = self.evaluate_range(start..end);
+            let step_count = matches.cardinality() as usize;
+            density = (step_count as f64).max(missing_count / 4.0) / f64::from(end - start);
+            documents = if match_count == 0 { matches } else { documents.or(&matches) };
+            (start, match_count) = (end, match_count + step_count);
         }
         documents
     }
@@ -222,12 +232,7 @@ impl<'a> Node<'a> {
         match &self.operation {
             Operation::Condition { field, codes, .. } => field.select_documents(codes, universe),
             Operation::Not(operand) => universe.andnot(&operand.select_documents(universe)),
-            Operation::And(operands) => {
-                let first = operands[0].select_documents(universe);
-                operands[1..]
-                    .iter()
-                    .fold(first, |documents, operand| operand.select_documents(&documents))
-            }
+            Operation::And(operands) => Self::select_conjunction(operands, universe),
             Operation::Or(operands) => {
                 let mut documents = Bitmap::new();
                 for operand in operands {
@@ -238,6 +243,41 @@ impl<'a> Node<'a> {
         }
     }
 
+    /// Reads the postings of the operands for which that is cheap, and then tests the others in one
+    /// pass, without a bitmap of their intermediate results.
+    fn select_conjunction(operands: &[Self], universe: &Bitmap) -> Bitmap {
+        let (mut documents, mut tested) = (Cow::Borrowed(universe), Vec::<&Self>::new());
+        for operand in operands {
+            let tested_selectivity: f64 = tested.iter().map(|node| node.selectivity).product();
+            let selected = match &operand.operation {
+                Operation::Condition { field, codes, .. } if !documents.is_empty() => {
+                    let test_count = documents.cardinality() as f64 * tested_selectivity;
+                    field.select_from_postings(codes, &documents, test_count as usize)
+                }
+                _ => Some(operand.select_documents(&documents)),
+            };
+            match selected {
+                Some(selected) => documents = Cow::Owned(selected),
+                None => tested.push(operand),
+            }
+        }
+        if tested.is_empty() {
+            return documents.into_owned();
+        }
+        filter_bitmap(&documents, |batch| Self::retain_conjunction(tested.iter().copied(), batch))
+    }
+
+    fn retain_conjunction<'b>(
+        operands: impl Iterator<Item = &'b Self>,
+        ordinals: &mut [u32],
+    ) -> usize
+    where
+        Self: 'b,
+    {
+        operands
+            .fold(ordinals.len(), |length, operand| operand.retain_matches(&mut ordinals[..length]))
+    }
+
     /// Moves the matching ordinals to the front, in their original order, and returns their count.
     fn retain_matches(&self, ordinals: &mut [u32]) -> usize {
         match &self.operation {
@@ -245,9 +285,7 @@ impl<'a> Node<'a> {
             Operation::Not(operand) => {
                 retain_complement(ordinals, |batch| operand.retain_matches(batch))
             }
-            Operation::And(operands) => operands.iter().fold(ordinals.len(), |length, operand| {
-                operand.retain_matches(&mut ordinals[..length])
-            }),
+            Operation::And(operands) => Self::retain_conjunction(operands.iter(), ordinals),
             Operation::Or(operands) => retain_complement(ordinals, |rejected| {
                 operands.iter().fold(rejected.len(), |length, operand| {
                     retain_complement(&mut rejected[..length], |batch| {
