@@ -109,10 +109,13 @@ pub(crate) fn count_columns<'a, 'b>(
                     .map(|(key, documents)| CountAnchor { key: *key, documents }),
             )
             .collect();
-        let base = candidates.base.as_ref().map(|(term, deleted)| {
-            (CountAnchor { key: term.key, documents: &term.documents }, deleted)
-        });
-        count_values(segment, base, &candidates.documents, &anchors, &mut outputs);
+        count_values(
+            segment,
+            candidates.base.as_ref(),
+            &candidates.documents,
+            &anchors,
+            &mut outputs,
+        );
     }
     outputs
 }

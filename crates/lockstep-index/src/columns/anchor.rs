@@ -1,23 +1,25 @@
 //! Precomputed facet counts of large postings.
 //!
 //! An *anchor* is an immutable set of ordinals, such as the documents that contain a frequent word.
-//! A [`Snapshot`] is an anchor minus the documents that were deleted when it was taken, with a
-//! table of counts for each column that was asked for. Snapshots are built on first use and are
-//! exact for any version of the segment, because callers correct them by the difference.
+//! The number of its live documents, and their count for each code of a column, are computed on
+//! first use. A later version of the segment subtracts only the documents deleted since.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use croaring::Bitmap;
 
 use super::Column;
 use crate::SegmentView;
-use crate::cache::{SectionCache, estimate_bitmap_bytes};
-use crate::text::TermRange;
+use crate::cache::SectionCache;
+use crate::segment::{LiveSet, LiveSetId};
+use crate::text::{TermDocuments, TermRange};
 
 /// Memory requests, in bytes per document of the segment.
-const SNAPSHOT_BYTES: u64 = 4;
-const TABLE_BYTES: u64 = 20;
+const LIVE_COUNT_BYTES: u64 = 1;
+const TABLE_BYTES: u64 = 23;
+
+/// Counting this many documents anew costs about as much as reading one ordinal of the delete log.
+const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
 
 /// Equal keys must denote equal sets for as long as the segment's columns live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -27,75 +29,99 @@ pub enum AnchorKey {
     Posting { column_index: usize, code: u32 },
 }
 
+/// The live documents that contain a frequent term.
+#[derive(Clone)]
+pub struct LiveTerm {
+    term: Arc<TermDocuments>,
+    live: Arc<LiveSet>,
+    pub document_count: u64,
+}
+
+impl LiveTerm {
+    pub fn new(segment: &SegmentView, term: Arc<TermDocuments>) -> Self {
+        let anchor = CountAnchor { key: term.key, documents: &term.documents };
+        Self {
+            document_count: anchor.count_live_documents(segment),
+            live: segment.live.clone(),
+            term,
+        }
+    }
+
+    pub fn to_bitmap(&self) -> Bitmap {
+        self.term.documents.and(&self.live.bitmap)
+    }
+
+    pub(super) fn get_anchor(&self) -> CountAnchor<'_> {
+        CountAnchor { key: self.term.key, documents: &self.term.documents }
+    }
+}
+
 /// A set of ordinals that is likely to be mostly contained in the candidates.
+#[derive(Clone, Copy)]
 pub struct CountAnchor<'a> {
     pub key: AnchorKey,
     pub documents: &'a Bitmap,
 }
 
+/// Each entry is exact for the live set that it names.
 #[derive(Default)]
 pub(super) struct AnchorStore {
-    snapshots: SectionCache<AnchorKey, Snapshot, SNAPSHOT_BYTES>,
-    /// The count of each code, by snapshot id and column index.
-    tables: SectionCache<(u64, usize), [u32], TABLE_BYTES>,
-    next_snapshot_id: AtomicU64,
+    live_counts: SectionCache<AnchorKey, (LiveSetId, u64), LIVE_COUNT_BYTES>,
+    /// By anchor and column index.
+    tables: SectionCache<(AnchorKey, usize), CountTable, TABLE_BYTES>,
 }
 
-pub(super) struct Snapshot {
-    id: u64,
-    /// The documents of the anchor that the tables do not count.
-    pub excluded: Bitmap,
-    /// The segment's live count when the snapshot was taken.
-    live_count: u32,
-    /// The estimated number of corrections that later deletes have caused so far.
-    correction_count: AtomicUsize,
+pub(super) struct CountTable {
+    live_set_id: LiveSetId,
+    /// By code.
+    pub counts: Vec<u32>,
 }
 
-impl AnchorStore {
-    /// Replaces a snapshot once its corrections have cost as much as a new one does.
-    pub fn get_snapshot(&self, segment: &SegmentView, anchor: &CountAnchor<'_>) -> Arc<Snapshot> {
-        let (anchor_size, document_count) =
-            (anchor.documents.cardinality() as usize, segment.document_count() as usize);
-        if let Some(snapshot) = self.snapshots.get(&anchor.key) {
-            let deleted_count = snapshot.live_count.abs_diff(segment.live_count()) as usize;
-            let correction_count = anchor_size * deleted_count / document_count;
-            if snapshot.correction_count.fetch_add(correction_count, Relaxed) < anchor_size {
-                return snapshot;
-            }
-        }
-        let mut excluded = anchor.documents.andnot(segment.live());
-        excluded.shrink_to_fit();
-        let byte_count = estimate_bitmap_bytes(&excluded);
-        let snapshot = Arc::new(Snapshot {
-            id: self.next_snapshot_id.fetch_add(1, Relaxed),
-            excluded,
-            live_count: segment.live_count(),
-            correction_count: AtomicUsize::new(0),
-        });
-        self.snapshots.insert(segment.document_count(), anchor.key, &snapshot, byte_count);
-        snapshot
+impl CountAnchor<'_> {
+    /// Returns the documents of the anchor that were deleted since the live set `id`, unless they
+    /// are unknown or counting anew is cheaper.
+    fn list_deletes_since(self, segment: &SegmentView, id: LiveSetId) -> Option<Bitmap> {
+        let max_cost = self.documents.cardinality() / DOCUMENTS_PER_LOGGED_ORDINAL;
+        Some(segment.live.log.list_deletes_since(id, max_cost as usize)?.and(self.documents))
     }
 
-    pub fn get_table(
-        &self,
-        anchor: &CountAnchor<'_>,
-        snapshot: &Snapshot,
-        column: &Column,
-    ) -> Arc<[u32]> {
-        if let Some(table) = self.tables.get(&(snapshot.id, column.index)) {
-            return table;
-        }
-        let mut counts = vec![0; column.get_code_count() as usize];
-        if anchor.key == AnchorKey::AllDocuments {
-            for (count, code) in counts.iter_mut().zip(0..) {
-                *count = column.count_postings(code..code + 1) as u32;
+    fn count_live_documents(self, segment: &SegmentView) -> u64 {
+        let (cache, current_id) = (&segment.columns().anchors.live_counts, segment.live.log.id);
+        let updated_count = match cache.get(&self.key).as_deref() {
+            Some(&(id, count)) if id == current_id => return count,
+            Some(&(id, count)) => {
+                self.list_deletes_since(segment, id).map(|deleted| count - deleted.cardinality())
             }
-        } else {
-            column.adjust_counts(anchor.documents, 1, &mut counts);
-        }
-        column.adjust_counts(&snapshot.excluded, -1, &mut counts);
-        let table: Arc<[u32]> = counts.into();
-        self.tables.insert(column.layout.document_count, (snapshot.id, column.index), &table, 0);
+            None => None,
+        };
+        let count = updated_count.unwrap_or_else(|| self.documents.and_cardinality(segment.live()));
+        cache.insert(segment.document_count(), self.key, &Arc::new((current_id, count)), 0);
+        count
+    }
+
+    /// Returns the counts of the anchor's live documents in `column`, which is one of `segment`.
+    pub(super) fn get_table(self, segment: &SegmentView, column: &Column) -> Arc<CountTable> {
+        let (cache, key) = (&segment.columns().anchors.tables, (self.key, column.index));
+        let live_set_id = segment.live.log.id;
+        let update = match cache.get(&key) {
+            Some(table) if table.live_set_id == live_set_id => return table,
+            Some(table) => (self.list_deletes_since(segment, table.live_set_id))
+                .map(|deleted| (table.counts.clone(), deleted)),
+            None => None,
+        };
+        let codes = 0..column.get_code_count();
+        let (counts, delta, documents) = match update {
+            Some((counts, deleted)) => (counts, -1, deleted),
+            None if self.key == AnchorKey::AllDocuments => {
+                let counts = codes.map(|code| column.count_postings(code..code + 1) as u32);
+                (counts.collect(), -1, segment.get_deleted().clone())
+            }
+            None => (vec![0; codes.len()], 1, self.documents.and(segment.live())),
+        };
+        let mut table = CountTable { live_set_id, counts };
+        column.adjust_counts(&documents, delta, &mut table.counts);
+        let table = Arc::new(table);
+        cache.insert(segment.document_count(), key, &table, size_of_val(&*table.counts));
         table
     }
 }

@@ -5,15 +5,13 @@
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
-use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::anchor::Snapshot;
 use super::column::FIRST_VALUE_CODE;
 use super::field::subtract_all;
 use super::select::{BATCH_SIZE, visit_batches};
-use super::{AnchorKey, Column, ColumnValue, CountAnchor, FieldView, Number};
+use super::{AnchorKey, Column, ColumnValue, CountAnchor, FieldView, LiveTerm, Number};
 use crate::SegmentView;
 
 /// Codes are sorted instead of tallied when there are this many more codes than candidates.
@@ -29,74 +27,67 @@ pub struct ValueCount<'a> {
     pub count: u64,
 }
 
-/// A candidate set, expressed as the sum of anchor snapshots plus `added` minus `subtracted`.
+/// A candidate set, expressed as the live documents of `anchors` plus `added` minus `subtracted`.
 struct Decomposition<'a> {
-    snapshots: Vec<(&'a CountAnchor<'a>, Arc<Snapshot>)>,
-    added: Vec<Cow<'a, Bitmap>>,
+    anchors: Vec<CountAnchor<'a>>,
+    added: Cow<'a, Bitmap>,
     subtracted: Vec<Bitmap>,
 }
 
 impl<'a> Decomposition<'a> {
     fn new(
         segment: &SegmentView,
-        base: Option<&'a (CountAnchor<'a>, &'a Bitmap)>,
+        base: Option<&'a LiveTerm>,
         candidates: &'a Bitmap,
         anchors: impl Iterator<Item = &'a CountAnchor<'a>>,
     ) -> Self {
-        let mut parts = Self { snapshots: Vec::new(), added: Vec::new(), subtracted: Vec::new() };
-        if let Some((anchor, missing)) = base {
-            parts.add_anchor(segment, anchor, missing);
-        }
-        let mut remaining = Cow::Borrowed(candidates);
+        let mut parts = Self {
+            anchors: base.map(LiveTerm::get_anchor).into_iter().collect(),
+            added: Cow::Borrowed(candidates),
+            subtracted: Vec::new(),
+        };
         for anchor in anchors {
             let (anchor_size, remaining_count) =
-                (anchor.documents.cardinality(), remaining.cardinality());
-            if remaining_count <= (anchor_size / 2).max(MIN_ANCHORED_CANDIDATES) {
+                (anchor.documents.cardinality(), parts.added.cardinality());
+            let expected_live_count =
+                anchor_size * u64::from(segment.live_count()) / u64::from(segment.document_count());
+            if remaining_count <= (expected_live_count / 2).max(MIN_ANCHORED_CANDIDATES) {
                 continue;
             }
-            let missing = anchor.documents.andnot(&remaining);
+            let mut missing = anchor.documents.andnot(&parts.added);
             let overlap = anchor_size - missing.cardinality();
-            if overlap <= anchor_size / 2 {
+            missing.and_inplace(segment.live());
+            if overlap <= missing.cardinality() {
                 continue;
             }
-            remaining = Cow::Owned(if overlap == remaining_count {
+            parts.added = Cow::Owned(if overlap == remaining_count {
                 Bitmap::new()
             } else {
-                remaining.andnot(anchor.documents)
+                parts.added.andnot(anchor.documents)
             });
-            parts.add_anchor(segment, anchor, &missing);
+            parts.anchors.push(*anchor);
+            parts.subtracted.push(missing);
         }
-        parts.added.push(remaining);
         parts
-    }
-
-    /// Adds the documents of `anchor` except `missing`.
-    fn add_anchor(&mut self, segment: &SegmentView, anchor: &'a CountAnchor<'a>, missing: &Bitmap) {
-        let snapshot = segment.columns().anchors.get_snapshot(segment, anchor);
-        if *missing != snapshot.excluded {
-            self.added.push(Cow::Owned(snapshot.excluded.andnot(missing)));
-            self.subtracted.push(missing.andnot(&snapshot.excluded));
-        }
-        self.snapshots.push((anchor, snapshot));
     }
 
     /// The cost of [`Self::tally_codes`], in documents read.
     fn estimate_cost(&self, column: &Column) -> u64 {
-        let corrections = self.added.iter().map(Cow::as_ref).chain(&self.subtracted);
+        let corrections = self.subtracted.iter().chain([&*self.added]);
         let table_cost =
-            self.snapshots.len() * column.get_code_count() as usize / TABLE_CODES_PER_PROBE;
+            self.anchors.len() * column.get_code_count() as usize / TABLE_CODES_PER_PROBE;
         corrections.map(Bitmap::cardinality).sum::<u64>() + table_cost as u64
     }
 
     fn tally_codes(&self, segment: &SegmentView, column: &Column) -> Vec<u32> {
         let mut counts = vec![0u32; column.get_code_count() as usize];
-        for (anchor, snapshot) in &self.snapshots {
-            let table = segment.columns().anchors.get_table(anchor, snapshot, column);
-            for (count, addend) in counts.iter_mut().zip(table.iter()) {
+        for anchor in &self.anchors {
+            for (count, addend) in counts.iter_mut().zip(&anchor.get_table(segment, column).counts)
+            {
                 *count = count.wrapping_add(*addend);
             }
         }
-        self.added.iter().for_each(|documents| column.adjust_counts(documents, 1, &mut counts));
+        column.adjust_counts(&self.added, 1, &mut counts);
         self.subtracted
             .iter()
             .for_each(|documents| column.adjust_counts(documents, -1, &mut counts));
@@ -187,22 +178,19 @@ impl<'a> ColumnCounts<'a> {
 }
 
 /// Counts the values of the candidates for each path of `outputs`, and appends the counts of each of
-/// the field's runs to it. The candidates are the documents of `base`'s anchor that are not in its
-/// bitmap, and `others`, which lie outside that anchor. `anchors` affect only the speed.
+/// the field's runs to it. The candidates are the documents of `base`, and the live documents
+/// `others`, which lie outside it. `anchors` affect only the speed.
 pub fn count_values<'a>(
     segment: &'a SegmentView,
-    base: Option<(CountAnchor<'_>, &Bitmap)>,
+    base: Option<&LiveTerm>,
     others: &Bitmap,
     anchors: &[CountAnchor<'_>],
     outputs: &mut [(&str, Vec<ColumnCounts<'a>>)],
 ) {
-    let (candidate_count, base) = (others.cardinality(), base.as_ref());
-    let is_majority = candidate_count > u64::from(segment.document_count() / 2);
-    let candidate_count = base.map_or(candidate_count, |(anchor, missing)| {
-        candidate_count + anchor.documents.cardinality() - missing.cardinality()
-    });
+    let is_majority = others.cardinality() > u64::from(segment.live_count() / 2);
+    let candidate_count = others.cardinality() + base.map_or(0, |term| term.document_count);
     let candidates = LazyCell::new(|| match base {
-        Some((anchor, missing)) => Cow::Owned(anchor.documents.andnot(missing).or(others)),
+        Some(term) => Cow::Owned(term.to_bitmap().or(others)),
         None => Cow::Borrowed(others),
     });
     let all_documents = is_majority.then(|| Bitmap::from_range(0..segment.document_count()));

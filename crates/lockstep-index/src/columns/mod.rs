@@ -23,7 +23,7 @@ mod select;
 mod sort;
 mod value;
 
-pub use anchor::{AnchorKey, CountAnchor};
+pub use anchor::{AnchorKey, CountAnchor, LiveTerm};
 pub use builder::ColumnsBuilder;
 pub(crate) use code_set::CodeSet;
 pub use column::Columns;

@@ -4,6 +4,7 @@
 mod ascending;
 mod builder;
 mod compression;
+mod delete_log;
 mod keys;
 mod ordinal_set;
 mod patches;
@@ -16,6 +17,8 @@ use std::sync::{Arc, OnceLock};
 
 pub(crate) use builder::{MAX_SEGMENT_DOCUMENT_COUNT, MAX_TEXT_BUILD_BYTES, SegmentBuilder};
 use croaring::{Bitmap, Bitset, Portable};
+use delete_log::DeleteLog;
+pub(crate) use delete_log::LiveSetId;
 pub(crate) use keys::hash_document_id;
 pub(crate) use patches::{Generation, Patch, PatchStack};
 use serde::{Deserialize, Serialize};
@@ -49,8 +52,9 @@ impl<Reader> OpenSection<Reader> {
 
 /// The ordinals that are not deleted.
 pub(crate) struct LiveSet {
-    bitmap: Bitmap,
+    pub bitmap: Bitmap,
     count: u32,
+    pub log: Arc<DeleteLog>,
     /// Built by the first search that needs it.
     bitset: OnceLock<Bitset>,
     deleted: OnceLock<Bitmap>,
@@ -60,7 +64,12 @@ pub(crate) struct LiveSet {
 
 impl LiveSet {
     pub fn new(bitmap: Bitmap) -> Arc<Self> {
+        Self::with_log(bitmap, DeleteLog::new(None))
+    }
+
+    fn with_log(bitmap: Bitmap, log: Arc<DeleteLog>) -> Arc<Self> {
         Arc::new(Self {
+            log,
             count: bitmap.cardinality() as u32,
             bitmap,
             bitset: OnceLock::new(),
@@ -220,7 +229,8 @@ impl SegmentView {
 
     pub(crate) fn delete_documents(&mut self, ordinals: &Bitmap) {
         if !ordinals.is_empty() {
-            self.live = LiveSet::new(self.live().andnot(ordinals));
+            let log = DeleteLog::new(Some((&self.live.log, &ordinals.and(self.live()))));
+            self.live = LiveSet::with_log(self.live().andnot(ordinals), log);
         }
     }
 

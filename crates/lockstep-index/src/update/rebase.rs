@@ -18,7 +18,7 @@ use super::write::{WriteRequest, finish_write, select_primary_key, write_documen
 use super::{MIN_BULK_INPUT_BYTES, TaskError};
 use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
 use crate::parallel::map_in_parallel;
-use crate::segment::{LiveSet, ReadBuffers, SegmentBuilder};
+use crate::segment::{ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::totals::TotalsDelta;
 use crate::{DocumentAddress, IndexView, SegmentView};
@@ -288,7 +288,8 @@ impl PreparedWrite {
         }
         segment.metadata.garbage_weight +=
             prepared_weight - conflict_ordinals.iter().map(get_weight).sum::<u64>();
-        segment.live = LiveSet::new(prepared.live().or(conflict_ordinals).and(current.live()));
+        segment.live = current.live.clone();
+        segment.delete_documents(&current.live().andnot(prepared.live()).andnot(conflict_ordinals));
         Ok(segment)
     }
 }

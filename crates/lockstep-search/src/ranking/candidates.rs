@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 use itertools::Itertools;
+use lockstep_index::columns::LiveTerm;
 use lockstep_index::text::{DocumentSetBuilder, TermDocuments, retain_values};
 
 use super::expansion::ANY_TYPO_COUNT;
@@ -19,23 +20,20 @@ use crate::query::{Query, TermMask};
 pub struct SegmentCandidates {
     /// The matches outside `base`.
     pub documents: Bitmap,
-    /// A frequent term whose live documents all match, and its deleted documents. Leaving the former
-    /// implicit saves several passes over them.
-    pub base: Option<(Arc<TermDocuments>, Bitmap)>,
+    /// A frequent term whose live documents all match. Leaving them implicit saves several passes.
+    pub base: Option<LiveTerm>,
     /// The other frequent terms whose documents, before filters and deletes, make up most of the set.
     pub frequent_terms: Vec<Arc<TermDocuments>>,
 }
 
 impl SegmentCandidates {
     pub fn count_documents(&self) -> u64 {
-        let base_counts = (self.base.iter())
-            .map(|(term, deleted)| term.documents.cardinality() - deleted.cardinality());
-        self.documents.cardinality() + base_counts.sum::<u64>()
+        self.documents.cardinality() + self.base.as_ref().map_or(0, |term| term.document_count)
     }
 
     pub fn into_documents(mut self) -> Bitmap {
-        if let Some((term, deleted)) = &self.base {
-            self.documents.or_inplace(&term.documents.andnot(deleted));
+        if let Some(term) = &self.base {
+            self.documents.or_inplace(&term.to_bitmap());
         }
         self.documents
     }
@@ -88,8 +86,7 @@ fn unite_sources(
     };
     let base = base_term.map(|term| {
         documents = documents.andnot(&term.documents);
-        let deleted = term.documents.and(segment.view.get_deleted());
-        (term, deleted)
+        LiveTerm::new(segment.view, term)
     });
     SegmentCandidates { documents, base, frequent_terms }
 }
