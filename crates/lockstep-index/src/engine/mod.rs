@@ -4,6 +4,7 @@ mod background;
 mod checkpoint;
 mod maintenance;
 mod manifest;
+mod merge_job;
 mod preparations;
 mod priority;
 mod scrub;
@@ -22,9 +23,10 @@ use lockstep_types::{
 use parking_lot::{Mutex, ReentrantMutex};
 use rayon::ThreadPool;
 
-use self::background::{BackgroundThreads, MergeControl};
+use self::background::BackgroundThreads;
 use self::checkpoint::Retention;
 use self::maintenance::MIN_REFRESH_CHANGE_COUNT;
+use self::merge_job::MergeControl;
 use self::preparations::PreparationCache;
 use self::priority::{PoolThreads, create_foreground_pool, create_nice_pool};
 use crate::storage::FileStore;
@@ -58,6 +60,9 @@ pub struct EngineOptions {
     /// If `false`, merges run only in `Engine::run_pending_merges`, and finished preparations are
     /// rebased only in `Engine::refresh_preparations`.
     pub merges_in_background: bool,
+    /// Two of the largest merges run at once only within this input size, because a merge needs
+    /// about as much heap as its input has bytes.
+    pub max_concurrent_merge_bytes: u64,
     /// Limit on the bytes of files and documents that a scrub reads.
     pub scrub_bytes_per_second: u64,
 }
@@ -68,6 +73,7 @@ impl Default for EngineOptions {
             indexing_thread_count: 0,
             merge_policy: MergePolicy::default(),
             merges_in_background: true,
+            max_concurrent_merge_bytes: 1 << 30,
             scrub_bytes_per_second: 1 << 30,
         }
     }
