@@ -50,9 +50,10 @@ impl DocumentPayload {
         let bytes = (*shared_bytes).as_ref();
         check_payload_limits(bytes.len() as u64, 0)?;
         let mut splitter = Splitter::new(format);
-        let mut records = Vec::new();
-        let mut offset = 0;
-        let mut runs = predict_record_runs(format, bytes).into_iter().peekable();
+        let runs = predict_record_runs(format, bytes);
+        // The records around each chunk boundary are in no run.
+        let mut records = Vec::with_capacity(runs.iter().map(|run| run.len() + 2).sum());
+        let (mut runs, mut offset) = (runs.into_iter().peekable(), 0);
         while let Some(record) = splitter
             .find_record(bytes, &mut offset, true)
             .map_err(|error| TextPosition::default().describe_error(format, bytes, error))?
@@ -76,12 +77,12 @@ impl DocumentPayload {
         self.records.len() as u32
     }
 
-    /// Converts every document, and returns the results of `visit` for their positions and JSON.
+    /// Converts every document, and returns the results of `visit` for their JSON, in chunks.
     /// Fails with the error of the first document that has one.
-    pub fn convert_documents<T: Clone + Send>(
+    pub fn convert_documents<T: Send>(
         &mut self,
-        visit: impl Fn(u32, &str) -> Result<T, ApiError> + Sync,
-    ) -> Result<Vec<T>, ApiError> {
+        visit: impl Fn(&str) -> Result<T, ApiError> + Sync,
+    ) -> Result<Vec<Vec<T>>, ApiError> {
         let retained_bytes = AtomicUsize::new(0);
         let convert_chunk = |positions: Range<u32>| {
             let converter = &mut RecordConverter::default();
@@ -90,7 +91,7 @@ impl DocumentPayload {
             let may_retain = retained_bytes.load(Ordering::Relaxed) < MAX_RETAINED_BYTES;
             for position in positions {
                 let document = self.read_document(position, converter)?;
-                results.push(visit(position, document)?);
+                results.push(visit(document)?);
                 if may_retain && chunk.text.len() < MAX_RETAINED_CHUNK_BYTES {
                     if !std::ptr::eq(document.as_bytes(), self.get_record(position)) {
                         chunk.text.push_str(document);
@@ -106,7 +107,7 @@ impl DocumentPayload {
             map_in_parallel(split_range(0..self.document_count(), CHUNK_LENGTH), convert_chunk)?;
         let results: Vec<_>;
         (self.converted_chunks, results) = chunks.into_iter().unzip();
-        Ok(results.concat())
+        Ok(results)
     }
 
     fn find_converted_document(&self, position: u32) -> Option<&str> {
@@ -146,6 +147,7 @@ impl DocumentPayload {
 /// that leaves both splitters in the same state. No run is empty.
 fn predict_record_runs(format: DocumentFormat, bytes: &[u8]) -> Vec<Vec<Range<u32>>> {
     let state = match format {
+        _ if bytes.len() <= SPLIT_CHUNK_BYTES as usize => return Vec::new(),
         DocumentFormat::Json => JsonSplitter::AfterComma,
         DocumentFormat::Ndjson => JsonSplitter::Stream,
         DocumentFormat::Csv { .. } => return Vec::new(),
@@ -167,7 +169,7 @@ fn predict_record_runs(format: DocumentFormat, bytes: &[u8]) -> Vec<Vec<Range<u3
         };
         Ok::<_, Infallible>(Vec::from_iter(records.take(MAX_RUN_LENGTH).map(to_absolute)))
     };
-    let ranges = split_range(SPLIT_CHUNK_BYTES..bytes.len() as u32, SPLIT_CHUNK_BYTES);
+    let ranges = split_range(0..bytes.len() as u32, SPLIT_CHUNK_BYTES);
     let Ok(mut runs) = map_in_parallel(ranges, split_chunk);
     runs.retain(|run| !run.is_empty());
     runs

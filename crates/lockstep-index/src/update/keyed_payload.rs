@@ -4,10 +4,14 @@ use std::collections::{BTreeMap, HashMap};
 
 use lockstep_types::{ApiError, WriteMethod};
 
-use crate::parallel::sort_by_unique_key;
+use crate::parallel::map_in_parallel;
 use crate::payload::{DocumentPayload, RecordConverter};
 use crate::segment::hash_document_id;
 use crate::{RawField, extract_document_id, iterate_fields, push_field};
+
+/// The ids of a large payload are sorted in this many independent shards.
+const SHARD_COUNT: usize = 16;
+const MIN_SHARDED_DOCUMENT_COUNT: usize = 1 << 14;
 
 /// The last document with an id is its *representative*, and stands for all of them.
 pub(super) struct KeyedPayload {
@@ -17,8 +21,8 @@ pub(super) struct KeyedPayload {
     pub skip_creation: bool,
     /// The positions of the representatives, ascending.
     pub representatives: Vec<u32>,
-    /// The short id hash and position of every document, sorted.
-    positions_by_hash: Vec<(u32, u32)>,
+    /// The short id hash and position of every document, in sorted shards.
+    positions_by_hash: Vec<Vec<(u32, u32)>>,
     /// For partial updates, all positions of each id that repeats, by representative.
     repeated_updates: HashMap<u32, Vec<u32>>,
 }
@@ -32,17 +36,34 @@ impl KeyedPayload {
         skip_creation: bool,
     ) -> Result<Self, ApiError> {
         let positions = 0..documents.document_count();
-        let mut positions_by_hash = documents.convert_documents(|position, document| {
-            Ok((compute_short_hash(extract_document_id(document, &primary_key)?), position))
+        let hashes = documents.convert_documents(|document| {
+            Ok(compute_short_hash(extract_document_id(document, &primary_key)?))
         })?;
-        sort_by_unique_key(&mut positions_by_hash, |&(hash, position)| {
-            u64::from(hash) << 32 | u64::from(position)
-        });
+        let shard_count =
+            if positions.len() < MIN_SHARDED_DOCUMENT_COUNT { 1 } else { SHARD_COUNT };
+        let build_shard = |shard_index| {
+            let mut entries = Vec::with_capacity(positions.len() / shard_count * 33 / 32);
+            let mut position = 0;
+            hashes.iter().flatten().for_each(|&hash| {
+                if select_shard(hash, shard_count) == shard_index {
+                    entries.push((hash, position));
+                }
+                position += 1;
+            });
+            entries.sort_unstable_by_key(|&(hash, position)| {
+                u64::from(hash) << 32 | u64::from(position)
+            });
+            Ok::<_, ApiError>(entries)
+        };
+        let positions_by_hash = map_in_parallel(Vec::from_iter(0..shard_count), build_shard)?;
+        drop(hashes);
 
         let mut is_representative = vec![true; positions.len()];
         let mut repeated_updates = HashMap::new();
         let converter = &mut RecordConverter::default();
-        let hash_groups = positions_by_hash.chunk_by(|left, right| left.0 == right.0);
+        let hash_groups = positions_by_hash
+            .iter()
+            .flat_map(|shard| shard.chunk_by(|left, right| left.0 == right.0));
         for hash_group in hash_groups.filter(|group| group.len() > 1) {
             let mut positions_by_id = BTreeMap::<String, Vec<u32>>::new();
             for &(_, position) in hash_group {
@@ -111,13 +132,17 @@ impl KeyedPayload {
 
     pub fn find_representative(&self, id: &str, converter: &mut RecordConverter) -> Option<u32> {
         let hash = compute_short_hash(id);
-        let end = self.positions_by_hash.partition_point(|entry| entry.0 <= hash);
-        let entries =
-            self.positions_by_hash[..end].iter().rev().take_while(|entry| entry.0 == hash);
+        let shard = &self.positions_by_hash[select_shard(hash, self.positions_by_hash.len())];
+        let end = shard.partition_point(|entry| entry.0 <= hash);
+        let entries = shard[..end].iter().rev().take_while(|entry| entry.0 == hash);
         entries
             .map(|entry| entry.1)
             .find(|&position| self.get_id(self.read_single(position, converter)) == id)
     }
+}
+
+fn select_shard(hash: u32, shard_count: usize) -> usize {
+    ((u64::from(hash) * shard_count as u64) >> 32) as usize
 }
 
 /// Ids are compared whenever their hashes are equal, so a collision only costs time.
