@@ -18,7 +18,7 @@ use super::encode::{Entry, encode_column};
 use super::rank_directory::RankDirectory;
 use super::{Column, Columns, ColumnsBuilder};
 use crate::parallel::map_in_parallel;
-use crate::storage::spill_bytes;
+use crate::storage::{SpilledFile, spill_bytes};
 use crate::{FlatDocument, Settings};
 
 /// A layer is merged into the previous one unless that one is this many times larger. A higher
@@ -40,11 +40,17 @@ pub(super) struct Layer {
     pub columns: BTreeMap<String, Column>,
     /// `documents` in a form that is faster to probe.
     pub directory: RankDirectory,
+    /// The file of `columns`, and any corrupt file that they were merged from.
+    files: Vec<Arc<SpilledFile>>,
 }
 
 impl Layer {
-    fn new(documents: Bitmap, columns: BTreeMap<String, Column>) -> Self {
-        Self { directory: RankDirectory::new(documents.to_vec()), documents, columns }
+    fn new(
+        documents: Bitmap,
+        columns: BTreeMap<String, Column>,
+        files: Vec<Arc<SpilledFile>>,
+    ) -> Self {
+        Self { directory: RankDirectory::new(documents.to_vec()), documents, columns, files }
     }
 
     fn is_large(&self) -> bool {
@@ -92,10 +98,11 @@ pub(crate) struct CompactedLayers(Vec<(String, Vec<Arc<Layer>>, Arc<Layer>)>);
 impl ColumnOverlay {
     /// Large layers become unnamed files in `spill_directory`.
     pub fn apply(&mut self, patch: OverlayPatch<'_>, spill_directory: &Path) {
-        let mut patch_columns = open_section(patch.builder.finish(), spill_directory).columns;
+        let (mut patch_columns, file) = open_section(patch.builder.finish(), spill_directory);
         for (name, ordinals) in patch.ordinals {
             let columns = patch_columns.extract_if(.., |path, _| get_top_level_name(path) == name);
-            let layer = Layer::new(Bitmap::of(&ordinals), columns.collect());
+            let layer =
+                Layer::new(Bitmap::of(&ordinals), columns.collect(), Vec::from_iter(file.clone()));
             let layers = self.layers.entry(name).or_default();
             layers.push(Arc::new(layer));
             let small_layers = &layers[find_small_layers(layers)..];
@@ -110,6 +117,11 @@ impl ColumnOverlay {
     /// The largest number of layers that a field has.
     pub fn get_max_layer_count(&self) -> usize {
         self.layers.values().map(Vec::len).max().unwrap_or(0)
+    }
+
+    /// Reads the files of all layers.
+    pub(crate) fn is_corrupt(&self) -> bool {
+        self.layers.values().flatten().flat_map(|layer| &layer.files).any(|file| file.is_corrupt())
     }
 
     fn iterate_compaction_inputs(&self) -> impl Iterator<Item = (&String, &[Arc<Layer>])> {
@@ -170,9 +182,12 @@ pub(super) fn get_top_level_name(path: &str) -> &str {
     path.split_once('.').map_or(path, |(name, _)| name)
 }
 
-fn open_section(section: Vec<u8>, spill_directory: &Path) -> Columns {
-    Columns::open(spill_bytes(spill_directory, section))
-        .expect("the encoder wrote a valid directory")
+fn open_section(
+    section: Vec<u8>,
+    spill_directory: &Path,
+) -> (BTreeMap<String, Column>, Option<Arc<SpilledFile>>) {
+    let (section, file) = spill_bytes(spill_directory, section);
+    (Columns::open(section).expect("the encoder wrote a valid directory").columns, file)
 }
 
 fn merge_layers(layers: &[Arc<Layer>], spill_directory: &Path) -> Layer {
@@ -209,5 +224,8 @@ fn merge_layers(layers: &[Arc<Layer>], spill_directory: &Path) -> Layer {
         entries.sort_by_key(|entry| entry.ordinal);
         encoded.push((path.as_str(), encode_column(&values, entries, document_count)));
     }
-    Layer::new(documents, open_section(assemble_section(encoded), spill_directory).columns)
+    let (columns, file) = open_section(assemble_section(encoded), spill_directory);
+    let corrupt_files =
+        layers.iter().flat_map(|layer| &layer.files).filter(|file| file.is_corrupt());
+    Layer::new(documents, columns, corrupt_files.cloned().chain(file).collect())
 }

@@ -372,7 +372,11 @@ impl IndexEngine for Engine {
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
         catch_failures(|| {
             let threads = PoolThreads::wait_for_spare_time(1, MAX_SPARE_TIME_TIMEOUT, || false);
-            threads.create_pool("index-scrub")?.install(|| self.shared.scrub_state())
+            let pool = threads.create_pool("index-scrub")?;
+            let position = pool.install(|| self.shared.scrub_state())?;
+            let segments = pool.install(|| self.shared.find_corrupt_overlays());
+            self.foreground_pool.install(|| self.shared.rebuild_overlays(&segments))?;
+            Ok(position)
         })
     }
 

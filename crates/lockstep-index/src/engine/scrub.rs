@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lockstep_types::AppliedPosition;
@@ -10,11 +11,41 @@ use super::Shared;
 use super::manifest::list_sections;
 use crate::storage::create_corruption_error;
 use crate::totals::{Totals, TotalsDelta};
+use crate::{IndexView, SegmentView, Version};
 
 /// Bytes read between two sleeps.
 const THROTTLE_STEP_BYTES: usize = 1 << 20;
 
 impl Shared {
+    /// Lists the published segments whose column overlay has a corrupt file.
+    pub(super) fn find_corrupt_overlays(&self) -> Vec<SegmentView> {
+        let version = self.version.load_full().unwrap_or_default();
+        let segments = version.indexes.values().flat_map(|index| index.segments());
+        segments.filter(|segment| segment.overlay().is_corrupt()).cloned().collect()
+    }
+
+    /// Derives the overlays of `segments` from their patches again. Batches wait meanwhile.
+    pub(super) fn rebuild_overlays(&self, segments: &[SegmentView]) -> io::Result<()> {
+        if segments.is_empty() {
+            return Ok(());
+        }
+        let _guard = self.publish_lock.lock();
+        let mut version = Version::clone(&*self.get_published_version()?);
+        for (uid, index) in &mut version.indexes {
+            let IndexView { segments: published, schema, .. } = Arc::make_mut(index);
+            for segment in published {
+                if segments.iter().any(|other| other.is_same_segment(segment)) {
+                    tracing::error!(index = uid, "an overlay file is corrupt; rebuilding it");
+                    segment.rebuild_overlay(&self.files, &schema.settings);
+                }
+            }
+        }
+        // A prepared task would publish the old layers again.
+        self.preparations.clear();
+        self.version.store(Some(Arc::new(version)));
+        Ok(())
+    }
+
     pub(super) fn scrub_state(&self) -> io::Result<Option<AppliedPosition>> {
         let Some(version) = self.version.load_full() else { return Ok(None) };
         let bytes_per_second = self.options.scrub_bytes_per_second.max(1) as f64;

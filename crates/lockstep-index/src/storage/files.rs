@@ -225,8 +225,15 @@ pub(super) fn finish_file_id(hasher: &blake3::Hasher) -> IndexFile {
     IndexFile { hash: Digest(hasher.finalize().into()), size_bytes: hasher.count() }
 }
 
-pub(super) fn hash_file(path: &Path, mut on_read: impl FnMut(usize)) -> io::Result<blake3::Hasher> {
-    let mut file = File::open(path)?;
+pub(super) fn hash_file(path: &Path, on_read: impl FnMut(usize)) -> io::Result<blake3::Hasher> {
+    hash_content(&File::open(path)?, on_read)
+}
+
+/// Hashes `file` from its current position.
+pub(super) fn hash_content(
+    mut file: &File,
+    mut on_read: impl FnMut(usize),
+) -> io::Result<blake3::Hasher> {
     let mut hasher = blake3::Hasher::new();
     let mut buffer = vec![0; READ_BUFFER_BYTES];
     loop {

@@ -11,7 +11,7 @@ pub(crate) use files::{FileStore, StoredFile};
 pub(crate) use section::{
     CancellationCheck, Section, SectionLocation, SectionWriter, pack_sections,
 };
-pub(crate) use spill::spill_bytes;
+pub(crate) use spill::{SpilledFile, spill_bytes};
 
 /// An error that the engine reports as `EngineError::Corrupt`.
 pub(crate) fn create_corruption_error(cause: impl ToString) -> io::Error {

@@ -129,3 +129,41 @@ fn a_refresh_repeats_a_small_preparation_after_a_bulk_task() {
     assert_eq!([0, 1, 2, 9].map(|price| count_price(&engine, price)), [0, 26_990, 10, 3_000]);
     assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
 }
+
+/// Overwrites the first 4 KiB of each unnamed file of `engine`, which hold its smallest values.
+#[cfg(target_os = "linux")]
+fn corrupt_overlay_files(engine: &TestEngine) {
+    use std::io::Write;
+
+    let directory = engine.directory.path().canonicalize().unwrap();
+    for entry in std::fs::read_dir("/proc/self/fd").unwrap().flatten() {
+        if let Ok(target) = std::fs::read_link(entry.path())
+            && target.starts_with(&directory)
+            && !target.exists()
+        {
+            let mut file = std::fs::File::options().write(true).open(entry.path()).unwrap();
+            file.write_all(&[0x80; 4096]).unwrap();
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_scrub_rebuilds_a_corrupt_overlay_also_after_its_compaction() {
+    const CHANGE_COUNT: u32 = 100_000;
+    let engine = create_engine(4 * CHANGE_COUNT);
+    let rows = (0..CHANGE_COUNT).map(|id| json!({ "id": id, "price": id + 1 }));
+    engine.apply_task(Task::update_documents(serde_json::Value::from_iter(rows)));
+    for compacts in [false, true] {
+        assert_eq!(count_price(&engine, 7), 1);
+        corrupt_overlay_files(&engine);
+        if compacts {
+            engine.apply_task(create_price_list(CHANGE_COUNT..CHANGE_COUNT + 20_000, 999_999));
+            engine.engine.run_pending_merges(|| {}).unwrap();
+            assert_eq!(get_layer_count(&engine), 1);
+        }
+        assert_eq!(count_price(&engine, 7), 0, "the corruption must hide the price");
+        assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+        assert_eq!(count_price(&engine, 7), 1);
+    }
+}
