@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use croaring::{BitmapView, Portable};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use super::anchor::AnchorStore;
 use super::encode::EncodedColumn;
 use super::forward::{ForwardArray, ForwardLayout};
 use super::packed::{PackedLayout, find_partition_point, read_u64};
+use super::rank_directory::RankDirectory;
+use super::string_table::LazyStringTable;
 use super::{ColumnValue, Number, ValueKey};
 use crate::Blob;
 
@@ -88,7 +91,16 @@ impl Columns {
                 io::Error::new(io::ErrorKind::InvalidData, "invalid column directory")
             })?;
         let open_column = |(index, (path, offset, layout))| {
-            (path, Column { section: section.slice(offset..), layout, index })
+            (
+                path,
+                Column {
+                    section: section.slice(offset..),
+                    layout,
+                    index,
+                    row_directory: None,
+                    string_table: LazyStringTable::default(),
+                },
+            )
         };
         Ok(Self {
             columns: layouts.into_iter().enumerate().map(open_column).collect(),
@@ -119,6 +131,9 @@ pub(crate) struct Column {
     pub(super) layout: ColumnLayout,
     /// The position in the section's directory.
     pub(super) index: usize,
+    /// The ordinals of the rows of a sparse forward array, if a layer has the same ones.
+    pub(super) row_directory: Option<Arc<RankDirectory>>,
+    pub(super) string_table: LazyStringTable,
 }
 
 /// The dictionary.
@@ -263,6 +278,6 @@ impl Column {
 
     #[inline]
     pub(super) fn open_forward(&self) -> ForwardArray<'_> {
-        self.layout.forward.open(&self.section)
+        self.layout.forward.open(&self.section, self.row_directory.as_deref())
     }
 }

@@ -156,7 +156,7 @@ impl<'a> FieldView<'a> {
         // Both hold indexes into `ordinals`. No layer so far contains those of `pending`.
         let (mut pending, mut members) =
             (std::array::from_fn::<_, BATCH_SIZE, _>(|index| index as u16), [0; BATCH_SIZE]);
-        let (mut pending_count, mut keys) = (ordinals.len(), [0; BATCH_SIZE]);
+        let (mut pending_count, mut selected) = (ordinals.len(), [0; BATCH_SIZE]);
         for (&(Layer { directory, .. }, column), codes) in self.layers.iter().zip(codes) {
             let mut candidate_count = 0;
             for position in 0..std::mem::take(&mut pending_count) {
@@ -166,20 +166,12 @@ impl<'a> FieldView<'a> {
                 candidate_count += usize::from(is_candidate);
                 pending_count += usize::from(!is_candidate);
             }
-            // If a sparse column has a row for each document of the layer, ranks are rows.
-            let is_by_rank = column.map(|column| &column.layout.forward).is_some_and(|forward| {
-                forward.is_sparse() && forward.get_row_count() == directory.get_length()
-            });
             let mut member_count = 0;
             for position in 0..candidate_count {
-                let (index, ordinal) =
-                    (members[position], ordinals[usize::from(members[position])]);
-                let key = match is_by_rank {
-                    true => directory.find_rank(ordinal),
-                    false => directory.contains(ordinal).then_some(ordinal),
-                };
-                if let Some(key) = key {
-                    (members[member_count], keys[member_count]) = (index, key);
+                let index = members[position];
+                let ordinal = ordinals[usize::from(index)];
+                if directory.contains(ordinal) {
+                    (members[member_count], selected[member_count]) = (index, ordinal);
                     member_count += 1;
                 } else {
                     pending[pending_count] = index;
@@ -187,19 +179,18 @@ impl<'a> FieldView<'a> {
                 }
             }
             if let Some(forward) = column.map(Column::open_forward) {
-                let forward = if is_by_rank { forward.index_by_row() } else { forward };
-                forward.test_matches(codes, &keys[..member_count], |position, is_match| {
+                forward.test_matches(codes, &selected[..member_count], |position, is_match| {
                     results[usize::from(members[position])] = is_match
                 });
             }
         }
         if let Some(forward) = base {
-            for (key, &index) in keys.iter_mut().zip(&pending[..pending_count]) {
-                *key = ordinals[usize::from(index)];
+            for (ordinal, &index) in selected.iter_mut().zip(&pending[..pending_count]) {
+                *ordinal = ordinals[usize::from(index)];
             }
             let report =
                 |position: usize, is_match| results[usize::from(pending[position])] = is_match;
-            forward.test_matches(&codes[self.layers.len()], &keys[..pending_count], report);
+            forward.test_matches(&codes[self.layers.len()], &selected[..pending_count], report);
         }
         results
     }

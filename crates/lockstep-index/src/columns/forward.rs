@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::column::MISSING_CODE;
 use super::encode::Entry;
 use super::packed::{PackedArray, PackedLayout, find_partition_point};
+use super::rank_directory::RankDirectory;
 
 /// A column is sparse when fewer than one in this many documents have the field.
 const SPARSE_RATIO: usize = 8;
@@ -118,8 +119,13 @@ impl ForwardLayout {
     }
 
     #[inline]
-    pub fn open<'a>(&self, section: &'a [u8]) -> ForwardArray<'a> {
+    pub fn open<'a>(
+        &self,
+        section: &'a [u8],
+        row_directory: Option<&'a RankDirectory>,
+    ) -> ForwardArray<'a> {
         ForwardArray {
+            row_directory,
             row_count: self.slots.length as u32,
             row_ordinals: self.row_ordinals.map(|ordinals| ordinals.open(section)),
             slots: self.slots.open(section),
@@ -132,6 +138,7 @@ impl ForwardLayout {
 pub(super) struct ForwardArray<'a> {
     row_count: u32,
     row_ordinals: Option<PackedArray<'a>>,
+    row_directory: Option<&'a RankDirectory>,
     slots: PackedArray<'a>,
     spans: Option<(PackedArray<'a>, usize)>,
 }
@@ -140,12 +147,6 @@ impl<'a> ForwardArray<'a> {
     #[inline]
     pub fn is_multi_valued(self) -> bool {
         self.spans.is_some()
-    }
-
-    /// Returns the array whose ordinals are the row indexes of this one.
-    #[inline]
-    pub fn index_by_row(self) -> Self {
-        Self { row_ordinals: None, ..self }
     }
 
     /// Iterates over the codes of `ordinal` in ascending order, or yields [`MISSING_CODE`].
@@ -175,6 +176,17 @@ impl<'a> ForwardArray<'a> {
             }
             return slots;
         };
+        if let Some(directory) = self.row_directory {
+            for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
+                *slot = directory.find_rank(ordinal).unwrap_or(self.row_count) as usize;
+                self.slots.prefetch(*slot);
+            }
+            for slot in slots.iter_mut() {
+                let has_row = *slot < self.row_count as usize;
+                *slot = if has_row { self.slots.get(*slot) } else { MISSING_CODE as usize };
+            }
+            return slots;
+        }
         let get_ordinal = |row: u32| row_ordinals.get(row as usize) as u32;
         let (mut row, mut previous_ordinal) = (0, u32::MAX);
         for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {

@@ -21,6 +21,7 @@ pub(crate) mod packed;
 mod rank_directory;
 mod select;
 mod sort;
+mod string_table;
 mod value;
 
 pub use anchor::{AnchorKey, CountAnchor, LiveTerm};

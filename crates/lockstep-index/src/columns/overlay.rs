@@ -39,7 +39,7 @@ pub(super) struct Layer {
     pub documents: Bitmap,
     pub columns: BTreeMap<String, Column>,
     /// `documents` in a form that is faster to probe.
-    pub directory: RankDirectory,
+    pub directory: Arc<RankDirectory>,
     /// The file of `columns`, and any corrupt file that they were merged from.
     files: Vec<Arc<SpilledFile>>,
 }
@@ -47,10 +47,16 @@ pub(super) struct Layer {
 impl Layer {
     fn new(
         documents: Bitmap,
-        columns: BTreeMap<String, Column>,
+        mut columns: BTreeMap<String, Column>,
         files: Vec<Arc<SpilledFile>>,
     ) -> Self {
-        Self { directory: RankDirectory::new(documents.to_vec()), documents, columns, files }
+        let directory = Arc::new(RankDirectory::new(documents.to_vec()));
+        for Column { layout, row_directory, .. } in columns.values_mut() {
+            let has_same_rows = layout.forward.is_sparse()
+                && layout.forward.get_row_count() == directory.get_length();
+            *row_directory = has_same_rows.then(|| directory.clone());
+        }
+        Self { documents, columns, directory, files }
     }
 
     fn is_large(&self) -> bool {

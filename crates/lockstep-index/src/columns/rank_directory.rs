@@ -58,10 +58,12 @@ impl RankDirectory {
         self.may_contain(ordinal) && (self.cell_shift == 0 || self.find_rank(ordinal).is_some())
     }
 
-    /// Returns the number of smaller members, if `ordinal` is a member. It must satisfy
-    /// [`Self::may_contain`].
+    /// Returns the number of smaller members, if `ordinal` is a member.
     #[inline]
     pub fn find_rank(&self, ordinal: u32) -> Option<u32> {
+        if !self.may_contain(ordinal) {
+            return None;
+        }
         let index = self.get_word_index(ordinal);
         let lower_cells = (1 << ((ordinal >> self.cell_shift) % 64)) - 1;
         let min_rank =
@@ -87,8 +89,7 @@ mod tests {
             assert_eq!(directory.get_length(), ordinals.len());
             for ordinal in (0..210_000).chain([u32::MAX]) {
                 let expected = ordinals.binary_search(&ordinal).ok().map(|rank| rank as u32);
-                let actual = directory.may_contain(ordinal).then(|| directory.find_rank(ordinal));
-                assert_eq!(actual.flatten(), expected, "ordinal {ordinal}");
+                assert_eq!(directory.find_rank(ordinal), expected, "ordinal {ordinal}");
                 assert_eq!(directory.contains(ordinal), expected.is_some(), "ordinal {ordinal}");
             }
         }

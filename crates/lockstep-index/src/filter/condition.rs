@@ -36,7 +36,7 @@ impl Literal {
     }
 
     fn collect_equal_codes(&self, column: &Column, ranges: &mut Vec<Range<u32>>) {
-        ranges.push(column.find_strings(|text| text.cmp(&self.text)));
+        ranges.push(column.find_equal_strings(&self.text));
         if let Some(expected) = self.number {
             let codes = column.find_numbers(|number| number.cmp(&expected)).filter(|&code| {
                 let text = column.get_normalized(code);
