@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use itertools::Itertools;
 use lockstep_index::columns::{ColumnValue, FieldView};
-use lockstep_index::{IndexView, RankingRule, Version};
+use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode};
 use serde_json::json;
 
@@ -100,8 +100,14 @@ fn execute_federation(
     let total_hits: usize = groups.values().map(|group| count_matches(group)).sum();
 
     output.extend_from_slice(br#"{"hits":["#);
+    let page = hits.iter().skip(hit_range.start);
+    SegmentView::prefetch_documents(page.clone().take(SegmentView::PREFETCH_BATCH_LENGTH).map(
+        |FederatedHit { query_position, hit, .. }| {
+            (&results[*query_position].index.segments()[hit.segment], hit.ordinal)
+        },
+    ));
     let mut writers = BTreeMap::new();
-    for hit in hits.iter().skip(hit_range.start) {
+    for hit in page {
         let RankedQuery { query, index, ranking } = &results[hit.query_position];
         let create_writer = || HitWriter::new(index, ranking, &query.request.hit_options);
         writers
@@ -260,12 +266,17 @@ fn compute_facets<'a>(
             |error| add_context(error, &format!("Inside `.federation.facetsByIndex.{index_uid}`"));
         let index = version.get_index(index_uid).map_err(add_context)?;
         let paths = resolve_facet_paths(index, patterns).map_err(add_context)?;
-        if let Some(group) = groups.get(index_uid.as_str()) {
-            facets.push((
-                index_uid.as_str(),
-                Facets::compute(index, paths, &unite_candidates(group), None),
-            ));
-        }
+        let Some(group) = groups.get(index_uid.as_str()) else { continue };
+        let index_facets = match group[..] {
+            // A union would lose the frequent terms, whose counts are precomputed.
+            [
+                RankedQuery {
+                    query, ranking: Ranking { candidates: Some(candidates), .. }, ..
+                },
+            ] => Facets::compute(index, paths, candidates, query.request.filter.as_ref()),
+            _ => Facets::compute(index, paths, &unite_candidates(group), None),
+        };
+        facets.push((index_uid.as_str(), index_facets));
     }
     Ok(facets)
 }

@@ -10,6 +10,7 @@ mod facets;
 mod federation;
 mod hits;
 mod json;
+mod paging;
 mod query;
 mod ranking;
 mod request;

@@ -187,18 +187,25 @@ pub fn count_values<'a>(
     anchors: &[CountAnchor<'_>],
     outputs: &mut [(&str, Vec<ColumnCounts<'a>>)],
 ) {
-    let is_majority = others.cardinality() > u64::from(segment.live_count() / 2);
+    let live_count = u64::from(segment.live_count());
     let candidate_count = others.cardinality() + base.map_or(0, |term| term.document_count);
     let candidates = LazyCell::new(|| match base {
         Some(term) => Cow::Owned(term.to_bitmap().or(others)),
         None => Cow::Borrowed(others),
     });
-    let all_documents = is_majority.then(|| Bitmap::from_range(0..segment.document_count()));
+    let all_documents = (others.cardinality() > live_count / 2)
+        .then(|| Bitmap::from_range(0..segment.document_count()));
     let last_anchor = all_documents
         .as_ref()
         .map(|documents| CountAnchor { key: AnchorKey::AllDocuments, documents });
-    let decomposition =
-        Decomposition::new(segment, base, others, anchors.iter().chain(&last_anchor));
+    let decomposition = match last_anchor {
+        Some(anchor) if others.cardinality() == live_count => Decomposition {
+            anchors: vec![anchor],
+            added: Cow::Owned(Bitmap::new()),
+            subtracted: Vec::new(),
+        },
+        _ => Decomposition::new(segment, base, others, anchors.iter().chain(&last_anchor)),
+    };
     for (path, output) in outputs {
         let field = FieldView::new(segment, path);
         let patched =

@@ -276,8 +276,18 @@ impl<'a> FieldView<'a> {
         key: SortKey<'_>,
         direction: SortDirection,
     ) -> Option<SortBound<'a>> {
+        (key != SortKey::Missing).then(|| self.resolve_prefix(direction, |other| other <= key))
+    }
+
+    /// Returns the condition that a document has a value and its sort key satisfies `is_before`,
+    /// which holds for a prefix of the sort order.
+    pub fn resolve_prefix(
+        &'a self,
+        direction: SortDirection,
+        is_before: impl Fn(SortKey<'_>) -> bool,
+    ) -> SortBound<'a> {
         let resolve = |column: &Column| {
-            let is_within = |code| SortKey::new(column.get_key(code), direction) <= key;
+            let is_within = |code| is_before(SortKey::new(column.get_key(code), direction));
             let ranges =
                 [column.get_numeric_codes(), column.get_string_codes()].map(
                     |codes| match direction {
@@ -291,8 +301,7 @@ impl<'a> FieldView<'a> {
                 );
             CodeSet::new(ranges.into())
         };
-        (key != SortKey::Missing)
-            .then(|| SortBound { field: self, codes: self.resolve_codes(resolve) })
+        SortBound { field: self, codes: self.resolve_codes(resolve) }
     }
 
     /// Returns a subset of `candidates` that contains their first `count` documents in sort order.

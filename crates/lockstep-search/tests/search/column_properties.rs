@@ -236,6 +236,33 @@ fn large_indexes_match_the_model() {
 }
 
 #[test]
+fn deep_sorted_pages_match_the_model() {
+    let mut scenario = Scenario::new(1, 12_000);
+    (0..6).for_each(|_| scenario.apply_random_task());
+    let Scenario { engine, mut random, documents, .. } = scenario;
+    for (path, direction) in PATHS.into_iter().cartesian_product(["asc", "desc"]) {
+        let criteria = [(path, direction), (random.choose_item(&PATHS), "desc")];
+        for criteria in [&criteria[..1], &criteria] {
+            let mut expected = documents.iter().collect_vec();
+            expected.sort_by_cached_key(|document| {
+                let keys =
+                    criteria.iter().map(|(path, order)| compute_sort_key(document, path, order));
+                keys.collect_vec()
+            });
+            let sort = criteria.iter().map(|(path, order)| format!("{path}:{order}")).collect_vec();
+            for limit in [1, 20, 20, 20, 500, 3000] {
+                let offset = random.sample_below(expected.len() as u64) as usize;
+                let body =
+                    json!({"sort": sort, "offset": offset, "limit": limit, "fields": ["id"]});
+                let page = expected.iter().skip(offset).take(limit);
+                let page = page.map(|document| json!({"id": document["id"]})).collect::<Value>();
+                assert_eq!(engine.run_fetch(body.clone()).unwrap()["results"], page, "{body}");
+            }
+        }
+    }
+}
+
+#[test]
 fn mutated_filters_succeed_or_report_invalid_search_filter() {
     let Scenario { engine, mut random, .. } = Scenario::new(0, 50);
     let fragments = [

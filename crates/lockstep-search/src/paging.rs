@@ -1,0 +1,199 @@
+//! Finds a page of documents at any offset, by sort criteria and then by sequence.
+//!
+//! The candidates of a deep page are first narrowed as in Floyd and Rivest's selection algorithm:
+//! sort keys of a sample serve as pivots, and a partition is a range condition on the column.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use croaring::Bitmap;
+use itertools::Itertools;
+use lockstep_index::SegmentView;
+use lockstep_index::columns::{FieldView, SortKey};
+
+use crate::ranking::SortCriterion;
+
+const SAMPLE_COUNT: usize = 512;
+/// The distance of a pivot from the page in the sample: two standard deviations at most.
+const SAMPLE_MARGIN: usize = 23;
+/// Reading the keys of fewer documents before the page is cheaper than narrowing.
+const MIN_NARROWED_OFFSET: usize = 2 * SAMPLE_COUNT;
+
+pub(crate) type Candidates<'a> = (&'a SegmentView, Cow<'a, Bitmap>);
+
+pub(crate) fn count_candidates(candidates: &[Candidates<'_>]) -> usize {
+    candidates.iter().map(|(_, documents)| documents.cardinality() as usize).sum()
+}
+
+/// Returns the candidates at the positions `range`, which must not exceed their count.
+pub(crate) fn find_page<'a>(
+    candidates: Vec<Candidates<'a>>,
+    mut criteria: &[SortCriterion],
+    range: Range<usize>,
+) -> Vec<(&'a SegmentView, u32)> {
+    let mut window = Window { candidates, range };
+    while let [criterion, others @ ..] = criteria
+        && !window.range.is_empty()
+    {
+        if !window.narrow_candidates(criterion) {
+            return find_sorted_page(&window.candidates, criteria, window.range);
+        }
+        criteria = others;
+    }
+    find_page_by_sequence(&window.candidates, window.range)
+}
+
+/// Candidates that are contiguous in sort order, and the positions of the page among them.
+struct Window<'a> {
+    candidates: Vec<Candidates<'a>>,
+    range: Range<usize>,
+}
+
+impl<'a> Window<'a> {
+    /// Removes candidates before and after the page. Returns `true` if the remaining ones are known
+    /// to tie under `criterion`.
+    fn narrow_candidates(&mut self, criterion: &SortCriterion) -> bool {
+        let (mut min_key, mut max_key) = (None, SortKey::Missing);
+        while self.range.start >= MIN_NARROWED_OFFSET {
+            let (count, range) = (count_candidates(&self.candidates), self.range.clone());
+            let keys = self.sample_keys(criterion, count);
+            let [first, last] = [range.start, range.end - 1].map(|rank| rank * keys.len() / count);
+            // Without a margin, the pivots separate large groups of equal keys.
+            let has_progress = [SAMPLE_MARGIN, 0].into_iter().any(|margin| {
+                let lower = keys[first.saturating_sub(margin)];
+                if self.partition_candidates(criterion, |key| key < lower).is_gt() {
+                    min_key = min_key.max(Some(lower));
+                }
+                let upper = keys[(last + margin).min(keys.len() - 1)];
+                if upper != SortKey::Missing
+                    && self.partition_candidates(criterion, |key| key <= upper).is_lt()
+                {
+                    max_key = max_key.min(upper);
+                }
+                min_key == Some(max_key) || count_candidates(&self.candidates) < count - count / 4
+            });
+            if min_key == Some(max_key) || !has_progress {
+                break;
+            }
+        }
+        min_key == Some(max_key)
+    }
+
+    /// Returns the sorted keys of evenly spaced ones of the `count` candidates.
+    fn sample_keys(&self, criterion: &SortCriterion, count: usize) -> Vec<SortKey<'a>> {
+        let mut keys = Vec::new();
+        for &(segment, ref documents) in &self.candidates {
+            let field = FieldView::new(segment, &criterion.field);
+            let ranks = (0..documents.cardinality() as u32).step_by(count.div_ceil(SAMPLE_COUNT));
+            let ordinals = ranks.filter_map(|rank| documents.select(rank));
+            keys.extend(
+                ordinals.map(|ordinal| field.get_sort_key(ordinal, criterion.get_direction())),
+            );
+        }
+        keys.sort_unstable();
+        keys
+    }
+
+    /// Splits the candidates after those with a value whose key satisfies `is_before`, and keeps
+    /// the side that has the page. Returns the order of the page relative to the split, which is
+    /// `Equal` if the page has both sides.
+    fn partition_candidates(
+        &mut self,
+        criterion: &SortCriterion,
+        is_before: impl Fn(SortKey<'_>) -> bool,
+    ) -> Ordering {
+        let select_prefix = |&(segment, ref documents): &Candidates<'a>| {
+            let field = FieldView::new(segment, &criterion.field);
+            let bound = field.resolve_prefix(criterion.get_direction(), &is_before);
+            (segment, Cow::Owned(bound.select_documents(documents)))
+        };
+        let prefix: Vec<_> = self.candidates.iter().map(select_prefix).collect();
+        let prefix_count = count_candidates(&prefix);
+        if prefix_count >= self.range.end {
+            self.candidates = prefix;
+            return Ordering::Less;
+        } else if prefix_count > self.range.start {
+            return Ordering::Equal;
+        }
+        for ((_, documents), (_, removed)) in self.candidates.iter_mut().zip(&prefix) {
+            *documents = Cow::Owned(documents.andnot(removed));
+        }
+        self.range = self.range.start - prefix_count..self.range.end - prefix_count;
+        Ordering::Greater
+    }
+}
+
+/// Finds the start of the page by binary search over sequences, so its depth does not matter.
+fn find_page_by_sequence<'a>(
+    candidates: &[Candidates<'a>],
+    range: Range<usize>,
+) -> Vec<(&'a SegmentView, u32)> {
+    let count_below = |segment: &SegmentView, sequence: u64| {
+        find_largest(segment.document_count().into(), |count| {
+            segment.get_sequence(count as u32 - 1) < sequence
+        }) as u32
+    };
+    let last_sequences = candidates
+        .iter()
+        .filter_map(|(segment, documents)| Some(segment.get_sequence(documents.maximum()?)));
+    let max_sequence = if range.start == 0 { 0 } else { last_sequences.max().unwrap_or(0) };
+    let first_sequence = find_largest(max_sequence, |sequence| {
+        let counts = candidates.iter().map(|(segment, documents)| {
+            documents.range_cardinality(..count_below(segment, sequence))
+        });
+        counts.sum::<u64>() <= range.start as u64
+    });
+    let iterators = candidates.iter().map(|&(segment, ref documents)| {
+        let mut ordinals = documents.iter();
+        ordinals.reset_at_or_after(count_below(segment, first_sequence));
+        ordinals.map(move |ordinal| (segment.get_sequence(ordinal), segment, ordinal))
+    });
+    let merged = iterators.kmerge_by(|left, right| left.0 < right.0);
+    merged.take(range.len()).map(|(_, segment, ordinal)| (segment, ordinal)).collect()
+}
+
+/// Returns the largest of `1..=maximum` that satisfies the monotonic `predicate`, or 0.
+fn find_largest(mut maximum: u64, predicate: impl Fn(u64) -> bool) -> u64 {
+    let mut minimum = 0;
+    while minimum < maximum {
+        let middle = maximum - (maximum - minimum) / 2;
+        if predicate(middle) {
+            minimum = middle;
+        } else {
+            maximum = middle - 1;
+        }
+    }
+    minimum
+}
+
+fn find_sorted_page<'a>(
+    candidates: &[Candidates<'a>],
+    criteria: &[SortCriterion],
+    range: Range<usize>,
+) -> Vec<(&'a SegmentView, u32)> {
+    // `keys` holds one key per criterion for each entry.
+    let (mut entries, mut keys) = (Vec::new(), Vec::new());
+    for &(segment, ref documents) in candidates {
+        let fields: Vec<_> = (criteria.iter())
+            .map(|criterion| (FieldView::new(segment, &criterion.field), criterion.get_direction()))
+            .collect();
+        let (first_field, first_direction) = &fields[0];
+        for ordinal in
+            first_field.select_top(documents, range.end, *first_direction, fields.len() > 1).iter()
+        {
+            entries.push((keys.len(), segment.get_sequence(ordinal), segment, ordinal));
+            keys.extend(
+                fields.iter().map(|(field, direction)| field.get_sort_key(ordinal, *direction)),
+            );
+        }
+    }
+    let get_key = |&(offset, sequence, ..): &(usize, u64, &SegmentView, u32)| {
+        (&keys[offset..][..criteria.len()], sequence)
+    };
+    entries.select_nth_unstable_by_key(range.end - 1, get_key);
+    entries[..range.end].select_nth_unstable_by_key(range.start, get_key);
+    let page = &mut entries[range];
+    page.sort_unstable_by_key(get_key);
+    page.iter().map(|&(.., segment, ordinal)| (segment, ordinal)).collect()
+}
