@@ -215,11 +215,11 @@ impl PayloadStore {
     }
 
     pub fn get_usage(&self) -> PayloadUsage {
-        let files = self.list_payloads();
+        let (payload_count, payload_bytes) = self.shared.files.measure_files();
         let uploads = self.shared.uploads.lock();
         PayloadUsage {
-            payload_count: files.len() as u64,
-            payload_bytes: files.iter().map(|(_, size_bytes)| size_bytes).sum(),
+            payload_count,
+            payload_bytes,
             staged_bytes: uploads.values().map(|upload| upload.file.get_written_bytes()).sum(),
         }
     }

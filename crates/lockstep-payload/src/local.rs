@@ -97,6 +97,15 @@ impl PayloadFiles {
         sizes.into_iter().collect()
     }
 
+    /// Returns the length of [`Self::list_files`] and the sum of its sizes, without building it.
+    pub fn measure_files(&self) -> (u64, u64) {
+        let (records, entries) = (self.journal.list_records(), self.entries.lock());
+        let records = records.into_iter().filter(|(id, _)| !entries.contains_key(id));
+        let sizes =
+            records.map(|(_, size)| size).chain(entries.values().map(|entry| entry.size_bytes));
+        sizes.fold((0, 0), |(count, total_bytes), size| (count + 1, total_bytes + size))
+    }
+
     pub fn generate_staging_path(&self) -> PathBuf {
         let name = format!("{:032x}", self.runtime.random.generate_u128());
         self.directory.join(STAGING_DIRECTORY).join(name)

@@ -26,12 +26,13 @@ impl Replica {
                 - gaps.map(|gap| gap.end - gap.start).sum::<u64>();
             (count, state.retained_payload_bytes())
         });
-        // Pins yield to the budget, so only a lagging majority retains more than that.
-        let max_retained_bytes =
-            self.get_retention_budget().saturating_add(self.config.max_backlog_bytes);
+        // Pins yield to the budget, so only a lagging majority retains more than that. Computing the
+        // budget reads every payload's size, which most writes skip.
+        let is_over_budget = retained_bytes > self.config.max_backlog_bytes
+            && retained_bytes - self.config.max_backlog_bytes > self.get_retention_budget();
         let cause = if unfinished_task_count >= self.config.max_backlog_task_count {
             format!("{unfinished_task_count} tasks are waiting to be indexed")
-        } else if retained_bytes > max_retained_bytes {
+        } else if is_over_budget {
             format!("{retained_bytes} payload bytes are waiting for a majority's checkpoints")
         } else if payload_bytes >= MIN_BULK_PAYLOAD_BYTES
             && self.activity.lock().are_bulk_writes_throttled
