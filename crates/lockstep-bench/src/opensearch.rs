@@ -11,12 +11,14 @@ use crate::workload::{
 };
 
 /// One shard, and one combined text field with indexed prefixes, so that a word is one term lookup.
+/// Each search runs on one thread, because the benchmark keeps every core busy.
 pub fn build_index_definition() -> Value {
     let copied = json!({"type": "text", "index": false, "analyzer": "words", "copy_to": "text"});
     let facet = json!({"type": "keyword", "copy_to": "text", "eager_global_ordinals": true});
     json!({
         "settings": {
             "number_of_shards": 1, "number_of_replicas": 0, "refresh_interval": "1s",
+            "search.concurrent_segment_search.mode": "none",
             "analysis": {
                 "tokenizer": {"words": {"type": "char_group", "tokenize_on_chars": ["whitespace", "punctuation"]}},
                 "analyzer": {"words": {"tokenizer": "words", "filter": ["lowercase"]}},
