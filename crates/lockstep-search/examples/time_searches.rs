@@ -37,6 +37,12 @@ struct Options {
     /// Changes the price of one in this many documents, and times the version before any merge.
     #[arg(long)]
     price_change_step: Option<usize>,
+    /// Replaces this many megabytes of documents in one task, and times the version before any merge.
+    #[arg(long)]
+    bulk_megabytes: Option<u64>,
+    /// Indexes the lines of this file, repeated up to `--documents`, and searches for their words.
+    #[arg(long)]
+    names: Option<PathBuf>,
     #[arg(long, default_value_t = 20_000)]
     searches: usize,
     /// Times only this kind of request.
@@ -76,8 +82,30 @@ fn load_catalog(engine: &TestEngine, catalog: &Catalog, update_count: u64) {
             }
         }
     }
-    engine.engine.run_pending_merges(|| {}).unwrap();
-    engine.engine.commit_checkpoint(&engine.engine.create_checkpoint().unwrap().unwrap()).unwrap();
+}
+
+fn load_names(engine: &TestEngine, names: &[&str], document_count: u64) {
+    let documents = (0..document_count).zip(names.iter().cycle());
+    let payload: Value = documents.map(|(id, name)| json!({"id": id, "name": name})).collect();
+    let uid = Catalog::get_index_uid(0);
+    engine.update_settings(&uid, &json!({"searchableAttributes": ["name"]}));
+    engine.write_documents(&uid, WriteMethod::Replace, payload.to_string());
+}
+
+/// One to four consecutive words of a name: whole, cut off, with a letter missing, or as a phrase.
+fn generate_name_search(names: &[&str], number: u64) -> (&'static str, Value) {
+    let random = &mut Random::from_key(&[number]);
+    let words: Vec<_> = random.choose_item(names).split(' ').collect();
+    let words = &words[random.sample_below(words.len() as u64) as usize..];
+    let text = words[..words.len().min(1 + random.sample_below(4) as usize)].join(" ");
+    let (offset, _) = random.choose_item(&Vec::from_iter(format!("{text} ").char_indices()));
+    let (head, tail) = text.split_at(offset);
+    match random.sample_below(10) {
+        0..4 => ("words", json!({"q": text})),
+        4..7 => ("prefix", json!({"q": head})),
+        7..9 => ("typo", json!({"q": String::from_iter(head.chars().chain(tail.chars().skip(1)))})),
+        _ => ("phrase", json!({"q": format!("\"{text}\"")})),
+    }
 }
 
 fn change_prices(engine: &TestEngine, catalog: &Catalog, step: usize) {
@@ -188,8 +216,21 @@ fn main() {
     let options = Options::parse();
     let catalog = &options.catalog;
     let engine = TestEngine::open(options.data_dir.as_deref());
+    let name_text = options.names.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
+    let names: Vec<_> = name_text.iter().flat_map(|text| text.lines()).collect();
     if engine.get_version().position.is_none() {
-        load_catalog(&engine, catalog, options.updates);
+        match names[..] {
+            [] => load_catalog(&engine, catalog, options.updates),
+            _ => load_names(&engine, &names, catalog.document_count),
+        }
+        engine.engine.run_pending_merges(|| {}).unwrap();
+        let checkpoint = engine.engine.create_checkpoint().unwrap().unwrap();
+        engine.engine.commit_checkpoint(&checkpoint).unwrap();
+    }
+    if let Some(megabytes) = options.bulk_megabytes {
+        let update = catalog.generate_bulk_update(0, 1 << 32, Change::Write, megabytes * 1_000_000);
+        let payload = catalog.encode_update(&update);
+        engine.write_documents(&Catalog::get_index_uid(0), WriteMethod::Replace, payload);
     }
     if let Some(step) = options.price_change_step {
         change_prices(&engine, catalog, step);
@@ -214,6 +255,8 @@ fn main() {
     let generate_request = |number| {
         if options.worst_cases {
             return generate_worst_case(catalog, size, number);
+        } else if !names.is_empty() {
+            return generate_name_search(&names, number);
         }
         let search = catalog.generate_search(0, size, number);
         (search.kind.into(), search.to_request())
