@@ -6,7 +6,7 @@
 use croaring::{Bitmap, Portable};
 
 use super::kernels::CHUNK_LENGTH;
-use super::{PostingList, radix_sort_by_key};
+use super::{PostingList, radix_sort_by_key, set_bits};
 
 const CONTAINER_WORDS: usize = 1024;
 /// A container with more members is a bitset, otherwise a sorted array.
@@ -36,9 +36,7 @@ impl DocumentSetBuilder {
         if self.words.is_empty() {
             return self.ordinals.extend_from_slice(ordinals);
         }
-        for &ordinal in ordinals {
-            self.words[ordinal as usize / 64] |= 1 << (ordinal % 64);
-        }
+        set_bits(&mut self.words, 0, ordinals);
     }
 
     pub fn add_list(&mut self, list: &PostingList<'_>) {

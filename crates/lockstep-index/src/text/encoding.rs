@@ -15,7 +15,7 @@ pub(super) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
 /// Hints that `bytes[offset]` will be read soon. `offset` may be out of bounds.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-pub(super) fn prefetch_line(bytes: &[u8], offset: usize) {
+pub(super) fn prefetch_line<T>(bytes: &[T], offset: usize) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has SSE, and a prefetch accepts any address.
     unsafe {

@@ -123,7 +123,7 @@ pub(super) mod bmi2 {
 }
 
 #[cfg(target_arch = "x86_64")]
-mod avx512 {
+pub(super) mod avx512 {
     use std::arch::x86_64::*;
 
     /// An element at any bit offset lies within four bytes.
@@ -152,9 +152,16 @@ mod avx512 {
         unsafe { _mm512_loadu_si512(bytes[..64].as_ptr().cast()) }
     }
 
+    /// A vector in which each byte is its own index.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    pub fn load_byte_indexes() -> __m512i {
+        load_vector(&BYTE_INDEXES)
+    }
+
     #[target_feature(enable = "avx512vbmi2,popcnt")]
     pub fn append_unary(bytes: &[u8], bit: usize, base: u32, count: usize, output: &mut Vec<u32>) {
-        let indexes = load_vector(&BYTE_INDEXES);
+        let indexes = load_byte_indexes();
         super::append_unary_with(bytes, bit, base, count, output, |word, base, values| {
             let counts = _mm512_sub_epi8(_mm512_maskz_compress_epi8(word, indexes), indexes);
             let quarters = [
@@ -176,7 +183,7 @@ mod avx512 {
     pub fn shift_in_bits(bytes: &[u8], bit: usize, bit_count: u8, base: u32, values: &mut [u32]) {
         // 16 elements fill whole bytes, so every chunk has the same bit offsets.
         let splat = |value: u32| _mm512_set1_epi32(value as i32);
-        let lanes = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(load_vector(&BYTE_INDEXES)));
+        let lanes = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(load_byte_indexes()));
         let width = splat(bit_count.into());
         let offsets = _mm512_add_epi32(_mm512_mullo_epi32(lanes, width), splat(bit as u32 % 8));
         let first_bytes = _mm512_mullo_epi32(_mm512_srli_epi32::<3>(offsets), splat(0x0101_0101));

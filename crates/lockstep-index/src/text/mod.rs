@@ -17,6 +17,7 @@
 //!
 //! Readers trust the bytes: the segment's checksum is verified before they are opened.
 
+mod bitsets;
 mod builder;
 mod cache;
 mod dictionary;
@@ -41,8 +42,9 @@ mod typo_search;
 mod typos;
 mod word_filter;
 
+pub use bitsets::{append_set_bits, contains_bit, flag_set_bits, intersect_bits, set_bits};
 pub use builder::{TextBuilder, TextField, TextRun, write_text};
-pub use cache::TermDocuments;
+pub use cache::{ListUnion, TermDocuments};
 pub use document_set::DocumentSetBuilder;
 pub(crate) use encoding::prefetch_range;
 pub use merge::{TextMergeInput, merge_text};

@@ -176,6 +176,11 @@ impl<'a> PostingList<'a> {
         }
     }
 
+    /// Unique among the lists of a section, because `bytes` extends to its end.
+    pub(super) fn get_id(&self) -> usize {
+        self.bytes.len()
+    }
+
     #[inline]
     pub fn is_same_list(&self, other: &Self) -> bool {
         self.bytes.as_ptr() == other.bytes.as_ptr()

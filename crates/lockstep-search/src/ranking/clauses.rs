@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use lockstep_index::text::PositionSet;
 
+use super::dense::DenseState;
 use super::sources::SourceSet;
 
 /// A clause's density counts as much as this many observed candidates.
@@ -15,6 +16,9 @@ const MAX_OPTIONAL_PASS_RATE: f32 = 0.6;
 
 /// Reading an occurrence that its slot excludes costs this share of handling a candidate.
 const EXCLUDED_OCCURRENCE_COST: f32 = 0.12;
+
+/// In the unit of [`Clause::probe_cost`].
+const BITSET_PROBE_COST: f32 = 32.0;
 
 /// A shorter source is in a clause with all its positions.
 pub(super) const MIN_NARROWED_LENGTH: u32 = 2048;
@@ -95,6 +99,9 @@ pub(super) struct Clause {
     /// Sorted by source.
     pub sources: Vec<ClauseSource>,
     pub occurrence_count: u64,
+    /// The occurrences of the sources, whatever the slots.
+    pub source_length: u64,
+    pub dense: DenseState,
     /// The cost of producing the candidates from this clause, in candidates.
     driver_cost: u64,
     /// Relative. A probe costs the lesser of a source's length and the candidate count, and the
@@ -116,25 +123,28 @@ impl Clause {
         let occurrence_count = sources.iter().map(|entry| u64::from(entry.occurrence_count)).sum();
         let lengths =
             sources.iter().map(|entry| set.sources[entry.source as usize].occurrence_count);
-        let excluded_count = lengths.clone().map(u64::from).sum::<u64>() - occurrence_count;
+        let source_length: u64 = lengths.map(u64::from).sum();
+        let excluded_count = source_length - occurrence_count;
         let density = occurrence_count as f32 / set.text.get_document_count() as f32;
         Self {
             occurrence_count,
+            source_length,
+            dense: DenseState::Unresolved,
             driver_cost: occurrence_count
                 + (excluded_count as f32 * EXCLUDED_OCCURRENCE_COST) as u64,
-            probe_cost: lengths.map(|length| (length as f32).sqrt()).sum(),
+            probe_cost: estimate_probe_cost(set, &sources),
             probed_count: PRIOR_WEIGHT,
             passed_count: density.min(1.0) * PRIOR_WEIGHT,
             sources,
         }
     }
 
-    pub fn iterate_sources(&self) -> impl Iterator<Item = u32> + Clone {
-        self.sources.iter().map(|entry| entry.source)
-    }
-
-    pub fn has_slots(&self) -> bool {
-        self.sources.iter().any(|entry| entry.slots.is_some())
+    pub fn set_dense_state(&mut self, state: DenseState, set: &SourceSet<'_>) {
+        if let DenseState::Cached(dense) = &state {
+            self.driver_cost = self.occurrence_count;
+            self.probe_cost = BITSET_PROBE_COST + estimate_probe_cost(set, &dense.remainder);
+        }
+        self.dense = state;
     }
 
     pub fn find_source(&self, source: u32) -> Option<&ClauseSource> {
@@ -163,6 +173,11 @@ impl Clause {
                 other.find_source(entry.source).is_some_and(|outer| entry.is_within(outer))
             })
     }
+}
+
+fn estimate_probe_cost(set: &SourceSet<'_>, sources: &[ClauseSource]) -> f32 {
+    let lengths = sources.iter().map(|entry| set.sources[entry.source as usize].occurrence_count);
+    lengths.map(|length| (length as f32).sqrt()).sum()
 }
 
 pub(super) struct Conjunction {

@@ -7,16 +7,21 @@
 use std::ops::Range;
 
 use lockstep_index::text::{
-    PostingList, ProbeMatch, is_search_vectorized, locate_values, radix_sort_by_key, retain_by_keys,
+    PostingList, ProbeMatch, contains_bit, flag_set_bits, intersect_bits, is_search_vectorized,
+    locate_values, radix_sort_by_key, retain_by_keys, retain_values, set_bits,
 };
 
 use super::batch::Batch;
 use super::clauses::{Clause, ClauseSource};
+use super::dense::DenseClause;
 use super::sources::{Postings, SourceSet};
 
 /// A probe costs about as much as decoding and intersecting this many occurrences.
 const VECTORIZED_PROBE_COST: u64 = 20;
 const PORTABLE_PROBE_COST: u64 = 4;
+
+/// The first cache misses in a source cost about as much as decoding this many occurrences.
+const JOIN_SETUP_COST: u64 = 256;
 
 /// Bounds the memory of a batch when the estimate for a range of slots is too low.
 const MAX_DRIVER_LENGTH: usize = 1 << 16;
@@ -44,6 +49,10 @@ pub(super) struct Joiner {
     index_ranges: Vec<Range<u32>>,
     locations: Vec<u32>,
     matches: Vec<ProbeMatch>,
+    /// The candidates in `range` while bitsets are intersected, from a multiple of 64 on.
+    pub words: Vec<u64>,
+    /// The cost of the joins since it was last reset, in decoded occurrences.
+    pub work: u64,
 }
 
 impl Joiner {
@@ -84,6 +93,57 @@ impl Joiner {
         }
     }
 
+    fn prefetch_entries(&self, set: &SourceSet<'_>, entries: &[ClauseSource], candidates: &[u32]) {
+        let includes_slots = entries.iter().any(|entry| entry.slots.is_some());
+        let sources = entries.iter().map(|entry| entry.source);
+        self.prefetch_sources(set, sources, candidates, includes_slots);
+    }
+
+    /// The ordinal of the first bit of `words`.
+    pub fn get_first_ordinal(&self) -> u32 {
+        self.range.start / 64 * 64
+    }
+
+    /// Fills `words` with the documents of `clause`.
+    pub fn read_bitset(&mut self, set: &SourceSet<'_>, clause: &DenseClause) {
+        let Range { start, end } = self.range;
+        self.prefetch_entries(set, &clause.remainder, &[]);
+        clause.words[start as usize / 64..end.div_ceil(64) as usize].clone_into(&mut self.words);
+        self.words[0] &= u64::MAX << (start % 64);
+        self.words[(end - 1) as usize / 64 - start as usize / 64] &=
+            u64::MAX >> (end.wrapping_neg() % 64);
+        self.decode_remainder(set, clause);
+        let first_ordinal = self.get_first_ordinal();
+        set_bits(&mut self.words, first_ordinal, &self.short_parts);
+    }
+
+    /// Intersects `words` with `clause`. Returns about how many candidates there were, and remain.
+    pub fn intersect_bitset(
+        &mut self,
+        set: &SourceSet<'_>,
+        clause: &DenseClause,
+    ) -> (usize, usize) {
+        let first_ordinal = self.get_first_ordinal();
+        self.prefetch_entries(set, &clause.remainder, &[]);
+        self.decode_remainder(set, clause);
+        retain_values(&mut self.short_parts, |_, ordinal| {
+            contains_bit(&self.words, ordinal - first_ordinal)
+        });
+        let (previous_count, count) =
+            intersect_bits(&mut self.words, &clause.words[first_ordinal as usize / 64..]);
+        set_bits(&mut self.words, first_ordinal, &self.short_parts);
+        (previous_count, previous_count.min(count + self.short_parts.len()))
+    }
+
+    /// Fills `short_parts` with the documents of the sources outside the bitset, in any order.
+    fn decode_remainder(&mut self, set: &SourceSet<'_>, clause: &DenseClause) {
+        self.short_parts.clear();
+        for entry in &clause.remainder {
+            self.decode_entry(set, entry, self.find_indexes(set, entry.source));
+            self.short_parts.extend_from_slice(&self.ordinals);
+        }
+    }
+
     /// Fills the empty `batch` with the documents of `clause`. Narrows the range while it has far more
     /// than `target_length` of them, as clustered postings do.
     pub fn read_clause(
@@ -93,11 +153,11 @@ impl Joiner {
         target_length: usize,
         batch: &mut Batch,
     ) {
-        self.prefetch_sources(set, clause.iterate_sources(), &[], clause.has_slots());
+        self.prefetch_entries(set, &clause.sources, &[]);
         let mut index_ranges = std::mem::take(&mut self.index_ranges);
         loop {
             index_ranges
-                .extend(clause.iterate_sources().map(|index| self.find_indexes(set, index)));
+                .extend(clause.sources.iter().map(|entry| self.find_indexes(set, entry.source)));
             let counts = clause.sources.iter().zip(&index_ranges).map(|(entry, indexes)| {
                 indexes.len() as u64 * u64::from(entry.occurrence_count)
                     / u64::from(set.sources[entry.source as usize].occurrence_count)
@@ -132,8 +192,12 @@ impl Joiner {
     /// Sets the flags of the candidates that satisfy `clause`.
     pub fn flag_matches(&mut self, set: &SourceSet<'_>, clause: &Clause, batch: &mut Batch) {
         let (candidates, flags) = (&batch.ordinals[..], &mut batch.flags[..]);
-        self.prefetch_sources(set, clause.iterate_sources(), candidates, clause.has_slots());
-        for entry in &clause.sources {
+        let entries = clause.get_dense().map_or(&clause.sources, |dense| &dense.remainder);
+        self.prefetch_entries(set, entries, candidates);
+        if let Some(DenseClause { words, .. }) = clause.get_dense() {
+            flag_set_bits(words, candidates, flags);
+        }
+        for entry in entries {
             let source = &set.sources[entry.source as usize];
             if let Some(indexes) =
                 self.plan_decoding(set, entry.source, candidates.len(), get_probe_cost())
@@ -156,6 +220,7 @@ impl Joiner {
     /// Fills `ordinals` from those occurrences `indexes` of `entry` that lie in its slots.
     fn decode_entry(&mut self, set: &SourceSet<'_>, entry: &ClauseSource, indexes: Range<u32>) {
         let source = &set.sources[entry.source as usize];
+        self.work += indexes.len() as u64 + JOIN_SETUP_COST;
         self.ordinals.clear();
         set.append_ordinals(source, self.range.start, indexes.clone(), &mut self.ordinals);
         if let Some(slots) = &entry.slots {
@@ -247,6 +312,7 @@ impl Joiner {
         candidates: &[u32],
         includes_slots: bool,
     ) -> &[ProbeMatch] {
+        self.work += candidates.len() as u64 * VECTORIZED_PROBE_COST + JOIN_SETUP_COST;
         if self.matches.len() < candidates.len() {
             self.matches.resize(candidates.len(), ProbeMatch::default());
         }

@@ -14,6 +14,7 @@ mod batch;
 mod candidates;
 mod clauses;
 mod collector;
+mod dense;
 mod distinct;
 mod expansion;
 mod join;

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use croaring::Bitmap;
 use lockstep_index::filter::SegmentFilter;
-use lockstep_index::text::{locate_values, retain_values};
+use lockstep_index::text::{append_set_bits, flag_set_bits, locate_values, retain_values};
 
 use super::batch::Batch;
 use super::clauses::{Clause, Conjunction};
@@ -17,6 +17,14 @@ use super::sources::SourceSet;
 
 /// The arrays of a batch should fit in the level 2 cache.
 const MAX_TARGET_LENGTH: usize = 4096;
+
+/// A driver with a bitset is not decoded, so only the candidates that it yields must fit.
+const MAX_DENSE_TARGET_LENGTH: usize = 16384;
+const MAX_DENSE_RANGE_LENGTH: u32 = 1 << 19;
+
+/// Once candidates are sparser than one in this many documents, testing them in a bitset reads
+/// less of it than an intersection.
+const MAX_INTERSECTED_SPARSITY: usize = 384;
 
 const FILTER_CHUNK_LENGTH: usize = 256;
 
@@ -45,6 +53,7 @@ pub(super) struct ScanBuffers {
     batch: Batch,
     joiner: Joiner,
     filter_members: Vec<u32>,
+    random_state: u64,
 }
 
 pub(super) struct Scan<'a> {
@@ -54,6 +63,7 @@ pub(super) struct Scan<'a> {
     pub batch: &'a mut Batch,
     joiner: &'a mut Joiner,
     filter_members: &'a mut Vec<u32>,
+    random_state: &'a mut u64,
     /// The first ordinal that no batch has covered.
     pub next_ordinal: u32,
     target_length: usize,
@@ -67,13 +77,14 @@ impl<'a> Scan<'a> {
         buffers: &'a mut ScanBuffers,
         initial_length: usize,
     ) -> Self {
-        let ScanBuffers { batch, joiner, filter_members } = buffers;
+        let ScanBuffers { batch, joiner, filter_members, random_state } = buffers;
         Self {
             set,
             filter,
             batch,
             joiner,
             filter_members,
+            random_state,
             next_ordinal: 0,
             target_length: initial_length.clamp(1, MAX_TARGET_LENGTH),
         }
@@ -95,21 +106,38 @@ impl<'a> Scan<'a> {
         if self.next_ordinal >= document_count || driver_count == 0 {
             return false;
         }
+        conjunction.clauses.iter_mut().for_each(|clause| clause.resolve_bitset(self.set));
+        conjunction.sort_clauses();
+        let mut clauses = &mut conjunction.clauses[..];
+        let mut needs_filter = self.filter.document_count < u64::from(document_count);
+        let is_filter_driver =
+            needs_filter && self.filter.document_count < clauses[0].occurrence_count;
+        let is_dense = !is_filter_driver && clauses[0].get_dense().is_some();
+        let (max_length, max_width) = if is_dense {
+            (MAX_DENSE_TARGET_LENGTH, MAX_DENSE_RANGE_LENGTH)
+        } else {
+            (MAX_TARGET_LENGTH, document_count)
+        };
+        self.target_length = self.target_length.min(max_length);
         let width = (self.target_length as u64 * u64::from(document_count))
             .div_ceil(driver_count)
-            .min(document_count.into()) as u32;
+            .min(max_width.into()) as u32;
         let start = self.next_ordinal;
         self.joiner.range = start..start.saturating_add(width).min(document_count);
 
-        let mut needs_filter = self.filter.document_count < u64::from(document_count);
-        conjunction.sort_clauses();
-        let mut clauses = &mut conjunction.clauses[..];
         self.batch.ordinals.clear();
-        if needs_filter && self.filter.document_count < clauses[0].occurrence_count {
+        if is_filter_driver {
             self.read_filter();
             needs_filter = false;
         } else {
-            self.joiner.read_clause(self.set, &clauses[0], self.target_length, self.batch);
+            let applied_count = if is_dense {
+                self.read_bitsets(clauses)
+            } else {
+                self.joiner.work = 0;
+                self.joiner.read_clause(self.set, &clauses[0], self.target_length, self.batch);
+                clauses[0].record_work(self.set, self.joiner.work, self.random_state);
+                1
+            };
             let excluded_count = u64::from(document_count) - self.filter.document_count;
             if self.filter.words.is_some()
                 && excluded_count * EARLY_FILTER_RATIO > u64::from(document_count)
@@ -117,7 +145,7 @@ impl<'a> Scan<'a> {
                 self.apply_filter();
                 needs_filter = false;
             }
-            clauses = &mut clauses[1..];
+            clauses = &mut clauses[applied_count..];
         }
         self.next_ordinal = self.joiner.range.end;
 
@@ -138,15 +166,46 @@ impl<'a> Scan<'a> {
             deferred.retain_matches(&mut self.batch.ordinals);
         }
         let growth = if self.batch.ordinals.len() < SMALL_RESULT_COUNT { 4 } else { 2 };
-        self.target_length = (self.target_length * growth).min(MAX_TARGET_LENGTH);
+        self.target_length *= growth;
         true
     }
 
     /// Fills the batch from the filter. Narrows the range if it has far more members than expected.
     fn read_filter(&mut self) {
-        let (range, max_length) = (&mut self.joiner.range, self.target_length * 2);
-        let ordinals = &mut self.batch.ordinals;
-        append_members(self.filter.documents, range.clone(), max_length + 1, ordinals);
+        let (range, max_length) = (self.joiner.range.clone(), self.target_length * 2);
+        append_members(self.filter.documents, range, max_length + 1, &mut self.batch.ordinals);
+        self.truncate_batch(max_length);
+    }
+
+    /// Fills the batch from the bitsets of the first `clauses`, and returns how many it applied.
+    fn read_bitsets(&mut self, clauses: &mut [Clause]) -> usize {
+        let (mut applied_count, mut candidate_count) = (0, usize::MAX);
+        for clause in clauses {
+            let Some(dense) = clause.get_dense() else { break };
+            if applied_count == 0 {
+                self.joiner.read_bitset(self.set, dense);
+            } else if candidate_count < self.joiner.range.len() / MAX_INTERSECTED_SPARSITY {
+                break;
+            } else {
+                let probed_count;
+                (probed_count, candidate_count) = self.joiner.intersect_bitset(self.set, dense);
+                clause.record_probe(probed_count, candidate_count);
+            }
+            applied_count += 1;
+        }
+        let max_length = (self.target_length * 2).min(MAX_TARGET_LENGTH);
+        let (words, first_ordinal) = (&self.joiner.words, self.joiner.get_first_ordinal());
+        append_set_bits(words, first_ordinal, max_length + 1, &mut self.batch.ordinals);
+        if self.batch.ordinals.len() > max_length {
+            self.target_length = max_length / 2;
+        }
+        self.truncate_batch(max_length);
+        applied_count
+    }
+
+    /// Ends the range of the batch before candidate `max_length`, if there is one.
+    fn truncate_batch(&mut self, max_length: usize) {
+        let (range, ordinals) = (&mut self.joiner.range, &mut self.batch.ordinals);
         range.end = ordinals.get(max_length).copied().unwrap_or(range.end);
         ordinals.truncate(max_length);
     }
@@ -155,7 +214,10 @@ impl<'a> Scan<'a> {
     pub fn apply_clause(&mut self, clause: &mut Clause) {
         let candidate_count = self.batch.ordinals.len();
         if candidate_count > 0 {
+            clause.resolve_bitset(self.set);
+            self.joiner.work = 0;
             self.joiner.flag_matches(self.set, clause, self.batch);
+            clause.record_work(self.set, self.joiner.work, self.random_state);
             self.batch.retain_flagged();
             clause.record_probe(candidate_count, self.batch.ordinals.len());
         }
@@ -163,9 +225,9 @@ impl<'a> Scan<'a> {
 
     fn apply_filter(&mut self) {
         if let Some(words) = self.filter.words {
-            return retain_values(&mut self.batch.ordinals, |_, ordinal| {
-                words.get(ordinal as usize / 64).unwrap_or(&0) >> (ordinal % 64) & 1 != 0
-            });
+            self.batch.clear_flags();
+            flag_set_bits(words, &self.batch.ordinals, &mut self.batch.flags);
+            return self.batch.retain_flagged();
         }
         let (range, documents) = (self.joiner.range.clone(), self.filter.documents);
         let expected_count = self.filter.document_count * range.len() as u64

@@ -60,7 +60,7 @@ pub(super) struct BatchScorer {
 
 /// The finalizer of the SplitMix64 generator.
 #[inline]
-fn mix_bits(mut value: u64) -> u64 {
+pub(super) fn mix_bits(mut value: u64) -> u64 {
     value = value.wrapping_add(0x9E37_79B9_7F4A_7C15);
     value = (value ^ value >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     value = (value ^ value >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);

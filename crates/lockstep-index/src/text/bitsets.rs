@@ -1,0 +1,180 @@
+//! Operations on flat arrays of bits, with vector versions that are selected at run time.
+
+use std::mem::MaybeUninit;
+
+use super::encoding::prefetch_line;
+use super::kernels;
+
+/// Empty words are skipped this many at a time.
+const CHUNK_WORDS: usize = 64;
+
+/// In ordinals. Several of them often share a cache line.
+const PREFETCH_DISTANCE: usize = 128;
+
+/// Whether `bit` is set. Bits beyond the end are clear.
+#[inline(always)]
+pub fn contains_bit(words: &[u64], bit: u32) -> bool {
+    words.get(bit as usize / 64).unwrap_or(&0) >> (bit % 64) & 1 != 0
+}
+
+/// For each of `ordinals` whose bit is set, sets the lowest bit of its element of `flags`.
+pub fn flag_set_bits(words: &[u64], ordinals: &[u32], flags: &mut [u32]) {
+    let prefetch = |&ordinal: &u32| prefetch_line(words, ordinal as usize / 64);
+    ordinals.iter().take(PREFETCH_DISTANCE).for_each(prefetch);
+    for (index, (flag, &ordinal)) in flags.iter_mut().zip(ordinals).enumerate() {
+        ordinals.get(index + PREFETCH_DISTANCE).inspect(|ordinal| prefetch(ordinal));
+        *flag |= u32::from(contains_bit(words, ordinal));
+    }
+}
+
+/// Sets the bit of each of `ordinals`. The first bit of `words` stands for `first_ordinal`.
+#[inline]
+pub fn set_bits(words: &mut [u64], first_ordinal: u32, ordinals: &[u32]) {
+    for bit in ordinals.iter().map(|ordinal| ordinal - first_ordinal) {
+        words[bit as usize / 64] |= 1 << (bit % 64);
+    }
+}
+
+/// Clears the bits of `words` that are clear in `other`, which is at least as long. Returns the
+/// number of set bits before and after.
+pub fn intersect_bits(words: &mut [u64], other: &[u64]) -> (usize, usize) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512vpopcntdq") {
+        // SAFETY: the processor has the feature that the function enables.
+        return unsafe { intersect_with_avx512(words, other) };
+    }
+    intersect_portably(words, other)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512vpopcntdq")]
+fn intersect_with_avx512(words: &mut [u64], other: &[u64]) -> (usize, usize) {
+    intersect_portably(words, other)
+}
+
+#[inline(always)]
+fn intersect_portably(words: &mut [u64], other: &[u64]) -> (usize, usize) {
+    let (mut previous_count, mut count) = (0, 0);
+    let other = &other[..words.len()];
+    for (word, other) in words.iter_mut().zip(other) {
+        previous_count += word.count_ones() as usize;
+        *word &= other;
+        count += word.count_ones() as usize;
+    }
+    (previous_count, count)
+}
+
+/// Appends `first_ordinal` plus the index of each set bit to `output`, until it has at least
+/// `max_length` elements.
+pub fn append_set_bits(
+    words: &[u64],
+    first_ordinal: u32,
+    max_length: usize,
+    output: &mut Vec<u32>,
+) {
+    #[cfg(target_arch = "x86_64")]
+    if kernels::avx512::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { append_with_avx512(words, first_ordinal, max_length, output) };
+    }
+    append_with(words, first_ordinal, max_length, output, expand_word);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512vbmi2,popcnt")]
+fn append_with_avx512(words: &[u64], first_ordinal: u32, max_length: usize, output: &mut Vec<u32>) {
+    use std::arch::x86_64::*;
+    let indexes = kernels::avx512::load_byte_indexes();
+    append_with(words, first_ordinal, max_length, output, |word, base, values| {
+        if word.count_ones() > 16 {
+            return expand_word(word, base, values);
+        }
+        let bits = _mm512_castsi512_si128(_mm512_maskz_compress_epi8(word, indexes));
+        let ordinals = _mm512_add_epi32(_mm512_cvtepu8_epi32(bits), _mm512_set1_epi32(base as i32));
+        // SAFETY: `values` has more than 64 bytes, and the store needs no alignment.
+        unsafe { _mm512_storeu_si512(values.as_mut_ptr().cast(), ordinals) };
+    });
+}
+
+/// Writes at least one of `values` for each set bit of `word`.
+#[inline(always)]
+fn expand_word(mut word: u64, base: u32, values: &mut [MaybeUninit<u32>; 64]) {
+    // Most words of an intersection have one or two bits, and then no branch is mispredicted.
+    for pair in values.as_chunks_mut::<2>().0 {
+        for value in pair {
+            value.write(base + word.trailing_zeros());
+            word &= word.wrapping_sub(1);
+        }
+        if word == 0 {
+            break;
+        }
+    }
+}
+
+/// `expand_word` is a version of [`expand_word`].
+#[inline(always)]
+fn append_with(
+    words: &[u64],
+    first_ordinal: u32,
+    max_length: usize,
+    output: &mut Vec<u32>,
+    expand_word: impl Fn(u64, u32, &mut [MaybeUninit<u32>; 64]),
+) {
+    for (chunk, base) in words.chunks(CHUNK_WORDS).zip((first_ordinal..).step_by(CHUNK_WORDS * 64))
+    {
+        let mut nonempty = (chunk.iter().enumerate())
+            .fold(0, |bits, (index, &word)| bits | u64::from(word != 0) << index);
+        let max_count = max_length.saturating_sub(output.len());
+        output.reserve(CHUNK_WORDS * 64);
+        let (values, mut count) = (output.spare_capacity_mut(), 0);
+        while nonempty != 0 && count < max_count {
+            let index = nonempty.trailing_zeros();
+            let word = chunk[index as usize];
+            let values = values[count..].first_chunk_mut().expect("64 are reserved for each word");
+            expand_word(word, base + index * 64, values);
+            count += word.count_ones() as usize;
+            nonempty &= nonempty - 1;
+        }
+        // SAFETY: `expand_word` initialized the first `count` spare elements.
+        unsafe { output.set_len(output.len() + count) };
+        if count >= max_count {
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn operations_equal_their_definitions() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for _ in 0..300 {
+            let word_count = random.random_range(0..200);
+            let [(mut words, members), (other, other_members)] = [(); 2].map(|()| {
+                let density = 0.5f64.powi(random.random_range(0..10));
+                let ordinals = 128..128 + word_count as u32 * 64;
+                let members = ordinals.filter(|_| random.random_bool(density)).collect_vec();
+                let mut words = vec![0; word_count];
+                set_bits(&mut words, 128, &members);
+                (words, members)
+            });
+            let is_common = |ordinal: &&u32| other_members.binary_search(ordinal).is_ok();
+            let expected = members.iter().filter(is_common).copied().collect_vec();
+            assert_eq!(intersect_bits(&mut words, &other), (members.len(), expected.len()));
+            assert!(expected.iter().all(|ordinal| contains_bit(&words, ordinal - 128)));
+
+            let max_length = 1 << random.random_range(0..16);
+            let (mut selected, mut portable) = (Vec::new(), Vec::new());
+            append_set_bits(&words, 128, max_length, &mut selected);
+            append_with(&words, 128, max_length, &mut portable, expand_word);
+            assert_eq!(selected, portable);
+            assert!(expected.starts_with(&selected));
+            assert!(selected.len() >= max_length.min(expected.len()));
+        }
+    }
+}
