@@ -239,7 +239,7 @@ impl Bucket<'_> {
         mut self,
         key: &[u8],
         is_prefix: bool,
-        mut visit_prefix: impl FnMut(usize),
+        mut visit_prefix: impl FnMut(usize, PostingsRange),
     ) -> Option<PostingsRange> {
         let mut matched = 0;
         loop {
@@ -253,7 +253,9 @@ impl Bucket<'_> {
                 None if is_prefix => return Some(self.extend_to_prefix(&entry, matched)),
                 None => return (length == entry.suffix.len()).then_some(entry.range),
                 expected if entry.suffix.get(length) > expected => return None,
-                Some(_) if length == entry.suffix.len() => visit_prefix(key.len() - matched),
+                Some(_) if length == entry.suffix.len() => {
+                    visit_prefix(key.len() - matched, entry.range)
+                }
                 Some(_) => {}
             }
         }
@@ -324,7 +326,7 @@ impl<'a> Dictionary<'a> {
         node: Node,
         key: &[u8],
         is_prefix: bool,
-        mut visit_prefix: impl FnMut(usize),
+        mut visit_prefix: impl FnMut(usize, PostingsRange),
     ) -> Lookup {
         let branch = match self.read_node(node) {
             NodeContent::Bucket(bucket) => {
@@ -339,8 +341,8 @@ impl<'a> Dictionary<'a> {
                 branch.get_own_term()
             });
         };
-        if branch.get_own_term().is_some() {
-            visit_prefix(key.len());
+        if let Some(range) = branch.get_own_term() {
+            visit_prefix(key.len(), range);
         }
         match branch.labels.binary_search(byte) {
             Ok(index) => Lookup::Child(branch.get_child(index), branch.get_suffix_filter(index)),
@@ -367,7 +369,7 @@ impl<'a> Dictionary<'a> {
             return None;
         }
         loop {
-            match self.advance_lookup(node, key, is_prefix, |_| {}) {
+            match self.advance_lookup(node, key, is_prefix, |_, _| {}) {
                 Lookup::Child(child, suffix_filter)
                     if FilterKey::new(&key[1..], is_prefix).passes_filter(suffix_filter) =>
                 {
@@ -381,8 +383,13 @@ impl<'a> Dictionary<'a> {
     }
 
     /// For each term under `node` that is a proper prefix of `key`, calls `visit` with the number of
-    /// bytes after it.
-    pub fn visit_prefix_terms(&self, mut node: Node, mut key: &[u8], mut visit: impl FnMut(usize)) {
+    /// bytes after it and its postings.
+    pub fn visit_prefix_terms(
+        &self,
+        mut node: Node,
+        mut key: &[u8],
+        mut visit: impl FnMut(usize, PostingsRange),
+    ) {
         while let Lookup::Child(child, _) = self.advance_lookup(node, key, false, &mut visit) {
             self.prefetch_node(child);
             (node, key) = (child, &key[1..]);

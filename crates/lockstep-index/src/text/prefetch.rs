@@ -27,7 +27,7 @@ pub fn prefetch_terms<'a>(terms: impl Iterator<Item = (&'a TextReader, Namespace
     lookups.retain(|(_, dictionary, _, key, is_prefix)| dictionary.may_contain(key, *is_prefix));
     while !lookups.is_empty() {
         lookups.retain_mut(|(reader, dictionary, node, key, is_prefix)| {
-            match dictionary.advance_lookup(*node, key, *is_prefix, |_| {}) {
+            match dictionary.advance_lookup(*node, key, *is_prefix, |_, _| {}) {
                 Lookup::Child(child, _) => {
                     dictionary.prefetch_node(child);
                     (*node, *key) = (child, &key[1..]);

@@ -116,13 +116,18 @@ impl TextReader {
         Some(TermRange { shard_number: shard_number as u16, postings })
     }
 
-    /// Calls `visit` with the byte length of each indexed word that is a proper prefix of `text`.
-    pub fn visit_prefix_words(&self, text: &str, mut visit: impl FnMut(usize)) {
+    /// Calls `visit` with each indexed word that is a proper prefix of `text`, and its byte length.
+    pub fn visit_prefix_words(&self, text: &str, mut visit: impl FnMut(TermRange, usize)) {
         if let Some((&first_byte, suffix)) = text.as_bytes().split_first()
             && let Some((dictionary, root)) =
                 self.get_dictionary(Namespace::Words.get_shard_number(first_byte))
         {
-            dictionary.visit_prefix_terms(root, suffix, |remaining| visit(text.len() - remaining));
+            dictionary.visit_prefix_terms(root, suffix, |remaining, postings| {
+                visit(
+                    TermRange { shard_number: dictionary.shard_number, postings },
+                    text.len() - remaining,
+                )
+            });
         }
     }
 

@@ -106,7 +106,7 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
                     lookup.node,
                     lookup.key,
                     self.automaton.is_prefix,
-                    |_| {},
+                    |_, _| {},
                 ) {
                     Lookup::Child(child, suffix_filter) => {
                         (lookup.node, lookup.key) = (child, &lookup.key[1..]);

@@ -114,9 +114,16 @@ impl Searcher<'_, '_> {
                 );
             }
         } else {
-            let found = (0..self.segments.len())
-                .map(|segment| (segment, self.find_live_phrase(segment, phrase, usize::MAX)))
-                .collect();
+            let segment_count = self.segments.len();
+            let find_in_segment = |segment: usize| {
+                let text = self.segments[segment].sources.text;
+                let find_word = |(word, offset): &(String, u16)| {
+                    Some((text.find_terms(Namespace::Words, word, false)?, *offset))
+                };
+                let words: Vec<_> = phrase.words.iter().map(find_word).collect::<Option<_>>()?;
+                Some((segment, self.find_live_phrase(segment, &words, usize::MAX)))
+            };
+            let found = (0..segment_count).filter_map(find_in_segment).collect();
             self.add_phrase_occurrences(derivation, found);
         }
     }
@@ -124,14 +131,14 @@ impl Searcher<'_, '_> {
     fn find_live_phrase(
         &mut self,
         segment: usize,
-        phrase: &Phrase,
+        words: &[(TermRange, u16)],
         max_document_count: usize,
     ) -> PhraseOccurrences {
         let segment = &self.segments[segment];
         find_phrase(
             &segment.sources,
             segment.get_live_filter(),
-            phrase,
+            words,
             max_document_count,
             &mut self.workspace.scan_buffers,
         )
@@ -151,18 +158,26 @@ impl Searcher<'_, '_> {
 
     /// Adds the split of the node into two words that the most live documents contain side by side.
     fn expand_split(&mut self, index: u16, node: &Node) {
-        // The byte offset of each possible split, with each segment that has both words.
-        let mut splits = Vec::new();
-        for (segment, text) in self.segments.iter().map(|segment| segment.sources.text).enumerate()
-        {
-            text.visit_prefix_words(&node.text, |offset| {
-                if text.find_terms(Namespace::Words, &node.text[offset..], false).is_some() {
-                    splits.push((offset, segment));
-                }
+        let get_text = |segment: usize| self.segments[segment].sources.text;
+        let mut first_words = Vec::with_capacity(16);
+        for segment in 0..self.segments.len() {
+            get_text(segment).visit_prefix_words(&node.text, |word, offset| {
+                first_words.push((offset, segment, word))
             });
         }
+        prefetch_terms(first_words.iter().map(|&(offset, segment, _)| {
+            (get_text(segment), Namespace::Words, &node.text[offset..], false)
+        }));
+        // The byte offset of each possible split, with each segment that has both words.
+        let find_second_word = |(offset, segment, first)| {
+            let second =
+                get_text(segment).find_terms(Namespace::Words, &node.text[offset..], false)?;
+            get_text(segment).prefetch_postings(first);
+            Some((offset, segment, [(first, 0), (second, 1)]))
+        };
+        let mut splits: Vec<_> = first_words.into_iter().filter_map(find_second_word).collect();
         // The split into the original terms adds nothing, but it suppresses any rarer one.
-        splits.sort_unstable_by_key(|&(offset, segment)| {
+        splits.sort_unstable_by_key(|&(offset, segment, _)| {
             (node.is_original_split(offset), offset, segment)
         });
         let (mut best, mut best_count, mut best_offset) = (Vec::new(), 0, 0);
@@ -172,11 +187,12 @@ impl Searcher<'_, '_> {
             if is_original && best_count == 0 {
                 break;
             }
-            let phrase = Phrase::from_words([&node.text[..offset], &node.text[offset..]]);
             let max_count = if is_original { best_count + 1 } else { usize::MAX };
             let found: Vec<_> = group
                 .iter()
-                .map(|&(_, segment)| (segment, self.find_live_phrase(segment, &phrase, max_count)))
+                .map(|&(_, segment, words)| {
+                    (segment, self.find_live_phrase(segment, &words, max_count))
+                })
                 .collect();
             let count = found.iter().map(|(_, found)| found.document_count).sum();
             if count > best_count || (count == best_count && offset < best_offset) {

@@ -22,6 +22,7 @@ mod phrases;
 mod planner;
 mod positions;
 mod proximity;
+mod rare_phrases;
 mod rules;
 mod scan;
 mod scorer;

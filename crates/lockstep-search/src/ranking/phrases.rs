@@ -1,16 +1,15 @@
 //! Finds the occurrences of a phrase in one segment.
 
-use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::text::{
-    Namespace, Occurrence, PositionSet, TermRange, TextReader, sort_by_ordinal,
+    Occurrence, PositionSet, TermRange, TextReader, contains_bit, sort_by_ordinal,
 };
 
 use super::clauses::{Clause, ClauseSource, Conjunction};
+use super::rare_phrases::probe_phrase;
 use super::scan::{DocumentFilter, Scan, ScanBuffers};
 use super::scorer::{Derivation, MatchClass};
 use super::sources::{FieldScope, FieldSelection, SourceSet};
-use crate::query::Phrase;
 
 /// The occurrences of a phrase's last word that end the phrase, in ordinal order.
 #[derive(Default)]
@@ -26,37 +25,38 @@ impl PhraseOccurrences {
     }
 }
 
-/// Finds `phrase` in the live documents and the searched fields of `segment`. May stop early, with
-/// an incomplete result, once `max_document_count` documents are found.
+/// Finds a phrase, given as its words and their offsets, in the live documents and the searched
+/// fields of `segment`. May stop early, with an incomplete result, once `max_document_count`
+/// documents are found.
 pub(super) fn find_phrase(
     segment: &SourceSet<'_>,
     live: DocumentFilter<'_>,
-    phrase: &Phrase,
+    words: &[(TermRange, u16)],
     max_document_count: usize,
     buffers: &mut ScanBuffers,
 ) -> PhraseOccurrences {
     let SourceSet { text, fields, .. } = *segment;
-    let find_word = |(word, offset): &(String, u16)| {
-        Some((text.find_terms(Namespace::Words, word, false)?, *offset))
-    };
-    let Some(words) = phrase.words.iter().map(find_word).collect::<Option<Vec<_>>>() else {
-        return PhraseOccurrences::default();
-    };
-    if max_document_count < usize::MAX || fields.attributes_to_search_on.is_some() {
-        return scan_phrase(text, fields, live, &words, max_document_count, buffers);
-    }
-    let all_occurrences = text.get_phrase_occurrences(&words, || {
-        let document_count = text.get_document_count();
-        let all = DocumentFilter {
-            documents: &Bitmap::from_range(0..document_count),
-            document_count: document_count.into(),
-            words: None,
-            deferred: None,
+    let mut occurrences = if let Some(mut occurrences) = probe_phrase(text, words) {
+        occurrences.retain(|occurrence| {
+            let field = text.get_slots()[occurrence.slot_index as usize].field;
+            segment.get_weight(field, FieldScope::All).is_some()
+        });
+        sort_by_ordinal(&mut occurrences);
+        occurrences
+    } else if max_document_count < usize::MAX || fields.attributes_to_search_on.is_some() {
+        return scan_phrase(text, fields, live, words, max_document_count, buffers);
+    } else {
+        let scan_all_documents = || {
+            // A scan does not read a filter that counts every document.
+            let document_count = text.get_document_count().into();
+            let all = DocumentFilter { document_count, words: None, ..live };
+            scan_phrase(text, fields, all, words, usize::MAX, buffers).occurrences
         };
-        scan_phrase(text, fields, all, &words, usize::MAX, buffers).occurrences
-    });
-    let mut occurrences = all_occurrences.to_vec();
-    occurrences.retain(|occurrence| live.documents.contains(occurrence.ordinal));
+        text.get_phrase_occurrences(words, scan_all_documents).to_vec()
+    };
+    if let Some(live_words) = live.words {
+        occurrences.retain(|occurrence| contains_bit(live_words, occurrence.ordinal));
+    }
     PhraseOccurrences::new(occurrences)
 }
 

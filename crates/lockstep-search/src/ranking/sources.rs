@@ -1,5 +1,6 @@
 //! The postings that a query's nodes match in one segment.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use croaring::Bitmap;
@@ -16,6 +17,11 @@ const MAX_MERGED_LIST_LENGTH: u32 = 512;
 
 /// The document sets of terms with this many occurrences come from the reader's cache.
 const MIN_FREQUENT_OCCURRENCES: u64 = 2048;
+
+const WEIGHT_CACHE_LENGTH: usize = 8;
+
+/// A field and its weight in one [`FieldScope`].
+type CachedWeight = Cell<Option<(u32, Option<u16>)>>;
 
 #[derive(Clone, Copy)]
 pub(super) enum Postings<'a> {
@@ -95,6 +101,7 @@ pub(super) struct SourceSet<'a> {
     pub pending_occurrences: Vec<Occurrence>,
     pending_lists: Vec<PostingList<'a>>,
     field_buffer: Vec<(usize, PositionSet)>,
+    cached_weights: [[CachedWeight; 3]; WEIGHT_CACHE_LENGTH],
 }
 
 impl<'a> SourceSet<'a> {
@@ -109,6 +116,7 @@ impl<'a> SourceSet<'a> {
             pending_occurrences: Vec::with_capacity(128),
             pending_lists: Vec::new(),
             field_buffer: Vec::new(),
+            cached_weights: Default::default(),
         }
     }
 
@@ -271,7 +279,17 @@ impl<'a> SourceSet<'a> {
         field: u32,
         positions: PositionSet,
     ) -> Option<Match<PositionSet>> {
-        let weight = self.fields.get_weight(&self.text.get_field_names()[field as usize], scope)?;
-        Some(Match { derivation, weight, field, positions })
+        Some(Match { derivation, weight: self.get_weight(field, scope)?, field, positions })
+    }
+
+    /// Returns `None` if `field` is not searched.
+    pub fn get_weight(&self, field: u32, scope: FieldScope) -> Option<u16> {
+        let entry = &self.cached_weights[field as usize % WEIGHT_CACHE_LENGTH][scope as usize];
+        let cached = entry.get().filter(|&(cached_field, _)| cached_field == field);
+        let (_, weight) = cached.unwrap_or_else(|| {
+            (field, self.fields.get_weight(&self.text.get_field_names()[field as usize], scope))
+        });
+        entry.set(Some((field, weight)));
+        weight
     }
 }
