@@ -75,8 +75,9 @@ impl<'a> ListUnion<'a> {
     }
 }
 
-/// A word, its maximum typo count, and whether it is a prefix.
-pub(super) type TypoKey = (Arc<[u8]>, u8, bool);
+/// A word padded with zeros, its maximum typo count, and whether it is a prefix. A word on the heap
+/// would add a cache miss to each lookup.
+pub(super) type TypoKey = ([u8; 30], u8, bool);
 
 pub(super) struct Caches {
     /// Unique in the process, because facet count tables outlive a reindexed text section.
@@ -114,17 +115,19 @@ impl TextReader {
     /// The words that match with at least one typo, and their typo counts. The ranges of a prefix
     /// automaton also contain the words below them that match with fewer typos.
     pub fn get_typo_matches(&self, automaton: &TypoAutomaton) -> Arc<[(TermRange, u8)]> {
-        self.caches.typo_matches.get_or_compute(
-            self.get_document_count(),
-            automaton.create_cache_key(),
-            || {
-                let mut matches = Vec::new();
-                self.visit_typo_matches(automaton, |terms, typo_count| {
-                    matches.push((terms, typo_count))
-                });
-                (matches.into(), 0)
-            },
-        )
+        let compute = || {
+            let mut matches = Vec::new();
+            self.visit_typo_matches(automaton, |terms, typo_count| {
+                matches.push((terms, typo_count))
+            });
+            (matches.into(), 0)
+        };
+        match automaton.create_cache_key() {
+            Some(key) => {
+                self.caches.typo_matches.get_or_compute(self.get_document_count(), key, compute)
+            }
+            None => compute().0,
+        }
     }
 
     /// The result of `compute`, which finds all occurrences of `words` at their relative positions.

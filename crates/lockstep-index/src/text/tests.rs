@@ -114,7 +114,7 @@ fn lookups_return_every_occurrence() {
             );
 
             let mut lengths = Vec::new();
-            reader.visit_prefix_words(&text, |length| lengths.push(length));
+            reader.visit_prefix_words(&text, |_, length| lengths.push(length));
             let expected = text
                 .char_indices()
                 .map(|(offset, _)| offset)

@@ -22,6 +22,7 @@ struct PendingNode<'a> {
 }
 
 /// A lookup of `key` in a child of `nodes[parent]`, which the word filter has yet to allow.
+#[derive(Clone, Copy)]
 struct PendingProbe<'a> {
     key: &'a [u8],
     word_key: WordKey,
@@ -44,6 +45,8 @@ pub(super) struct TypoSearch<'a, Visit> {
     visit: Visit,
     nodes: Vec<PendingNode<'a>>,
     probes: Vec<PendingProbe<'a>>,
+    /// Lookups from the root of a shard, which the word filter has yet to allow.
+    root_lookups: Vec<PendingLookup<'a>>,
     lookups: Vec<PendingLookup<'a>>,
     /// The state after each byte of the current bucket entry, as far as the automaton got.
     states: Vec<TypoState>,
@@ -57,6 +60,7 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
             visit,
             nodes: Vec::with_capacity(16 * scale),
             probes: Vec::with_capacity(128 * scale),
+            root_lookups: Vec::with_capacity(8 * (scale - 1)),
             lookups: Vec::with_capacity(32 * scale),
             states: Vec::with_capacity(16),
         }
@@ -74,11 +78,10 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
                 depth: 0,
             });
         }
-        let (is_prefix, typo_count) = (self.automaton.is_prefix, state.get_max_typos());
-        self.automaton.visit_continuations(state, |_, key| {
-            if dictionary.may_contain(key, is_prefix) {
-                self.lookups.push(PendingLookup { dictionary, node, key, typo_count });
-            }
+        let typo_count = state.get_max_typos();
+        self.automaton.visit_continuations(state, |continuation, key| {
+            continuation.word_key.prefetch_block(dictionary.word_filter);
+            self.root_lookups.push(PendingLookup { dictionary, node, key, typo_count });
         });
     }
 
@@ -88,11 +91,24 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
             self.visit_node(index);
             index += 1;
         }
-        for probe in &self.probes {
+        for lookup in self.root_lookups {
+            if lookup.dictionary.may_contain(lookup.key, self.automaton.is_prefix) {
+                lookup.dictionary.prefetch_node(lookup.node);
+                self.lookups.push(lookup);
+            }
+        }
+        // Without a branch on each result, many loads of filter blocks are in flight at once.
+        let mut passed_count = 0;
+        for index in 0..self.probes.len() {
+            let probe = self.probes[index];
+            let word_filter = self.nodes[probe.parent as usize].dictionary.word_filter;
+            self.probes[passed_count] = probe;
+            passed_count +=
+                usize::from(!probe.is_testable | probe.word_key.passes_filter(word_filter));
+        }
+        for probe in &self.probes[..passed_count] {
             let PendingNode { dictionary, node, .. } = &self.nodes[probe.parent as usize];
-            if (!probe.is_testable || probe.word_key.passes_filter(dictionary.word_filter))
-                && let NodeContent::Branch(branch) = dictionary.read_node(*node)
-            {
+            if let NodeContent::Branch(branch) = dictionary.read_node(*node) {
                 let node = branch.get_child(probe.child.into());
                 dictionary.prefetch_node(node);
                 let PendingProbe { key, typo_count, .. } = *probe;

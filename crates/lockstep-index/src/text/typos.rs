@@ -4,7 +4,6 @@
 //! first character counts as two.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use itertools::Itertools;
 
@@ -19,7 +18,6 @@ pub struct TypoAutomaton {
     /// Bit `n + 1` of a character's mask is set if it is character `n` of the word.
     ascii_masks: [u64; 128],
     other_masks: Vec<(u32, u64)>,
-    word: Arc<[u8]>,
     /// For each character and the end of the word, the rest of the word. Then, for each character but
     /// the last, the rest of the word from it on without the next character.
     continuations: Vec<Continuation>,
@@ -87,7 +85,6 @@ impl TypoAutomaton {
         let mut automaton = Self {
             ascii_masks: [0; 128],
             other_masks: Vec::new(),
-            word: word.as_bytes().into(),
             continuations: Vec::with_capacity(word.len() * 2),
             continuation_bytes: Vec::with_capacity(
                 (word.len() + 1) * MAX_CHARACTER_COUNT.min(word.len()),
@@ -173,8 +170,12 @@ impl TypoAutomaton {
         best.or(self.get_typo_count(&state))
     }
 
-    pub(super) fn create_cache_key(&self) -> TypoKey {
-        (self.word.clone(), self.max_typos, self.is_prefix)
+    /// Returns `None` if the word is too long for a key.
+    pub(super) fn create_cache_key(&self) -> Option<TypoKey> {
+        let word = &self.continuation_bytes[self.continuations[0].range.clone()];
+        let mut key: TypoKey = ([0; _], self.max_typos, self.is_prefix);
+        key.0.get_mut(..word.len())?.copy_from_slice(word);
+        Some(key)
     }
 
     pub(super) fn allows_first_character_typo(&self) -> bool {
