@@ -6,7 +6,7 @@
 use croaring::{Bitmap, Portable};
 
 use super::kernels::CHUNK_LENGTH;
-use super::{PostingList, radix_sort_by_key, set_bits};
+use super::{PostingList, append_set_bits, radix_sort_by_key, set_bits};
 
 const CONTAINER_WORDS: usize = 1024;
 /// A container with more members is a bitset, otherwise a sorted array.
@@ -60,24 +60,21 @@ impl DocumentSetBuilder {
                     .for_each(|&ordinal| bitset[ordinal as u16 as usize / 8] |= 1 << (ordinal % 8));
                 contents.extend_from_slice(&bitset);
             } else {
-                contents
-                    .extend(ordinals.iter().flat_map(|&ordinal| (ordinal as u16).to_le_bytes()));
+                append_array(ordinals, &mut contents);
             }
         }
         for (key, words) in self.words.chunks(CONTAINER_WORDS).enumerate() {
-            let cardinality: usize = words.iter().map(|word| word.count_ones() as usize).sum();
+            self.ordinals.clear();
+            append_set_bits(words, 0, MAX_ARRAY_LENGTH + 1, &mut self.ordinals);
+            let mut cardinality = self.ordinals.len();
+            if cardinality > MAX_ARRAY_LENGTH {
+                cardinality = words.iter().map(|word| word.count_ones() as usize).sum();
+            }
             containers.extend((cardinality > 0).then_some((key, cardinality, contents.len())));
             if cardinality > MAX_ARRAY_LENGTH {
                 contents.extend(words.iter().flat_map(|word| word.to_le_bytes()));
-                continue;
-            }
-            for (index, mut word) in (0u16..).zip(words.iter().copied()) {
-                while word != 0 {
-                    contents.extend_from_slice(
-                        &(index * 64 + word.trailing_zeros() as u16).to_le_bytes(),
-                    );
-                    word &= word - 1;
-                }
+            } else {
+                append_array(&self.ordinals, &mut contents);
             }
         }
 
@@ -92,6 +89,10 @@ impl DocumentSetBuilder {
         bytes.extend_from_slice(&contents);
         Bitmap::try_deserialize::<Portable>(&bytes).expect("the bytes follow the roaring format")
     }
+}
+
+fn append_array(ordinals: &[u32], contents: &mut Vec<u8>) {
+    contents.extend(ordinals.iter().flat_map(|&ordinal| (ordinal as u16).to_le_bytes()));
 }
 
 #[cfg(test)]

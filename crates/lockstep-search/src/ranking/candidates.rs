@@ -209,16 +209,25 @@ impl Searcher<'_, '_> {
             return allowed_count.min(max_count);
         }
         // The sources that are already expanded often suffice to reach the cap.
-        let mut counts = vec![None; self.segments.len()];
+        let mut counts = vec![(0, 0); self.segments.len()];
         if allowed_count >= max_count
             && (self.compute_min_count() >= max_count as u64
-                || self.update_counts(&mut counts, max_count) == max_count)
+                || self.update_counts(&mut counts, self.segments.len(), max_count) == max_count)
         {
             return max_count;
         }
         let is_union = self.is_union();
-        self.expand_nodes(ANY_TYPO_COUNT, |terms| !is_union || terms & mandatory_terms != 0);
-        self.update_counts(&mut counts, max_count)
+        let is_selected = |terms| !is_union || terms & mandatory_terms != 0;
+        // The misspellings in the first segments may suffice too.
+        let mut total = 0;
+        for segment_count in 1..=self.segments.len() {
+            self.expand_nodes_partly(ANY_TYPO_COUNT, is_selected, segment_count);
+            total = self.update_counts(&mut counts, segment_count, max_count);
+            if total == max_count {
+                break;
+            }
+        }
+        total
     }
 
     /// A lower bound on the number of matching documents, from the lengths of the sources alone.
@@ -238,24 +247,25 @@ impl Searcher<'_, '_> {
         segment_counts.sum()
     }
 
-    /// `counts` holds each segment's source count and candidate count from an earlier call.
-    fn update_counts(&mut self, counts: &mut [Option<(usize, usize)>], max_count: usize) -> usize {
-        let mut total = 0;
-        for (number, entry) in counts.iter_mut().enumerate() {
-            let source_count = self.segments[number].sources.sources.len();
-            let count = match *entry {
-                Some((previous_source_count, count)) if previous_source_count == source_count => {
-                    count
-                }
-                _ => self.visit_candidates(number, max_count - total, |_| {}),
-            };
-            *entry = Some((source_count, count));
-            total += count;
-            if total >= max_count {
-                return max_count;
+    /// Counts the candidates of the first `segment_count` segments, and returns the capped sum of
+    /// `counts`. That holds each segment's source count and candidate count from an earlier call.
+    fn update_counts(
+        &mut self,
+        counts: &mut [(usize, usize)],
+        segment_count: usize,
+        max_count: usize,
+    ) -> usize {
+        let mut total: usize = counts.iter().map(|&(_, count)| count).sum();
+        for (number, (source_count, count)) in counts[..segment_count].iter_mut().enumerate() {
+            let current_source_count = self.segments[number].sources.sources.len();
+            if total < max_count && *source_count != current_source_count {
+                total -= *count;
+                *source_count = current_source_count;
+                *count = self.visit_candidates(number, max_count - total, |_| {});
+                total += *count;
             }
         }
-        total
+        total.min(max_count)
     }
 
     /// Visits batches of the matching documents of a segment until there are at least `max_count`.

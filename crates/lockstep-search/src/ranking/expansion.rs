@@ -4,7 +4,7 @@ use lockstep_index::text::{Namespace, TermRange, TypoAutomaton, prefetch_terms};
 
 use super::phrases::{PhraseOccurrences, find_phrase};
 use super::scorer::{Derivation, MatchClass};
-use super::searcher::Searcher;
+use super::searcher::{Searcher, SegmentState};
 use super::sources::{FieldScope, SourceSet};
 use crate::query::{Node, NodeKind, Phrase, TermMask};
 
@@ -15,6 +15,17 @@ impl Searcher<'_, '_> {
     /// Adds the sources that cost at most `max_typo_count` typos, for each node that satisfies
     /// `is_selected(node's terms)`.
     pub fn expand_nodes(&mut self, max_typo_count: u8, is_selected: impl Fn(TermMask) -> bool) {
+        self.expand_nodes_partly(max_typo_count, is_selected, self.segments.len());
+    }
+
+    /// Like [`Self::expand_nodes`], but looks up misspellings only in the first `segment_count`
+    /// segments.
+    pub fn expand_nodes_partly(
+        &mut self,
+        max_typo_count: u8,
+        is_selected: impl Fn(TermMask) -> bool,
+        segment_count: usize,
+    ) {
         let new_nodes =
             (self.query.nodes.iter().zip(&self.expanded_levels)).filter(|&(node, &level)| {
                 level == 0 && is_selected(node.terms) && count_joins(node) <= max_typo_count
@@ -34,20 +45,14 @@ impl Searcher<'_, '_> {
                 continue;
             };
             let first_level = self.expanded_levels[index as usize];
-            if first_level > last_level {
-                continue;
-            }
-            self.expanded_levels[index as usize] = last_level + 1;
+            self.expanded_levels[index as usize] = first_level.max(last_level + 1);
             if first_level == 0 {
                 self.expand_without_typos(index, node);
             }
             if first_level <= 1 && last_level >= 1 && node.is_splittable() {
                 self.expand_split(index, node);
             }
-            let (min_typos, max_typos) = (first_level.max(1), last_level.min(node.max_typos));
-            if min_typos <= max_typos {
-                self.expand_typos(index, node, min_typos, max_typos);
-            }
+            self.expand_typos(index, node, last_level.min(node.max_typos), segment_count);
         }
     }
 
@@ -206,19 +211,17 @@ impl Searcher<'_, '_> {
         );
     }
 
-    fn expand_typos(&mut self, index: u16, node: &Node, min_typos: u8, max_typos: u8) {
-        let Some(automaton) = TypoAutomaton::new(&node.text, max_typos, node.is_prefix) else {
-            return;
-        };
+    fn expand_typos(&mut self, index: u16, node: &Node, max_typos: u8, segment_count: usize) {
+        let mut segments = (self.segments[..segment_count].iter_mut())
+            .filter(|segment| segment.may_match && segment.typo_levels[index as usize] < max_typos)
+            .peekable();
+        let create_automaton = |_| TypoAutomaton::new(&node.text, max_typos, node.is_prefix);
+        let Some(automaton) = segments.peek().and_then(create_automaton) else { return };
         let mut terms: [Vec<TermRange>; 2] = Default::default();
-        for set in self
-            .segments
-            .iter_mut()
-            .filter(|segment| segment.may_match)
-            .map(|segment| &mut segment.sources)
-        {
+        for SegmentState { sources: set, typo_levels, .. } in segments {
+            let previous_level = std::mem::replace(&mut typo_levels[index as usize], max_typos);
             for &(range, typo_count) in set.text.get_typo_matches(&automaton).iter() {
-                if typo_count >= min_typos {
+                if typo_count > previous_level {
                     terms[typo_count as usize - 1].push(range);
                 }
             }

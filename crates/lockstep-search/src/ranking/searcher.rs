@@ -24,6 +24,8 @@ pub(super) struct SegmentState<'a> {
     allowed_count: u64,
     /// `false` once it is known that no allowed document matches. Typos are then not looked up.
     pub may_match: bool,
+    /// For each node, the typo count up to which its misspellings have been added.
+    pub typo_levels: Vec<u8>,
     deferred: Option<&'a SegmentFilter<'a>>,
 }
 
@@ -67,6 +69,7 @@ pub(super) struct Searcher<'a, 's> {
     pub workspace: &'s mut Workspace,
     pub segments: Vec<SegmentState<'s>>,
     /// For each node, the number of typo counts, from zero up, whose sources have been added.
+    /// Misspellings follow [`SegmentState::typo_levels`] instead.
     pub expanded_levels: Vec<u8>,
     /// The sets of terms that a document may match, from all terms to the fewest.
     pub term_sets: Vec<TermMask>,
@@ -101,6 +104,7 @@ impl<'a: 's, 's> Searcher<'a, 's> {
                 view,
                 sources: SourceSet::new(view.text(), fields),
                 may_match: true,
+                typo_levels: vec![0; query.nodes.len()],
                 allowed,
                 deferred,
                 allowed_count,

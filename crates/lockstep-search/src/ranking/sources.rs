@@ -184,6 +184,9 @@ impl<'a> SourceSet<'a> {
 
     /// Adds the postings of `terms`. Better derivations of the node must be added first.
     pub fn add_terms(&mut self, derivation: Derivation, scope: FieldScope, terms: &[TermRange]) {
+        if terms.is_empty() {
+            return;
+        }
         let first_source = self.sources.len();
         let mut lists = std::mem::take(&mut self.pending_lists);
         terms.iter().for_each(|&range| self.text.prefetch_postings(range));
