@@ -140,7 +140,7 @@ pub struct PostingList<'a> {
     low_bits: u8,
     slot_bits: u8,
     base_slot_index: u32,
-    last_ordinal: u32,
+    pub last_ordinal: u32,
     pub occurrence_count: u32,
     pub document_count: u32,
     pub field: u32,

@@ -20,7 +20,7 @@ const MIN_UNION_LENGTH: u64 = 1024;
 
 /// A list with less than this share of a clause's occurrences is left out of the bitset, so that
 /// clauses that differ in rare words share one.
-const MIN_LIST_SHARE: u64 = 64;
+const MIN_LIST_SHARE: u64 = 16;
 
 /// On average, a bitset is built once its lists have cost this many times as much as building it.
 const BUILD_THRESHOLD: u64 = 2;

@@ -8,6 +8,17 @@ pub(super) const MAX_POSITION_PENALTY: u64 = DISTANCE_BOUNDS.len() as u64;
 /// The position penalty is the number of these distances that are exceeded.
 const DISTANCE_BOUNDS: [u32; 10] = [0, 1, 4, 7, 11, 16, 24, 64, 256, 1024];
 
+/// The penalty of each distance, up to the first that exceeds every bound.
+static DISTANCE_PENALTIES: [u8; DISTANCE_BOUNDS[DISTANCE_BOUNDS.len() - 1] as usize + 2] = {
+    let (mut penalties, mut distance, mut penalty) = ([0; _], 0, 0);
+    while penalty < DISTANCE_BOUNDS.len() {
+        penalty += (distance as u32 > DISTANCE_BOUNDS[penalty]) as usize;
+        penalties[distance] = penalty as u8;
+        distance += 1;
+    }
+    penalties
+};
+
 /// Where the last word of a match is, or may be.
 pub(super) trait Positions: Copy {
     /// The `wordPosition` penalty of a match that starts `offset` positions earlier and stands for
@@ -33,10 +44,15 @@ fn compute_position_penalty(position: u32, query_position: u16, term_count: u32)
         16..24 => 24,
         _ => position.next_power_of_two(),
     };
+    let get_penalty = |distance: u32| {
+        u64::from(DISTANCE_PENALTIES[(distance as usize).min(DISTANCE_PENALTIES.len() - 1)])
+    };
     let distance = rounded.abs_diff(query_position.into());
-    (distance..distance + term_count)
-        .map(|distance| DISTANCE_BOUNDS.iter().filter(|&&bound| distance > bound).count() as u64)
-        .sum()
+    let mut penalty = get_penalty(distance);
+    for offset in 1..term_count {
+        penalty += get_penalty(distance + offset);
+    }
+    penalty
 }
 
 impl Positions for Slot {
@@ -78,8 +94,6 @@ impl Positions for PositionSet {
             return 0;
         }
         let (before, after) = (self.positions & ((1 << target) - 1), self.positions >> target);
-        let nearest =
-            [before.checked_ilog2(), (after != 0).then(|| target + after.trailing_zeros())];
         let get_penalty = |position: u32| {
             compute_position_penalty(
                 position.saturating_sub(offset.into()),
@@ -87,7 +101,10 @@ impl Positions for PositionSet {
                 term_count,
             )
         };
-        nearest.into_iter().flatten().map(get_penalty).min().unwrap_or(0)
+        match (before.checked_ilog2(), (after != 0).then(|| target + after.trailing_zeros())) {
+            (Some(before), Some(after)) => get_penalty(before).min(get_penalty(after)),
+            (before, after) => before.or(after).map_or(0, get_penalty),
+        }
     }
 
     #[inline]

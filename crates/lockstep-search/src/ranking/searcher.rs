@@ -11,7 +11,7 @@ use super::expansion::ANY_TYPO_COUNT;
 use super::rules::{NO_MATCH, RuleSet, TextRule};
 use super::scan::DocumentFilter;
 use super::scorer::{MatchClass, Scorer};
-use super::sources::{FieldSelection, SourceSet};
+use super::sources::{FieldSelection, Postings, SourceSet};
 use super::top_k::Workspace;
 use super::{MatchingStrategy, RankingRequest};
 use crate::query::{NodeKind, Query, TermMask};
@@ -154,6 +154,7 @@ impl<'a, 's> Searcher<'a, 's> {
                 if node.terms & !terms != 0
                     && node.is_original()
                     && (view.live_count() == view.document_count()
+                        || matches!(source.postings, Postings::List(list) if list.document_count > view.document_count() - view.live_count())
                         || set.intersects(source, view.live()))
                 {
                     terms |= node.terms;

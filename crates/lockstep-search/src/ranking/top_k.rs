@@ -17,7 +17,9 @@ use super::sources::SourceSet;
 /// remaining candidates.
 const SORT_DRIVER_COST: u64 = 16;
 
-const COST_CACHE_LENGTH: usize = 2048;
+/// A scan uses the start of the cost cache, which stays in the CPU cache, until it has scored as
+/// many candidates as that has entries. Both are powers of two.
+const COST_CACHE_LENGTHS: [usize; 2] = [128, 2048];
 
 /// Planning costs about as much as this many candidates per source, and grows quadratically with
 /// very many sources.
@@ -56,6 +58,7 @@ pub(super) struct BatchScorer {
     cached_costs: Vec<(u64, Cost)>,
     /// Part of every hash. Changing it invalidates the cache.
     salt: u64,
+    scored_count: usize,
 }
 
 /// The finalizer of the SplitMix64 generator.
@@ -69,7 +72,8 @@ pub(super) fn mix_bits(mut value: u64) -> u64 {
 
 impl BatchScorer {
     fn invalidate_cache(&mut self) {
-        self.cached_costs.resize(COST_CACHE_LENGTH, (0, 0));
+        self.cached_costs.resize(COST_CACHE_LENGTHS[1], (0, 0));
+        self.scored_count = 0;
         self.salt = mix_bits(!self.salt);
     }
 
@@ -129,7 +133,9 @@ impl BatchScorer {
     #[inline]
     fn get_cost(&mut self, set: &SourceSet<'_>, scorer: &mut Scorer<'_>, candidate: usize) -> Cost {
         let hash = self.candidates[candidate].0;
-        let index = hash as usize % COST_CACHE_LENGTH;
+        self.scored_count += 1;
+        let length = COST_CACHE_LENGTHS[usize::from(self.scored_count > COST_CACHE_LENGTHS[0])];
+        let index = hash as usize & (length - 1);
         if self.cached_costs[index].0 != hash {
             self.cached_costs[index] =
                 (hash, scorer.compute_cost(self.get_matches(set, candidate)));
