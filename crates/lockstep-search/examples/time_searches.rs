@@ -45,6 +45,9 @@ struct Options {
     names: Option<PathBuf>,
     #[arg(long, default_value_t = 20_000)]
     searches: usize,
+    /// Untimed requests before those. The default is a quarter of `--searches`.
+    #[arg(long)]
+    warmup: Option<usize>,
     /// Times only this kind of request.
     #[arg(long)]
     kind: Option<String>,
@@ -262,7 +265,7 @@ fn main() {
         (search.kind.into(), search.to_request())
     };
     // Other requests of the same distribution warm the memory map first.
-    let warmup_count = options.searches / 4;
+    let warmup_count = options.warmup.unwrap_or(options.searches / 4);
     let is_selected = |kind: &str| options.kind.as_ref().is_none_or(|expected| expected == kind);
     let skips_case: Vec<_> = (0..WORST_CASE_COUNT)
         .map(|number| options.worst_cases && !is_selected(generate_request(number).0))

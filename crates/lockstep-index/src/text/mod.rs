@@ -52,7 +52,7 @@ pub use occurrence::{Occurrence, PositionSet, Slot, radix_sort_by_key, sort_by_o
 pub use part_numbers::{
     MIN_PART_NUMBER_KEY_BYTES, PartNumberKey, PartNumberSplitter, canonicalize_part_number,
 };
-pub use postings::{PostingList, ProbeMatch};
+pub use postings::{PREFETCHED_PROBE_COUNT, PostingList, ProbeMatch};
 pub use prefetch::prefetch_terms;
 pub use reader::{Namespace, TermRange, TextReader};
 pub use sorted_arrays::{

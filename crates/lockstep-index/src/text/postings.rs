@@ -25,6 +25,9 @@ const MAX_LOW_BITS: u32 = 24;
 /// The hardware prefetcher takes over in a longer sequential read.
 const MAX_PREFETCHED_BYTES: usize = 2048;
 
+/// A probe expects its caller to have prefetched this many of its first ordinals.
+pub const PREFETCHED_PROBE_COUNT: usize = 32;
+
 /// For each number of low bits, a word with the lowest bit of each array element set.
 const ELEMENT_STARTS: [u64; MAX_LOW_BITS as usize + 1] = {
     let (mut words, mut bits) = ([0; MAX_LOW_BITS as usize + 1], 1);
@@ -231,6 +234,16 @@ impl<'a> PostingList<'a> {
         }
     }
 
+    #[inline]
+    pub fn prefetch_samples(&self, ordinals: &[u32]) {
+        ordinals.iter().for_each(|&ordinal| self.prefetch_sample(ordinal));
+    }
+
+    #[inline]
+    pub fn prefetch_probes(&self, ordinals: &[u32], includes_slots: bool) {
+        ordinals.iter().for_each(|&ordinal| self.prefetch_occurrences(ordinal, includes_slots));
+    }
+
     /// The position after the `count`th clear bit from `bit` on.
     #[inline(always)]
     fn skip_buckets(&self, mut bit: usize, mut count: u32) -> usize {
@@ -277,19 +290,31 @@ impl<'a> PostingList<'a> {
 
     /// Writes a match for each of `ordinals` that occurs in the list, and returns their number.
     /// `matches` is at least as long as `ordinals`.
-    pub fn probe_ordinals(&self, ordinals: &[u32], matches: &mut [ProbeMatch]) -> usize {
+    pub fn probe_ordinals(
+        &self,
+        ordinals: &[u32],
+        includes_slots: bool,
+        matches: &mut [ProbeMatch],
+    ) -> usize {
         #[cfg(target_arch = "x86_64")]
         if kernels::bmi2::is_available() {
             // SAFETY: the processor has the features that the function enables.
-            return unsafe { self.probe_with_bmi2(ordinals, matches) };
+            return unsafe { self.probe_with_bmi2(ordinals, includes_slots, matches) };
         }
-        self.probe_with(ordinals, matches, kernels::drop_set_bits)
+        self.probe_with(ordinals, includes_slots, matches, kernels::drop_set_bits)
     }
 
     #[cfg(target_arch = "x86_64")]
     #[target_feature(enable = "bmi1,bmi2,popcnt")]
-    fn probe_with_bmi2(&self, ordinals: &[u32], matches: &mut [ProbeMatch]) -> usize {
-        self.probe_with(ordinals, matches, |word, count| kernels::bmi2::drop_set_bits(word, count))
+    fn probe_with_bmi2(
+        &self,
+        ordinals: &[u32],
+        includes_slots: bool,
+        matches: &mut [ProbeMatch],
+    ) -> usize {
+        self.probe_with(ordinals, includes_slots, matches, |word, count| {
+            kernels::bmi2::drop_set_bits(word, count)
+        })
     }
 
     /// Compares all low bits of a bucket at once, without a branch that depends on the result.
@@ -297,6 +322,7 @@ impl<'a> PostingList<'a> {
     fn probe_with(
         &self,
         ordinals: &[u32],
+        includes_slots: bool,
         matches: &mut [ProbeMatch],
         drop_set_bits: impl Fn(u64, u32) -> u64,
     ) -> usize {
@@ -304,8 +330,17 @@ impl<'a> PostingList<'a> {
         let low_bits = u32::from(list.low_bits);
         let element_starts = ELEMENT_STARTS[low_bits as usize];
         let element_ends = element_starts << (low_bits - 1);
+        let unprefetched = ordinals.get(PREFETCHED_PROBE_COUNT..).unwrap_or_default();
+        list.prefetch_samples(&unprefetched[..unprefetched.len().min(PREFETCHED_PROBE_COUNT / 2)]);
         let mut match_count = 0;
         for (candidate, &ordinal) in (0..).zip(ordinals) {
+            if let Some(&later) = ordinals.get(candidate as usize + PREFETCHED_PROBE_COUNT / 2 * 3)
+            {
+                list.prefetch_sample(later);
+            }
+            if let Some(&later) = ordinals.get(candidate as usize + PREFETCHED_PROBE_COUNT) {
+                list.prefetch_occurrences(later, includes_slots);
+            }
             if ordinal > list.last_ordinal {
                 continue;
             }
@@ -458,9 +493,10 @@ mod tests {
                 }
             }
             let mut matches = vec![ProbeMatch::default(); ordinals.len()];
-            let match_count = list.probe_ordinals(&ordinals, &mut matches);
+            let match_count = list.probe_ordinals(&ordinals, true, &mut matches);
             assert_eq!(matches[..match_count], expected);
-            let match_count = list.probe_with(&ordinals, &mut matches, kernels::drop_set_bits);
+            let match_count =
+                list.probe_with(&ordinals, false, &mut matches, kernels::drop_set_bits);
             assert_eq!(matches[..match_count], expected);
         }
     }

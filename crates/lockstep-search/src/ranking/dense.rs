@@ -22,8 +22,9 @@ const MIN_UNION_LENGTH: u64 = 1024;
 /// clauses that differ in rare words share one.
 const MIN_LIST_SHARE: u64 = 16;
 
-/// On average, a bitset is built once its lists have cost this many times as much as building it.
-const BUILD_THRESHOLD: u64 = 2;
+/// On average, a bitset is built once its lists have cost as much as building it. A list has many
+/// ranges of slots, whose bitsets would displace others, so those must cost this many times more.
+const NARROWED_BUILD_THRESHOLD: u64 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(super) enum DenseState {
@@ -95,7 +96,9 @@ impl Clause {
         }
         *random_state += 1;
         let build_cost = self.source_length * 2 + u64::from(set.text.get_document_count()) / 64;
-        if mix_bits(*random_state) % (build_cost * BUILD_THRESHOLD) < work
+        let is_narrowed = self.sources.iter().any(|entry| entry.slots.is_some());
+        let threshold = if is_narrowed { NARROWED_BUILD_THRESHOLD } else { 1 };
+        if mix_bits(*random_state) % (build_cost * threshold) < work
             && let Some((union, remainder)) = split_sources(set, self)
         {
             let words = set.text.get_union_bitset(&union);

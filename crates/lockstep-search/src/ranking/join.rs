@@ -7,8 +7,9 @@
 use std::ops::Range;
 
 use lockstep_index::text::{
-    PostingList, ProbeMatch, contains_bit, flag_set_bits, intersect_bits, is_search_vectorized,
-    locate_values, radix_sort_by_key, retain_by_keys, retain_values, set_bits,
+    PREFETCHED_PROBE_COUNT, ProbeMatch, contains_bit, flag_set_bits, intersect_bits,
+    is_search_vectorized, locate_values, radix_sort_by_key, retain_by_keys, retain_values,
+    set_bits,
 };
 
 use super::batch::Batch;
@@ -23,15 +24,15 @@ const PORTABLE_PROBE_COST: u64 = 4;
 /// The first cache misses in a source cost about as much as decoding this many occurrences.
 const JOIN_SETUP_COST: u64 = 256;
 
+/// Locating a range of a list costs about as much as decoding this many occurrences.
+const DECODING_SETUP_COST: u64 = 32;
+
 /// Bounds the memory of a batch when the estimate for a range of slots is too low.
 const MAX_DRIVER_LENGTH: usize = 1 << 16;
 
 /// Shorter parts of a union are sorted together instead of merged one by one.
 const MIN_MERGED_LENGTH: usize = 32;
 const MAX_MERGED_PART_COUNT: usize = 16;
-
-/// Candidates are probed in chunks of this length, while the next two chunks are prefetched.
-const PROBE_CHUNK_LENGTH: usize = 16;
 
 #[inline]
 fn get_probe_cost() -> u64 {
@@ -76,27 +77,29 @@ impl Joiner {
         sources: impl Iterator<Item = u32> + Clone,
         candidates: &[u32],
         includes_slots: bool,
+        probe_cost: u64,
     ) {
         let bounds = [self.range.start, self.range.end];
         let lists = sources.filter_map(|source| {
             let Postings::List(list) = &set.sources[source as usize].postings else { return None };
             let is_probed = !candidates.is_empty()
-                && self.estimate_count(set, source) > candidates.len() as u64 * get_probe_cost();
+                && self.estimate_count(set, source) + DECODING_SETUP_COST
+                    > candidates.len() as u64 * probe_cost;
             let ordinals = if is_probed { candidates } else { &bounds };
-            Some((list, &ordinals[..ordinals.len().min(PROBE_CHUNK_LENGTH)]))
+            Some((list, &ordinals[..ordinals.len().min(PREFETCHED_PROBE_COUNT)]))
         });
         for (list, ordinals) in lists.clone() {
-            ordinals.iter().for_each(|&ordinal| list.prefetch_sample(ordinal));
+            list.prefetch_samples(ordinals);
         }
         for (list, ordinals) in lists {
-            ordinals.iter().for_each(|&ordinal| list.prefetch_occurrences(ordinal, includes_slots));
+            list.prefetch_probes(ordinals, includes_slots);
         }
     }
 
     fn prefetch_entries(&self, set: &SourceSet<'_>, entries: &[ClauseSource], candidates: &[u32]) {
         let includes_slots = entries.iter().any(|entry| entry.slots.is_some());
         let sources = entries.iter().map(|entry| entry.source);
-        self.prefetch_sources(set, sources, candidates, includes_slots);
+        self.prefetch_sources(set, sources, candidates, includes_slots, get_probe_cost());
     }
 
     /// The ordinal of the first bit of `words`.
@@ -241,7 +244,7 @@ impl Joiner {
         mut visit: impl FnMut(usize, usize, u32),
     ) {
         if !candidates.is_empty() {
-            self.prefetch_sources(set, sources.clone(), candidates, true);
+            self.prefetch_sources(set, sources.clone(), candidates, true, get_probe_cost() / 2);
             for (number, source) in sources.enumerate() {
                 self.visit_slots(set, source, candidates, |candidate, slot_index| {
                     visit(number, candidate, slot_index)
@@ -273,9 +276,21 @@ impl Joiner {
         if indexes.is_empty() {
             return;
         }
-        self.decode_entry(set, &ClauseSource::new(set, source_index), indexes.clone());
         self.locations.clear();
         self.locations.resize(indexes.len(), 0);
+        if let Postings::Decoded(offset) = source.postings {
+            let range = offset + indexes.start as usize..offset + indexes.end as usize;
+            locate_values(&set.decoded_ordinals[range.clone()], candidates, &mut self.locations);
+            for (&location, &slot_index) in
+                self.locations.iter().zip(&set.decoded_slot_indexes[range])
+            {
+                if location != 0 {
+                    visit(location as usize - 1, slot_index);
+                }
+            }
+            return;
+        }
+        self.decode_entry(set, &ClauseSource::new(set, source_index), indexes.clone());
         locate_values(&self.ordinals, candidates, &mut self.locations);
         if self.locations.iter().all(|&location| location == 0) {
             return;
@@ -300,7 +315,8 @@ impl Joiner {
         probe_cost: u64,
     ) -> Option<Range<u32>> {
         let max_count = candidate_count as u64 * probe_cost;
-        (self.estimate_count(set, source) <= max_count)
+        let is_list = matches!(set.sources[source as usize].postings, Postings::List(_));
+        (self.estimate_count(set, source) + u64::from(is_list) * DECODING_SETUP_COST <= max_count)
             .then(|| self.find_indexes(set, source))
             .filter(|indexes| indexes.len() as u64 <= max_count * 2)
     }
@@ -318,7 +334,9 @@ impl Joiner {
         }
         let source = &set.sources[source_index as usize];
         let match_count = match &source.postings {
-            Postings::List(list) => probe_list(list, candidates, includes_slots, &mut self.matches),
+            Postings::List(list) => {
+                list.probe_ordinals(candidates, includes_slots, &mut self.matches)
+            }
             &Postings::Decoded(offset) => {
                 let ordinals = &set.decoded_ordinals[offset..][..source.occurrence_count as usize];
                 let mut match_count = 0;
@@ -334,28 +352,4 @@ impl Joiner {
         };
         &self.matches[..match_count]
     }
-}
-
-/// [`PostingList::probe_ordinals`] with prefetching. The first chunk is already prefetched.
-fn probe_list(
-    list: &PostingList<'_>,
-    candidates: &[u32],
-    includes_slots: bool,
-    matches: &mut [ProbeMatch],
-) -> usize {
-    let get_chunk = |number| candidates.chunks(PROBE_CHUNK_LENGTH).nth(number).unwrap_or_default();
-    get_chunk(1).iter().for_each(|&ordinal| list.prefetch_sample(ordinal));
-    let mut match_count = 0;
-    for (number, chunk) in candidates.chunks(PROBE_CHUNK_LENGTH).enumerate() {
-        get_chunk(number + 2).iter().for_each(|&ordinal| list.prefetch_sample(ordinal));
-        for &ordinal in get_chunk(number + 1) {
-            list.prefetch_occurrences(ordinal, includes_slots);
-        }
-        let start = match_count;
-        match_count += list.probe_ordinals(chunk, &mut matches[start..]);
-        for found in &mut matches[start..match_count] {
-            found.candidate += (number * PROBE_CHUNK_LENGTH) as u32;
-        }
-    }
-    match_count
 }

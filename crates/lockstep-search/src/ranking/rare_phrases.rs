@@ -117,7 +117,7 @@ impl Word<'_> {
         }
         for (list, index) in probes {
             let mut found = [ProbeMatch::default()];
-            list.probe_ordinals(&[candidates[index].ordinal], &mut found);
+            list.probe_ordinals(&[candidates[index].ordinal], false, &mut found);
             for occurrence in found[0].index..found[0].index + found[0].count {
                 test_occurrence(&mut candidates[index], list.get_slot_index(occurrence));
             }
