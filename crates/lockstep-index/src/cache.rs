@@ -118,6 +118,12 @@ impl<Key: Hash + Eq, Value: ?Sized, const BYTES_PER_DOCUMENT: u64>
         Some(self.0.get()?.entries.get(key)?.0)
     }
 
+    /// Whether further insertions are about to evict entries.
+    pub fn is_full(&self) -> bool {
+        (self.0.get())
+            .is_some_and(|cache| cache.entries.weight() >= cache.entries.capacity() / 8 * 7)
+    }
+
     /// `owned_bytes` is the size of what `key` and `value` own on the heap. `document_count` is
     /// that of the section.
     pub fn insert(&self, document_count: u32, key: Key, value: &Arc<Value>, owned_bytes: usize) {

@@ -148,6 +148,11 @@ impl TextReader {
         self.caches.union_bitsets.get(&union.key)
     }
 
+    /// Whether another bitset would evict one.
+    pub fn is_bitset_cache_full(&self) -> bool {
+        self.caches.union_bitsets.is_full()
+    }
+
     /// A bit for each document, set if it has an occurrence in `union`.
     pub fn get_union_bitset(&self, union: &ListUnion<'_>) -> Arc<[u64]> {
         let document_count = self.get_document_count();

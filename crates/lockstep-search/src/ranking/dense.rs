@@ -26,6 +26,9 @@ const MIN_LIST_SHARE: u64 = 16;
 /// ranges of slots, whose bitsets would displace others, so those must cost this many times more.
 const NARROWED_BUILD_THRESHOLD: u64 = 4;
 
+/// Builds that evict a bitset are rarer by this power of two.
+const EVICTING_BUILD_BITS: u32 = 3;
+
 #[derive(Clone, Debug, Default)]
 pub(super) enum DenseState {
     #[default]
@@ -98,7 +101,10 @@ impl Clause {
         let build_cost = self.source_length * 2 + u64::from(set.text.get_document_count()) / 64;
         let is_narrowed = self.sources.iter().any(|entry| entry.slots.is_some());
         let threshold = if is_narrowed { NARROWED_BUILD_THRESHOLD } else { 1 };
-        if mix_bits(*random_state) % (build_cost * threshold) < work
+        let sample = mix_bits(*random_state);
+        if sample % (build_cost * threshold) < work
+            && (sample >> (u64::BITS - EVICTING_BUILD_BITS) == 0
+                || !set.text.is_bitset_cache_full())
             && let Some((union, remainder)) = split_sources(set, self)
         {
             let words = set.text.get_union_bitset(&union);

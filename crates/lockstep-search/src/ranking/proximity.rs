@@ -20,7 +20,7 @@ const MAX_SOURCE_COUNT: usize = 256;
 const FIELD_STRIDE: u32 = 24;
 
 /// A clause is useless if its alternative has more occurrences than this share of the documents.
-const MAX_ALTERNATIVE_DENSITY: f32 = 0.4;
+const MAX_ALTERNATIVE_DENSITY: f32 = 0.8;
 
 #[derive(Clone, Copy)]
 enum Side {
