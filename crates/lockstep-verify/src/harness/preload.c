@@ -1,5 +1,5 @@
 /* LD_PRELOAD library that injects faults into an unmodified node without privileges: a wall
- * clock offset, a limit on free disk space and slow fsync. It also gives the node's outgoing
+ * clock offset or error, a limit on free disk space and slow fsync. It also gives the node's outgoing
  * connections a distinct source address, by which the proxies identify the dialing node. */
 
 #define _GNU_SOURCE
@@ -30,6 +30,7 @@ struct control {
     _Atomic int64_t sync_delay_microseconds;
     _Atomic int64_t is_disk_limited;
     _Atomic int64_t free_bytes;
+    _Atomic int64_t should_fail_wall_clock_read;
 };
 
 static struct control default_control;
@@ -68,6 +69,10 @@ int connect(int fd, const struct sockaddr *address, socklen_t length) {
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
+    if (clock == CLOCK_REALTIME && atomic_exchange(&control->should_fail_wall_clock_read, 0)) {
+        errno = EINVAL;
+        return -1;
+    }
     int result = NEXT(clock_gettime)(clock, time);
     if (!result && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE))
         time->tv_sec += control->clock_offset_seconds;

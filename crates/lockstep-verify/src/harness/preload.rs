@@ -19,6 +19,7 @@ pub(super) enum Field {
     SyncDelayMicroseconds,
     IsDiskLimited,
     FreeBytes,
+    ShouldFailWallClockRead,
 }
 
 /// Values take effect immediately and persist across restarts of the node.

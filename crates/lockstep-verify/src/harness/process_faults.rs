@@ -1,7 +1,7 @@
 //! Starting, stopping and pausing nodes, and skewing their clocks.
 
 use std::fs::File;
-use std::process::{Command, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -55,11 +55,18 @@ impl Cluster {
     /// Sends SIGTERM and waits for a successful exit.
     pub async fn terminate_node(&mut self, node: usize) -> Result<()> {
         self.send_signal(node, libc::SIGTERM, "terminate");
-        let mut running = self.nodes[node].running.take().context("the node is not running")?;
-        let probe = async || running.process.get_exit_status().context("it is still running");
-        let status = wait_until(&format!("node {node} exits after SIGTERM"), probe).await?;
+        let status = self.wait_for_exit(node).await?;
         ensure!(status.success(), "node {node} ended with {status} after SIGTERM");
         Ok(())
+    }
+
+    /// Waits until the process of `node` exits by itself.
+    pub async fn wait_for_exit(&mut self, node: usize) -> Result<ExitStatus> {
+        let running = self.nodes[node].running.as_mut().context("the node is not running")?;
+        let probe = async || running.process.get_exit_status().context("it is still running");
+        let status = wait_until(&format!("node {node} exits"), probe).await;
+        self.nodes[node].running = None;
+        status
     }
 
     /// Kills `node` and starts it again.
@@ -98,6 +105,12 @@ impl Cluster {
         self.recorder.record_fault(format!("offset the clock of n{node} by {offset_seconds} s"));
         self.recorder.record_clock_offset(offset_seconds);
         self.nodes[node].preload.set_field(Field::ClockOffsetSeconds, offset_seconds)
+    }
+
+    /// Fails the next read of the wall clock of `node`, which panics the reading thread.
+    pub fn fail_wall_clock_read(&self, node: usize) -> Result<()> {
+        self.recorder.record_fault(format!("fail one wall clock read of n{node}"));
+        self.nodes[node].preload.set_field(Field::ShouldFailWallClockRead, 1)
     }
 
     fn record_exits(&mut self) {

@@ -1,4 +1,4 @@
-//! `lockstep serve` and `lockstep dev`: startup checks, TLS and secrets in files.
+//! `lockstep serve` and `lockstep dev`: startup checks, TLS, secrets in files and exit statuses.
 
 use std::fs;
 use std::net::TcpListener;
@@ -6,6 +6,7 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lockstep_verify::{Client, DEFAULT_TIMEOUT, wait_until};
@@ -179,4 +180,23 @@ async fn recovered_files_belong_to_the_owner_of_the_data_directory() -> Result<(
         }
     }
     cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn background_panic_exits_with_status_1() -> Result<()> {
+    let (mut cluster, client) = start_cluster(1, &["--log-level=error"]).await?;
+    load_parts(&client).await?;
+    // The leader's retention task reads the wall clock every second. The fault is repeated because
+    // the task of the last HTTP connection can consume it first.
+    let status = wait_until("the node exits", async || {
+        cluster.fail_wall_clock_read(0)?;
+        timeout(Duration::from_secs(5), cluster.wait_for_exit(0)).await?
+    });
+    assert_eq!(status.await?.code(), Some(1));
+    assert!(cluster.read_log(0)?.contains("a background task panicked"));
+
+    cluster.start_node(0)?;
+    cluster.wait_until_fresh(&[0]).await?;
+    assert_eq!(client.get_json(DOCUMENTS_PATH).await?["total"], 3);
+    Ok(())
 }

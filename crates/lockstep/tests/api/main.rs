@@ -3,6 +3,7 @@
 #![cfg(target_os = "linux")]
 
 mod authorization;
+mod backpressure;
 mod commands;
 mod documents;
 mod format_versions;
