@@ -100,7 +100,9 @@ thread_local!(static THREAD_CACHE: ThreadCache = const {
 pub struct CachingAllocator;
 
 // SAFETY: a block of a size class always has that class's layout in mimalloc, which covers the
-// caller's layout, and any other block is passed through. No path allocates or unwinds.
+// caller's layout, and any other block is passed through. No path unwinds. A thread's first access
+// to `THREAD_CACHE` registers its destructor, which can allocate. That allocation uses the C
+// library's `calloc`, so it does not re-enter this allocator.
 unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {

@@ -70,8 +70,14 @@ impl Access {
         ))
     }
 
-    pub(crate) fn get_tenant_filter(&self, index_uid: &str) -> Option<&Value> {
-        self.search_rules.as_ref()?.get_filter(index_uid)
+    /// Calls `add_filter` if the credential is a tenant token with a filter for `index_uid`.
+    pub(crate) fn apply_tenant_filter(
+        &self,
+        index_uid: &str,
+        add_filter: impl FnOnce(&Value) -> ApiResult<()>,
+    ) -> ApiResult<()> {
+        let filter = self.search_rules.as_ref().and_then(|rules| rules.get_filter(index_uid));
+        filter.map_or(Ok(()), add_filter)
     }
 }
 

@@ -40,9 +40,9 @@ fn plan_search(mut search: SearchRequest) -> ApiResult<ReadPlan> {
         min_task: search.freshness,
         execute: Box::new(move |context| {
             let index_uid = &context.request.index_uid;
-            if let Some(filter) = context.access.get_tenant_filter(index_uid) {
-                search.add_tenant_filter(filter)?;
-            }
+            context
+                .access
+                .apply_tenant_filter(index_uid, |filter| search.add_tenant_filter(filter))?;
             let mut output = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
             lockstep_search::execute_search(context.version, index_uid, &search, &mut output)?;
             Ok(append_response_fields(context, output, true))
@@ -72,9 +72,9 @@ pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
                     error.message.insert_str(0, &format!("Inside `.queries[{position}]`: "));
                     error
                 })?;
-                if let Some(filter) = context.access.get_tenant_filter(&query.index_uid) {
-                    query.request.add_tenant_filter(filter)?;
-                }
+                context.access.apply_tenant_filter(&query.index_uid, |filter| {
+                    query.request.add_tenant_filter(filter)
+                })?;
             }
             let mut output = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
             lockstep_search::execute_multi_search(context.version, &searches, &mut output)?;
@@ -89,9 +89,9 @@ pub(super) fn parse_facet_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
         min_task: search.freshness,
         execute: Box::new(move |context| {
             let index_uid = &context.request.index_uid;
-            if let Some(filter) = context.access.get_tenant_filter(index_uid) {
-                search.add_tenant_filter(filter)?;
-            }
+            context
+                .access
+                .apply_tenant_filter(index_uid, |filter| search.add_tenant_filter(filter))?;
             let mut output = Vec::new();
             lockstep_search::execute_facet_search(
                 context.version,
