@@ -1,6 +1,6 @@
 //! Admission control for searches and other index reads.
 //!
-//! A search runs on the worker thread that parsed it, which saves two thread hops. Three rules
+//! A search runs on the worker thread that parsed it, which saves two thread hops. Four rules
 //! keep the server responsive nevertheless (see `journal/http-search-path.md`):
 //!
 //! - The runtime has more workers than there are search permits, so a worker is always free to
@@ -8,6 +8,8 @@
 //! - A watchdog wakes such a worker during a slow search. Without it, tokio leaves the I/O driver
 //!   unpolled when the worker that last polled it is busy and all others are parked.
 //! - A queue that stays above its limit refuses new searches at once.
+//! - Refusals that outnumber admissions are delayed, so that clients that retry at once cannot
+//!   spend the CPU on refusals.
 
 use std::io;
 use std::sync::Arc;
@@ -37,6 +39,9 @@ const SHEDDING_DIVISOR: usize = 8;
 /// A refusal keeps the shrunken limit for this many admissions, so it lasts while more than one
 /// search in five is refused.
 const SHEDDING_ADMISSIONS_PER_REFUSAL: usize = 4;
+/// The delay of a refusal that exceeds the budget of one immediate refusal per admission. It limits
+/// each connection to 10 such refusals a second.
+const EXCESS_REFUSAL_DELAY: Duration = Duration::from_millis(100);
 /// While no permit is free, the spare worker reads requests in batches at this interval instead of
 /// preempting a search for each one.
 const SATURATED_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -82,6 +87,8 @@ pub struct SearchAdmission {
     activity: Arc<SearchActivity>,
     queue: Mutex<WaitQueue>,
     max_waiting_searches: usize,
+    /// Immediate refusals that admissions have not yet offset.
+    excess_refusal_count: AtomicUsize,
     /// One permit for each byte of large responses.
     response_bytes: Arc<Semaphore>,
     watchdog: Thread,
@@ -130,7 +137,7 @@ pub fn build_http_runtime(config: &HttpConfig) -> io::Result<(Runtime, SearchAdm
         activity,
         queue: Mutex::new(WaitQueue { length: 0, last_empty_time: Instant::now() }),
         max_waiting_searches: config.max_waiting_searches,
-
+        excess_refusal_count: AtomicUsize::new(0),
         response_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_RESPONSE_BYTES)),
         watchdog: watchdog.thread().clone(),
     };
@@ -144,10 +151,9 @@ impl SearchAdmission {
             Ok(permit) => permit,
             Err(_) => self.wait_for_permit().await?,
         };
-        let _ = self
-            .activity
-            .shedding_admission_count
-            .try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+        for counter in [&self.activity.shedding_admission_count, &self.excess_refusal_count] {
+            let _ = counter.try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+        }
         self.activity.has_started_search.store(true, Relaxed);
         // Makes a system call only if the watchdog is parked.
         self.watchdog.unpark();
@@ -159,7 +165,7 @@ impl SearchAdmission {
     }
 
     async fn wait_for_permit(&self) -> ApiResult<SemaphorePermit<'_>> {
-        let _guard = self.enter_queue(Instant::now())?;
+        let _guard = self.enter_queue().await?;
         match tokio::time::timeout(MAX_WAIT_DURATION, self.activity.permits.acquire()).await {
             Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
             Err(_) => Err(api_error!(
@@ -170,9 +176,9 @@ impl SearchAdmission {
     }
 
     /// Refuses a search that the queue would refuse, before it is parsed.
-    pub(crate) fn check_capacity(&self) -> ApiResult<()> {
+    pub(crate) async fn check_capacity(&self) -> ApiResult<()> {
         if self.activity.permits.available_permits() == 0 {
-            self.enter_queue(Instant::now())?;
+            self.enter_queue().await?;
         }
         Ok(())
     }
@@ -193,7 +199,22 @@ impl SearchAdmission {
         }
     }
 
-    fn enter_queue(&self, now: Instant) -> ApiResult<WaitGuard<'_>> {
+    async fn enter_queue(&self) -> ApiResult<WaitGuard<'_>> {
+        if let Some(guard) = self.try_enter_queue(Instant::now()) {
+            return Ok(guard);
+        }
+        let limit = self.max_waiting_searches;
+        let increment = |count| (count < limit * MAX_BURST_FACTOR).then_some(count + 1);
+        if self.excess_refusal_count.try_update(Relaxed, Relaxed, increment).is_err() {
+            tokio::time::sleep(EXCESS_REFUSAL_DELAY).await;
+        }
+        Err(api_error!(
+            ErrorCode::TooManySearchRequests,
+            "This node is overloaded: it has reached `--max-waiting-searches` ({limit})."
+        ))
+    }
+
+    fn try_enter_queue(&self, now: Instant) -> Option<WaitGuard<'_>> {
         let limit = self.max_waiting_searches;
         let mut queue = self.queue.lock();
         if queue.length == 0 {
@@ -208,16 +229,13 @@ impl SearchAdmission {
         };
         if queue.length < max_length {
             queue.length += 1;
-            return Ok(WaitGuard(&self.queue));
+            return Some(WaitGuard(&self.queue));
         }
         drop(queue);
         self.activity.shedding_admission_count.update(Relaxed, Relaxed, |count| {
             (count + SHEDDING_ADMISSIONS_PER_REFUSAL).min(2 * limit)
         });
-        Err(api_error!(
-            ErrorCode::TooManySearchRequests,
-            "This node is overloaded: it has reached `--max-waiting-searches` ({limit})."
-        ))
+        None
     }
 }
 
@@ -231,7 +249,7 @@ mod tests {
         let config = HttpConfig { max_waiting_searches: LIMIT, ..HttpConfig::default() };
         let (_runtime, admission) = build_http_runtime(&config).unwrap();
         let fill_queue =
-            |now| Vec::from_iter(std::iter::from_fn(|| admission.enter_queue(now).ok()));
+            |now| Vec::from_iter(std::iter::from_fn(|| admission.try_enter_queue(now)));
         let start_time = Instant::now();
 
         let mut guards = fill_queue(start_time);
@@ -245,9 +263,55 @@ mod tests {
         for _ in 0..2 * LIMIT {
             assert!(futures::executor::block_on(admission.acquire_permit()).is_ok());
         }
-        guards.push(admission.enter_queue(start_time).unwrap());
+        guards.push(admission.try_enter_queue(start_time).unwrap());
         guards.extend(fill_queue(start_time + MAX_BURST_DURATION));
         assert_eq!(admission.count_waiting_searches(), LIMIT);
+    }
+
+    /// Runs `client_count` clients for 10 s of simulated time. Each search takes 1 ms, and each
+    /// refusal is retried after `retry_delay`. Returns the admission count and the refusal latencies.
+    fn simulate_clients(client_count: usize, retry_delay: Duration) -> (usize, Vec<Duration>) {
+        let config = HttpConfig {
+            max_concurrent_searches: 1,
+            max_waiting_searches: 8,
+            ..HttpConfig::default()
+        };
+        let (_http_runtime, admission) = build_http_runtime(&config).unwrap();
+        let results = Mutex::new((0, Vec::new()));
+        let run_client = async |_| loop {
+            let start_time = tokio::time::Instant::now();
+            if let Ok(_permit) = admission.acquire_permit().await {
+                results.lock().0 += 1;
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            } else {
+                results.lock().1.push(start_time.elapsed());
+                tokio::time::sleep(retry_delay).await;
+            }
+        };
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_time().start_paused(true).build().unwrap().block_on(async {
+            let clients = futures::future::join_all((0..client_count).map(run_client));
+            let _: Result<Vec<()>, _> =
+                tokio::time::timeout(Duration::from_secs(10), clients).await;
+        });
+        results.into_inner()
+    }
+
+    #[test]
+    fn immediate_retries_cause_a_bounded_number_of_refusals() {
+        let (admission_count, refusal_latencies) = simulate_clients(100, Duration::from_millis(1));
+        assert!(admission_count >= 9990, "admission_count is {admission_count}");
+        // One refusal per admission, and 10 a second for each client.
+        assert!(refusal_latencies.len() <= 2 * admission_count, "{}", refusal_latencies.len());
+        assert!(refusal_latencies.iter().all(|latency| *latency <= EXCESS_REFUSAL_DELAY));
+    }
+
+    #[test]
+    fn refusals_are_immediate_below_twice_the_capacity() {
+        let (admission_count, refusal_latencies) = simulate_clients(40, Duration::from_millis(50));
+        assert!(admission_count >= 9990, "admission_count is {admission_count}");
+        assert!(refusal_latencies.len() > admission_count / 2, "{}", refusal_latencies.len());
+        assert!(refusal_latencies.iter().all(Duration::is_zero));
     }
 
     #[test]

@@ -119,7 +119,7 @@ async fn parse_read(
         [] => Bytes::new(),
         _ => request.body.read_json_text(MAX_REQUEST_BODY_BYTES).await?,
     };
-    api.search_admission.check_capacity()?;
+    api.search_admission.check_capacity().await?;
     let plan = parse(request, &body)?;
     Ok((body, resolve_min_task(request, &plan)?, plan.execute))
 }
