@@ -1,29 +1,22 @@
 //! Admission control for searches and other index reads.
 //!
-//! A search runs on the worker thread that parsed it, which saves two thread hops. Four rules
-//! keep the server responsive nevertheless (see `journal/http-search-path.md`):
+//! A search needs a permit, and waits for one in a queue (see `journal/http-search-path.md`).
 //!
-//! - The runtime has more workers than there are search permits, so a worker is always free to
-//!   read, queue and refuse requests.
-//! - A watchdog wakes such a worker during a slow search. Without it, tokio leaves the I/O driver
-//!   unpolled when the worker that last polled it is busy and all others are parked.
 //! - A queue that stays above its limit refuses new searches at once.
 //! - Refusals that outnumber admissions are delayed, so that clients that retry at once cannot
 //!   spend the CPU on refusals.
 
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::thread::{self, Thread};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lockstep_types::ErrorCode;
 use parking_lot::Mutex;
-use tokio::runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::HttpConfig;
+use crate::executor::yield_to_io;
 use crate::response::{ApiResult, api_error};
 
 /// How long a search may wait for a permit.
@@ -42,10 +35,6 @@ const SHEDDING_ADMISSIONS_PER_REFUSAL: usize = 4;
 /// The delay of a refusal that exceeds the budget of one immediate refusal per admission. It limits
 /// each connection to 10 such refusals a second.
 const EXCESS_REFUSAL_DELAY: Duration = Duration::from_millis(100);
-/// While no permit is free, the spare worker reads requests in batches at this interval instead of
-/// preempting a search for each one.
-const SATURATED_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const WATCHDOG_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_SMALL_RESPONSE_BYTES: usize = 1 << 20;
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 1 << 30;
 
@@ -74,89 +63,46 @@ impl Drop for WaitGuard<'_> {
     }
 }
 
-struct SearchActivity {
+pub(crate) struct SearchAdmission {
     permits: Semaphore,
-    /// Set by every search and cleared by every watchdog tick.
-    has_started_search: AtomicBool,
+    permit_count: usize,
+    queue: Mutex<WaitQueue>,
+    max_waiting_searches: usize,
     /// The number of further admissions for which the shrunken limit applies. Reset when the node
     /// is idle, because bursts of searches would otherwise sustain it.
     shedding_admission_count: AtomicUsize,
-}
-
-pub struct SearchAdmission {
-    activity: Arc<SearchActivity>,
-    queue: Mutex<WaitQueue>,
-    max_waiting_searches: usize,
     /// Immediate refusals that admissions have not yet offset.
     excess_refusal_count: AtomicUsize,
     /// One permit for each byte of large responses.
     response_bytes: Arc<Semaphore>,
-    watchdog: Thread,
-}
-
-/// Builds the runtime that serves HTTP and executes searches, and its admission control.
-pub fn build_http_runtime(config: &HttpConfig) -> io::Result<(Runtime, SearchAdmission)> {
-    let permit_count = config.max_concurrent_searches;
-    let activity = Arc::new(SearchActivity {
-        permits: Semaphore::new(permit_count),
-        has_started_search: AtomicBool::new(false),
-        shedding_admission_count: AtomicUsize::new(0),
-    });
-    let parked_activity = activity.clone();
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .thread_name("http")
-        .worker_threads(permit_count + 1)
-        // Polling one task can take a whole search, so the default of 61 polls is too long.
-        .event_interval(8)
-        .global_queue_interval(4)
-        .on_thread_park(move || {
-            if parked_activity.permits.available_permits() == 0 {
-                thread::sleep(SATURATED_POLL_INTERVAL);
-            }
-        })
-        .enable_all()
-        .build()?;
-    let http_runtime = runtime.handle().clone();
-    let weak_activity = Arc::downgrade(&activity);
-    let watchdog = thread::Builder::new().name("http-watchdog".to_owned()).spawn(move || {
-        while let Some(activity) = weak_activity.upgrade() {
-            // A worker that starts searches also polls the I/O driver.
-            if !activity.has_started_search.swap(false, Relaxed) {
-                if activity.permits.available_permits() < permit_count {
-                    // The woken worker steals queued tasks, then parks on the I/O driver.
-                    http_runtime.spawn(async {});
-                } else {
-                    activity.shedding_admission_count.store(0, Relaxed);
-                    thread::park_timeout(Duration::from_secs(1));
-                }
-            }
-            thread::sleep(WATCHDOG_INTERVAL);
-        }
-    })?;
-    let admission = SearchAdmission {
-        activity,
-        queue: Mutex::new(WaitQueue { length: 0, last_empty_time: Instant::now() }),
-        max_waiting_searches: config.max_waiting_searches,
-        excess_refusal_count: AtomicUsize::new(0),
-        response_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_RESPONSE_BYTES)),
-        watchdog: watchdog.thread().clone(),
-    };
-    Ok((runtime, admission))
 }
 
 impl SearchAdmission {
+    pub(crate) fn new(config: &HttpConfig) -> Self {
+        Self {
+            permits: Semaphore::new(config.max_concurrent_searches),
+            permit_count: config.max_concurrent_searches,
+            queue: Mutex::new(WaitQueue { length: 0, last_empty_time: Instant::now() }),
+            max_waiting_searches: config.max_waiting_searches,
+            shedding_admission_count: AtomicUsize::new(0),
+            excess_refusal_count: AtomicUsize::new(0),
+            response_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_RESPONSE_BYTES)),
+        }
+    }
+
     /// Waits for the permission to block the current worker thread with one search.
     pub(crate) async fn acquire_permit(&self) -> ApiResult<SemaphorePermit<'_>> {
-        let permit = match self.activity.permits.try_acquire() {
+        if self.permits.available_permits() == self.permit_count {
+            self.shedding_admission_count.store(0, Relaxed);
+        }
+        let permit = match self.permits.try_acquire() {
             Ok(permit) => permit,
             Err(_) => self.wait_for_permit().await?,
         };
-        for counter in [&self.activity.shedding_admission_count, &self.excess_refusal_count] {
+        for counter in [&self.shedding_admission_count, &self.excess_refusal_count] {
             let _ = counter.try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
         }
-        self.activity.has_started_search.store(true, Relaxed);
-        // Makes a system call only if the watchdog is parked.
-        self.watchdog.unpark();
+        yield_to_io().await;
         Ok(permit)
     }
 
@@ -166,7 +112,7 @@ impl SearchAdmission {
 
     async fn wait_for_permit(&self) -> ApiResult<SemaphorePermit<'_>> {
         let _guard = self.enter_queue().await?;
-        match tokio::time::timeout(MAX_WAIT_DURATION, self.activity.permits.acquire()).await {
+        match tokio::time::timeout(MAX_WAIT_DURATION, self.permits.acquire()).await {
             Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
             Err(_) => Err(api_error!(
                 ErrorCode::TooManySearchRequests,
@@ -177,7 +123,7 @@ impl SearchAdmission {
 
     /// Refuses a search that the queue would refuse, before it is parsed.
     pub(crate) async fn check_capacity(&self) -> ApiResult<()> {
-        if self.activity.permits.available_permits() == 0 {
+        if self.permits.available_permits() == 0 {
             self.enter_queue().await?;
         }
         Ok(())
@@ -220,7 +166,7 @@ impl SearchAdmission {
         if queue.length == 0 {
             queue.last_empty_time = now;
         }
-        let max_length = if self.activity.shedding_admission_count.load(Relaxed) > 0 {
+        let max_length = if self.shedding_admission_count.load(Relaxed) > 0 {
             limit.div_ceil(SHEDDING_DIVISOR)
         } else if now - queue.last_empty_time < MAX_BURST_DURATION {
             limit * MAX_BURST_FACTOR
@@ -232,7 +178,7 @@ impl SearchAdmission {
             return Some(WaitGuard(&self.queue));
         }
         drop(queue);
-        self.activity.shedding_admission_count.update(Relaxed, Relaxed, |count| {
+        self.shedding_admission_count.update(Relaxed, Relaxed, |count| {
             (count + SHEDDING_ADMISSIONS_PER_REFUSAL).min(2 * limit)
         });
         None
@@ -247,7 +193,7 @@ mod tests {
     fn queue_limit_follows_bursts_and_overload() {
         const LIMIT: usize = 16;
         let config = HttpConfig { max_waiting_searches: LIMIT, ..HttpConfig::default() };
-        let (_runtime, admission) = build_http_runtime(&config).unwrap();
+        let admission = SearchAdmission::new(&config);
         let fill_queue =
             |now| Vec::from_iter(std::iter::from_fn(|| admission.try_enter_queue(now)));
         let start_time = Instant::now();
@@ -276,7 +222,7 @@ mod tests {
             max_waiting_searches: 8,
             ..HttpConfig::default()
         };
-        let (_http_runtime, admission) = build_http_runtime(&config).unwrap();
+        let admission = SearchAdmission::new(&config);
         let results = Mutex::new((0, Vec::new()));
         let run_client = async |_| loop {
             let start_time = tokio::time::Instant::now();
@@ -316,7 +262,7 @@ mod tests {
 
     #[test]
     fn limits_the_total_size_of_large_responses() {
-        let (_runtime, admission) = build_http_runtime(&HttpConfig::default()).unwrap();
+        let admission = SearchAdmission::new(&HttpConfig::default());
         let admit = |size_bytes| admission.admit_response(vec![0; size_bytes]);
         let unsent_response = admit(MAX_BUFFERED_RESPONSE_BYTES).unwrap();
         assert!(admit(MAX_SMALL_RESPONSE_BYTES).is_ok());

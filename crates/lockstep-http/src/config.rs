@@ -55,7 +55,7 @@ impl Default for HttpConfig {
             tls: None,
             max_payload_bytes: 1 << 30,
             max_concurrent_uploads: 64,
-            // More than one per core, so that the kernel preempts a slow search for fast ones.
+            // More than one per core, so that fast searches run beside slow ones.
             max_concurrent_searches: 2 * core_count,
             max_waiting_searches: (32 * core_count).max(128),
             max_connections: 20_000,

@@ -9,6 +9,7 @@ mod body;
 pub mod config;
 mod console;
 mod dispatch;
+mod executor;
 mod metrics;
 mod openapi;
 mod parameters;
@@ -16,7 +17,6 @@ mod read;
 mod response;
 mod routes;
 mod routing;
-mod self_wake;
 mod server;
 mod timestamp;
 mod write;
@@ -30,8 +30,8 @@ use lockstep_index::Engine;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-pub use admission::{SearchAdmission, build_http_runtime};
 pub use config::{HttpConfig, TlsFiles};
+pub use executor::Executor;
 pub use openapi::build_openapi_document;
 pub use server::Server;
 
@@ -42,24 +42,26 @@ pub struct Api {
     engine: Arc<Engine>,
     cluster_runtime: Handle,
     authenticator: auth::Authenticator,
-    search_admission: SearchAdmission,
+    executor: Executor,
+    search_admission: admission::SearchAdmission,
     upload_permits: Arc<Semaphore>,
     metrics: metrics::Metrics,
     is_shutting_down: AtomicBool,
 }
 
 impl Api {
-    /// Call it inside the runtime from [`build_http_runtime`]. `cluster_runtime` drives `node`.
+    /// `cluster_runtime` drives `node`.
     pub fn new(
         config: HttpConfig,
-        search_admission: SearchAdmission,
+        executor: Executor,
         node: Arc<Node>,
         engine: Arc<Engine>,
         cluster_runtime: Handle,
     ) -> io::Result<Arc<Self>> {
         let api = Arc::new(Self {
             authenticator: auth::Authenticator::new(config.master_key.clone(), node.clone()),
-            search_admission,
+            executor,
+            search_admission: admission::SearchAdmission::new(&config),
             upload_permits: Arc::new(Semaphore::new(config.max_concurrent_uploads)),
             metrics: metrics::Metrics::new(),
             is_shutting_down: AtomicBool::new(false),
@@ -68,7 +70,7 @@ impl Api {
             engine,
             cluster_runtime,
         });
-        read::register_forwarded_read_handler(&api, Handle::current());
+        read::register_forwarded_read_handler(&api);
         Ok(api)
     }
 

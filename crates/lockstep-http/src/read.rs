@@ -12,7 +12,6 @@ use lockstep_cluster::replica::Freshness;
 use lockstep_index::Version;
 use lockstep_types::{ErrorCode, TaskUid};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
 
 use crate::Api;
 use crate::auth::Access;
@@ -296,12 +295,12 @@ async fn serve_forwarded_read(api: &Api, message: &[u8]) -> Option<Bytes> {
     Some(postcard::to_stdvec(&response).ok()?.into())
 }
 
-pub(crate) fn register_forwarded_read_handler(api: &Arc<Api>, http_runtime: Handle) {
-    let weak_api = Arc::downgrade(api);
+pub(crate) fn register_forwarded_read_handler(api: &Arc<Api>) {
+    let (weak_api, executor) = (Arc::downgrade(api), api.executor.clone());
     api.node.replica().set_read_handler(Arc::new(move |message| {
         let api = weak_api.upgrade();
-        let task = http_runtime.spawn(async move { serve_forwarded_read(&*api?, &message).await });
+        let task = executor.spawn_task(async move { serve_forwarded_read(&*api?, &message).await });
         // An empty reply does not decode, so the sender answers from its own state.
-        task.map(|reply| reply.ok().flatten().unwrap_or_default()).boxed()
+        task.map(|reply| reply.flatten().unwrap_or_default()).boxed()
     }));
 }

@@ -27,7 +27,6 @@ use tokio_util::task::TaskTracker;
 use crate::config::MAX_HEADER_BYTES;
 use crate::dispatch::handle_request;
 use crate::response::{api_error, build_error_response};
-use crate::self_wake::coalesce_self_wakes;
 use crate::{Api, HttpConfig, TlsFiles};
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -61,7 +60,7 @@ pub struct Server {
 }
 
 impl Server {
-    /// Call it inside the runtime from [`crate::build_http_runtime`].
+    /// Call it inside the runtime of the [`crate::Executor`].
     pub fn bind(address: SocketAddr, config: &HttpConfig) -> io::Result<Self> {
         let tls_acceptor = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -88,7 +87,7 @@ impl Server {
                 close_signal: close_signal.child_token(),
             };
             let serving = connection.serve(stream, self.tls_acceptor.clone()).boxed();
-            connections.spawn(coalesce_self_wakes(serving));
+            api.executor.spawn_task(connections.track_future(serving)).detach();
         };
         loop {
             tokio::select! {

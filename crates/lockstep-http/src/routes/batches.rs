@@ -103,7 +103,7 @@ pub(super) async fn list_batches(api: &Api, request: &mut Request, access: &Acce
             .collect();
         Ok(render_page(Page { results, total, next }, page_request.limit, |batch| batch.uid))
     };
-    respond_after_barrier(api, || tokio::task::block_in_place(render_listing)).await
+    respond_after_barrier(api, render_listing).await
 }
 
 pub(super) async fn get_batch(api: &Api, request: &mut Request, access: &Access) -> ApiResult {

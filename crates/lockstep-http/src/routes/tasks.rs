@@ -121,7 +121,7 @@ pub(super) async fn list_tasks(api: &Api, request: &mut Request, access: &Access
         let results = results.iter().map(render_task).collect();
         Ok(render_page(Page { results, total, next }, page_request.limit, |task| task.uid))
     };
-    respond_after_barrier(api, || tokio::task::block_in_place(render_listing)).await
+    respond_after_barrier(api, render_listing).await
 }
 
 fn find_task(api: &Api, uid: u64, access: &Access) -> ApiResult<Task> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use lockstep_cluster::Node;
-use lockstep_http::{Api, Server, build_http_runtime};
+use lockstep_http::{Api, Executor, Server};
 use lockstep_index::Engine;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -47,7 +47,8 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     // Background threads can write until the process exits, so only the exit releases the lock.
     std::mem::forget(lock_data_directory(&cluster.data_directory)?);
 
-    let (http_runtime, search_admission) = build_http_runtime(&http)?;
+    let executor = Executor::start(&http)?;
+    let http_runtime = executor.get_runtime().clone();
     let _context = http_runtime.enter();
     let termination = listen_for_termination()?;
     let server = Server::bind(http_address, &http)
@@ -74,8 +75,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         tracing::error!(panic_message, "a background task panicked; exiting");
         std::process::exit(1)
     });
-    let api =
-        Api::new(http, search_admission, node.clone(), engine, cluster_runtime.handle().clone())?;
+    let api = Api::new(http, executor, node.clone(), engine, cluster_runtime.handle().clone())?;
     cluster_runtime.block_on(node.wait_for_startup());
     let (name, version) = (&node.config().name, env!("CARGO_PKG_VERSION"));
     tracing::info!(name, version, %http_address, %peer_address, "node started");
@@ -93,6 +93,5 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     tracing::info!("node stopped");
     // Dropping a runtime would wait for its blocking jobs, such as a large batch.
     cluster_runtime.shutdown_background();
-    http_runtime.shutdown_background();
     Ok(())
 }
