@@ -10,7 +10,7 @@ use croaring::Bitmap;
 
 use super::column::FIRST_VALUE_CODE;
 use super::field::subtract_all;
-use super::select::{BATCH_SIZE, visit_batches};
+use super::select::visit_batches;
 use super::{AnchorKey, Column, ColumnValue, CountAnchor, FieldView, LiveTerm, Number};
 use crate::SegmentView;
 
@@ -102,13 +102,12 @@ impl Column {
             return;
         }
         let forward = self.open_forward();
-        let mut buffer = [0; BATCH_SIZE];
         visit_batches(documents, |batch| {
-            let slots = forward.read_slots(batch, &mut buffer).iter();
-            if self.layout.forward.is_multi_valued() {
-                slots.for_each(|&slot| forward.decode_slot(slot).for_each(&mut visit));
+            if forward.is_multi_valued() {
+                forward
+                    .visit_slots(batch, |_, slot| forward.decode_slot(slot).for_each(&mut visit));
             } else {
-                slots.for_each(|&code| visit(code as u32));
+                forward.visit_slots(batch, |_, code| visit(code as u32));
             }
         });
     }

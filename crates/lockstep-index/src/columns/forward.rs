@@ -17,6 +17,8 @@ use super::rank_directory::RankDirectory;
 
 /// A column is sparse when fewer than one in this many documents have the field.
 const SPARSE_RATIO: usize = 8;
+/// The rows of this many ordinals of a sparse column are found before their slots are read.
+const SPARSE_BATCH_SIZE: usize = 128;
 /// The largest bit width of a span's length. Each column uses the width that makes it smallest.
 const MAX_LENGTH_BITS: usize = 5;
 
@@ -152,9 +154,11 @@ impl<'a> ForwardArray<'a> {
     /// Iterates over the codes of `ordinal` in ascending order, or yields [`MISSING_CODE`].
     #[inline]
     pub fn iterate_codes(self, ordinal: u32) -> CodeIterator<'a> {
-        let mut slot = [0];
-        self.read_slots(&[ordinal], &mut slot);
-        self.decode_slot(slot[0])
+        let mut row = [ordinal];
+        if let Some(row_ordinals) = self.row_ordinals {
+            self.find_rows(row_ordinals, &[ordinal], &mut row);
+        }
+        self.decode_slot(self.get_slot(row[0]))
     }
 
     /// Iterates over the ordinal and the codes of every row.
@@ -165,31 +169,41 @@ impl<'a> ForwardArray<'a> {
         })
     }
 
-    /// Reads the slot of each ordinal. A loop that does nothing else overlaps its cache misses.
+    /// Calls `visit` with the position and the slot of each of `ordinals`, in order.
     #[inline]
-    pub fn read_slots<'b>(self, ordinals: &[u32], buffer: &'b mut [usize]) -> &'b [usize] {
-        let slots = &mut buffer[..ordinals.len()];
+    pub fn visit_slots(self, ordinals: &[u32], mut visit: impl FnMut(usize, usize)) {
         let Some(row_ordinals) = self.row_ordinals else {
-            ordinals.iter().for_each(|&ordinal| self.slots.prefetch(ordinal as usize));
-            for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
-                *slot = self.slots.get(ordinal as usize);
-            }
-            return slots;
+            return self.slots.visit_elements(ordinals, visit);
         };
+        let mut buffer = [0; SPARSE_BATCH_SIZE];
+        for (batch, start) in
+            ordinals.chunks(SPARSE_BATCH_SIZE).zip((0..).step_by(SPARSE_BATCH_SIZE))
+        {
+            let rows = &mut buffer[..batch.len()];
+            self.find_rows(row_ordinals, batch, rows);
+            for (position, &row) in (start..).zip(&*rows) {
+                visit(position, self.get_slot(row));
+            }
+        }
+    }
+
+    #[inline]
+    fn get_slot(self, row: u32) -> usize {
+        if row < self.row_count { self.slots.get(row as usize) } else { MISSING_CODE as usize }
+    }
+
+    /// Writes the row of each of `ordinals` in a sparse column, or `row_count` if it has none.
+    fn find_rows(self, row_ordinals: PackedArray<'_>, ordinals: &[u32], output: &mut [u32]) {
         if let Some(directory) = self.row_directory {
-            for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
-                *slot = directory.find_rank(ordinal).unwrap_or(self.row_count) as usize;
-                self.slots.prefetch(*slot);
+            for (row, &ordinal) in output.iter_mut().zip(ordinals) {
+                *row = directory.find_rank(ordinal).unwrap_or(self.row_count);
+                self.slots.prefetch(*row as usize);
             }
-            for slot in slots.iter_mut() {
-                let has_row = *slot < self.row_count as usize;
-                *slot = if has_row { self.slots.get(*slot) } else { MISSING_CODE as usize };
-            }
-            return slots;
+            return;
         }
         let get_ordinal = |row: u32| row_ordinals.get(row as usize) as u32;
         let (mut row, mut previous_ordinal) = (0, u32::MAX);
-        for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
+        for (found_row, &ordinal) in output.iter_mut().zip(ordinals) {
             let mut rows = 0..self.row_count;
             if std::mem::replace(&mut previous_ordinal, ordinal) < ordinal {
                 // Exponential search from the previous row.
@@ -201,9 +215,8 @@ impl<'a> ForwardArray<'a> {
             }
             row = find_partition_point(rows, |row| get_ordinal(row) < ordinal);
             let has_row = row < self.row_count && get_ordinal(row) == ordinal;
-            *slot = if has_row { self.slots.get(row as usize) } else { MISSING_CODE as usize };
+            *found_row = if has_row { row } else { self.row_count };
         }
-        slots
     }
 
     #[inline]

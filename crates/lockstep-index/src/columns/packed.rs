@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::text::prefetch_range;
 
+const PREFETCH_DISTANCE: usize = 96;
+
 /// The location of a packed array in a section.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct PackedLayout {
@@ -69,6 +71,21 @@ impl PackedArray<'_> {
     #[inline]
     pub fn prefetch(self, index: usize) {
         prefetch_range(self.bytes, index * self.bit_width / 8, 0);
+    }
+
+    /// Calls `visit` with the position and the element of each of `indexes`. Prefetching at a fixed
+    /// distance overlaps the cache misses with each other and with `visit`.
+    #[inline]
+    pub fn visit_elements(self, indexes: &[u32], mut visit: impl FnMut(usize, usize)) {
+        let (first, later) = indexes.split_at(indexes.len().min(PREFETCH_DISTANCE));
+        first.iter().for_each(|&index| self.prefetch(index as usize));
+        for (position, (&index, &later_index)) in indexes.iter().zip(later).enumerate() {
+            self.prefetch(later_index as usize);
+            visit(position, self.get(index as usize));
+        }
+        for (position, &index) in indexes.iter().enumerate().skip(later.len()) {
+            visit(position, self.get(index as usize));
+        }
     }
 
     /// Interprets the array as offsets and returns the range of element `index`.

@@ -122,14 +122,17 @@ impl ForwardArray<'_> {
         ordinals: &[u32],
         mut report: impl FnMut(usize, bool),
     ) {
-        let mut buffer = [0; BATCH_SIZE];
-        let slots = self.read_slots(ordinals, &mut buffer).iter().enumerate();
         if self.is_multi_valued() {
-            slots.for_each(|(index, &slot)| {
+            self.visit_slots(ordinals, |index, slot| {
                 report(index, self.decode_slot(slot).any(|code| codes.contains(code)))
             });
+        } else if let [range] = codes.ranges() {
+            let (start, length) = (range.start as usize, range.len());
+            self.visit_slots(ordinals, |index, code| {
+                report(index, code.wrapping_sub(start) < length)
+            });
         } else {
-            slots.for_each(|(index, &code)| report(index, codes.contains(code as u32)));
+            self.visit_slots(ordinals, |index, code| report(index, codes.contains(code as u32)));
         }
     }
 }

@@ -9,7 +9,7 @@ use croaring::Bitmap;
 use super::column::FIRST_VALUE_CODE;
 use super::forward::CodeIterator;
 use super::packed::find_partition_point;
-use super::select::{BATCH_SIZE, visit_batches};
+use super::select::visit_batches;
 use super::{CodeSet, Column, FieldView, Number, ValueKey, compact_ordinals};
 
 /// The number of postings that the first step of a traversal visits. Each step doubles it.
@@ -237,15 +237,15 @@ impl Column {
         };
         let mut ranked = Vec::new();
         let (mut max_rank, mut retained_count) = (u32::MAX, count);
-        let (forward, mut buffer) = (self.open_forward(), [0; BATCH_SIZE]);
+        let forward = self.open_forward();
         visit_batches(candidates, |batch| {
-            for (&slot, &ordinal) in forward.read_slots(batch, &mut buffer).iter().zip(&*batch) {
+            forward.visit_slots(batch, |position, slot| {
                 if let Some(rank) = self.get_first_rank(forward.decode_slot(slot), direction)
                     && rank <= max_rank
                 {
-                    ranked.push((rank, ordinal));
+                    ranked.push((rank, batch[position]));
                 }
-            }
+            });
             if ranked.len() / 2 > retained_count {
                 max_rank = truncate(&mut ranked);
                 retained_count = ranked.len();
