@@ -99,7 +99,7 @@ pub(crate) fn count_columns<'a, 'b>(
         let terms = &candidates.frequent_terms;
         let postings = filter
             .filter(|_| terms.is_empty() && candidates.base.is_none())
-            .map(|filter| filter.bind_segment(segment).find_anchors());
+            .map(|filter| filter.bind_segment(segment).find_anchors(candidates.count_documents()));
         let anchors: Vec<_> = (terms.iter())
             .map(|term| CountAnchor { key: term.key, documents: &term.documents })
             .chain(

@@ -4,6 +4,7 @@
 //! The number of its live documents, and their count for each code of a column, are computed on
 //! first use. A later version of the segment subtracts only the documents deleted since.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use croaring::Bitmap;
@@ -25,9 +26,20 @@ const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AnchorKey {
     AllDocuments,
-    Terms { section_id: u64, terms: TermRange },
-    Posting { column_index: usize, code: u32 },
+    Terms {
+        section_id: u64,
+        terms: TermRange,
+    },
+    /// The documents of a column that have one of the codes `start..end`.
+    Codes {
+        column_index: usize,
+        start: u32,
+        end: u32,
+    },
 }
+
+/// The documents of an anchor from a column, stored or computed.
+pub type AnchorDocuments<'a> = Box<dyn Deref<Target = Bitmap> + 'a>;
 
 /// The live documents that contain a frequent term.
 #[derive(Clone)]

@@ -2,16 +2,17 @@
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
+use std::ops::Range;
 
-use croaring::{Bitmap, BitmapView};
+use croaring::Bitmap;
 use smallvec::SmallVec;
 
 use super::column::FIRST_VALUE_CODE;
 use super::overlay::{Layer, get_top_level_name};
-use super::{AnchorKey, BATCH_SIZE, CodeSet, Column, ColumnValue, filter_bitmap};
+use super::{AnchorDocuments, AnchorKey, BATCH_SIZE, CodeSet, Column, ColumnValue, filter_bitmap};
 use crate::SegmentView;
 
-/// A code set with more codes yields no anchors.
+/// A code set with more codes has quantiles as its anchor, instead of postings.
 const MAX_ANCHOR_CODES: usize = 16;
 
 /// The current values of one field in one segment.
@@ -112,21 +113,24 @@ impl<'a> FieldView<'a> {
         Some(documents)
     }
 
-    /// Appends the large postings that make up the matches of `codes`.
-    pub(crate) fn collect_anchors(
-        &self,
-        codes: &[CodeSet],
-        anchors: &mut Vec<(AnchorKey, BitmapView<'a>)>,
-    ) {
-        let base_codes = codes[self.layers.len()].ranges().iter().cloned().flatten();
-        let Some(column) = self.base.filter(|_| base_codes.clone().nth(MAX_ANCHOR_CODES).is_none())
-        else {
-            return;
-        };
-        for code in base_codes {
-            let key = AnchorKey::Posting { column_index: column.index, code };
-            anchors.extend(column.iterate_bitmaps(code..code + 1).map(|bitmap| (key, bitmap)));
+    /// Returns the large postings, or the range of quantiles, that make up most matches of `codes`.
+    pub(crate) fn find_anchors(&self, codes: &[CodeSet]) -> Vec<(AnchorKey, AnchorDocuments<'a>)> {
+        let Some(column) = self.base else { return Vec::new() };
+        let create_key =
+            |Range { start, end }| AnchorKey::Codes { column_index: column.index, start, end };
+        let ranges = codes[self.layers.len()].ranges();
+        let base_codes = ranges.iter().cloned().flatten();
+        if base_codes.clone().nth(MAX_ANCHOR_CODES).is_none() {
+            let read_posting = |code| {
+                let bitmap = column.iterate_bitmaps(code..code + 1).next()?;
+                Some((create_key(code..code + 1), Box::new(bitmap) as AnchorDocuments<'a>))
+            };
+            return base_codes.filter_map(read_posting).collect();
         }
+        let quantiles = ranges.iter().filter_map(|range| column.select_nearest_quantiles(range));
+        quantiles
+            .map(|(codes, bitmap)| (create_key(codes), Box::new(Box::new(bitmap)) as _))
+            .collect()
     }
 
     /// Moves the ordinals that have one of their run's `codes` to the front, in their original

@@ -24,7 +24,7 @@ mod sort;
 mod string_table;
 mod value;
 
-pub use anchor::{AnchorKey, CountAnchor, LiveTerm};
+pub use anchor::{AnchorDocuments, AnchorKey, CountAnchor, LiveTerm};
 pub use builder::ColumnsBuilder;
 pub(crate) use code_set::CodeSet;
 pub use column::Columns;

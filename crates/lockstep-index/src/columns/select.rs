@@ -77,7 +77,6 @@ impl Selection<'_> {
     /// Returns the selected documents of `universe`.
     pub fn select_documents(&self, universe: &Bitmap) -> Bitmap {
         let Self { column, ranges, .. } = *self;
-        let create_bitset = || vec![0u64; (column.layout.document_count as usize).div_ceil(64)];
         let mut documents = match self.method {
             Method::ReadBitmap => {
                 let bitmap = column.iterate_bitmaps(ranges[0].clone()).next();
@@ -92,7 +91,7 @@ impl Selection<'_> {
                 Bitmap::of(&ordinals)
             }
             Method::UnitePostings => {
-                let mut words = create_bitset();
+                let mut words = column.create_bitset();
                 for range in ranges {
                     column.visit_postings(range.clone(), |ordinal| {
                         words[ordinal as usize / 64] |= 1 << (ordinal % 64);
@@ -101,11 +100,7 @@ impl Selection<'_> {
                 convert_bitset(&words)
             }
             Method::CombineQuantiles => {
-                let mut words = create_bitset();
-                for bound in ranges.iter().flat_map(|range| [range.start, range.end]) {
-                    column.toggle_codes_below(bound, &mut words);
-                }
-                convert_bitset(&words)
+                column.combine_quantiles(ranges.iter().flat_map(|range| [range.start, range.end]))
             }
         };
         documents.and_inplace(universe);
@@ -175,6 +170,33 @@ impl Column {
         for bitmap in self.iterate_bitmaps(codes) {
             visit_batches(&bitmap, |batch| batch.iter().copied().for_each(&mut visit));
         }
+    }
+
+    /// Rounds the bounds of `codes` to quantiles. Returns that range and its documents, unless it is
+    /// empty or much larger than `codes`.
+    pub(super) fn select_nearest_quantiles(
+        &self,
+        codes: &Range<u32>,
+    ) -> Option<(Range<u32>, Bitmap)> {
+        let [start, end] = [codes.start, codes.end].map(|bound| {
+            self.find_quantile(bound).0.map_or(OTHER_CODE, |quantile| quantile.end_code)
+        });
+        if start == end || self.count_postings(start..end) / 2 >= self.count_postings(codes.clone())
+        {
+            return None;
+        }
+        Some((start..end, self.combine_quantiles([start, end].into_iter())))
+    }
+
+    /// Returns the documents whose code is below an odd number of `bounds`.
+    fn combine_quantiles(&self, bounds: impl Iterator<Item = u32>) -> Bitmap {
+        let mut words = self.create_bitset();
+        bounds.for_each(|bound| self.toggle_codes_below(bound, &mut words));
+        convert_bitset(&words)
+    }
+
+    fn create_bitset(&self) -> Vec<u64> {
+        vec![0; (self.layout.document_count as usize).div_ceil(64)]
     }
 
     /// Returns the quantile nearest to `end_code`, or `None` for the empty set, and the codes by

@@ -66,6 +66,13 @@ pub fn iterate_members(json: &str) -> impl Iterator<Item = &str> + Clone {
     Members::new(json)
 }
 
+/// Whether `member` has the escaped `key`. Most others differ at the offset of the closing quote.
+#[inline]
+fn has_key(member: &str, key: &str) -> bool {
+    let (bytes, key_end) = (member.as_bytes(), key.len() + 1);
+    bytes.get(key_end) == Some(&b'"') && bytes[1..key_end].iter().eq(key.as_bytes())
+}
+
 /// Merges the top-level fields of `patch` into `document`. An existing field keeps its position,
 /// and new fields follow in the order of `patch`. `on_change` receives each field that differs
 /// from the document, and whether it is new.
@@ -80,27 +87,30 @@ pub(crate) fn apply_patch<'a>(
         > LINEAR_SEARCH_FIELD_COUNT)
         .then(|| unmatched.iter().flatten().map(|field| field.key).zip(0..).collect());
     let mut replacements = SmallVec::<[(Range<usize>, &str); 4]>::new();
-    let mut stored_fields = iterate_fields(document);
+    let mut members = iterate_members(document);
     let mut value_end = 0;
     while unmatched_count > 0
-        && let Some(stored) = stored_fields.next()
+        && let Some(member) = members.next()
     {
-        value_end += stored.key.len() + stored.value.len() + r#","":"#.len();
+        value_end += member.len() + 1;
         let index = match &indexes_by_key {
-            Some(indexes) => indexes.get(stored.key).copied(),
+            Some(indexes) => {
+                RawField::from_member(member).and_then(|stored| indexes.get(stored.key).copied())
+            }
             None => unmatched
                 .iter()
-                .position(|field| field.is_some_and(|field| field.key == stored.key)),
+                .position(|field| field.is_some_and(|field| has_key(member, field.key))),
         };
         if let Some(field) = index.and_then(|index| unmatched[index].take()) {
             unmatched_count -= 1;
-            if field.value != stored.value {
+            let stored_value = &member[field.key.len() + r#""":"#.len()..];
+            if field.value != stored_value {
                 on_change(field, false);
-                replacements.push((value_end - stored.value.len()..value_end, field.value));
+                replacements.push((value_end - stored_value.len()..value_end, field.value));
             }
         }
     }
-    drop(stored_fields);
+    drop(members);
     replace_ranges(document, &replacements);
     for field in unmatched.into_iter().flatten() {
         on_change(field, true);

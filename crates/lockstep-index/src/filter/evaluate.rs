@@ -3,12 +3,13 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use croaring::{Bitmap, BitmapView};
+use croaring::Bitmap;
 
 use super::Expression;
 use crate::SegmentView;
 use crate::columns::{
-    AnchorKey, BATCH_SIZE, CodeSet, FieldView, TopSelection, compact_ordinals, filter_bitmap,
+    AnchorDocuments, AnchorKey, BATCH_SIZE, CodeSet, FieldView, TopSelection, compact_ordinals,
+    filter_bitmap,
 };
 
 /// Conditions are deferred only while they accept at least this fraction of the documents.
@@ -111,17 +112,21 @@ impl<'a> SegmentFilter<'a> {
         ordinals.truncate(length);
     }
 
-    /// Returns large postings that probably make up most of the matches, for facet counts.
-    pub fn find_anchors(&self) -> Vec<(AnchorKey, BitmapView<'a>)> {
+    /// Returns large sets that probably make up most of `candidate_count` matches, for facet counts.
+    pub fn find_anchors(&self, candidate_count: u64) -> Vec<(AnchorKey, AnchorDocuments<'a>)> {
         let mut node = &self.root;
         while let Operation::And(operands) = &node.operation {
             node = &operands[0];
         }
-        let mut anchors = Vec::new();
-        if let Operation::Condition { field, codes, .. } = &node.operation {
-            field.collect_anchors(codes, &mut anchors);
+        match &node.operation {
+            Operation::Condition { field, codes, .. }
+                if candidate_count as f64
+                    > node.selectivity * f64::from(self.segment.live_count()) / 2.0 =>
+            {
+                field.find_anchors(codes)
+            }
+            _ => Vec::new(),
         }
-        anchors
     }
 
     /// Returns the live matching documents up to some ordinal: at least the first `count`, or all.
