@@ -10,6 +10,9 @@ use crate::text::prefetch_range;
 
 const BLOCK_LENGTH: usize = 64;
 
+/// Elements converted at a time. A copy of a whole array would take page faults.
+const WRITE_CHUNK_LENGTH: usize = 4096;
+
 #[inline]
 pub(super) fn load_u64(bytes: &[u8], offset: usize) -> u64 {
     u64::from_le_bytes(bytes[offset..offset + 8].try_into().expect("the slice has 8 bytes"))
@@ -21,11 +24,13 @@ pub(super) fn load_u32_element(bytes: &[u8], offset: usize, index: usize) -> u32
     load_u64(bytes, offset + index * 4) as u32
 }
 
-pub(super) fn append_u32_array(
-    writer: &mut SectionWriter,
-    values: impl IntoIterator<Item = u32>,
-) -> io::Result<usize> {
-    writer.append_bytes(&values.into_iter().flat_map(u32::to_le_bytes).collect::<Vec<_>>())
+pub(super) fn append_u32_array(writer: &mut SectionWriter, values: &[u32]) -> io::Result<usize> {
+    let offset = writer.append_bytes(&[])?;
+    for values in values.chunks(WRITE_CHUNK_LENGTH) {
+        writer
+            .append_bytes(&Vec::from_iter(values.iter().flat_map(|value| value.to_le_bytes())))?;
+    }
+    Ok(offset)
 }
 
 /// The location of an array in its section. Each block has a base value, and each element its

@@ -44,8 +44,8 @@ impl KeyTable {
             *bound -= 1;
             entries[*bound as usize] = hash as u32 & !table.ordinal_mask | ordinal;
         }
-        table.bucket_starts_offset = append_u32_array(writer, bounds)?;
-        table.entries_offset = append_u32_array(writer, entries)?;
+        table.bucket_starts_offset = append_u32_array(writer, &bounds)?;
+        table.entries_offset = append_u32_array(writer, &entries)?;
         Ok(table)
     }
 

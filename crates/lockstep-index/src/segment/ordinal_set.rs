@@ -41,8 +41,8 @@ impl OrdinalSet {
             *occupied_cells |= 1 << (cell % CELLS_PER_BUCKET);
             *first_index = index as u32;
         }
-        let buckets_offset = append_u32_array(writer, buckets.into_flattened())?;
-        let ordinals_offset = append_u32_array(writer, ordinals)?;
+        let buckets_offset = append_u32_array(writer, buckets.as_flattened())?;
+        let ordinals_offset = append_u32_array(writer, &ordinals)?;
         Ok(Self { length, cell_shift, bucket_count, buckets_offset, ordinals_offset })
     }
 

@@ -54,8 +54,11 @@ impl Layer {
     fn build<'a>(
         mut writer: SectionWriter,
         entries: impl Iterator<Item = (Patch<'a>, Generation)>,
+        max_length: usize,
     ) -> io::Result<Self> {
-        let (mut offsets, mut generations, mut ordinals) = (vec![0], Vec::new(), Vec::new());
+        let mut offsets = Vec::with_capacity(max_length + 1);
+        offsets.push(0);
+        let [mut generations, mut ordinals] = [(); 2].map(|()| Vec::with_capacity(max_length));
         for (Patch { ordinal, json }, generation) in entries {
             offsets.push((writer.append_bytes(json.as_bytes())? + json.len()) as u64);
             generations.push(generation);
@@ -64,7 +67,7 @@ impl Layer {
         let layout = Layout {
             offsets: AscendingArray::write(&mut writer, &offsets)?,
             newest_generation: generations.iter().copied().max().unwrap_or(0),
-            generations_offset: append_u32_array(&mut writer, generations)?,
+            generations_offset: append_u32_array(&mut writer, &generations)?,
             ordinals: OrdinalSet::write(&mut writer, ordinals)?,
         };
         Self::open(writer.finish_with_footer(&layout)?)
@@ -220,14 +223,16 @@ impl PatchStack {
         });
         let kept_count = last_kept_index.map_or(0, |index| index + 1);
         let generation = self.get_generation() + 1;
-        let absorbed =
-            self.layers[kept_count..].iter().rev().flat_map(|layer| layer.iterate_after(0));
+        let absorbed = merge_entries(
+            self.layers[kept_count..].iter().rev().flat_map(|layer| layer.iterate_after(0)),
+        );
+        let max_length = patches.len() + absorbed.len();
         let entries = patches
             .iter()
             .map(|&patch| (patch, generation))
-            .merge_by(merge_entries(absorbed), |new, old| new.0.ordinal <= old.0.ordinal)
+            .merge_by(absorbed, |new, old| new.0.ordinal <= old.0.ordinal)
             .dedup_by(|left, right| left.0.ordinal == right.0.ordinal);
-        let layer = Layer::build(writer, entries)?;
+        let layer = Layer::build(writer, entries, max_length)?;
         self.layers.truncate(kept_count);
         self.layers.push(layer);
         Ok(())

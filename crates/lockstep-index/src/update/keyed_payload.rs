@@ -82,8 +82,8 @@ impl KeyedPayload {
                 }
             }
         }
-        let representatives =
-            positions.filter(|&position| is_representative[position as usize]).collect();
+        let mut representatives = Vec::from_iter(positions);
+        representatives.retain(|&position| is_representative[position as usize]);
         Ok(Self {
             documents,
             primary_key,
