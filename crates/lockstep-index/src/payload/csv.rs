@@ -13,6 +13,9 @@ const COMMON_DELIMITERS: [u8; 4] = *b",;\t|";
 const TOTALS_LABELS: [&str; 9] =
     ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totale", "totaal"];
 
+/// Longer rows always take the general parser, which also enforces the limits.
+const MAX_PLAIN_ROW_BYTES: usize = 1024;
+
 fn reject<T>(message: impl Into<String>) -> Result<T, SyntaxError> {
     Err(SyntaxError::new(0, message))
 }
@@ -36,7 +39,7 @@ impl RowParser {
             skips_space: true,
             skipped_space_count: 0,
             reader,
-            content: vec![0; 1024],
+            content: vec![0; MAX_PLAIN_ROW_BYTES],
             cell_ends: Vec::new(),
         }
     }
@@ -44,6 +47,39 @@ impl RowParser {
     /// Parses the row that begins `input`, and returns its length with its line terminator, or
     /// `None` if it continues past the end of `input`.
     fn parse_row(&mut self, input: &[u8], is_last: bool) -> Result<Option<usize>, SyntaxError> {
+        match self.parse_plain_row(input) {
+            Some(length) => Ok(Some(length)),
+            None => self.parse_any_row(input, is_last),
+        }
+    }
+
+    /// Parses a short, terminated row without quotes, or else returns `None`.
+    fn parse_plain_row(&mut self, input: &[u8]) -> Option<usize> {
+        self.cell_ends.clear();
+        self.skipped_space_count = 0;
+        let (mut content_length, mut previous_byte) = (0, None);
+        for (offset, &byte) in input.iter().take(MAX_PLAIN_ROW_BYTES).enumerate() {
+            match byte {
+                b'"' => return None,
+                b'\r' | b'\n' => {
+                    self.cell_ends.push(content_length);
+                    return (offset > 0).then_some(offset + 1);
+                }
+                _ if byte == self.delimiter => self.cell_ends.push(content_length),
+                b' ' if self.skips_space && previous_byte == Some(self.delimiter) => {
+                    self.skipped_space_count += 1;
+                }
+                _ => {
+                    self.content[content_length] = byte;
+                    content_length += 1;
+                }
+            }
+            previous_byte = Some(byte);
+        }
+        None
+    }
+
+    fn parse_any_row(&mut self, input: &[u8], is_last: bool) -> Result<Option<usize>, SyntaxError> {
         self.reader.reset();
         // A reader that has read nothing yet would drop a byte order mark.
         self.reader.read_field(b"\n", &mut self.content);
@@ -378,4 +414,30 @@ fn convert_to_json_number(text: &str) -> Option<String> {
     let digits = text.trim_start_matches(['+', '-', '0']).trim_end_matches('.');
     let zero = if digits.starts_with(|first: char| first.is_ascii_digit()) { "" } else { "0" };
     Some(format!("{sign}{zero}{digits}")).filter(|number| is_json_number(number))
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn plain_rows_equal_those_of_the_general_parser() {
+        for (delimiter, skips_space) in [(b',', true), (b',', false), (b' ', true)] {
+            let [mut plain, mut general] =
+                [(); 2].map(|()| RowParser { skips_space, ..RowParser::new(delimiter) });
+            let mut plain_count = 0;
+            for input in std::iter::repeat_n(*b"a, \"\r\n", 6).multi_cartesian_product() {
+                let Some(length) = plain.parse_plain_row(&input) else { continue };
+                assert_eq!(general.parse_any_row(&input, false).ok(), Some(Some(length)));
+                let [actual, expected] = [&plain, &general].map(|parser| {
+                    (parser.get_content(), &parser.cell_ends, parser.skipped_space_count)
+                });
+                assert_eq!(actual, expected, "{}", input.escape_ascii());
+                plain_count += 1;
+            }
+            assert!(plain_count > 10_000);
+        }
+    }
 }
