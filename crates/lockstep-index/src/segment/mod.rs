@@ -26,6 +26,7 @@ pub(crate) use source::{DocumentSource, ReadBuffers};
 pub(crate) use store::DocumentStore;
 
 use self::builder::{COLUMN_CHUNK_LENGTH, COLUMN_CHUNKS_IN_MEMORY};
+use self::patches::prefetch_patch_texts;
 use crate::columns::{ColumnOverlay, Columns, CompactedLayers, OverlayPatch};
 use crate::parallel::{map_in_parallel, run_both};
 use crate::storage::{FileStore, Section, StoredFile, create_corruption_error};
@@ -300,7 +301,7 @@ fn extend_overlay(
 ) {
     let read_chunk = |patches: &[Patch]| {
         let (mut chunk, mut flattener) = (OverlayPatch::new(settings), Flattener::new());
-        for patch in patches {
+        for patch in prefetch_patch_texts(patches) {
             chunk.add_document(patch.ordinal, &flattener.flatten(patch.json));
         }
         Ok::<_, Infallible>(chunk)

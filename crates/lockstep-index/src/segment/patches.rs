@@ -29,6 +29,19 @@ pub(crate) struct Patch<'a> {
     pub json: &'a str,
 }
 
+/// Iterates over `patches` and loads their texts ahead, which lie in the order of their payload.
+pub(super) fn prefetch_patch_texts<'a>(
+    patches: &'a [Patch<'a>],
+) -> impl Iterator<Item = &'a Patch<'a>> {
+    const PREFETCH_DISTANCE: usize = 16;
+    let mut later_patches = patches.iter().skip(PREFETCH_DISTANCE);
+    patches.iter().inspect(move |_| {
+        if let Some(Patch { json, .. }) = later_patches.next() {
+            prefetch_range(json.as_bytes(), 0, json.len().min(64));
+        }
+    })
+}
+
 /// Numbers the calls of `PatchStack::add_patches`, from 1.
 pub(crate) type Generation = u32;
 
@@ -227,8 +240,7 @@ impl PatchStack {
             self.layers[kept_count..].iter().rev().flat_map(|layer| layer.iterate_after(0)),
         );
         let max_length = patches.len() + absorbed.len();
-        let entries = patches
-            .iter()
+        let entries = prefetch_patch_texts(patches)
             .map(|&patch| (patch, generation))
             .merge_by(absorbed, |new, old| new.0.ordinal <= old.0.ordinal)
             .dedup_by(|left, right| left.0.ordinal == right.0.ordinal);
