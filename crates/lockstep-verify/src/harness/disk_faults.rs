@@ -96,6 +96,11 @@ impl Cluster {
         self.nodes[node].preload.set_field(Field::SyncDelayMicroseconds, microseconds)
     }
 
+    /// Returns the number of fsyncs of `node`, over all its runs.
+    pub fn get_sync_count(&self, node: usize) -> Result<u64> {
+        Ok(self.nodes[node].preload.get_field(Field::SyncCount)?.try_into()?)
+    }
+
     /// Removes the space limit and the fsync delay of `node`.
     pub fn restore_disk(&self, node: usize) -> Result<()> {
         self.nodes[node].preload.set_field(Field::IsDiskLimited, 0)?;

@@ -44,6 +44,7 @@ struct Link {
     conditions: watch::Sender<LinkConditions>,
     busy_until: Mutex<Option<Instant>>,
     transferred_bytes: AtomicU64,
+    read_count: AtomicU64,
 }
 
 impl Link {
@@ -72,6 +73,7 @@ impl Link {
         let read_chunks = async move {
             let mut buffer = vec![0; READ_BUFFER_BYTES];
             while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+                self.read_count.fetch_add(1, Ordering::Relaxed);
                 let arrival = Instant::now() + self.conditions.borrow().delay;
                 if sender.send((arrival, buffer[..length].to_vec())).await.is_err() {
                     break;
@@ -152,6 +154,10 @@ impl Network {
 
     pub fn get_transferred_bytes(&self, from: usize, to: usize) -> u64 {
         self.get_link(from, to).transferred_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_read_count(&self, from: usize, to: usize) -> u64 {
+        self.get_link(from, to).read_count.load(Ordering::Relaxed)
     }
 
     /// Accepts connections for `node` until the returned set is dropped.

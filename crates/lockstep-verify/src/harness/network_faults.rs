@@ -61,6 +61,14 @@ impl Cluster {
         (0..self.nodes.len()).map(|from| self.get_transferred_bytes(from, node)).sum()
     }
 
+    /// Returns the number of messages between `node` and its peers, in both directions. Messages
+    /// that a proxy receives in one read count as one.
+    pub fn get_message_count(&self, node: usize) -> u64 {
+        let count_messages =
+            |peer| self.network.get_read_count(node, peer) + self.network.get_read_count(peer, node);
+        self.list_other_nodes(&[node]).into_iter().map(count_messages).sum()
+    }
+
     pub fn get_transferred_bytes(&self, from: usize, to: usize) -> u64 {
         self.network.get_transferred_bytes(from, to)
     }

@@ -31,6 +31,7 @@ struct control {
     _Atomic int64_t is_disk_limited;
     _Atomic int64_t free_bytes;
     _Atomic int64_t should_fail_wall_clock_read;
+    _Atomic int64_t sync_count;
 };
 
 static struct control default_control;
@@ -80,6 +81,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 
 static void delay_sync(void) {
+    control->sync_count++;
     if (control->sync_delay_microseconds) usleep(control->sync_delay_microseconds);
 }
 

@@ -20,6 +20,7 @@ pub(super) enum Field {
     IsDiskLimited,
     FreeBytes,
     ShouldFailWallClockRead,
+    SyncCount,
 }
 
 /// Values take effect immediately and persist across restarts of the node.
@@ -34,7 +35,7 @@ impl Preload {
         let library_path = directory.join("preload.so");
         std::fs::write(&library_path, LIBRARY)?;
         let control_path = directory.join("control");
-        let control_file = File::create(&control_path)?;
+        let control_file = File::create_new(&control_path)?;
         control_file.set_len((Field::COUNT * size_of::<i64>()) as u64)?;
         let preload = Self { library_path, control_path, control_file };
         preload.set_field(Field::SourceAddress, source_address.to_bits().into())?;
@@ -44,6 +45,12 @@ impl Preload {
     pub fn set_field(&self, field: Field, value: i64) -> Result<()> {
         let offset = field as usize * size_of::<i64>();
         Ok(self.control_file.write_all_at(&value.to_ne_bytes(), offset as u64)?)
+    }
+
+    pub fn get_field(&self, field: Field) -> Result<i64> {
+        let mut bytes = [0; size_of::<i64>()];
+        self.control_file.read_exact_at(&mut bytes, (field as usize * size_of::<i64>()) as u64)?;
+        Ok(i64::from_ne_bytes(bytes))
     }
 
     pub fn configure_command(&self, command: &mut Command) {
