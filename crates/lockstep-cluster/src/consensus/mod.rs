@@ -4,6 +4,7 @@
 //! (I10), the vote floor (I12) and the election timer. [`Consensus`] outlives the Raft instance,
 //! which is restarted when the node takes a new id or gives up leadership.
 
+mod commit_filter;
 mod discovery;
 mod election;
 mod formation;

@@ -6,7 +6,7 @@
 
 use std::task::{Poll, ready};
 
-use futures::future::{FutureExt, ready};
+use futures::future::FutureExt;
 use futures::stream::{self, BoxStream, FuturesOrdered, Stream, StreamExt};
 use openraft::LogIdOptionExt;
 use openraft::errors::RPCError;
@@ -14,13 +14,20 @@ use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHi
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::commit_filter::CommitFilter;
 use super::handle::Shared;
 use super::network::{PeerClient, RaftMessage, Rejection};
 use super::types::{LogId, Raft, RaftTypes, Vote};
 
-/// No message is sent while this many entries are unacknowledged. An empty message counts as one.
-/// A follower that catches up thus gets one large message at a time, and heartbeats pass between.
-const MAX_PIPELINED_ENTRY_COUNT: usize = 32;
+pub(super) const MAX_ENTRIES_PER_MESSAGE: usize = 300;
+/// No message is sent while this many entries are unacknowledged. A follower applies committed
+/// entries before it has synced them, so the limit covers the seconds by which a slow disk delays
+/// the replies. An empty message counts as one entry, and a full one as the whole limit: a follower
+/// that catches up gets one large message at a time, and heartbeats pass between.
+const MAX_PIPELINED_ENTRY_COUNT: usize = 2048;
+/// The reply to an append waits for up to two commits of the follower's log, and a timeout interrupts
+/// the stream. The transport detects a dead peer by itself.
+const APPEND_TIMEOUT_FACTOR: u32 = 4;
 
 type AppendRequest = AppendEntriesRequest<RaftTypes>;
 pub(super) type AppendResponse = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
@@ -89,23 +96,20 @@ impl PeerClient {
         let mut requests = requests.then(|request| client.wait_for_commit(request)).boxed().fuse();
         let mut responses = FuturesOrdered::new();
         let mut pending_entry_count = 0;
-        // The last entry that the messages sent so far both contain and declare committed.
-        let mut sent_commit = None;
+        let mut commit_filter = CommitFilter::default();
         let poll_response = move |context: &mut std::task::Context<'_>| {
             while pending_entry_count < MAX_PIPELINED_ENTRY_COUNT
                 && let Poll::Ready(Some(request)) = requests.poll_next_unpin(context)
             {
-                let last_log_id = request.entries.last().map(|entry| entry.log_id);
-                let last_log_id = last_log_id.or(request.prev_log_id);
-                let entry_count = request.entries.len().max(1);
-                let is_redundant = last_log_id.is_some() && sent_commit == last_log_id;
-                sent_commit = request.leader_commit.min(last_log_id);
-                // A local response must not count toward the leader's lease, so no voter gets one.
-                let response = if is_redundant && client.is_read_replica() {
-                    ready(Ok(Ok(last_log_id))).left_future()
-                } else {
-                    client.send_entries(request, pending_entry_count > 0).right_future()
+                // openraft matches responses by log id, so a dropped request needs none.
+                if !commit_filter.admit_request(&request) {
+                    continue;
+                }
+                let entry_count = match request.entries.len() {
+                    MAX_ENTRIES_PER_MESSAGE.. => MAX_PIPELINED_ENTRY_COUNT,
+                    count => count.max(1),
                 };
+                let response = client.send_entries(request, pending_entry_count > 0);
                 responses.push_back(response.map(move |response| (response, entry_count)));
                 pending_entry_count += entry_count;
             }
@@ -125,7 +129,8 @@ impl PeerClient {
         let config = &self.shared.config.raft;
         // openraft sends the next heartbeat only after this one has ended.
         let is_heartbeat = request.entries.is_empty() && !is_pipelined;
-        let timeout = if is_heartbeat { config.leader_lease } else { config.call_timeout };
+        let append_timeout = config.call_timeout * APPEND_TIMEOUT_FACTOR;
+        let timeout = if is_heartbeat { config.leader_lease } else { append_timeout };
         let term = request.vote.leader_id.term;
         let (acknowledged_term, acknowledged) = *self.acknowledgement.lock();
         let acknowledged = acknowledged.filter(|_| acknowledged_term == term);

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::handle::Shared;
 use super::log_copy::LogTail;
 use super::network::RaftNetwork;
+use super::replication::MAX_ENTRIES_PER_MESSAGE;
 use super::storage::generate_node_id;
 use super::types::{Membership, Raft, RaftInstant, RaftMetrics};
 use super::{ClusterView, Role};
@@ -46,6 +47,7 @@ fn build_openraft_config(config: &RaftConfig) -> Result<openraft::Config, openra
         // Each message of a snapshot has its own timeout.
         install_snapshot_timeout: to_millis(Duration::from_secs(24 * 3600)),
         backoff: Some(format!("{}ms", to_millis(config.heartbeat_interval * 2))),
+        max_payload_entries: MAX_ENTRIES_PER_MESSAGE as u64,
         broadcast_submitted_on_append: Some(true),
         ..Default::default()
     }
