@@ -50,7 +50,7 @@ pub(super) enum FinishBlocker {
 struct Session {
     last_seen_at: Duration,
     lease_expires_at: Duration,
-    /// The time of the previous lease request, and `decided_batch_count` at that time.
+    /// The time of the previous lease request, and the number of decided or overdue batches then.
     previous_request: Option<(Duration, u64)>,
     must_recompute: bool,
     released: bool,
@@ -124,9 +124,11 @@ impl Ledger {
         now: Duration,
     ) -> Option<u64> {
         let decided_count = self.decided_batch_count;
+        // An overdue batch is about to be decided. A lease without it would delay the next one too.
+        let due_count = self.overdue_batch.map_or(decided_count, |uid| uid + 1);
         let session = self.sessions.entry(id).or_default();
         session.last_seen_at = now;
-        let previous_count = match session.previous_request.replace((now, decided_count)) {
+        let previous_count = match session.previous_request.replace((now, due_count)) {
             Some((time, count)) if now < time + self.config.lease_duration => count,
             _ => decided_count,
         };
@@ -292,6 +294,7 @@ mod tests {
         assert_eq!(ledger.grant_lease(lagging, 0, to_time(14)), None);
         assert_eq!(decide_digest(&mut ledger, 14), blocked);
         assert_eq!(decide_digest(&mut ledger, 15), Ok(7));
+        assert_eq!(ledger.grant_lease(lagging, 0, to_time(15)), None);
     }
 
     #[test]
