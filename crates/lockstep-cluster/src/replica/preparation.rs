@@ -154,13 +154,18 @@ impl Replica {
         }
         let Ok(content) = self.read_payload(payload).await else { return false };
         // Recorded first, so that discarding an older payload with the same bytes spares it.
-        self.prepared_payloads.lock().push((payload.id, content.clone()));
+        let entry = (payload.id, content.clone());
+        self.prepared_payloads.lock().push(entry.clone());
         let result = self
             .call_engine(Priority::Background, move |engine| {
                 engine.prepare_task(&operation, &content)
             })
             .await;
-
+        // The payload may have been discarded before the engine began, which the engine ignores.
+        let mut prepared = self.prepared_payloads.lock();
+        if prepared.iter().all(|(id, _)| *id != payload.id) {
+            prepared.push(entry);
+        }
         result
             .inspect_err(|error| tracing::warn!(%error, %payload.id, "preparation failed"))
             .is_ok()
