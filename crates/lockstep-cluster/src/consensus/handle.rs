@@ -225,8 +225,26 @@ impl Consensus {
     /// Confirms with a majority that this node still led `term` when the call began, then waits
     /// until every entry committed by then is applied here. Returns the index of the last one.
     pub async fn confirm_leadership(&self, term: u64) -> Result<u64, ConsensusError> {
+        self.wait_for_confirmation(term, true).await
+    }
+
+    /// Like [`Self::confirm_leadership`], but sends no message: it takes the replies to the next
+    /// periodic heartbeat or append, and so up to one heartbeat interval longer.
+    pub(crate) async fn confirm_leadership_passively(
+        &self,
+        term: u64,
+    ) -> Result<u64, ConsensusError> {
+        self.wait_for_confirmation(term, false).await
+    }
+
+    async fn wait_for_confirmation(
+        &self,
+        term: u64,
+        sends_heartbeat: bool,
+    ) -> Result<u64, ConsensusError> {
         let raft = self.get_leading_raft(term)?;
-        let read_index = LinearizerOption::from(openraft::ReadPolicy::ReadIndex)
+        // With a maximum age of zero, only messages that are sent after this call count.
+        let read_index = LinearizerOption::new(Some(Duration::ZERO), sends_heartbeat)
             .with_wait_timeout(self.shared.config.raft.election_timeout);
         match self.run_while_leading(term, raft.ensure_linearizable(read_index)).await {
             Some(Ok(log_id)) if log_id.committed_leader_id().term == term => Ok(log_id.index()),

@@ -75,16 +75,22 @@ impl Consensus {
     /// whether that node then leads. Writes are not interrupted unless a voter is ready to lead.
     pub(crate) async fn transfer_leadership(&self, term: u64, target_id: Option<NodeId>) -> bool {
         let view = self.get_view();
-        let mut candidates: Vec<_> = self.list_responsive_members().into_iter().collect();
+        // No member counts as responsive while the leader's own round trip is near its lease.
+        let mut candidates = match target_id {
+            Some(id) => vec![(id, None)],
+            None => self.list_responsive_members().into_iter().collect(),
+        };
         candidates.retain(|(id, _)| {
-            view.voter_sets.iter().all(|voters| voters.contains(id))
-                && target_id.is_none_or(|target_id| target_id == *id)
+            *id != view.node_id
+                && view.is_voter(*id)
+                && view.voter_sets.iter().all(|voters| voters.contains(id))
         });
         candidates.sort_by_key(|(_, log_index)| std::cmp::Reverse(*log_index));
         for (id, _) in candidates {
             let applied_index = self.get_applied().index;
             let is_ready = self.describe_peer(&view.members[&id].address).await.is_ok_and(|peer| {
-                peer.may_campaign
+                peer.view.node_id == id
+                    && peer.may_campaign
                     && peer.member.is_voting
                     && peer.last_log_id.index() >= Some(applied_index)
             });

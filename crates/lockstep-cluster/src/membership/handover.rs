@@ -121,6 +121,12 @@ impl Node {
     /// Heartbeats use the leader's own connections, so they continue while a firewall keeps the
     /// followers from forwarding writes and renewing leases.
     async fn is_unreachable_for_majority(&self, view: &ClusterView) -> bool {
+        let voters = view.list_other_voters();
+        let (connected, silent): (Vec<_>, Vec<_>) =
+            voters.partition(|(id, _)| self.replica.has_recent_request(view.term, *id));
+        if connected.len() >= silent.len() {
+            return false;
+        }
         let request = ProbeAddress(self.config.get_own_address().to_owned());
         let mut replies: FuturesUnordered<_> = view
             .list_other_voters()
@@ -198,7 +204,10 @@ impl Node {
                 missing_count -= usize::from(replies.next().await?.is_ok());
             }
             round_trip = round_trip.min(started_at.elapsed());
-            if round_trip <= sufficient_round_trip {
+            // The consecutive checks repeat a sample that takes this long.
+            if round_trip <= sufficient_round_trip
+                || round_trip > self.config.maintenance_interval / 2
+            {
                 break;
             }
         }

@@ -11,6 +11,9 @@ pub struct ReplicaConfig {
     pub max_lag_behind_majority: Duration,
     /// How long a replica may lack a batch whose result is agreed and still renew.
     pub max_lag_behind_agreement: Duration,
+    /// While several batches are unfinished, a replica reports and the leader finishes them at this
+    /// interval, so that those messages and fsyncs compete less with new writes.
+    pub finish_grouping_interval: Duration,
     /// How long a forwarded read may take before the node answers from its own state.
     pub forward_timeout: Duration,
     /// Smallest document payload that replicas prepare before registration.
@@ -46,6 +49,7 @@ impl Default for ReplicaConfig {
             lease_renewal_interval: Duration::from_millis(200),
             max_lag_behind_majority: Duration::from_secs(2),
             max_lag_behind_agreement: Duration::from_secs(30),
+            finish_grouping_interval: Duration::from_millis(40),
             forward_timeout: Duration::from_millis(250),
             min_preparation_bytes: 64 << 10,
             preparation_timeout: Duration::from_secs(300),

@@ -72,6 +72,10 @@ impl LeaderState {
     }
 }
 
+fn has_unfinished_batch(state: &TaskState) -> bool {
+    state.get_replay_batch(state.next_unfinished_batch_uid()).is_some()
+}
+
 impl Replica {
     /// Runs `action` with the state of `term`, which this node leads or has led, and the current
     /// time. Returns `None` if the node has since led a later term.
@@ -92,6 +96,15 @@ impl Replica {
         });
         leader.members.retain(|_, member| now < member.received_at + self.config.lease_duration);
         (leader.term == term).then(|| action(leader, now))
+    }
+
+    /// Whether a lease request of `node_id` has reached this leader within two renewal intervals.
+    pub(crate) fn has_recent_request(&self, term: u64, node_id: NodeId) -> bool {
+        let max_age = self.config.lease_renewal_interval * 2;
+        let is_recent = |leader: &mut LeaderState, now| {
+            leader.members.get(&node_id).is_some_and(|member| now < member.received_at + max_age)
+        };
+        self.with_leader_state(term, is_recent) == Some(true)
     }
 
     fn update_ledger(&self, update: impl FnOnce(&mut Ledger, Duration)) {
@@ -122,7 +135,7 @@ impl Replica {
             view.get_leading_term().filter(|_| view.members.contains_key(&session.node_id))?;
         self.clone().handle_report(report).await;
         // After the confirmation, the task state holds every batch that an earlier leader finished.
-        let committed_log_index = self.consensus.confirm_leadership(term).await.ok()?;
+        let committed_log_index = self.consensus.confirm_leadership_passively(term).await.ok()?;
         let (finished_batch_count, committed_task_count) = self
             .consensus
             .read_state(|state| (state.next_unfinished_batch_uid(), count_registered_tasks(state)));
@@ -162,7 +175,12 @@ impl Replica {
             let (entry, mut is_blocked) = self.build_finish_entry(term, voter_count).unzip();
             if let Some(entry) = entry.filter(|entry| !entry.results.is_empty()) {
                 match self.consensus.propose(term, Command::FinishBatch(entry)).await {
-                    Ok(applied) if applied.reply == Reply::Applied => continue,
+                    Ok(applied) if applied.reply == Reply::Applied => {
+                        if self.consensus.read_state(has_unfinished_batch) {
+                            tokio::time::sleep(self.config.finish_grouping_interval).await;
+                        }
+                        continue;
+                    }
                     result => tracing::debug!(?result, "FinishBatch did not take effect"),
                 }
                 is_blocked = Some(true);

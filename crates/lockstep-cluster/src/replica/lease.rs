@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use lockstep_runtime::{Lane, Request};
 use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use super::freshness::{CommitObservation, Lease, add_drift_margin};
 use super::ledger::{BatchReport, SessionId};
@@ -149,7 +149,8 @@ impl Replica {
         }
     }
 
-    /// Sends each result as soon as it is published. Lease requests repeat what is lost.
+    /// Sends each result as soon as it is published, or in groups while several are unfinished.
+    /// Lease requests repeat what is lost.
     pub(super) async fn run_reporter(self: Arc<Self>) {
         let mut progress = self.progress.subscribe();
         let mut session = self.get_session_id(self.get_session_nonce());
@@ -164,7 +165,12 @@ impl Replica {
             let last_batch = report.batches.last().map(|batch| batch.result.position.batch_uid);
             if last_batch > last_sent_batch {
                 last_sent_batch = last_batch;
-                self.call_leader(&report, self.config.lease_renewal_interval).await;
+                // The reply is empty, so a distant leader's must not delay the next report.
+                let next_report_at = Instant::now() + self.config.finish_grouping_interval;
+                self.call_leader(&report, self.config.finish_grouping_interval).await;
+                if report.batches.len() > 1 {
+                    sleep_until(next_report_at).await;
+                }
             }
         }
     }
