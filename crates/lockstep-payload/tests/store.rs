@@ -11,7 +11,7 @@ use futures::StreamExt;
 use lockstep_payload::{PayloadConfig, PayloadError, PayloadStore, Upload};
 use lockstep_runtime::system::create_runtime;
 use lockstep_runtime::{Endpoint, Runtime};
-use lockstep_types::{ApiError, ErrorCode, NodeId, PayloadId, PayloadRef};
+use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef};
 
 const INLINE_BYTES: usize = 1000;
 const CHUNK_BYTES: usize = 4096;
@@ -249,6 +249,28 @@ async fn journal_survives_a_restart_and_drops_a_corrupt_record() {
     restarted.store.set_members(2, cluster.addresses.clone());
     restarted.assert_content(corrupt, b"corrupted").await;
     wait_until(|| fs::read(restarted.get_path(intact)).is_ok_and(|bytes| bytes == b"intact")).await;
+}
+
+/// The fixture is never regenerated: a failure here means that a change needs a new format version.
+/// Its two slots hold a small record and one of the maximum size.
+#[tokio::test]
+async fn opens_a_journal_of_format_version_1() {
+    let cluster = Cluster::start(1).await;
+    let directory = cluster.members[0].directory.with_file_name("restored");
+    fs::write(directory.with_extension("journal"), include_bytes!("fixtures/format-1.journal"))
+        .unwrap();
+    let member = open_member(cluster.members[0].runtime.clone(), directory, 4).await;
+    let expected = [
+        (PayloadId { term: 3, sequence: 7 }, br#"[{"id":1,"price":9.5}]"#.to_vec()),
+        (PayloadId { term: 1 << 40, sequence: 1 << 50 }, vec![b'x'; 16_332]),
+    ];
+    assert_eq!(member.store.list_payloads().len(), expected.len());
+    for (id, content) in expected {
+        let hash = Digest(blake3::hash(&content).into());
+        member
+            .assert_content(PayloadRef { id, size_bytes: content.len() as u64, hash }, &content)
+            .await;
+    }
 }
 
 #[tokio::test]
