@@ -62,6 +62,10 @@ struct EngineState {
     has_installed_snapshot: bool,
     /// Replaces the content of the next record, as a memory error would.
     wrong_content: Option<Digest>,
+    /// Makes every batch fail with a local error.
+    is_stalled: bool,
+    /// The payload hashes of the preparations that were not discarded.
+    preparations: BTreeSet<Digest>,
 }
 
 impl ModelEngine {
@@ -86,6 +90,15 @@ impl ModelEngine {
 
     pub fn inject_divergence(&self, wrong_content: Digest) {
         self.state.lock().wrong_content = Some(wrong_content);
+    }
+
+    #[cfg(test)]
+    pub fn stall_batches(&self) {
+        self.state.lock().is_stalled = true;
+    }
+
+    pub fn count_preparations(&self) -> usize {
+        self.state.lock().preparations.len()
     }
 
     fn unload_state(&self) {
@@ -162,13 +175,23 @@ impl IndexEngine for ModelEngine {
         Ok(Some(self.state.lock().committed.insert(checkpoint).position))
     }
 
-    fn prepare_task(&self, _: &IndexOperation, _: &VerifiedPayload) -> Result<(), EngineError> {
+    fn prepare_task(
+        &self,
+        _: &IndexOperation,
+        payload: &VerifiedPayload,
+    ) -> Result<(), EngineError> {
+        self.state.lock().preparations.insert(payload.hash);
         Ok(())
     }
 
-    fn discard_preparation(&self, _payload_hash: Digest) {}
+    fn discard_preparation(&self, payload_hash: Digest) {
+        self.state.lock().preparations.remove(&payload_hash);
+    }
 
     fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
+        if self.state.lock().is_stalled {
+            return Err(io::Error::other("the engine is stalled").into());
+        }
         let version = self.get_version().expect("I3: a batch is applied without a version");
         let Version { position, mut records } = Version::clone(&version);
         let expected_uid = position.map_or(0, |position| position.batch_uid + 1);

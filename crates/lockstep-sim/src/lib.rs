@@ -14,6 +14,8 @@ mod engine;
 mod environment;
 mod faults;
 mod host;
+#[cfg(test)]
+mod scenarios;
 mod simulation;
 mod workload;
 
@@ -41,6 +43,13 @@ thread_local! {
 
 /// Runs one simulation. The error describes the first violated invariant or panic.
 pub fn run_seed(seed: u64) -> Result<RunSummary, String> {
+    run_isolated(seed, move || simulation::Simulation::new(seed).run_to_end())
+}
+
+fn run_isolated<T: Send + 'static>(
+    seed: u64,
+    run: impl FnOnce() -> T + Send + panic::UnwindSafe + 'static,
+) -> Result<T, String> {
     install_panic_hook();
     // A new thread starts with fresh thread-local state in every library.
     let thread = std::thread::Builder::new()
@@ -48,7 +57,7 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, String> {
         .stack_size(16 << 20)
         .spawn(move || {
             POSITION.set(Some(Default::default()));
-            let summary = panic::catch_unwind(|| simulation::Simulation::new(seed).run_to_end());
+            let summary = panic::catch_unwind(run);
             match (FIRST_PANIC.take(), summary) {
                 (None, Ok(summary)) => Ok(summary),
                 (message, _) => Err(message.unwrap_or_default()),

@@ -35,6 +35,14 @@ impl Simulation {
         let random = SeededRandom::new(seed);
         let base_config = generate_config(&random);
         let founder_count = random.choose_item(&[1, 2, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5]);
+        Self::from_config(random, base_config, founder_count)
+    }
+
+    pub fn from_config(
+        random: SeededRandom,
+        base_config: ClusterConfig,
+        founder_count: usize,
+    ) -> Self {
         tracing::info!(founder_count, ?base_config);
         let hosts = (0..founder_count).map(|index| {
             let (name, peers) = (format_host_name(index), create_peers(0..founder_count));
@@ -96,7 +104,7 @@ impl Simulation {
         self.random.choose_item(&self.list_members().collect::<Vec<_>>())
     }
 
-    fn run_steps(&mut self, duration: Duration, mut before_step: impl FnMut(&mut Self)) {
+    pub fn run_steps(&mut self, duration: Duration, mut before_step: impl FnMut(&mut Self)) {
         let end = self.now + duration;
         while self.now < end {
             self.now += STEP_DURATION;
@@ -184,6 +192,7 @@ impl Simulation {
             let file_count = host.disk.lock_image().list_files(PAYLOAD_DIRECTORY).count();
             require(file_count == 0, "still has payload files")?;
             require(node.payloads().get_usage().payload_count == 0, "still has journal records")?;
+            require(process.engine.count_preparations() == 0, "still has preparations")?;
         }
         Ok(())
     }

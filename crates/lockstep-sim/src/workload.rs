@@ -17,7 +17,7 @@ use crate::environment::SeededRandom;
 use crate::host::{Host, Outage, STEP_DURATION};
 use crate::simulation::Simulation;
 
-const VALID_INDEX: &str = "parts";
+pub const VALID_INDEX: &str = "parts";
 const BODY_CHUNK_BYTES: usize = 1500;
 
 pub struct Workload {
@@ -111,7 +111,7 @@ impl Workload {
     }
 }
 
-fn create_document_write(index_uid: &str) -> TaskOperation {
+pub fn create_document_write(index_uid: &str) -> TaskOperation {
     TaskOperation::Index(IndexOperation::WriteDocuments {
         index_uid: index_uid.into(),
         method: WriteMethod::Replace,

@@ -59,6 +59,7 @@ struct Observation {
     view: Arc<ClusterView>,
     applied_index: u64,
     read: reads::ReadObservation,
+    journal: storage::JournalRecords,
 }
 
 impl Checker {
@@ -91,7 +92,7 @@ impl Checker {
                 }
             });
         }
-        self.check_deletions(host, node);
+        self.check_deletions(host, node, &mut observation.journal);
         if process.is_serving() {
             observation.read.running_step_count += u64::from(host.resume_at <= self.now);
             self.check_search(node, &process.engine, &mut observation.read);

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_cluster::Node;
 use lockstep_tasks::TaskState;
-use lockstep_types::{AppliedPosition, Digest, FORMAT_VERSION, NodeId, PayloadRef, TaskUid};
+use lockstep_types::{
+    AppliedPosition, Digest, FORMAT_VERSION, NodeId, PayloadId, PayloadRef, TaskUid,
+};
 
 use super::Checker;
 use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, TASK_DIRECTORY};
@@ -21,7 +23,7 @@ pub struct StorageHistory {
     floor: Option<AppliedPosition>,
     /// By file path.
     registrations: BTreeMap<String, Registration>,
-    /// The path and the hash of each file that was deleted while it was not registered.
+    /// The path and the hash of each file or journal record that was deleted while it was not registered.
     deleted_orphans: BTreeSet<(String, Digest)>,
     checked_task_count: u64,
     checked_log_index: u64,
@@ -42,6 +44,28 @@ impl StorageHistory {
     fn list_retained_payloads(&self) -> impl Iterator<Item = PayloadRef> {
         let retained = self.registrations.values().filter(|entry| self.is_retained(entry));
         retained.map(|registration| registration.payload)
+    }
+}
+
+/// The payloads that one process holds only as journal records, with their hashes.
+#[derive(Default)]
+pub struct JournalRecords(BTreeMap<PayloadId, Digest>);
+
+impl JournalRecords {
+    /// Returns the records that were freed or overwritten since the last call without having moved
+    /// to a durable file. A freed slot keeps its bytes, so only the node knows that it is free.
+    fn take_deleted_records(&mut self, host: &Host, node: &Node) -> Vec<(PayloadId, Digest)> {
+        let image = host.disk.lock_image();
+        let has_no_file = |id| image.get_durable_content(&format_payload_path(id)).is_none();
+        let journal = image.get_durable_content(PAYLOAD_JOURNAL_PATH).unwrap_or_default();
+        let records = lockstep_payload::decode_journal(journal)
+            .filter(|(id, _)| node.payloads().contains_payload(*id) && has_no_file(*id))
+            .map(|(id, content)| (id, compute_hash(content)));
+        let previous = std::mem::replace(&mut self.0, records.collect());
+        // A flipped bit removes a record from the disk but not from the node.
+        let is_corrupted = |id| host.was_damaged && node.payloads().contains_payload(id);
+        let is_deleted = |id| !self.0.contains_key(&id) && has_no_file(id) && !is_corrupted(id);
+        previous.into_iter().filter(|(id, _)| is_deleted(*id)).collect()
     }
 }
 
@@ -86,7 +110,7 @@ impl Checker {
             let expected_hash = self.history.tasks[task_uid as usize].body_hash;
             assert_eq!(hash, expected_hash, "F3: task {task_uid} has another write's payload");
             let Some(payload) = task.payload else { continue };
-            let (id, path) = (payload.id, format_payload_path(payload));
+            let (id, path) = (payload.id, format_payload_path(payload.id));
             let was_deleted = self.storage.deleted_orphans.contains(&(path.clone(), payload.hash));
             assert!(!was_deleted, "I7: payload {id} is registered after its deletion as an orphan");
             let is_stored = self.holds_on_majority(hosts, |host| holds_payload(host, payload));
@@ -99,13 +123,23 @@ impl Checker {
         self.storage.checked_log_index = self.get_committed_index();
     }
 
-    pub(super) fn check_deletions(&mut self, host: &Host, node: &Node) {
-        for (path, content) in host.disk.take_removed_files() {
-            let hash = compute_hash(&content);
+    pub(super) fn check_deletions(
+        &mut self,
+        host: &Host,
+        node: &Node,
+        journal: &mut JournalRecords,
+    ) {
+        let files = host.disk.take_removed_files().into_iter();
+        let files =
+            files.map(|(path, content)| (path, compute_hash(&content), "orphan files deleted"));
+        let records = journal.take_deleted_records(host, node).into_iter();
+        let records =
+            records.map(|(id, hash)| (format_payload_path(id), hash, "orphan records deleted"));
+        for (path, hash, orphan_counter) in files.chain(records) {
             let Some(registration) = self.storage.registrations.get(&path) else {
                 if path.starts_with(PAYLOAD_DIRECTORY) {
                     self.storage.deleted_orphans.insert((path, hash));
-                    self.count_event("orphan files deleted");
+                    self.count_event(orphan_counter);
                 }
                 continue;
             };
@@ -165,7 +199,7 @@ fn holds_payload(host: &Host, payload: PayloadRef) -> bool {
     let image = host.disk.lock_image();
     let journal = image.get_durable_content(PAYLOAD_JOURNAL_PATH).unwrap_or_default();
     let records = lockstep_payload::decode_journal(journal).filter(|(id, _)| *id == payload.id);
-    let file = image.get_durable_content(&format_payload_path(payload));
+    let file = image.get_durable_content(&format_payload_path(payload.id));
     let mut copies = file.into_iter().chain(records.map(|(_, content)| content));
     copies.any(|content| compute_hash(content) == payload.hash)
 }
@@ -175,6 +209,6 @@ fn holds_checkpoint(host: &Host, floor: AppliedPosition) -> bool {
         .is_some_and(|position| position.batch_uid >= floor.batch_uid)
 }
 
-fn format_payload_path(payload: PayloadRef) -> String {
-    format!("{PAYLOAD_DIRECTORY}{}.v{FORMAT_VERSION}", payload.id)
+fn format_payload_path(id: PayloadId) -> String {
+    format!("{PAYLOAD_DIRECTORY}{id}.v{FORMAT_VERSION}")
 }

@@ -46,6 +46,8 @@ pub struct Router {
     pub conditions: LinkConditions,
     /// Pairs of source and destination between which every message is lost.
     pub blocked_links: BTreeSet<(usize, usize)>,
+    /// The extra delay of each message, by source and destination.
+    pub link_delays: BTreeMap<(usize, usize), Duration>,
     pub message_count: u64,
     random: SeededRandom,
     max_latency_millis: u64,
@@ -60,6 +62,7 @@ impl Router {
             now: Duration::ZERO,
             conditions: LinkConditions::default(),
             blocked_links: BTreeSet::new(),
+            link_delays: BTreeMap::new(),
             message_count: 0,
             max_latency_millis: random.choose_item(&[1, 6, 15]),
             random,
@@ -91,7 +94,7 @@ impl Router {
             && !self.random.sample_bool(self.conditions.loss)
         {
             let is_delayed = self.random.sample_bool(self.conditions.long_delay);
-            return self.enqueue_message(destination, is_delayed, message);
+            return self.enqueue_message((source, destination), is_delayed, message);
         }
         let (caller, responder) = match message {
             Message::Request { responder: None, .. } => return,
@@ -99,14 +102,15 @@ impl Router {
             Message::Response { responder, .. } => (destination, responder),
         };
         let result = Err(NetworkError::ConnectionLost("simulated message loss".into()));
-        self.enqueue_message(caller, true, Message::Response { result, responder });
+        self.enqueue_message((caller, caller), true, Message::Response { result, responder });
     }
 
-    fn enqueue_message(&mut self, destination: usize, is_delayed: bool, message: Message) {
+    fn enqueue_message(&mut self, link: (usize, usize), is_delayed: bool, message: Message) {
+        let link_delay = self.link_delays.get(&link).copied().unwrap_or_default();
         let max_millis = if is_delayed { MAX_DELAY_MILLIS } else { self.max_latency_millis };
-        let arrival_time = self.now + self.random.sample_millis(0..max_millis + 1);
+        let arrival_time = self.now + link_delay + self.random.sample_millis(0..max_millis + 1);
         self.message_count += 1;
-        self.messages.insert((destination, arrival_time, self.message_count), message);
+        self.messages.insert((link.1, arrival_time, self.message_count), message);
     }
 
     fn take_arrived_message(&mut self, destination: usize) -> Option<Message> {
@@ -183,7 +187,7 @@ impl HostNetwork {
         {
             let duplicate = Message::Request { source: caller, body: request, responder: None };
             let is_delayed = router.random.sample_bool(0.5);
-            router.enqueue_message(self.host_index, is_delayed, duplicate);
+            router.enqueue_message((caller, self.host_index), is_delayed, duplicate);
         }
         let message = Message::Response { result: Ok(response), responder };
         router.send_message(self.host_index, caller, message);

@@ -17,9 +17,12 @@ fn run_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<RunSummary> {
 #[test]
 fn fixed_seeds_pass_and_exercise_recovery() {
     let summaries = run_seeds(0..40);
-    for counter in
-        ["index snapshots installed", "orphan files deleted", "writes of unknown outcome"]
-    {
+    for counter in [
+        "index snapshots installed",
+        "orphan files deleted",
+        "orphan records deleted",
+        "writes of unknown outcome",
+    ] {
         assert!(
             summaries.iter().any(|summary| summary.counters.contains_key(counter)),
             "{counter}"
