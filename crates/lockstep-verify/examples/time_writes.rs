@@ -131,7 +131,12 @@ async fn time_write(
         OptionFuture::from(polls_task.then(|| time_completion(writer, task_uid, due_at))),
     )
     .await;
-    Ok([Some(acknowledged), Some(visible?), visible_on_affected.transpose()?, finished.transpose()?])
+    Ok([
+        Some(acknowledged),
+        Some(visible?),
+        visible_on_affected.transpose()?,
+        finished.transpose()?,
+    ])
 }
 
 async fn time_writes(clients: Clients, arguments: Arguments) -> String {
@@ -226,7 +231,8 @@ async fn time_fault(cluster: &mut Cluster, fault: Fault, arguments: &Arguments) 
         Writers::Leader => vec![leader],
         Writers::Follower => vec![follower],
     };
-    let get_clients = |nodes: &[usize]| nodes.iter().map(|node| cluster.get_client(*node)).collect();
+    let get_clients =
+        |nodes: &[usize]| nodes.iter().map(|node| cluster.get_client(*node)).collect();
     let clients = Clients {
         writers: get_clients(&writer_nodes),
         unaffected: get_clients(&unaffected_nodes),

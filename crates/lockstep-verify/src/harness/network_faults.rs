@@ -64,8 +64,9 @@ impl Cluster {
     /// Returns the number of messages between `node` and its peers, in both directions. Messages
     /// that a proxy receives in one read count as one.
     pub fn get_message_count(&self, node: usize) -> u64 {
-        let count_messages =
-            |peer| self.network.get_read_count(node, peer) + self.network.get_read_count(peer, node);
+        let count_messages = |peer| {
+            self.network.get_read_count(node, peer) + self.network.get_read_count(peer, node)
+        };
         self.list_other_nodes(&[node]).into_iter().map(count_messages).sum()
     }
 
