@@ -24,6 +24,14 @@ pub(super) fn prefetch_line<T>(bytes: &[T], offset: usize) {
     }
 }
 
+/// Hints that the 8 bytes from `bytes[offset]` on will be read soon. One such read in nine spans two
+/// cache lines, and waiting for the second costs more than all other reads together.
+#[inline(always)]
+pub(super) fn prefetch_u64(bytes: &[u8], offset: usize) {
+    prefetch_line(bytes, offset);
+    prefetch_line(bytes, offset.wrapping_add(7));
+}
+
 /// Hints that `length` bytes from `bytes[offset]` on will be read soon.
 #[inline(always)]
 pub(crate) fn prefetch_range(bytes: &[u8], offset: usize, length: usize) {

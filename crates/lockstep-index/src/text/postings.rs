@@ -13,7 +13,9 @@
 
 use std::ops::Range;
 
-use super::encoding::{get_index_bits, prefetch_line, prefetch_range, read_u32, write_u32};
+use super::encoding::{
+    get_index_bits, prefetch_line, prefetch_range, prefetch_u64, read_u32, write_u32,
+};
 use super::kernels::{self, PADDING_BYTES, WINDOW_BITS, read_bits, read_window};
 use super::{Occurrence, PositionSet, Slot};
 use crate::columns::packed::{PackedLayout, find_partition_point};
@@ -216,7 +218,7 @@ impl<'a> PostingList<'a> {
     /// Starts loading what [`Self::prefetch_occurrences`] reads.
     #[inline(always)]
     pub fn prefetch_sample(&self, ordinal: u32) {
-        prefetch_line(self.bytes, self.get_sample_bit(ordinal.min(self.last_ordinal)) / 8);
+        prefetch_u64(self.bytes, self.get_sample_bit(ordinal.min(self.last_ordinal)) / 8);
     }
 
     /// Starts loading the occurrences near `ordinal`, and with `includes_slots` their slot indexes.
@@ -225,12 +227,12 @@ impl<'a> PostingList<'a> {
         let ordinal = ordinal.min(self.last_ordinal);
         let (index, unary_bit) = self.read_sample(ordinal);
         let index = index + (ordinal >> self.low_bits) % SAMPLE_INTERVAL * 5 / 4;
-        prefetch_line(self.bytes, unary_bit / 8);
-        prefetch_line(self.bytes, unary_bit / 8 + 7);
+        prefetch_u64(self.bytes, unary_bit / 8);
         prefetch_line(self.bytes, (self.get_low_bit(index) / 8).wrapping_sub(4));
         prefetch_line(self.bytes, self.get_low_bit(index) / 8 + 12);
         if includes_slots {
-            prefetch_line(self.bytes, self.get_slot_bit(index) / 8);
+            prefetch_line(self.bytes, (self.get_slot_bit(index) / 8).wrapping_sub(4));
+            prefetch_line(self.bytes, self.get_slot_bit(index) / 8 + 12);
         }
     }
 

@@ -86,7 +86,7 @@ impl InlineFormat {
         prefetch_range(
             bytes,
             indexes.start as usize * entry_bits / 8,
-            indexes.len().min(128) * entry_bits / 8,
+            indexes.len().min(128) * entry_bits / 8 + 7,
         );
     }
 

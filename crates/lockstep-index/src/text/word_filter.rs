@@ -3,7 +3,7 @@
 //! A trie lookup takes several dependent loads, and a typo search makes hundreds that fail. All
 //! bits of a key lie in one 8-byte block.
 
-use super::encoding::{prefetch_line, read_u64};
+use super::encoding::{prefetch_u64, read_u64};
 
 /// The bytes after the first that a key holds. Two typos in a prefix mostly leave this many.
 const KEY_BYTES: usize = 7;
@@ -45,7 +45,7 @@ impl WordKey {
 
     #[inline]
     pub fn prefetch_block(self, filter: &[u8]) {
-        prefetch_line(filter, self.locate_bits(filter.len()).0);
+        prefetch_u64(filter, self.locate_bits(filter.len()).0);
     }
 
     /// An empty filter accepts every key.
