@@ -40,6 +40,11 @@ const ELEMENT_STARTS: [u64; MAX_LOW_BITS as usize + 1] = {
     words
 };
 
+/// A version of [`kernels::drop_set_bits`].
+trait DropSetBits: Fn(u64, u32) -> u64 {}
+
+impl<Function: Fn(u64, u32) -> u64> DropSetBits for Function {}
+
 #[derive(Default)]
 pub(super) struct PostingsWriter {
     pub descriptors: Vec<u8>,
@@ -248,13 +253,16 @@ impl<'a> PostingList<'a> {
 
     /// The position after the `count`th clear bit from `bit` on.
     #[inline(always)]
-    fn skip_buckets(&self, mut bit: usize, mut count: u32) -> usize {
+    fn skip_buckets(
+        &self,
+        mut bit: usize,
+        mut count: u32,
+        drop_set_bits: &impl DropSetBits,
+    ) -> usize {
         while count > 0 {
             let zeros = !read_window(self.bytes, bit) & ((1 << WINDOW_BITS) - 1);
             if zeros.count_ones() >= count {
-                return bit
-                    + kernels::drop_set_bits(zeros, count - 1).trailing_zeros() as usize
-                    + 1;
+                return bit + drop_set_bits(zeros, count - 1).trailing_zeros() as usize + 1;
             }
             count -= zeros.count_ones();
             bit += WINDOW_BITS as usize;
@@ -269,17 +277,18 @@ impl<'a> PostingList<'a> {
         } else if ordinal > self.last_ordinal {
             return self.occurrence_count;
         }
-        self.search_bucket(self.find_bucket(ordinal), ordinal & ((1 << self.low_bits) - 1))
+        let bucket = self.find_bucket(ordinal, &kernels::drop_set_bits);
+        self.search_bucket(bucket, ordinal & ((1 << self.low_bits) - 1))
     }
 
     /// The occurrence indexes of the bucket of `ordinal`, which is at most `last_ordinal`.
     #[inline(always)]
-    fn find_bucket(&self, ordinal: u32) -> Range<u32> {
+    fn find_bucket(&self, ordinal: u32, drop_set_bits: &impl DropSetBits) -> Range<u32> {
         let (sample_index, sample_bit) = self.read_sample(ordinal);
         let skipped_count = (ordinal >> self.low_bits) % SAMPLE_INTERVAL;
-        let bit = self.skip_buckets(sample_bit, skipped_count);
+        let bit = self.skip_buckets(sample_bit, skipped_count, drop_set_bits);
         let start = sample_index + (bit - sample_bit) as u32 - skipped_count;
-        start..start + (self.skip_buckets(bit, 1) - bit) as u32 - 1
+        start..start + (self.skip_buckets(bit, 1, drop_set_bits) - bit) as u32 - 1
     }
 
     /// The first of `indexes` whose low bits are at least `low`.
@@ -326,7 +335,7 @@ impl<'a> PostingList<'a> {
         ordinals: &[u32],
         includes_slots: bool,
         matches: &mut [ProbeMatch],
-        drop_set_bits: impl Fn(u64, u32) -> u64,
+        drop_set_bits: impl DropSetBits,
     ) -> usize {
         let list = *self;
         let low_bits = u32::from(list.low_bits);
@@ -365,7 +374,7 @@ impl<'a> PostingList<'a> {
                 let before = element_ends & !equal & equal.wrapping_sub(1);
                 (index + before.count_ones(), equal.count_ones())
             } else {
-                self.probe_large_bucket(ordinal)
+                list.probe_large_bucket(ordinal, &drop_set_bits)
             };
             matches[match_count] = ProbeMatch { candidate, index, count };
             match_count += usize::from(count != 0);
@@ -373,10 +382,11 @@ impl<'a> PostingList<'a> {
         match_count
     }
 
-    #[cold]
-    #[inline(never)]
-    fn probe_large_bucket(&self, ordinal: u32) -> (u32, u32) {
-        let (bucket, low) = (self.find_bucket(ordinal), ordinal & ((1 << self.low_bits) - 1));
+    /// Frequent in a catalog whose similar documents are adjacent.
+    #[inline(always)]
+    fn probe_large_bucket(&self, ordinal: u32, drop_set_bits: &impl DropSetBits) -> (u32, u32) {
+        let (bucket, low) =
+            (self.find_bucket(ordinal, drop_set_bits), ordinal & ((1 << self.low_bits) - 1));
         let index = self.search_bucket(bucket.clone(), low);
         let is_equal =
             |&index: &u32| read_bits(self.bytes, self.get_low_bit(index), self.low_bits) == low;
