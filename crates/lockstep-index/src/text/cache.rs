@@ -21,7 +21,7 @@ use crate::columns::AnchorKey;
 const TERM_DOCUMENTS_BYTES: u64 = 52;
 const TYPO_MATCHES_BYTES: u64 = 24;
 const PHRASE_OCCURRENCES_BYTES: u64 = 12;
-const UNION_BITSETS_BYTES: u64 = 48;
+const UNION_BITSETS_BYTES: u64 = 32;
 
 pub struct TermDocuments {
     /// Stays the same when the entry is evicted and decoded again.
