@@ -53,6 +53,7 @@ pub(super) struct ScanBuffers {
     batch: Batch,
     joiner: Joiner,
     filter_members: Vec<u32>,
+    joined: Vec<u32>,
     random_state: u64,
 }
 
@@ -63,6 +64,7 @@ pub(super) struct Scan<'a> {
     pub batch: &'a mut Batch,
     joiner: &'a mut Joiner,
     filter_members: &'a mut Vec<u32>,
+    joined: &'a mut Vec<u32>,
     random_state: &'a mut u64,
     /// The first ordinal that no batch has covered.
     pub next_ordinal: u32,
@@ -77,13 +79,14 @@ impl<'a> Scan<'a> {
         buffers: &'a mut ScanBuffers,
         initial_length: usize,
     ) -> Self {
-        let ScanBuffers { batch, joiner, filter_members, random_state } = buffers;
+        let ScanBuffers { batch, joiner, filter_members, joined, random_state } = buffers;
         Self {
             set,
             filter,
             batch,
             joiner,
             filter_members,
+            joined,
             random_state,
             next_ordinal: 0,
             target_length: initial_length.clamp(1, MAX_TARGET_LENGTH),
@@ -168,6 +171,26 @@ impl<'a> Scan<'a> {
         let growth = if self.batch.ordinals.len() < SMALL_RESULT_COUNT { 4 } else { 2 };
         self.target_length *= growth;
         true
+    }
+
+    /// Like [`Self::advance_batch`], but joins consecutive batches until they have `min_length`
+    /// candidates. Reading the occurrences of a batch waits for the same number of cache misses
+    /// whether it has one candidate or twenty.
+    pub fn advance_batches(&mut self, conjunction: &mut Conjunction, min_length: usize) -> bool {
+        let start = self.next_ordinal;
+        self.joined.clear();
+        while self.advance_batch(conjunction) {
+            if self.joined.is_empty() && self.batch.ordinals.len() >= min_length {
+                return true;
+            }
+            self.joined.extend_from_slice(&self.batch.ordinals);
+            if self.joined.len() >= min_length {
+                break;
+            }
+        }
+        self.joiner.range.start = start;
+        std::mem::swap(&mut self.batch.ordinals, self.joined);
+        !self.batch.ordinals.is_empty()
     }
 
     /// Fills the batch from the filter. Narrows the range if it has far more members than expected.

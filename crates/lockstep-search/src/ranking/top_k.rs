@@ -34,6 +34,9 @@ const PROXIMITY_PLANNING_COST: usize = 16;
 /// Smaller batches are scored without proximity clauses.
 const MIN_PROXIMITY_BATCH_LENGTH: usize = 32;
 
+/// Batches are joined up to this length while the collector is not full.
+const MAX_JOINED_LENGTH: usize = 64;
+
 const NO_LINK: u32 = u32::MAX;
 
 /// An occurrence in the linked list of a candidate.
@@ -229,7 +232,8 @@ impl Workspace {
                     learning_threshold = rejected_count * LEARNING_FACTOR;
                 }
             }
-            if !scan.advance_batch(&mut clauses) {
+            let missing_count = collector.capacity - collector.count_hits();
+            if !scan.advance_batches(&mut clauses, missing_count.min(MAX_JOINED_LENGTH)) {
                 break;
             }
             if let Some(threshold) = &sort_threshold
