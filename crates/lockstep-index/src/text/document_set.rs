@@ -15,7 +15,7 @@ const MAX_ARRAY_LENGTH: usize = 4096;
 const SERIAL_COOKIE: u32 = 12346;
 
 /// A set with more than one ordinal per this many documents is collected as a bitset.
-const DENSE_RATIO: u64 = 64;
+const DENSE_RATIO: u64 = 256;
 
 pub struct DocumentSetBuilder {
     /// Empty for a sparse set.

@@ -29,6 +29,10 @@ const MAX_PREFETCHED_BYTES: usize = 2048;
 
 /// A probe expects its caller to have prefetched this many of its first ordinals.
 pub const PREFETCHED_PROBE_COUNT: usize = 32;
+/// A sample is prefetched this many probes before the occurrences that it locates.
+const SAMPLE_LEAD: usize = 16;
+/// In buckets per probe.
+const MAX_UNPREFETCHED_GAP: usize = 32;
 
 /// For each number of low bits, a word with the lowest bit of each array element set.
 const ELEMENT_STARTS: [u64; MAX_LOW_BITS as usize + 1] = {
@@ -341,16 +345,22 @@ impl<'a> PostingList<'a> {
         let low_bits = u32::from(list.low_bits);
         let element_starts = ELEMENT_STARTS[low_bits as usize];
         let element_ends = element_starts << (low_bits - 1);
-        let unprefetched = ordinals.get(PREFETCHED_PROBE_COUNT..).unwrap_or_default();
-        list.prefetch_samples(&unprefetched[..unprefetched.len().min(PREFETCHED_PROBE_COUNT / 2)]);
+        // The hardware prefetcher follows probes that are close to each other.
+        let span = ordinals
+            .last()
+            .zip(ordinals.first())
+            .map_or(0, |(last, first)| last.wrapping_sub(*first));
+        let is_sparse = (span >> low_bits) as usize > ordinals.len() * MAX_UNPREFETCHED_GAP;
+        let later_ordinals =
+            ordinals.get(PREFETCHED_PROBE_COUNT..).filter(|_| is_sparse).unwrap_or_default();
+        later_ordinals.iter().take(SAMPLE_LEAD).for_each(|&ordinal| list.prefetch_sample(ordinal));
         let mut match_count = 0;
         for (candidate, &ordinal) in (0..).zip(ordinals) {
-            if let Some(&later) = ordinals.get(candidate as usize + PREFETCHED_PROBE_COUNT / 2 * 3)
-            {
-                list.prefetch_sample(later);
-            }
-            if let Some(&later) = ordinals.get(candidate as usize + PREFETCHED_PROBE_COUNT) {
+            if let Some(&later) = later_ordinals.get(candidate as usize) {
                 list.prefetch_occurrences(later, includes_slots);
+                if let Some(&later) = later_ordinals.get(candidate as usize + SAMPLE_LEAD) {
+                    list.prefetch_sample(later);
+                }
             }
             if ordinal > list.last_ordinal {
                 continue;
