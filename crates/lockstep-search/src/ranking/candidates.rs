@@ -51,7 +51,8 @@ fn unite_sources(
     let frequent_terms = set.frequent_terms.iter().filter(|(node, _)| is_node_selected(*node));
     let mut frequent_terms: Vec<_> =
         frequent_terms.map(|&(_, terms)| set.text.get_term_documents(terms)).collect();
-    let is_unfiltered = std::ptr::eq(universe, segment.view.live());
+    let is_unfiltered =
+        std::ptr::eq(universe, segment.view.live()) && segment.get_filter().deferred.is_none();
     let base_term = (frequent_terms.iter().filter(|_| is_unfiltered))
         .position_max_by_key(|term| term.documents.cardinality())
         .map(|index| frequent_terms.remove(index));
@@ -147,12 +148,12 @@ impl Searcher<'_, '_> {
         let find_segment_candidates = |number: usize| {
             let segment = &self.segments[number];
             if mandatory_terms != 0 && is_union {
-                return unite_sources(
-                    segment,
-                    self.query,
-                    segment.get_filter().documents,
-                    is_mandatory,
-                );
+                let filter = segment.get_filter();
+                let mut union = unite_sources(segment, self.query, filter.documents, is_mandatory);
+                if let Some(conditions) = filter.deferred {
+                    union.documents = conditions.select_documents(&union.documents);
+                }
+                return union;
             }
             let mut candidates = SegmentCandidates::default();
             if mandatory_terms == 0 {

@@ -43,7 +43,7 @@ pub(super) struct DocumentFilter<'a> {
     pub document_count: u64,
     /// `documents` as a flat array of bits, if that is available.
     pub words: Option<&'a [u64]>,
-    /// Conditions that members of `documents` must also satisfy. Only a [`Scan`] applies them.
+    /// Conditions that members of `documents` must also satisfy. A [`Scan`] applies them.
     pub deferred: Option<&'a SegmentFilter<'a>>,
 }
 

@@ -89,8 +89,7 @@ impl<'a: 's, 's> Searcher<'a, 's> {
             .attributes_to_search_on
             .filter(|patterns| patterns.iter().all(|pattern| pattern != "*"));
         let fields = FieldSelection { settings: index.settings(), attributes_to_search_on };
-        let needs_bitmap =
-            query.term_count == 0 || request.needs_candidates || request.distinct.is_some();
+        let needs_bitmap = query.term_count == 0 || request.distinct.is_some();
         let create_state = |(number, view): (usize, &'s SegmentView)| {
             let filter = request.filters.map(|filters| &filters[number]);
             let mut allowed = Cow::Borrowed(filter.map_or(view.live(), |filter| &filter.documents));

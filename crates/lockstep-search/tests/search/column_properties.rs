@@ -178,7 +178,7 @@ impl Scenario {
             );
         }
 
-        // Without facets, unselective conditions are tested during ranking instead of before it.
+        // Without facets, the total is counted by a scan instead of from the candidates.
         body["facets"].take();
         let response = engine.run_search(body.clone()).unwrap();
         assert_eq!(get_ids(&response["hits"]), get_ids(&faceted["hits"]), "{body}");
