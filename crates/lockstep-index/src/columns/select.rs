@@ -2,30 +2,31 @@
 
 use std::ops::Range;
 
-use croaring::{Bitmap, Portable};
+use croaring::Bitmap;
 
 use super::column::{OTHER_CODE, QuantileLayout};
 use super::forward::ForwardArray;
 use super::{CodeSet, Column};
+use crate::text::DocumentSetBuilder;
 
 /// Ordinals are decoded from bitmaps in batches of this size.
 pub(crate) const BATCH_SIZE: usize = 512;
-/// The number of `u64` words that one roaring container spans.
-const CONTAINER_WORDS: usize = 1024;
-/// The largest cardinality of an array container in the portable format.
-const MAX_ARRAY_CARDINALITY: u32 = 4096;
-/// Starts a portable bitmap that has no run containers.
-const PORTABLE_COOKIE: u32 = 12346;
+/// At most this many ordinals are decoded at once, so that they stay in the level 2 cache.
+const MAX_DECODED_ORDINALS: u32 = 1 << 16;
 /// Building a bitmap through a bitset costs about one document probe per this many ordinals.
 const BITSET_ORDINALS_PER_PROBE: usize = 128;
 
 /// Calls `visit` with ascending batches of the ordinals of `bitmap`.
 #[inline]
 pub(super) fn visit_batches(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
-    let mut cursor = bitmap.cursor();
-    let mut batch = [0; BATCH_SIZE];
-    while let length @ 1.. = cursor.read_many(&mut batch) {
-        visit(&mut batch[..length]);
+    // Unlike a cursor, `to_vec` is vectorized.
+    let mut visit_all =
+        |bitmap: &Bitmap| bitmap.to_vec().chunks_mut(BATCH_SIZE).for_each(&mut visit);
+    if bitmap.cardinality() <= MAX_DECODED_ORDINALS.into() {
+        return visit_all(bitmap);
+    }
+    for start in (0..=bitmap.maximum().unwrap_or(0)).step_by(MAX_DECODED_ORDINALS as usize) {
+        visit_all(&bitmap.and(&Bitmap::from_range(start..start + MAX_DECODED_ORDINALS)));
     }
 }
 
@@ -97,7 +98,7 @@ impl Selection<'_> {
                         words[ordinal as usize / 64] |= 1 << (ordinal % 64);
                     });
                 }
-                convert_bitset(&words)
+                DocumentSetBuilder::from_bitset(words).finish()
             }
             Method::CombineQuantiles => {
                 column.combine_quantiles(ranges.iter().flat_map(|range| [range.start, range.end]))
@@ -192,11 +193,11 @@ impl Column {
     fn combine_quantiles(&self, bounds: impl Iterator<Item = u32>) -> Bitmap {
         let mut words = self.create_bitset();
         bounds.for_each(|bound| self.toggle_codes_below(bound, &mut words));
-        convert_bitset(&words)
+        DocumentSetBuilder::from_bitset(words).finish()
     }
 
     fn create_bitset(&self) -> Vec<u64> {
-        vec![0; (self.layout.document_count as usize).div_ceil(64)]
+        vec![0; (self.layout.document_count as usize).next_multiple_of(1 << 16) / 64]
     }
 
     /// Returns the quantile nearest to `end_code`, or `None` for the empty set, and the codes by
@@ -217,7 +218,8 @@ impl Column {
         let (quantile, difference) = self.find_quantile(end_code);
         if let Some(quantile) = quantile {
             let (stored_words, _) = self.section[quantile.offset..].as_chunks();
-            for (word, stored) in words.iter_mut().zip(stored_words) {
+            let word_count = (self.layout.document_count as usize).div_ceil(64);
+            for (word, stored) in words[..word_count].iter_mut().zip(stored_words) {
                 *word ^= u64::from_le_bytes(*stored);
             }
         }
@@ -225,43 +227,4 @@ impl Column {
             words[ordinal as usize / 64] ^= 1 << (ordinal % 64)
         });
     }
-}
-
-/// Converts an uncompressed bitset through the portable serialization format, which is the only
-/// way to give croaring a whole container at once.
-fn convert_bitset(words: &[u64]) -> Bitmap {
-    let containers: Vec<(u16, u32, &[u64])> = (words.chunks(CONTAINER_WORDS).zip(0..))
-        .map(|(words, key)| (key, words.iter().map(|word| word.count_ones()).sum(), words))
-        .filter(|&(_, cardinality, _)| cardinality > 0)
-        .collect();
-    let get_size = |cardinality: u32| cardinality.min(MAX_ARRAY_CARDINALITY) as usize * 2;
-
-    let mut bytes = Vec::new();
-    bytes.extend(PORTABLE_COOKIE.to_le_bytes());
-    bytes.extend((containers.len() as u32).to_le_bytes());
-    for &(key, cardinality, _) in &containers {
-        bytes.extend(key.to_le_bytes());
-        bytes.extend(((cardinality - 1) as u16).to_le_bytes());
-    }
-    let mut end = bytes.len() + containers.len() * 4;
-    for &(_, cardinality, _) in &containers {
-        bytes.extend((end as u32).to_le_bytes());
-        end += get_size(cardinality);
-    }
-    bytes.reserve_exact(end - bytes.len());
-    for &(_, cardinality, words) in &containers {
-        let end = bytes.len() + get_size(cardinality);
-        if cardinality > MAX_ARRAY_CARDINALITY {
-            bytes.extend(words.iter().flat_map(|word| word.to_le_bytes()));
-            bytes.resize(end, 0);
-            continue;
-        }
-        for (index, mut word) in words.iter().copied().enumerate() {
-            while word != 0 {
-                bytes.extend((index as u16 * 64 + word.trailing_zeros() as u16).to_le_bytes());
-                word &= word - 1;
-            }
-        }
-    }
-    Bitmap::try_deserialize::<Portable>(&bytes).expect("the bytes follow the portable format")
 }

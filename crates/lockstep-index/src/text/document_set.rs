@@ -31,6 +31,11 @@ impl DocumentSetBuilder {
         Self { words: vec![0; container_count as usize * CONTAINER_WORDS], ordinals }
     }
 
+    /// Starts from a bitset whose length is a multiple of 65,536 bits.
+    pub fn from_bitset(words: Vec<u64>) -> Self {
+        Self { words, ordinals: Vec::new() }
+    }
+
     #[inline]
     pub fn add_ordinals(&mut self, ordinals: &[u32]) {
         if self.words.is_empty() {
