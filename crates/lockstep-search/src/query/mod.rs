@@ -84,6 +84,11 @@ impl Node {
         self.terms != 0 && matches!(self.kind, NodeKind::Word | NodeKind::Phrase(_))
     }
 
+    /// The typos that a match costs for joining words.
+    pub fn count_joins(&self) -> u8 {
+        if matches!(self.kind, NodeKind::Joined(_)) { self.terms.count_ones() as u8 - 1 } else { 0 }
+    }
+
     /// Whether two adjacent words of a document match if their concatenation equals `text`.
     pub fn is_splittable(&self) -> bool {
         self.terms != 0

@@ -191,9 +191,11 @@ impl Searcher<'_, '_> {
         self.expand_nodes(ANY_TYPO_COUNT, is_mandatory);
         let mut count = 0;
         for number in 0..self.segments.len() {
-            let mut documents = Bitmap::new();
-            count += self.visit_candidates(number, usize::MAX, |batch| documents.add_many(batch));
-            self.segments[number].set_allowed_documents(documents);
+            let mut ordinals = Vec::new();
+            count += self
+                .visit_candidates(number, usize::MAX, |batch| ordinals.extend_from_slice(batch));
+            self.segments[number].set_allowed_documents(Bitmap::of(&ordinals));
+            self.segments[number].sources.restrict_to_ordinals(&mut ordinals);
         }
         Some(count)
     }

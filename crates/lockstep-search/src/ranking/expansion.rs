@@ -26,9 +26,14 @@ impl Searcher<'_, '_> {
         is_selected: impl Fn(TermMask) -> bool,
         segment_count: usize,
     ) {
+        self.prefetch_nodes(max_typo_count, &is_selected);
+        self.expand_prefetched_nodes(max_typo_count, is_selected, segment_count);
+    }
+
+    pub fn prefetch_nodes(&self, max_typo_count: u8, is_selected: impl Fn(TermMask) -> bool) {
         let new_nodes =
             (self.query.nodes.iter().zip(&self.expanded_levels)).filter(|&(node, &level)| {
-                level == 0 && is_selected(node.terms) && count_joins(node) <= max_typo_count
+                level == 0 && is_selected(node.terms) && node.count_joins() <= max_typo_count
             });
         prefetch_terms(new_nodes.flat_map(|(node, _)| {
             let is_part_number = node.kind == NodeKind::PartNumber;
@@ -36,11 +41,19 @@ impl Searcher<'_, '_> {
             let readers = self.segments.iter().map(|segment| segment.sources.text);
             readers.map(move |reader| (reader, namespace, &*node.text, node.is_prefix))
         }));
+    }
+
+    pub fn expand_prefetched_nodes(
+        &mut self,
+        max_typo_count: u8,
+        is_selected: impl Fn(TermMask) -> bool,
+        segment_count: usize,
+    ) {
         for (index, node) in
             (0..).zip(&self.query.nodes).filter(|(_, node)| is_selected(node.terms))
         {
             let Some(last_level) =
-                max_typo_count.checked_sub(count_joins(node)).map(|count| count.min(2))
+                max_typo_count.checked_sub(node.count_joins()).map(|count| count.min(2))
             else {
                 continue;
             };
@@ -236,11 +249,6 @@ impl Searcher<'_, '_> {
             }
         }
     }
-}
-
-/// The typos that a match of `node` costs for joining words.
-fn count_joins(node: &Node) -> u8 {
-    if matches!(node.kind, NodeKind::Joined(_)) { node.terms.count_ones() as u8 - 1 } else { 0 }
 }
 
 /// Adds the term that equals the node's text as `class`, and the longer ones if it is a prefix.

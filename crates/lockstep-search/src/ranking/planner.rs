@@ -11,9 +11,9 @@ use lockstep_index::text::PositionSet;
 
 use super::clauses::{Clause, ClauseSource, Conjunction, MIN_NARROWED_LENGTH};
 use super::rules::Cost;
-use super::scorer::{Match, MatchClass, Scorer};
+use super::scorer::{Match, Scorer};
 use super::sources::SourceSet;
-use crate::query::{NodeKind, Query, TermMask};
+use crate::query::{Query, TermMask};
 
 /// The sources whose nodes satisfy `is_selected(node's terms)`, ordered by node.
 pub(super) fn select_sources(
@@ -57,9 +57,7 @@ pub(super) fn create_pass_clauses(
     let mut clauses = create_term_clauses(set, scorer.query, sources, scorer.required_terms);
     if requires_typo {
         let has_typo = |&index: &u32| {
-            let derivation = set.sources[index as usize].summary.derivation;
-            derivation.class > MatchClass::Inexact
-                || matches!(scorer.query.nodes[derivation.node as usize].kind, NodeKind::Joined(_))
+            set.sources[index as usize].summary.derivation.count_typos(scorer.query) > 0
         };
         clauses.insert_clause(Clause::new(set, sources.iter().copied().filter(has_typo)));
     }

@@ -36,6 +36,12 @@ pub(super) struct Derivation {
 }
 
 impl Derivation {
+    /// The typos of a match, joined words included.
+    pub fn count_typos(self, query: &Query) -> u8 {
+        query.nodes[self.node as usize].count_joins()
+            + (self.class as u8).saturating_sub(MatchClass::Inexact as u8)
+    }
+
     /// The distance from the first word of a match to its last.
     #[inline]
     pub fn get_start_offset(self) -> u16 {

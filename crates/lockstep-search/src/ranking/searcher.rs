@@ -12,9 +12,12 @@ use super::rules::{NO_MATCH, RuleSet, TextRule};
 use super::scan::DocumentFilter;
 use super::scorer::{MatchClass, Scorer};
 use super::sources::{FieldSelection, Postings, SourceSet};
-use super::top_k::Workspace;
+use super::top_k::{Pass, Workspace};
 use super::{MatchingStrategy, RankingRequest};
 use crate::query::{NodeKind, Query, TermMask};
+
+/// With this many occurrences, the first term leaves too many candidates to skip much of the others.
+const MAX_RARE_TERM_LENGTH: usize = 1000;
 
 pub(super) struct SegmentState<'a> {
     pub view: &'a SegmentView,
@@ -121,7 +124,11 @@ impl<'a: 's, 's> Searcher<'a, 's> {
             term_sets: Vec::new(),
             indexed_terms: 0,
         };
-        searcher.expand_nodes(0, |_| true);
+        searcher.prefetch_nodes(0, |_| true);
+        if searcher.is_first_term_mandatory(request.matching_strategy) {
+            searcher.expand_first_term(request.max_total_hits);
+        }
+        searcher.expand_prefetched_nodes(0, |_| true, searcher.segments.len());
         searcher.exclude_negations();
         searcher.indexed_terms = searcher.find_indexed_terms();
         searcher.term_sets = searcher.list_term_sets(request.matching_strategy);
@@ -139,6 +146,26 @@ impl<'a, 's> Searcher<'a, 's> {
             .iter()
             .filter(|node| matches!(node.kind, NodeKind::Phrase(_)))
             .fold(0, |terms, node| terms | node.terms)
+    }
+
+    fn is_first_term_mandatory(&self, strategy: MatchingStrategy) -> bool {
+        self.query.term_count > 1
+            && (strategy == MatchingStrategy::All
+                || (strategy == MatchingStrategy::Last && self.get_phrase_terms() == 0))
+    }
+
+    /// If the first term is too rare to reach `max_total_hits`, the total needs all its derivations.
+    /// Expanding them before the other terms lets those skip the documents without it.
+    fn expand_first_term(&mut self, max_total_hits: usize) {
+        let covers_first_term = |terms| terms & 1 != 0;
+        self.expand_prefetched_nodes(0, covers_first_term, self.segments.len());
+        let sources = self.segments.iter().flat_map(|segment| &segment.sources.sources);
+        if sources.map(|source| source.occurrence_count as usize).sum::<usize>()
+            < max_total_hits.min(MAX_RARE_TERM_LENGTH)
+        {
+            self.expand_nodes(ANY_TYPO_COUNT, covers_first_term);
+            self.segments.iter_mut().for_each(|segment| segment.sources.restrict_to_sources());
+        }
     }
 
     fn find_indexed_terms(&self) -> TermMask {
@@ -246,7 +273,7 @@ impl<'a, 's> Searcher<'a, 's> {
                             &segment.sources,
                             segment.get_filter(),
                             &mut scorer,
-                            cost_floor..cost_ceiling,
+                            Pass { costs: cost_floor..cost_ceiling, typo_limit },
                             collector,
                         );
                     }

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use croaring::Bitmap;
 use lockstep_index::text::{
-    Occurrence, PositionSet, PostingList, TermRange, TextReader, sort_by_ordinal,
+    Occurrence, PositionSet, PostingList, TermRange, TextReader, contains_bit, set_bits,
+    sort_by_ordinal,
 };
 use lockstep_index::{Settings, is_path_within, matches_attribute_pattern};
 
@@ -17,6 +18,9 @@ const MAX_MERGED_LIST_LENGTH: u32 = 512;
 
 /// The document sets of terms with this many occurrences come from the reader's cache.
 const MIN_FREQUENT_OCCURRENCES: u64 = 2048;
+
+/// More candidates than this take longer to read into a filter than it saves.
+const MAX_FILTERED_CANDIDATES: u64 = 2048;
 
 const WEIGHT_CACHE_LENGTH: usize = 8;
 
@@ -99,6 +103,8 @@ pub(super) struct SourceSet<'a> {
     pub frequent_terms: Vec<(u16, TermRange)>,
     /// Occurrences that the next call of `add_pending_occurrences` turns into sources.
     pub pending_occurrences: Vec<Occurrence>,
+    /// If not empty, has the bit of every document that can match, at its ordinal modulo the length.
+    candidate_filter: Vec<u64>,
     pending_lists: Vec<PostingList<'a>>,
     field_buffer: Vec<(usize, PositionSet)>,
     cached_weights: [[CachedWeight; 3]; WEIGHT_CACHE_LENGTH],
@@ -114,6 +120,7 @@ impl<'a> SourceSet<'a> {
             decoded_slot_indexes: Vec::with_capacity(256),
             frequent_terms: Vec::new(),
             pending_occurrences: Vec::with_capacity(128),
+            candidate_filter: Vec::new(),
             pending_lists: Vec::new(),
             field_buffer: Vec::new(),
             cached_weights: Default::default(),
@@ -185,6 +192,28 @@ impl<'a> SourceSet<'a> {
         }
     }
 
+    /// Declares that only the documents of the current sources can match. If they are few, later
+    /// sources leave out most of the other documents, which saves sorting and joining them.
+    pub fn restrict_to_sources(&mut self) {
+        let length: u64 =
+            self.sources.iter().map(|source| u64::from(source.occurrence_count)).sum();
+        if length <= MAX_FILTERED_CANDIDATES {
+            let mut ordinals = Vec::with_capacity(length as usize + 64);
+            for source in &self.sources {
+                self.append_ordinals(source, 0, 0..source.occurrence_count, &mut ordinals);
+            }
+            self.restrict_to_ordinals(&mut ordinals);
+        }
+    }
+
+    /// Like [`Self::restrict_to_sources`] for the documents `ordinals`, which it overwrites.
+    pub fn restrict_to_ordinals(&mut self, ordinals: &mut [u32]) {
+        let word_count = (ordinals.len() / 2).next_power_of_two();
+        self.candidate_filter = vec![0; word_count];
+        ordinals.iter_mut().for_each(|ordinal| *ordinal &= word_count as u32 * 64 - 1);
+        set_bits(&mut self.candidate_filter, 0, ordinals);
+    }
+
     /// Adds the postings of `terms`. Better derivations of the node must be added first.
     pub fn add_terms(&mut self, derivation: Derivation, scope: FieldScope, terms: &[TermRange]) {
         if terms.is_empty() {
@@ -238,6 +267,12 @@ impl<'a> SourceSet<'a> {
 
     /// Adds one source for each field of `pending_occurrences`, and clears them.
     pub fn add_pending_occurrences(&mut self, derivation: Derivation, scope: FieldScope) {
+        // `exactness` depends on whether any document has the exact word.
+        if !self.candidate_filter.is_empty() && derivation.class != MatchClass::Exact {
+            let mask = self.candidate_filter.len() as u32 * 64 - 1;
+            self.pending_occurrences
+                .retain(|found| contains_bit(&self.candidate_filter, found.ordinal & mask));
+        }
         if self.pending_occurrences.is_empty() {
             return;
         }

@@ -147,6 +147,14 @@ impl BatchScorer {
     }
 }
 
+/// The documents with a cost in `costs`. A range that starts above the scorer's base cost must
+/// start at a typo count.
+pub(super) struct Pass {
+    pub costs: Range<Cost>,
+    /// No document of the pass has more typos.
+    pub typo_limit: u8,
+}
+
 /// Memory that the searches of one thread reuse.
 #[derive(Default)]
 pub(super) struct Workspace {
@@ -158,20 +166,23 @@ pub(super) struct Workspace {
 }
 
 impl Workspace {
-    /// Offers to `collector` every competitive document with a cost in `costs`. A range that starts
-    /// above the scorer's base cost must start at a typo count.
+    /// Offers to `collector` every competitive document of `pass`.
     pub fn collect_segment<'a>(
         &mut self,
         segment: &SortedSegment<'a>,
         set: &SourceSet<'_>,
         filter: DocumentFilter<'_>,
         scorer: &mut Scorer<'_>,
-        costs: Range<Cost>,
+        pass: Pass,
         collector: &mut Collector<'a, '_>,
     ) {
-        let (required_terms, cost_ceiling) = (scorer.required_terms, costs.end);
-        let sources =
+        let (required_terms, cost_ceiling) = (scorer.required_terms, pass.costs.end);
+        let mut sources =
             select_sources(set, scorer.query, |terms| terms != 0 && terms & !required_terms == 0);
+        sources.retain(|&index| {
+            set.sources[index as usize].summary.derivation.count_typos(scorer.query)
+                <= pass.typo_limit
+        });
         let lower_bound = self.planner.compute_lower_bound(set, scorer, &sources);
 
         let get_cost_limit = |collector: &Collector<'_, '_>, ordinal| {
@@ -181,7 +192,7 @@ impl Workspace {
             return;
         }
         let mut clauses =
-            create_pass_clauses(set, scorer, &sources, costs.start > scorer.get_base_cost());
+            create_pass_clauses(set, scorer, &sources, pass.costs.start > scorer.get_base_cost());
         let document_count = segment.view.document_count();
         let mut sort_threshold = None;
         // Once few documents are within the sort bound, a second scan visits those, and this one
@@ -282,7 +293,7 @@ impl Workspace {
         if let Some(documents) = &sorted_documents {
             let filter =
                 DocumentFilter { documents, document_count: documents.cardinality(), ..filter };
-            self.collect_segment(segment, set, filter, scorer, costs, collector);
+            self.collect_segment(segment, set, filter, scorer, pass, collector);
         }
     }
 }
