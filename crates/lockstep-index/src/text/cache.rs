@@ -150,7 +150,7 @@ impl TextReader {
 
     /// Whether another bitset would evict one.
     pub fn is_bitset_cache_full(&self) -> bool {
-        self.caches.union_bitsets.is_full()
+        self.caches.union_bitsets.lacks_space(u64::from(self.get_document_count()) / 8)
     }
 
     /// A bit for each document, set if it has an occurrence in `union`.
