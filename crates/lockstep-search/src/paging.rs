@@ -10,7 +10,7 @@ use std::ops::Range;
 use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::SegmentView;
-use lockstep_index::columns::{FieldView, SortKey};
+use lockstep_index::columns::{FieldView, SortKey, select_top_documents};
 
 use crate::ranking::SortCriterion;
 
@@ -178,10 +178,8 @@ fn find_sorted_page<'a>(
         let fields: Vec<_> = (criteria.iter())
             .map(|criterion| (FieldView::new(segment, &criterion.field), criterion.get_direction()))
             .collect();
-        let (first_field, first_direction) = &fields[0];
-        for ordinal in
-            first_field.select_top(documents, range.end, *first_direction, fields.len() > 1).iter()
-        {
+        let fields: Vec<_> = fields.iter().map(|(field, direction)| (field, *direction)).collect();
+        for ordinal in select_top_documents(&fields, documents, range.end).iter() {
             entries.push((keys.len(), segment.get_sequence(ordinal), segment, ordinal));
             keys.extend(
                 fields.iter().map(|(field, direction)| field.get_sort_key(ordinal, *direction)),

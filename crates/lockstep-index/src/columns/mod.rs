@@ -22,6 +22,7 @@ mod rank_directory;
 mod select;
 mod sort;
 mod string_table;
+mod top;
 mod value;
 
 pub use anchor::{AnchorDocuments, AnchorKey, CountAnchor, LiveTerm};
@@ -35,5 +36,6 @@ pub(crate) use overlay::CompactedLayers;
 pub use overlay::{ColumnOverlay, OverlayPatch};
 pub(crate) use select::{BATCH_SIZE, compact_ordinals, filter_bitmap};
 pub use sort::{SortBound, SortDirection, SortKey, TopSelection};
+pub use top::select_top_documents;
 pub(crate) use value::is_quantity;
 pub use value::{ColumnValue, Number, ValueKey, normalize_facet_text};

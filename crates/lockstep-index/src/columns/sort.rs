@@ -15,6 +15,8 @@ use super::{CodeSet, Column, FieldView, Number, ValueKey, compact_ordinals};
 /// The number of postings that the first step of a traversal visits. Each step doubles it.
 const FIRST_STEP_SIZE: usize = 64;
 const MAX_STEP_SIZE: usize = 512;
+/// If more than one in this many documents tie, evaluating a filter is cheaper than testing them.
+const MAX_TIE_RATIO: usize = 64;
 /// Testing a posting against a bitmap costs as much as ranking this many candidates.
 const MEMBERSHIP_COST: usize = 8;
 
@@ -169,7 +171,7 @@ impl Column {
     }
 
     /// Traverses the postings in sort order and returns a superset of the first documents that
-    /// `retain` accepts, or `None` if that takes more than `budget` postings.
+    /// `retain` accepts, or `None` if that takes more than `budget` postings or a large group of ties.
     fn traverse_top<'a>(
         &'a self,
         selection: &mut TopSelection<'a>,
@@ -186,6 +188,8 @@ impl Column {
         };
         let mut step_size = FIRST_STEP_SIZE;
         let mut batch = Vec::new();
+        let max_tie_count =
+            (self.layout.document_count as usize / MAX_TIE_RATIO).max(MAX_STEP_SIZE * 4);
         for mut codes in [self.get_numeric_codes(), self.get_string_codes()] {
             // A document with several values may sort by one that lies outside `bounds`.
             if !self.layout.forward.is_multi_valued() {
@@ -197,6 +201,9 @@ impl Column {
                     .map(|code| SortKey::new(self.get_key(code), selection.direction));
                 if !selection.is_competitive(lowest.min(highest)) {
                     return Some(top);
+                }
+                if selection.keep_ties && self.count_postings(step.clone()) > max_tie_count {
+                    return None;
                 }
                 let previous_count = top.cardinality();
                 batch.clear();
@@ -305,23 +312,18 @@ impl<'a> FieldView<'a> {
     }
 
     /// Returns a subset of `candidates` that contains their first `count` documents in sort order.
+    /// `count` is at least 1.
     ///
     /// Many candidates are found early in the postings and few are cheap to scan, so for candidates
     /// that are independent of the field, the cost grows with the square root of the segment size.
-    pub fn select_top(
+    pub(super) fn select_top(
         &self,
         candidates: &Bitmap,
         count: usize,
         direction: SortDirection,
-        keep_ties: bool,
     ) -> Bitmap {
-        let selection = &mut TopSelection::new(count, direction, keep_ties);
+        let selection = &mut TopSelection::new(count, direction, false);
         let candidate_count = candidates.cardinality() as usize;
-        if count == 0 {
-            return Bitmap::new();
-        } else if candidate_count <= count {
-            return candidates.clone();
-        }
         let retain =
             |batch: &mut [u32]| compact_ordinals(batch, |ordinal| candidates.contains(ordinal));
         let budget = candidate_count / MEMBERSHIP_COST;

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use croaring::Bitmap;
+use lockstep_index::columns::select_top_documents;
 use lockstep_index::filter::SegmentFilter;
 use lockstep_index::{IndexView, ProximityPrecision, SegmentView};
 
@@ -288,21 +289,15 @@ impl<'a, 's> Searcher<'a, 's> {
         for (number, (segment, view)) in self.segments.iter().zip(self.index.segments()).enumerate()
         {
             let sorted = collector.open_segment(number, view);
-            if let Some(rule) = self.rules.sort_rules.first() {
-                let keep_ties = self.rules.sort_rules.len() > 1;
-                for ordinal in sorted.sort_fields[0]
-                    .select_top(
-                        &segment.allowed,
-                        collector.capacity,
-                        rule.criterion.get_direction(),
-                        keep_ties,
-                    )
-                    .iter()
-                {
-                    collector.offer_document(&sorted, ordinal, 0);
+            let directions =
+                self.rules.sort_rules.iter().map(|rule| rule.criterion.get_direction());
+            let criteria: Vec<_> = sorted.sort_fields.iter().zip(directions).collect();
+            for ordinal in
+                select_top_documents(&criteria, &segment.allowed, collector.capacity).iter()
+            {
+                if !collector.offer_document(&sorted, ordinal, 0) && criteria.is_empty() {
+                    break;
                 }
-            } else {
-                segment.allowed.iter().all(|ordinal| collector.offer_document(&sorted, ordinal, 0));
             }
         }
     }

@@ -250,8 +250,9 @@ fn deep_sorted_pages_match_the_model() {
                 keys.collect_vec()
             });
             let sort = criteria.iter().map(|(path, order)| format!("{path}:{order}")).collect_vec();
-            for limit in [1, 20, 20, 20, 500, 3000] {
-                let offset = random.sample_below(expected.len() as u64) as usize;
+            for limit in [1, 20, 20, 20, 20, 20, 20, 500, 3000] {
+                let max_offset = random.choose_item(&[10, expected.len(), expected.len()]);
+                let offset = random.sample_below(max_offset as u64) as usize;
                 let body =
                     json!({"sort": sort, "offset": offset, "limit": limit, "fields": ["id"]});
                 let page = expected.iter().skip(offset).take(limit);

@@ -1,0 +1,57 @@
+//! The first documents of a segment under several sort criteria.
+//!
+//! The documents that tie with the last one can be most of the segment, as under `inStock:desc`.
+//! They are selected as a bitmap and ordered by the next criterion, so their keys are never read.
+
+use std::borrow::Cow;
+
+use croaring::Bitmap;
+
+use super::{FieldView, SortDirection};
+
+/// A superset is small enough to rank if it has at most this many documents per requested one,
+/// plus `MIN_RANKED_COUNT`.
+const MAX_SUPERSET_RATIO: usize = 4;
+const MIN_RANKED_COUNT: usize = 256;
+
+/// Returns a small subset of `candidates` that contains their first `count` documents by `criteria`
+/// and then by ordinal.
+pub fn select_top_documents<'a>(
+    mut criteria: &[(&'a FieldView<'a>, SortDirection)],
+    candidates: &Bitmap,
+    mut count: usize,
+) -> Bitmap {
+    let max_ranked_count =
+        count.saturating_mul(MAX_SUPERSET_RATIO).saturating_add(MIN_RANKED_COUNT);
+    // `selected` precedes `candidates`, which tie under the criteria before `criteria`.
+    let (mut selected, mut candidates) = (Bitmap::new(), Cow::Borrowed(candidates));
+    while let &[(field, direction), ref later_criteria @ ..] = criteria
+        && count > 0
+        && candidates.cardinality() as usize > count
+    {
+        let top = field.select_top(&candidates, count, direction);
+        if later_criteria.is_empty() && top.cardinality() as usize <= max_ranked_count {
+            return selected.or(&top);
+        }
+        let ordinals = top.iter().take(max_ranked_count);
+        let mut keys =
+            Vec::from_iter(ordinals.map(|ordinal| field.get_sort_key(ordinal, direction)));
+        // At least `count` candidates sort no later than this key.
+        let last_key = *keys.select_nth_unstable(count - 1).1;
+        let before =
+            field.resolve_prefix(direction, |key| key < last_key).select_documents(&candidates);
+        if before.cardinality() as usize >= count {
+            candidates = Cow::Owned(before);
+            continue;
+        }
+        if let Some(bound) = field.resolve_bound(last_key, direction) {
+            candidates = Cow::Owned(bound.select_documents(&candidates));
+        }
+        candidates = Cow::Owned(candidates.andnot(&before));
+        count -= before.cardinality() as usize;
+        selected.or_inplace(&before);
+        criteria = later_criteria;
+    }
+    selected.extend(candidates.iter().take(count));
+    selected
+}
