@@ -450,6 +450,31 @@ impl<'a> PostingList<'a> {
         })
     }
 
+    /// Whether one of `documents` has an occurrence. Skips the runs of ordinals that are not in
+    /// `documents`, since a bulk task can delete most of a segment.
+    pub fn intersects(&self, documents: &croaring::Bitmap) -> bool {
+        const CHUNK_LENGTH: u32 = 32;
+        if documents.contains(self.last_ordinal) {
+            return true;
+        }
+        let width = self.last_ordinal / self.occurrence_count.div_ceil(CHUNK_LENGTH) + 1;
+        let (mut cursor, mut ordinals) = (documents.cursor(), Vec::new());
+        while let Some(start) = cursor.current().filter(|&start| start < self.last_ordinal) {
+            let end = start.saturating_add(width);
+            ordinals.clear();
+            self.append_ordinals(
+                start,
+                self.find_index(start)..self.find_index(end),
+                &mut ordinals,
+            );
+            if ordinals.iter().any(|&ordinal| documents.contains(ordinal)) {
+                return true;
+            }
+            cursor.reset_at_or_after(end);
+        }
+        false
+    }
+
     pub fn append_occurrences(&self, output: &mut Vec<Occurrence>) {
         let mut slot_indexes = Vec::new();
         self.find_chunk(kernels::CHUNK_LENGTH, |indexes, ordinals| {
@@ -505,6 +530,15 @@ mod tests {
                 .collect();
             let count_before =
                 |ordinal| occurrences.partition_point(|found| found.ordinal < ordinal) as u32;
+            for sample in ordinals.chunks(7).take(50) {
+                let absent = sample
+                    .iter()
+                    .filter(|&&ordinal| count_before(ordinal) == count_before(ordinal + 1));
+                let mut documents = croaring::Bitmap::from_iter(absent.copied());
+                assert!(!list.intersects(&documents));
+                documents.add(occurrences[random.random_range(0..occurrences.len())].ordinal);
+                assert!(list.intersects(&documents));
+            }
             let mut expected = Vec::new();
             for (candidate, &ordinal) in (0..).zip(&ordinals) {
                 let (index, end) = (count_before(ordinal), count_before(ordinal + 1));

@@ -185,10 +185,7 @@ impl<'a> SourceSet<'a> {
             Postings::Decoded(offset) => {
                 has_member(&self.decoded_ordinals[offset..][..source.occurrence_count as usize])
             }
-            Postings::List(list) => {
-                documents.contains(list.last_ordinal)
-                    || list.find_chunk(32, |_, ordinals| has_member(ordinals))
-            }
+            Postings::List(list) => list.intersects(documents),
         }
     }
 
