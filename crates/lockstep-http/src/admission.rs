@@ -3,17 +3,19 @@
 //! A search needs a permit, and waits for one in a queue (see `journal/http-search-path.md`).
 //!
 //! - A queue that stays above its limit refuses new searches at once.
-//! - Refusals that outnumber admissions are delayed, so that clients that retry at once cannot
+//! - Refusals shrink that limit, because a long queue adds only latency, and idle cores restore it.
+//! - Refusals that far outnumber admissions are delayed, so that clients that retry at once cannot
 //!   spend the CPU on refusals.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_types::ErrorCode;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 
 use crate::HttpConfig;
 use crate::executor::yield_to_io;
@@ -26,15 +28,19 @@ const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
 /// By what factor the queue may exceed its limit during a burst.
 const MAX_BURST_FACTOR: usize = 4;
-/// By what factor the limit shrinks under sustained overload, when a longer queue adds latency and
-/// no throughput.
+/// By what factor the limit shrinks at most under sustained overload.
 const SHEDDING_DIVISOR: usize = 8;
-/// A refusal keeps the shrunken limit for this many admissions, so it lasts while more than one
-/// search in five is refused.
-const SHEDDING_ADMISSIONS_PER_REFUSAL: usize = 4;
-/// The delay of a refusal that exceeds the budget of one immediate refusal per admission. It limits
-/// each connection to 10 such refusals a second.
-const EXCESS_REFUSAL_DELAY: Duration = Duration::from_millis(100);
+/// By how much one refusal shrinks the limit. It is slow, so that idle cores between the bursts of
+/// a client restore the limit faster than its refusals shrink it.
+const LIMIT_DECREMENT_PER_REFUSAL: f64 = 0.125;
+/// A higher ratio is a retry storm. Twice the capacity, with one retry of each refusal, gives 3.
+const MAX_REFUSALS_PER_ADMISSION: usize = 4;
+/// Excess refusals that make a retry storm, as a multiple of `max_waiting_searches`.
+const RETRY_STORM_THRESHOLD_FACTOR: usize = 16;
+/// How long refusals are delayed after a retry storm was detected.
+const RETRY_STORM_DURATION: Duration = Duration::from_secs(1);
+/// Limits each connection to 10 refusals a second during a retry storm.
+const RETRY_STORM_REFUSAL_DELAY: Duration = Duration::from_millis(100);
 const MAX_SMALL_RESPONSE_BYTES: usize = 1 << 20;
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 1 << 30;
 
@@ -52,6 +58,7 @@ impl AsRef<[u8]> for LargeResponse {
 struct WaitQueue {
     length: usize,
     last_empty_time: Instant,
+    adaptive_limit: f64,
 }
 
 /// Counts one search in the wait queue until it is dropped.
@@ -68,11 +75,9 @@ pub(crate) struct SearchAdmission {
     permit_count: usize,
     queue: Mutex<WaitQueue>,
     max_waiting_searches: usize,
-    /// The number of further admissions for which the shrunken limit applies. Reset when the node
-    /// is idle, because bursts of searches would otherwise sustain it.
-    shedding_admission_count: AtomicUsize,
-    /// Immediate refusals that admissions have not yet offset.
+    /// Refusals that admissions have not yet offset.
     excess_refusal_count: AtomicUsize,
+    retry_storm_end_time: Mutex<Instant>,
     /// One permit for each byte of large responses.
     response_bytes: Arc<Semaphore>,
 }
@@ -82,26 +87,31 @@ impl SearchAdmission {
         Self {
             permits: Semaphore::new(config.max_concurrent_searches),
             permit_count: config.max_concurrent_searches,
-            queue: Mutex::new(WaitQueue { length: 0, last_empty_time: Instant::now() }),
+            queue: Mutex::new(WaitQueue {
+                length: 0,
+                last_empty_time: Instant::now(),
+                adaptive_limit: f64::INFINITY,
+            }),
             max_waiting_searches: config.max_waiting_searches,
-            shedding_admission_count: AtomicUsize::new(0),
             excess_refusal_count: AtomicUsize::new(0),
+            retry_storm_end_time: Mutex::new(Instant::now()),
             response_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_RESPONSE_BYTES)),
         }
     }
 
     /// Waits for the permission to block the current worker thread with one search.
     pub(crate) async fn acquire_permit(&self) -> ApiResult<SemaphorePermit<'_>> {
-        if self.permits.available_permits() == self.permit_count {
-            self.shedding_admission_count.store(0, Relaxed);
+        // By default there are two permits per core, so a core is idle.
+        if self.permits.available_permits() > self.permit_count / 2 {
+            self.queue.lock().adaptive_limit *= 2.0;
         }
         let permit = match self.permits.try_acquire() {
             Ok(permit) => permit,
             Err(_) => self.wait_for_permit().await?,
         };
-        for counter in [&self.shedding_admission_count, &self.excess_refusal_count] {
-            let _ = counter.try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
-        }
+        let subtract =
+            |count: usize| (count > 0).then(|| count.saturating_sub(MAX_REFUSALS_PER_ADMISSION));
+        let _ = self.excess_refusal_count.try_update(Relaxed, Relaxed, subtract);
         yield_to_io().await;
         Ok(permit)
     }
@@ -146,18 +156,29 @@ impl SearchAdmission {
     }
 
     async fn enter_queue(&self) -> ApiResult<WaitGuard<'_>> {
-        if let Some(guard) = self.try_enter_queue(Instant::now()) {
+        let now = Instant::now();
+        if let Some(guard) = self.try_enter_queue(now) {
             return Ok(guard);
         }
-        let limit = self.max_waiting_searches;
-        let increment = |count| (count < limit * MAX_BURST_FACTOR).then_some(count + 1);
-        if self.excess_refusal_count.try_update(Relaxed, Relaxed, increment).is_err() {
-            tokio::time::sleep(EXCESS_REFUSAL_DELAY).await;
+        if self.detect_retry_storm(now) {
+            tokio::time::sleep(RETRY_STORM_REFUSAL_DELAY).await;
         }
         Err(api_error!(
             ErrorCode::TooManySearchRequests,
-            "This node is overloaded: it has reached `--max-waiting-searches` ({limit})."
+            "This node is overloaded: it has reached `--max-waiting-searches` ({}).",
+            self.max_waiting_searches
         ))
+    }
+
+    /// Counts one refusal, and returns whether it is part of a retry storm.
+    fn detect_retry_storm(&self, now: Instant) -> bool {
+        let mut end_time = self.retry_storm_end_time.lock();
+        let max_excess_count = self.max_waiting_searches * RETRY_STORM_THRESHOLD_FACTOR;
+        if now >= *end_time && self.excess_refusal_count.fetch_add(1, Relaxed) >= max_excess_count {
+            self.excess_refusal_count.store(0, Relaxed);
+            *end_time = now + RETRY_STORM_DURATION;
+        }
+        now < *end_time
     }
 
     fn try_enter_queue(&self, now: Instant) -> Option<WaitGuard<'_>> {
@@ -166,21 +187,15 @@ impl SearchAdmission {
         if queue.length == 0 {
             queue.last_empty_time = now;
         }
-        let max_length = if self.shedding_admission_count.load(Relaxed) > 0 {
-            limit.div_ceil(SHEDDING_DIVISOR)
-        } else if now - queue.last_empty_time < MAX_BURST_DURATION {
-            limit * MAX_BURST_FACTOR
-        } else {
-            limit
-        };
-        if queue.length < max_length {
+        let is_burst = now - queue.last_empty_time < MAX_BURST_DURATION;
+        let fixed_limit = if is_burst { limit * MAX_BURST_FACTOR } else { limit };
+        let max_length = queue.adaptive_limit.min(fixed_limit as f64);
+        if (queue.length as f64) < max_length {
             queue.length += 1;
             return Some(WaitGuard(&self.queue));
         }
-        drop(queue);
-        self.shedding_admission_count.update(Relaxed, Relaxed, |count| {
-            (count + SHEDDING_ADMISSIONS_PER_REFUSAL).min(2 * limit)
-        });
+        let min_limit = limit.div_ceil(SHEDDING_DIVISOR) as f64;
+        queue.adaptive_limit = min_limit.max(max_length - LIMIT_DECREMENT_PER_REFUSAL);
         None
     }
 }
@@ -201,12 +216,15 @@ mod tests {
         let mut guards = fill_queue(start_time);
         assert_eq!(admission.count_waiting_searches(), LIMIT * MAX_BURST_FACTOR);
 
+        for _ in 0..1000 {
+            assert!(admission.try_enter_queue(start_time).is_none());
+        }
         guards.truncate(1);
         guards.extend(fill_queue(start_time));
         assert_eq!(admission.count_waiting_searches(), LIMIT / SHEDDING_DIVISOR);
 
         guards.clear();
-        for _ in 0..2 * LIMIT {
+        for _ in 0..(SHEDDING_DIVISOR * MAX_BURST_FACTOR).ilog2() {
             assert!(futures::executor::block_on(admission.acquire_permit()).is_ok());
         }
         guards.push(admission.try_enter_queue(start_time).unwrap());
@@ -225,7 +243,7 @@ mod tests {
         let admission = SearchAdmission::new(&config);
         let results = Mutex::new((0, Vec::new()));
         let run_client = async |_| loop {
-            let start_time = tokio::time::Instant::now();
+            let start_time = Instant::now();
             if let Ok(_permit) = admission.acquire_permit().await {
                 results.lock().0 += 1;
                 tokio::time::sleep(Duration::from_millis(1)).await;
@@ -243,20 +261,46 @@ mod tests {
         results.into_inner()
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn bursts_below_the_capacity_are_served_after_an_overload() {
+        let config = HttpConfig {
+            max_concurrent_searches: 16,
+            max_waiting_searches: 256,
+            ..HttpConfig::default()
+        };
+        let admission = SearchAdmission::new(&config);
+        let execute_search = async |_| {
+            let _permit = admission.acquire_permit().await.ok()?;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            Some(())
+        };
+        let count_served = async |burst_size| {
+            let outcomes = futures::future::join_all((0..burst_size).map(execute_search)).await;
+            outcomes.iter().flatten().count()
+        };
+        // The slow search keeps the node from ever being entirely idle.
+        let _slow_search_permit = admission.acquire_permit().await.unwrap();
+        assert_eq!(count_served(10_000).await, 15 + 256 * MAX_BURST_FACTOR);
+        assert_eq!(admission.queue.lock().adaptive_limit, 32.0);
+        for _ in 0..10 {
+            assert_eq!(count_served(128).await, 128);
+        }
+    }
+
     #[test]
     fn immediate_retries_cause_a_bounded_number_of_refusals() {
         let (admission_count, refusal_latencies) = simulate_clients(100, Duration::from_millis(1));
         assert!(admission_count >= 9990, "admission_count is {admission_count}");
-        // One refusal per admission, and 10 a second for each client.
+        // Without the delay, there are almost 100 refusals per admission.
         assert!(refusal_latencies.len() <= 2 * admission_count, "{}", refusal_latencies.len());
-        assert!(refusal_latencies.iter().all(|latency| *latency <= EXCESS_REFUSAL_DELAY));
+        assert!(refusal_latencies.iter().all(|latency| *latency <= RETRY_STORM_REFUSAL_DELAY));
     }
 
     #[test]
-    fn refusals_are_immediate_below_twice_the_capacity() {
-        let (admission_count, refusal_latencies) = simulate_clients(40, Duration::from_millis(50));
+    fn refusals_are_immediate_without_a_retry_storm() {
+        let (admission_count, refusal_latencies) = simulate_clients(150, Duration::from_millis(50));
         assert!(admission_count >= 9990, "admission_count is {admission_count}");
-        assert!(refusal_latencies.len() > admission_count / 2, "{}", refusal_latencies.len());
+        assert!(refusal_latencies.len() > 2 * admission_count, "{}", refusal_latencies.len());
         assert!(refusal_latencies.iter().all(Duration::is_zero));
     }
 
