@@ -312,7 +312,8 @@ impl<'a> FieldView<'a> {
     }
 
     /// Returns a subset of `candidates` that contains their first `count` documents in sort order.
-    /// `count` is at least 1.
+    /// `count` is at least 1. Returns `None` if fewer have a value, or instead of scanning more than
+    /// `max_scan_count` candidates.
     ///
     /// Many candidates are found early in the postings and few are cheap to scan, so for candidates
     /// that are independent of the field, the cost grows with the square root of the segment size.
@@ -321,7 +322,8 @@ impl<'a> FieldView<'a> {
         candidates: &Bitmap,
         count: usize,
         direction: SortDirection,
-    ) -> Bitmap {
+        max_scan_count: usize,
+    ) -> Option<Bitmap> {
         let selection = &mut TopSelection::new(count, direction, false);
         let candidate_count = candidates.cardinality() as usize;
         let retain =
@@ -330,13 +332,16 @@ impl<'a> FieldView<'a> {
         if self.estimate_traversal(selection, candidate_count) <= budget
             && let Some(top) = self.traverse_top(selection, budget * 2, |_| 0..u32::MAX, retain)
         {
-            return top;
+            return Some(top);
+        }
+        if candidate_count > max_scan_count {
+            return None;
         }
         let mut top = Bitmap::new();
         for (column, candidates) in self.partition_by_column(candidates) {
             top.or_inplace(&column.scan_top(count, direction, &candidates));
         }
-        if (top.cardinality() as usize) < count { candidates.clone() } else { top }
+        (top.cardinality() as usize >= count).then_some(top)
     }
 
     /// The expected number of postings that precede the first `count` of `candidate_count`

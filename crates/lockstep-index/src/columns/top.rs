@@ -13,6 +13,9 @@ use super::{FieldView, SortDirection};
 /// plus `MIN_RANKED_COUNT`.
 const MAX_SUPERSET_RATIO: usize = 4;
 const MIN_RANKED_COUNT: usize = 256;
+/// Candidates are narrowed by the keys of a sample, instead of scanned, if they are this many times
+/// as numerous.
+const MAX_SCANS_PER_SAMPLE: usize = 32;
 
 /// Returns a small subset of `candidates` that contains their first `count` documents by `criteria`
 /// and then by ordinal.
@@ -29,11 +32,15 @@ pub fn select_top_documents<'a>(
         && count > 0
         && candidates.cardinality() as usize > count
     {
-        let top = field.select_top(&candidates, count, direction);
-        if later_criteria.is_empty() && top.cardinality() as usize <= max_ranked_count {
-            return selected.or(&top);
+        let max_scan_count = max_ranked_count.saturating_mul(MAX_SCANS_PER_SAMPLE);
+        let top = field.select_top(&candidates, count, direction, max_scan_count);
+        let top = top.as_ref().unwrap_or(&candidates);
+        let top_count = top.cardinality() as usize;
+        if later_criteria.is_empty() && top_count <= max_ranked_count {
+            return selected.or(top);
         }
-        let ordinals = top.iter().take(max_ranked_count);
+        let ranks = (0..top_count as u32).step_by(top_count.div_ceil(max_ranked_count));
+        let ordinals = ranks.filter_map(|rank| top.select(rank));
         let mut keys =
             Vec::from_iter(ordinals.map(|ordinal| field.get_sort_key(ordinal, direction)));
         // At least `count` candidates sort no later than this key.

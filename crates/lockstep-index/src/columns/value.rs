@@ -10,6 +10,10 @@ const EXACT_FLOAT_LIMIT: f64 = 9_007_199_254_740_992.0;
 /// Integers up to this magnitude (2^64) are exact in a [`Number`].
 const EXACT_INTEGER_LIMIT: f64 = 18_446_744_073_709_551_616.0;
 
+/// Unlike `""`, this has a mapped address. With AVX-512, `memcmp` reads empty strings by a masked
+/// load, which is many times slower on an unmapped page.
+const EMPTY_TEXT: &str = " ".split_at(0).0;
+
 /// Longest numeric string, without its sign.
 const MAX_DECIMAL_LENGTH: usize = 19;
 
@@ -81,7 +85,7 @@ pub struct ColumnValue<'a> {
 
 impl<'a> ColumnValue<'a> {
     pub(super) fn from_number(number: Number) -> Self {
-        Self { key: ValueKey::Number(number), normalized: "", original: "" }
+        Self { key: ValueKey::Number(number), normalized: EMPTY_TEXT, original: EMPTY_TEXT }
     }
 
     pub(super) fn from_text(normalized: &'a str, original: &'a str) -> Self {
@@ -92,7 +96,7 @@ impl<'a> ColumnValue<'a> {
 
     /// Drops the spelling. Facets and distinct treat values with one identity as the same value.
     pub fn get_identity(self) -> Self {
-        Self { original: "", ..self }
+        Self { original: EMPTY_TEXT, ..self }
     }
 }
 

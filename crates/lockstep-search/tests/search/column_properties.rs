@@ -264,6 +264,22 @@ fn deep_sorted_pages_match_the_model() {
 }
 
 #[test]
+fn a_range_on_the_sort_attribute_matches_the_model() {
+    let mut scenario = Scenario::new(2, 30_000);
+    scenario.apply_random_task();
+    for (path, minimum) in [("price", 400), ("stock", 1)] {
+        let mut expected = scenario.documents.iter().collect_vec();
+        expected.retain(|document| document[path].as_f64() >= Some(minimum.into()));
+        expected.sort_by_cached_key(|document| compute_sort_key(document, path, "asc"));
+        let body =
+            json!({"filter": format!("{path} >= {minimum}"), "sort": [format!("{path}:asc")]});
+        let response = scenario.engine.run_fetch(body).unwrap();
+        assert!(expected.len() > 12_000, "{} matches are scanned", expected.len());
+        assert_eq!(response["results"], json!(expected[..20]), "{path}");
+    }
+}
+
+#[test]
 fn mutated_filters_succeed_or_report_invalid_search_filter() {
     let Scenario { engine, mut random, .. } = Scenario::new(0, 50);
     let fragments = [
