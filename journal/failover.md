@@ -119,6 +119,8 @@ The next table is from `lockstep-bench run` with 100,000 documents and five node
 
 None of the three was measured on separate hosts or beside a 300 MB task.
 
+[small-writes.md](small-writes.md) continues with message counts, slower faults and newer outage times.
+
 ## Read replicas
 
 With ten non-voting nodes on 2-core hosts, p50 rose from 15 to 27 ms. Every lease renewal confirms

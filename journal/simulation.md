@@ -134,3 +134,26 @@ in turn and requires a counterexample.
 | Read leases | 1 replica, 1 restart, 2 leaders, 2 batches | 1,886,005 | 6 |
 
 They found no design error.
+
+## Scripted scenarios
+
+A time bound cannot be asserted on real processes of a loaded machine, so `scenarios.rs` asserts the
+documented ones in simulated time. With a check that every preparation is discarded, they found three
+bugs at once:
+
+| Symptom | Cause and fix |
+| --- | --- |
+| A stalled replica delayed two tasks, by 4 s and by 2 s | Once the overdue batch was decided, the replica qualified by the count at its previous request, and got a lease that it could not use. That count now includes the overdue batch |
+| A distant leader led for 34 s | See [small-writes.md](small-writes.md) |
+| A preparation was never discarded (seeds 20 and 20533) | The payload was released before the engine began to prepare it. It is now recorded again afterward |
+
+The deletion check now also sees journal records. A freed slot keeps its bytes, so the check compares
+the durable journal with what the node says that it holds.
+
+| Defect introduced on purpose | Caught by |
+| --- | --- |
+| Free a journal slot without writing the file | I8 (19) and I7 (3) of 40 seeds, at the deletion; before, 16 seeds and only by its consequences |
+| Keep a prepared payload while it is retained | The scenario for its release |
+| A replication window of 32 entries; an append timeout of 2 s | Each by the scenario with late replies |
+
+After the changes in [small-writes.md](small-writes.md), seeds 0 to 1,999 pass.
