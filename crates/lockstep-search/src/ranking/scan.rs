@@ -98,13 +98,14 @@ impl<'a> Scan<'a> {
     pub fn advance_batch(&mut self, conjunction: &mut Conjunction) -> bool {
         let document_count = self.set.text.get_document_count();
         let driver_count = conjunction.get_max_document_count().min(self.filter.document_count);
-        if let Some(words) = self.filter.words {
-            // A bulk task can delete long runs of documents.
-            let empty_word_count =
-                words.iter().skip(self.next_ordinal as usize / 64).position(|&word| word != 0);
-            let Some(empty_word_count) = empty_word_count else { return false };
-            self.next_ordinal =
-                self.next_ordinal.max((self.next_ordinal / 64 + empty_word_count as u32) * 64);
+        // A bulk task can delete long runs of documents.
+        if let Some(words) = self.filter.words
+            && words.get(self.next_ordinal as usize / 64).is_none_or(|&word| word == 0)
+        {
+            let mut cursor = self.filter.documents.cursor();
+            cursor.reset_at_or_after(self.next_ordinal);
+            let Some(ordinal) = cursor.current() else { return false };
+            self.next_ordinal = self.next_ordinal.max(ordinal / 64 * 64);
         }
         if self.next_ordinal >= document_count || driver_count == 0 {
             return false;
