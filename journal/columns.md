@@ -95,6 +95,49 @@ Mean µs at commit `6219bb0`. Ranges cover three runs; single figures are one ru
 
 An earlier run timed deletion by filter, as a whole task: 0.2-0.5 ms for 45 of 1.5 million documents, 59 ms for 300,000, and 919 ms for 3 million of 15 million.
 
+## Updated indexes
+
+Wrong guess about the method: `--updates 4000` ends just after a merge, with no deletes and almost no overlay, so the "updated" index hid the costs below. These figures apply 500 more tasks to it in the measuring process (3% deleted, two overlay layers). The 15 million have 1% deleted and one layer. Old and new ran at the same time on one core, on three cores, so that both saw the same load; all response checksums were equal. Sharing the core raises every time by about a third.
+
+| Change | Request | Before, µs | After, µs |
+| --- | --- | --- | --- |
+| Weight each run's matches by its share; size the counting steps by the observed density; a rank directory per layer; read only a document's own run; no bitmaps between tested conditions (together) | Filtered and sorted | 473-551 | 295-341 |
+| | The same with half of the prices in the overlay | 499-659 | 276-372 |
+| | Mix | 225-265 | 218-257 |
+| A hash table for string equality, a bitset for many codes (together) | Text with a vehicle filter | 290-335 | 278-323 |
+| | Text with `IN` of 1,000 | 2,574-4,149 | 1,669-2,846 |
+| Prefetch slots at a fixed distance instead of a batch first | Facets | 397-491 | 380-468 |
+| | Facets, 15M | 2,672-3,462 | 2,435-3,048 |
+| Apply unselective conditions to the text matches when facets are requested | Part number, range and facets | 1,050-1,262 | 550-767 |
+| | Frequent words, range and facets (a loss) | 1,245-1,461 | 1,378-1,613 |
+| The document set builder and `to_vec` instead of scalar conversions | Range and facets | 1,741-1,855 | 1,588-1,701 |
+| Test a layer's share of the universe instead of reading its postings | Range and facets | 1,588-1,701 | 1,747-1,836. Removed |
+
+The largest cause was an estimate. Summing the matches of all runs counted updated documents twice, so the first counting step fell short of `maxTotalHits` and the next was four times as long. The rank directory resembles the bucket directory that failed above, but it also answers membership, which had needed a roaring lookup.
+
+With the changes of [facets.md](facets.md) and [document-store.md](document-store.md), and without those to text ranking:
+
+| Request | 1.5M before | 1.5M after | 15M before | 15M after |
+| --- | --- | --- | --- | --- |
+| Mix | 267-290 | 241-263 | 860-892 | 801-835 |
+| Filtered and sorted | 528-578 | 326-361 | 821-875 | 688-743 |
+| Facets | 468-512 | 398-435 | 2,325-2,420 | 1,948-2,008 |
+
+### Profile and roofline
+
+Shares of the mix on the updated 1.5 million, 40,000 searches. Text ranking and term lookup are the other 74%.
+
+| Part | Share | Bound |
+| --- | --- | --- |
+| Prefetching, decompressing and patching hits | 6.5% | About 240 scattered cache lines and 1,300 tokens for 20 hits: 4 µs at 16 ns a line, plus 3 µs |
+| Projection and highlighting | 3.8% | Branches: about 10 members a hit, and the tokenizer |
+| Counting and traversing for sorted searches | 4.5% | About 7,000 probes (estimated), 110 µs a search; measured 230 µs with the cache cold after other kinds |
+| Facets: candidates, counts, merging, output | 5.3% | A quarter is first use of a word; the rest is rare derivations and 600 dictionary reads |
+| Binding and evaluating other filters | 3.4% | One pass over a posting and the live set |
+| Request parsing | 1.3% | Not optimized |
+
+The bounds are estimates from the costs at the top of this file. Halving every row would shorten the mix by an eighth.
+
 ## Remaining linear costs
 
-A selective conjunction intersects whole postings. `CONTAINS` and facet search read the dictionary. With `facets` or `distinct`, every condition is evaluated on the whole segment. The condition limit is the only bound on a filter's work.
+A selective conjunction intersects whole postings. `CONTAINS` and facet search read the dictionary. With `distinct`, or with `facets` and no query, every condition is evaluated on the whole segment. The condition limit is the only bound on a filter's work.

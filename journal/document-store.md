@@ -36,6 +36,27 @@ Hits were 7% of the search mix. Gains are shares of the mix, from builds that sh
 
 Wrong guess: projection was to be bound by mispredicted string ends. Visiting each comma and colon cost as much.
 
+A second attempt, on an index with patches ([columns.md](columns.md) has the method):
+
+| Change | Gain by itself |
+| --- | --- |
+| Bit masks that also exclude nested values, so that only top-level commas and brackets are visited; members copied in one piece | 0.4% |
+| Prefetch the tokens and patches of the whole page, and decompress in one loop | 1.4% |
+| Match patch keys at the offset of their closing quote, without parsing the other keys | 1.1% with every price patched |
+
+## Size against speed
+
+One fresh segment of 1.5 million documents of 397 bytes, built with one mechanism changed. The four indexes ran the mix at the same time on one core, on three cores, with equal responses.
+
+| Index | Bytes per document | Mean µs | p99 µs |
+| --- | --- | --- | --- |
+| **As built** | 278 | 157-166 | 759-790 |
+| Documents not compressed | 562 | 152-159 | 752-798 |
+| No prefix covers | 226 | 775-863 | 14,819-15,948 |
+| Prefix covers from a quarter of the expansion cost | 285 | 154-163 | 761-778 |
+
+Compression halves the index for 3-4% of search time. Prefix covers are the part of the postings that buys speed with space: 52 bytes for a factor of five, while 7 bytes more gain 2%. The list encoding has no trade-off: Elias-Fano was both smaller and faster than packed blocks (276 against 282 bytes, 247 against 355 µs; [ranking.md](ranking.md)). Unencoded lists were not built.
+
 ## Ids
 
 An FST of ids would store every id a second time. Every caller of a lookup reads the document anyway, so the table holds only a 32-bit word per document (ordinal plus at least 10 bits of hash) and the document confirms the match: 4.5 bytes, and one needless read in about 130 lookups on the largest segments. Offsets and sequences take 2 and 1 bytes as distances from a base per 64 documents.

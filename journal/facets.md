@@ -37,6 +37,18 @@ An unfiltered search built its candidates from the word's bitmap and then compar
 | Implicit term | 520 to 500 µs | Not measured |
 | Intersect with the sparse deleted set instead of subtracting the live set | 386 to 376 µs | 1,052 to 969 µs |
 
+## A log of deletes
+
+Each search still intersected its word with the deleted set and compared the result with the table's snapshot: 14% of a facet search at 1.5 million documents and 27% at 15 million. A live set now has an id and links to the deletes since its ancestors. A table and a word's live count name the set that they are exact for, and a later version subtracts only the logged documents. This replaced the snapshots and their rebuild rule. A log restarts after 2,048 entries, and tables are then counted anew.
+
+| Change | Request | Before | After |
+| --- | --- | --- | --- |
+| Delete log | Text with two facets, 1.5M with 3% deleted | 345-366 µs | 303-322 µs |
+| | 15M | 1,466-1,536 µs | 1,218-1,307 µs |
+| The nearest quantiles as the anchor of a range filter (over HTTP, with the later kernel changes) | Price range, two facets | 4.6-6.0 ms | 0.9-1.1 ms |
+
+The log first made facets without a query 5-20% slower, because the whole segment went through the general decomposition. Candidates that equal the live set now use its table directly.
+
 ## What is left
 
-One pass over the word's bitmap is still linear, and so is a search without a query (2.3 ms at 15 million documents). Avoiding them needs a log of deletes. A facet with 100,000 distinct values, such as price, gains little from tables of that length.
+The first search for a word after a merge reads all its documents: 10% of a short run of the mix at 15 million documents. A facet with 100,000 distinct values, such as price, gains little from tables of that length.
