@@ -4,6 +4,7 @@ mod client;
 mod connection;
 mod disk;
 mod server;
+mod thread_pool;
 mod tls;
 
 use std::io;
@@ -13,11 +14,11 @@ use std::time::{Duration, SystemTime};
 pub use disk::SystemDisk;
 use lockstep_types::TimestampMicros;
 use rustix::time::ClockId;
+use thread_pool::ThreadPool;
 
 use crate::{BlockingExecutor, Clock, Priority, Random, Runtime};
 
-/// Far above the number of jobs that a node runs at once, so that no job waits for a thread.
-const MAX_BLOCKING_THREADS: usize = 2048;
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Creates the runtime of a real node, inside the tokio runtime that will drive its sockets.
 ///
@@ -35,8 +36,8 @@ pub fn create_runtime(
         disk: Arc::new(SystemDisk),
         network: Arc::new(client::TcpNetwork::new(server, tls)),
         executor: Arc::new(SystemExecutor {
-            foreground: ThreadPool::new("foreground", shorten_time_slice)?,
-            background: ThreadPool::new("background", lower_thread_priority)?,
+            foreground: ThreadPool::new("foreground", shorten_time_slice, IDLE_THREAD_TIMEOUT),
+            background: ThreadPool::new("background", lower_thread_priority, IDLE_THREAD_TIMEOUT),
         }),
     })
 }
@@ -65,6 +66,7 @@ impl Random for SystemRandom {
     }
 }
 
+/// Each priority has its own pool, because an unprivileged thread cannot raise its priority again.
 struct SystemExecutor {
     foreground: ThreadPool,
     background: ThreadPool,
@@ -76,32 +78,7 @@ impl BlockingExecutor for SystemExecutor {
             Priority::Foreground => &self.foreground,
             Priority::Background => &self.background,
         };
-        if let Some(runtime) = &pool.0 {
-            runtime.spawn_blocking(job);
-        }
-    }
-}
-
-/// A tokio runtime of which only the blocking pool is used. Each priority has its own, because an
-/// unprivileged thread cannot raise its priority again.
-struct ThreadPool(Option<tokio::runtime::Runtime>);
-
-impl ThreadPool {
-    fn new(thread_name: &str, on_thread_start: fn()) -> io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .thread_name(thread_name)
-            .on_thread_start(on_thread_start)
-            .max_blocking_threads(MAX_BLOCKING_THREADS)
-            .build()?;
-        Ok(Self(Some(runtime)))
-    }
-}
-
-impl Drop for ThreadPool {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
+        pool.spawn_job(job);
     }
 }
 
