@@ -22,7 +22,7 @@ therefore ratios to the sort queries of the same run, which use no text, and are
 Parameters were switched every 50 searches inside one process (about 2%). Two binaries that share
 one core at the same time agreed within 0.2%, which is the method to keep.
 
-## Result
+## Result of the second version
 
 Mean / p99 in µs of the median of three release runs, with 20,000 searches each. The machine's other
 cores were fully loaded. The figures include the lookup, facet and allocator changes of the same day.
@@ -155,6 +155,111 @@ sets, so a merge would have to invert the whole segment again.
 Checks: the property test ran 9,120 more queries with all planning thresholds at their minimum, and 480 on
 20,000 and 100,000 documents. The default test fails for each of three deliberate errors in the
 proximity and position clauses.
+
+## Third version: the flat profile
+
+The target of 3,000 searches a second through a bulk task needs a mean near 120 µs on the updated
+1.5 million documents. **It is missed.** These changes gained 8-11%; the machine was fully loaded,
+and equal runs differed by up to 50%.
+
+Method: two builds on one core at the same time, 40,000 searches, with equal response checksums.
+Two traps cost a round of measurements. Processes that share index files and run the same queries warm
+the CPU cache for each other, which hides a part of any difference. And a copied index was 4% slower
+than the original, probably for lack of huge pages. With two copies, equal builds agreed within 0.4%
+in one run, and repeats of one comparison within about 2%, so the small rows below are weak evidence.
+
+| Change | Gain by itself, 1.5 million updated unless stated |
+| --- | --- |
+| Cached bitsets of dense clauses, intersected word by word (`ranking/dense.rs`) | 2-6%; 6-12% of filtered searches; 5% on the LEGO names |
+| Phrases with a rare word by probes, without a scan or a cache entry; field weights cached | 0.5-2.6%; 7-10% of part numbers |
+| Typo cache keys inline; root filter tests in a batch | None measurable |
+| Typos segment by segment while counting | 0.9%; 11% of part numbers at 15 million |
+| Position penalties from a table; a small cost cache at first; liveness from the descriptor | 0.8-2.4% |
+| Fewer builds once the bitset cache is full; proximity clauses with denser alternatives | 2.6% in one run, p99 6% |
+| Prefetch both lines of an unaligned 8-byte read | 0.7-2.3% |
+| BMI2 for large buckets | None; 2% on the LEGO names |
+| Join batches until the page can fill | 0.4-0.9% |
+| No software prefetch for dense probes | None; 3-4% on the LEGO names |
+| Expand a rare first term first, and drop other documents from the later terms | 0.4-2.5%; 3% of part numbers |
+
+All of them, on the commit before them (release builds, three pairs):
+
+| Index | Before, mean µs | After | p99 |
+| --- | --- | --- | --- |
+| 1.5 million, updated | 256, 264, 266 | 235, 242, 237 | -3 to -9% |
+| The same after a 300 MB task, before its merge | 308, 288, 277 | 270, 263, 255 | -5 to -9% |
+| 15 million, updated | 728, 734, 739 | 665, 666, 666 | -3 to -9% |
+| LEGO names repeated to 1 million (`--names`) | 238, 231, 207 | 201, 199, 174 | -13 to -16% |
+
+With that day's changes to facets, filters and hits (`603ece8` against `6e202b0`), in alternate runs
+on a core of their own. The first four rows use seed 7, which nothing was tuned to:
+
+| Index | Before, mean µs | After | p99 after, ms | Slowest after, ms |
+| --- | --- | --- | --- | --- |
+| 150,000, updated | 94, 80, 88 | 75, 68, 85 | 0.25-0.31 | 6.1 |
+| 1.5 million, fresh | 206, 184, 135 | 162, 133, 126 | 0.64-0.79 | 8.5 |
+| 1.5 million, updated | 172, 203, 175 | 146, 157, 141 | 0.68-0.72 | 8.0 |
+| The same after a 300 MB task (`--bulk-megabytes 300`) | 235, 294, 283 | 241, 189, 221 | 0.84-1.07 | 8.4 |
+| 15 million, updated | 726, 769, 833 | 690, 681, 749 | 4.3-4.8 | 26 |
+| LEGO names repeated to 1 million | 204, 151, 166 | 155, 121, 128 | 1.5-1.9 | 14 |
+
+The worst cases gained little: 153 µs for one letter, 436 µs for a whole description, 453 µs for page 50.
+
+### Wrong guesses
+
+- Bitsets were to save 10%: clauses denser than 1/64 took 34 of 202 µs of ranking. But a bitset of
+  187 KB comes from memory where the compact lists came from the cache, and scoring now takes the
+  misses that the probes used to take for it. A cache 8 times larger gained at most 2% more. With the
+  cache memory of a full node (224 MiB for 15 million documents) they gain nothing: facets lose
+  what scans win. So they request 32 bytes per document instead of 48.
+- Typo search was to be bound by latency or by bucket scans. Batched filter tests and an AVX2 build
+  gained nothing, and buckets are 0.9% of the mix. Its one large stall, 1.5%, was the second cache
+  line of an unaligned filter block.
+- Speculative store bypass was suspected of serializing branchless loops. A microbenchmark cleared it.
+- The state after a bulk task was to have a defect of its own. It has one more large segment, and
+  every term is expanded there too: of 241 µs of ranking, the new segment took 29 for scans, 18 for
+  typos, 8 for splits and 5 for words.
+
+### Tried or considered, and left out
+
+| Idea | Outcome |
+| --- | --- |
+| Other planning, learning, probe and growth constants; earlier proximity clauses | Within 1% |
+| Probing optional clauses up to a pass rate of 0.8 | 1% faster; 5% slower on the LEGO names |
+| No bitsets for ranges of slots | 1% faster; 5% slower on the LEGO names. They are built 4 times less often instead |
+| Prefix covers from a quarter of the expansion cost | 1.2% faster for 7 more bytes per document (278 to 285) |
+| Covers that copy all lists, or all but two | 1.0% for 21 bytes; 0.7% for 11 bytes |
+| Both: a quarter of the cost, and all but two lists | 1.5%, and 5% of prefix searches, for 21 bytes |
+| A cache of the documents in which two lists are adjacent | Not built: by their traces it would help a third of the searches above 700 µs, and an entry could take an estimated 10 ms to build |
+| Looking up typos only in segments where the other terms intersect | Not built: an estimated 1% |
+
+### Final profile and roofline
+
+Shares of the mix at 1.5 million updated documents:
+
+| Part | Share | Work per search, counted before these changes |
+| --- | --- | --- |
+| Intersections | 17% | 12 joins; 29,000 postings decoded and 1,200 probes, scoring included |
+| Reading occurrences, scoring and planning | 20% | 110 documents from 31 lists, in 2.2 passes over the large segment |
+| Typos | 17% | 4.8 lookups, of which 3 miss the cache; about 400 filter tests |
+| Splits | 6% | 10 trie walks and 2 phrases |
+| Exact and prefix terms | 8% | 12 lookups |
+| Hits, filters, facets, parsing and the rest | 32% | |
+
+A dependent cache miss costs 160-260 ns here, an overlapped one 3-6 ns. Estimated from the counts, a
+search waits for about 150 dependent misses (three for each lookup, two for each join), which is 30 µs.
+Decoding at 0.9 ns, probes at 10 ns, filter tests at 10 ns and scores at 100 ns add about 50 µs.
+That is 80 µs for the text, against about 100 µs measured. No function has more than 9%, and the
+work follows from the answers: half of the searches lack a full page without typos, so they need
+every misspelling in every segment. The two small segments cost 27 of 202 µs of ranking.
+
+Ten times the documents cost 4-5 times as much in these short runs, whose caches are still filling.
+The 15 million are four segments, so expansion costs 4 times as much, and a scan that cannot end early
+is linear. The slowest searches are still a common phrase with a short prefix, or a repeated common word
+(`brake brake p`, 36 ms). Fewer segments would help most, and then an index of word pairs.
+
+Checks: the default tests fail for each of seven deliberate errors in the bitsets, the rare phrases,
+the joined batches and the first term's filter.
 
 ## Agreement with Meilisearch 1.60.1
 

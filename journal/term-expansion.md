@@ -53,7 +53,7 @@ Wrong guess: huge pages were to give a large gain. The kernel already mapped 96%
 94% of the example's heap with them, so nothing was changed.
 
 After the ranking changes, typos are 15% of the mix and splits 7%. Both are mostly first uses of a
-word, which no cache answers.
+word, which no cache answers. [ranking.md](ranking.md#third-version-the-flat-profile) has later changes.
 
 ## Result on another seed
 

@@ -5,7 +5,7 @@
 //! ordinal order (`scan`). The heap's worst cost tells the `planner` which lists a better document
 //! must occur in, and ends the scan when no list can hold one (`top_k`). Documents that match fewer
 //! terms or need typos are looked for in later passes, and only if the heap can still accept them
-//! (`searcher`, `expansion`).
+//! (`searcher`, `expansion`). The long lists that searches use most are read from bitsets (`dense`).
 //!
 //! A cost depends on the document, the query and the live documents, and ties follow the sequence
 //! number, so answers do not depend on the segment layout (I14).
