@@ -39,7 +39,7 @@ An unfiltered search built its candidates from the word's bitmap and then compar
 
 ## A log of deletes
 
-Each search still intersected its word with the deleted set and compared the result with the table's snapshot: 14% of a facet search at 1.5 million documents and 27% at 15 million. A live set now has an id and links to the deletes since its ancestors. A table and a word's live count name the set that they are exact for, and a later version subtracts only the logged documents. This replaced the snapshots and their rebuild rule. A log restarts after 2,048 entries, and tables are then counted anew.
+Each search still intersected its word with the deleted set and compared the result with the table's snapshot: with the other bitmap passes, 14% of a facet search at 1.5 million documents and 27% at 15 million. A live set now has an id and links to the deletes since its ancestors. A table and a word's live count name the set that they are exact for, and a later version subtracts only the logged documents. This replaced the snapshots and their rebuild rule. A log restarts after 2,048 entries, and tables are then counted anew.
 
 | Change | Request | Before | After |
 | --- | --- | --- | --- |
