@@ -7,6 +7,7 @@
 //! - Refusals that far outnumber admissions are delayed, so that clients that retry at once cannot
 //!   spend the CPU on refusals.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -41,6 +42,9 @@ const RETRY_STORM_THRESHOLD_FACTOR: usize = 16;
 const RETRY_STORM_DURATION: Duration = Duration::from_secs(1);
 /// Limits each connection to 10 refusals a second during a retry storm.
 const RETRY_STORM_REFUSAL_DELAY: Duration = Duration::from_millis(100);
+/// One delay per step leaves an upload about 10 MB/s on an overloaded node.
+const UPLOAD_STEP_BYTES: usize = 128 << 10;
+const UPLOAD_STEP_DELAY: Duration = Duration::from_millis(10);
 const MAX_SMALL_RESPONSE_BYTES: usize = 1 << 20;
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 1 << 30;
 
@@ -120,6 +124,20 @@ impl SearchAdmission {
         self.queue.lock().length
     }
 
+    /// Delays the bytes `chunk_range` of an upload while searches are backlogged. Storing them
+    /// runs at the priority of searches, and would take a tenth of a small node.
+    pub(crate) async fn pace_upload(&self, chunk_range: Range<usize>) {
+        if chunk_range.start / UPLOAD_STEP_BYTES < chunk_range.end / UPLOAD_STEP_BYTES
+            && self.count_waiting_searches() >= self.get_min_queue_limit().div_ceil(2)
+        {
+            tokio::time::sleep(UPLOAD_STEP_DELAY).await;
+        }
+    }
+
+    fn get_min_queue_limit(&self) -> usize {
+        self.max_waiting_searches.div_ceil(SHEDDING_DIVISOR)
+    }
+
     async fn wait_for_permit(&self) -> ApiResult<SemaphorePermit<'_>> {
         let _guard = self.enter_queue().await?;
         match tokio::time::timeout(MAX_WAIT_DURATION, self.permits.acquire()).await {
@@ -194,7 +212,7 @@ impl SearchAdmission {
             queue.length += 1;
             return Some(WaitGuard(&self.queue));
         }
-        let min_limit = limit.div_ceil(SHEDDING_DIVISOR) as f64;
+        let min_limit = self.get_min_queue_limit() as f64;
         queue.adaptive_limit = min_limit.max(max_length - LIMIT_DECREMENT_PER_REFUSAL);
         None
     }
@@ -285,6 +303,21 @@ mod tests {
         for _ in 0..10 {
             assert_eq!(count_served(128).await, 128);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uploads_are_paced_only_while_searches_are_backlogged() {
+        let admission = SearchAdmission::new(&HttpConfig::default());
+        let start_time = Instant::now();
+        let mut guards = vec![admission.try_enter_queue(start_time)];
+        admission.pace_upload(0..UPLOAD_STEP_BYTES).await;
+        assert_eq!(start_time.elapsed(), Duration::ZERO);
+        guards
+            .resize_with(admission.get_min_queue_limit(), || admission.try_enter_queue(start_time));
+        for offset in (0..UPLOAD_STEP_BYTES).step_by(64) {
+            admission.pace_upload(offset..offset + 64).await;
+        }
+        assert_eq!(start_time.elapsed(), UPLOAD_STEP_DELAY);
     }
 
     #[test]

@@ -150,11 +150,13 @@ impl DocumentUpload<'_> {
         let chunk = self.body.read_chunk(self.api.config.max_payload_bytes).await?;
         match chunk.clone() {
             Some(chunk) => {
-                self.validated_bytes += chunk.len();
+                let chunk_range = self.validated_bytes..self.validated_bytes + chunk.len();
+                self.validated_bytes = chunk_range.end;
                 let validate = move || validator.push_chunk(&chunk).map(|()| validator);
                 self.validator = Some(if self.validated_bytes <= MAX_FOREGROUND_VALIDATION_BYTES {
                     validate()?
                 } else {
+                    self.api.search_admission.pace_upload(chunk_range).await;
                     self.api.node.runtime().run_blocking(Priority::Background, validate).await?
                 });
             }
