@@ -16,10 +16,13 @@ pub struct TestEngine {
 impl TestEngine {
     /// Opens the engine in `directory`, or in a temporary directory.
     pub fn open(directory: Option<&Path>) -> Self {
+        Self::with_options(directory, EngineOptions::default())
+    }
+
+    pub fn with_options(directory: Option<&Path>, options: EngineOptions) -> Self {
         let temporary_directory = tempfile::tempdir().unwrap();
         let engine =
-            Engine::open(directory.unwrap_or(temporary_directory.path()), EngineOptions::default())
-                .unwrap();
+            Engine::open(directory.unwrap_or(temporary_directory.path()), options).unwrap();
         engine.load_committed_state().unwrap();
         Self { engine, _temporary_directory: temporary_directory }
     }

@@ -251,6 +251,30 @@ fn searches_of_large_indexes_equal_the_model() {
 }
 
 #[test]
+fn searches_across_long_deleted_runs_equal_the_model() {
+    for (seed, live_ids) in
+        [[1000..1500, 2100..2500], [0..70, 130..1000], [2990..2995, 0..0]].into_iter().enumerate()
+    {
+        let random = &mut Random::from_key(&[seed as u64]);
+        let options =
+            lockstep_index::EngineOptions { merges_in_background: false, ..Default::default() };
+        let engine = TestEngine::with_options(None, options);
+        let (settings, body) = generate_settings(random);
+        engine.update_settings(INDEX_UID, &body);
+        let mut documents = Vec::new();
+        let generated = (0..3000).map(|id| generate_document(random, id)).collect();
+        write_documents(&engine, &mut documents, generated);
+        let is_live = |id: &u64| live_ids.iter().any(|ids| ids.contains(id));
+        let deleted_ids = (0..3000).filter(|id| !is_live(id)).collect_vec();
+        engine.delete_documents(INDEX_UID, json!(deleted_ids).to_string());
+        documents.retain(|document| is_live(&document.id));
+        let version = engine.engine.get_version().unwrap();
+        assert_eq!(version.indexes[INDEX_UID].segments()[0].document_count(), 3000);
+        (0..40).for_each(|_| check_search(random, &engine, &settings, &documents));
+    }
+}
+
+#[test]
 #[ignore = "takes minutes; reaches batches that span more than 65,536 documents"]
 fn searches_of_very_large_indexes_equal_the_model() {
     (0..4).for_each(|seed| check_history(seed, 200_000, 40));
