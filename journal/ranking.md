@@ -259,7 +259,8 @@ is linear. The slowest searches are still a common phrase with a short prefix, o
 (`brake brake p`, 36 ms). Fewer segments would help most, and then an index of word pairs.
 
 Checks: the default tests fail for each of seven deliberate errors in the bitsets, the rare phrases,
-the joined batches and the first term's filter.
+the joined batches and the first term's filter. The property test passed 2,400 more queries on 8,000
+documents. Its run on 200,000 was stopped after 17 minutes, unfinished and without a failure.
 
 ## Agreement with Meilisearch 1.60.1
 
