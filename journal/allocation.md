@@ -35,6 +35,7 @@ the example took 400 µs. The ranking of functions was nearly the same.
 
 The rest, about 110 µs, is spread evenly over the engine. Likely causes, not separated: caches that
 are cold after an idle period, and typo caches that start empty after each merge of the small segments.
+[http-search-path.md](http-search-path.md#the-server-beside-the-engine) has a later measurement.
 
 After all changes, `main-job` with one two-core node, 1.5 million documents and no bulk task met the
 limit at 2,000 searches a second per core (p99 9.9 ms). It missed it at 2,500 and 3,000, where 2.1% and

@@ -12,6 +12,9 @@ Method: one node pinned to two cores of a shared, busy VM; an open-loop client o
 and context switches of the HTTP threads from `schedstat`; a search of an empty index, so that only
 the HTTP path counts. Three alternating runs of each variant. The variants are in commit cdbfa75.
 
+The next two sections describe the first design, on tokio's scheduler. [The sections after
+them](#the-server-beside-the-engine) replace its scheduler and its rule for the short queue.
+
 ## Where a search runs
 
 | Variant | CPU at saturation | CPU and switches at 2,000/s | p99 beside a 100 ms search |
@@ -72,3 +75,119 @@ was 90, 80, 97, 93 and 99% of the preceding peak, which itself drifted between 1
 on the shared machine. Served p50 was 8-11 ms and refusals took 1.5-2.4 ms. At half the capacity
 directly afterward, nothing was refused. Where packets are expensive and the client retries each
 refusal, it is worse: five two-core hosts kept 59% of their peak, before the last two changes.
+
+## The server beside the engine
+
+A server seemed to take 110 µs more per search than the engine in a loop.
+
+Method: 1.5 million documents, authentication on, nodes pinned to the same two cores. A small C client
+replays 400,000 generated searches and alternates between the nodes every 100-500 ms, because the same
+binary took 211 and 298 µs per search a few seconds apart. Two copies of one binary then agree within
+1.5%. That client checks only the status; `lockstep-bench` found no wrong answer in any run below. The
+VM has no hardware counters, so cache and TLB misses were not measured directly.
+
+**Half of the gap was measurement.** On the same index and cores, alternately, the engine took 209, 205
+and 197 µs and a saturated server 294 (with cold caches), 263 and 257 µs. Idle cores add the rest: a
+server that took 325 µs when saturated took 361 µs at 74% utilization and 488 µs at 25%.
+
+**Roofline.** An epoll loop in C that answers each request with 7.5 kB takes 6.1-7.2 µs when saturated,
+and 33-34 µs at 3,000 requests a second, where every request wakes a core and a client. The node makes
+the same three system calls per search.
+
+The final profile, at 6,000 searches a second with updates (281 µs each, 85% utilization, p99 13.4 ms):
+
+| Part | Share | What remains |
+| --- | --- | --- |
+| Engine and its allocations | 77.7% | |
+| TCP and system calls | 6.5% | On loopback this includes delivery to the client |
+| Wakeups and context switches | 6.3% | In a saturated profile, 4 points were the interrupt that wakes the client |
+| hyper, tokio, routing, authentication, metrics | 5.1% | Flat: no function reached 0.4% |
+| Raft, payloads, indexing, merges | 3.6% | |
+| Watchdog | 0.6% | |
+
+The kernel's 36 µs are at the level of the echo server's. At most 6% is left in the HTTP layer.
+
+| Option | Gain by itself |
+| --- | --- |
+| **One active worker per core**, with shared FIFO queues (`executor/`) | 4-6% of CPU at 70% utilization; at saturation 2-4% on two cores and 1-5% on four. p99 of 64 closed-loop connections on four cores: 5.8-6.7 ms instead of 11.9-13.1. At 91% utilization, one run: 6.7 instead of 13.4 ms |
+| **A worker leaves a CPU that another is using** | See below. It costs 0-3% of CPU |
+| **Uploads wait while searches are backlogged** | Failed searches beside a 100 MB task, at 6,000 a second: 0, 79 and 0 instead of 541, 504 and 0. The task took 6.7-8.2 s instead of 6.8-8.4 |
+| tokio's scheduler with one permit per core | No CPU gain. Saturated p99 9.9 instead of 13.9 ms, but two slow searches block a two-core node |
+| Fat LTO and one codegen unit | 1.6, 3.8 and 1.7%. Not adopted: the last step of the build takes over 4 minutes on one core |
+| Huge pages for the executable's code | None: 1.0 and 1.7% slower. The index files and half of the heap already have them |
+| A time slice of 0.5 ms for the workers | None: p99 69, 8.4 and 26 ms against 79, 6.4 and 12 |
+| `panic = "abort"` | Not tried: a panic in a request or a batch must not end the process |
+
+With one search in 1,000 taking up to 50 ms, p99 at 3,000 a second was 3.9-4.7 ms, and 3.8-4.5 ms on
+tokio's scheduler.
+
+**Linux left all workers on one core.** Beside two busy threads of niceness 10, a node with a full
+queue used 1.1 of its 2 cores, under both schedulers, and p99 was 141-154 ms. The likely cause is that
+load balancing backs off when most threads of a busy machine are pinned. Pinning the workers was
+rejected, because nodes can share cores and new threads inherit the affinity. Searches above 10 ms at
+4,500 a second, in two runs, the second with the short time slice in the last two rows:
+
+| Scheduler | Above 10 ms |
+| --- | --- |
+| tokio | 0.9%, 26% |
+| One worker per core | 5.1%, 6.6% |
+| The same, leaving a shared CPU | 0.6%, 0.2% |
+
+The first comparison, with shorter runs near saturation, showed no difference.
+
+**A cost of fewer workers:** threads of niceness 10 get about 12% of a saturated node instead of 7%, and
+cluster threads get more too. Beside a 100 MB task, 2,076, 2,326 and 243 searches failed instead of 1,261,
+843 and 706, most of them during the upload, when a fifth of the CPU went to other threads. That led to
+the pacing of uploads. A node that receives a payload from a peer is not paced by its own queue.
+
+## Overload, second version
+
+A refusal costs 13-26 µs, of which more than half is the kernel's, and a search about 250 µs. With one
+refusal per search, goodput is therefore at most 90-95%. One retry of each refusal makes that three,
+and 76-87%. Reaching 90% then needs refusals as cheap as the echo server's answers. On the hosts with a
+tunnel, the loss in [full-scale.md](full-scale.md) corresponds to about 140 µs per refusal, so 90% is
+out of reach there even without retries. Those hosts were not measured again.
+
+Goodput as a share of the closed-loop peak, two cores, three runs each, interleaved with the peak:
+
+| Load | Before | After | Median refusal, before and after |
+| --- | --- | --- | --- |
+| 1 x | 90, 90, 92% | 98, 93, 93% | 1.4-1.6 ms; 0.2 ms |
+| 1.5 x | 95, 99, 95% | 102, 90, 95% | 1.4-1.5 ms; 0.2 ms |
+| 2 x | 94, 98, 92% | 100, 85, 90% | 1.5-1.8 ms; 0.2 ms |
+| 2 x, each refusal retried once | 89, 84, 83% | **79, 76, 77%** | 1.6-2.6 ms; 0.3-0.4 ms |
+| 1,000 connections that retry without end | 22, 24, 22% | 98, 77, 90% | 7-12 ms; 102 ms |
+
+At twice the capacity, served p99 fell from 52-55 ms to 8-10 ms. Nothing was refused at half the capacity
+directly after the last row. **The row with one retry misses the target and is worse than before.** In part
+searches became faster and refusals did not; the old spare worker also refused in larger batches.
+
+| Option | Result |
+| --- | --- |
+| Delay each refusal beyond one per admission by 100 ms (24f77d8) | By itself, 6,251 instead of 2,593 searches a second under endless retries. With one retry it gained nothing, and most refusals took 100 ms |
+| **Delay all refusals for 1 s once they exceed four per admission** | 10,000 instead of 16,500 refusals a second under endless retries, and one retry stays immediate |
+| Reset the short queue only when the whole node is idle | A many-core node is never wholly idle, so it can refuse most of each burst while cores idle between bursts. Found by reading; the test `bursts_below_the_capacity_are_served_after_an_overload` covers it |
+| **Refusals shrink the limit slowly, and an idle core doubles it** | No measurable change of goodput on two cores |
+
+The collapse of one 8-core node at 1.3 times its capacity **was not reproduced** with 6 cores for node and
+client: a four-core node kept its goodput at 1.35 times. The third row is one candidate. The other is
+the driver, which needs 130-250 µs per search: when it was short of CPU, a four-core node served 8,100 a second with
+a core idle, and searches failed with `every connection is in use`.
+
+`lockstep-bench run` with updates, on two cores, in searches a second counted by the server. 1 x is 90% of
+a closed-loop peak measured just before:
+
+| Load | Goodput in three runs |
+| --- | --- |
+| 1 x | 6,657, 6,457, 5,837 |
+| 1.5 x | 8,253, 6,078, 7,499 |
+| 2 x | 6,260, 6,469, 7,865 |
+| 2 x, each refusal retried once | 7,115, 5,321, 6,780 |
+
+The Raft term never changed, and the p99 of small acknowledgements was 9-27 ms. **The delay has a cost
+for a client that queues behind a fixed pool**, as this driver does. Once it stalls and sends its backlog at
+once, that counts as a storm, the delayed refusals occupy its pool, and served searches wait up to 1 s in
+the client until the overload ends. That happened in at least two of the six runs at 2 x.
+
+A wrong guess, for the second time: goodput at 1 x first measured 87%, because the peak replayed queries
+that the overload phases had already cached.
