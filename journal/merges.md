@@ -87,6 +87,53 @@ Not built:
 - **Merging before the task is registered** would remove the expensive state. It doubles the time to visibility, and the merge would depend on when each replica began, so files would differ.
 - **Restarting a starved merge at nice 10.** The abandoned threads need CPU time to free their memory, so the heap would hold two merges.
 
+## The main job's bulk window
+
+One node on 4 cores with 1.5 million documents sustained 1,000 searches/s per core in a window with a 300 MB task, and over twice that without one. These runs sampled each thread's CPU time and run queue wait every second, beside the client's timeline. The machine was shared: the same binary took 290-460 µs a search.
+
+| Suspect | Finding at 7,000 searches/s |
+| --- | --- |
+| Upload, hash and validation | 0.3 core at nice 10, p99 7-14 ms |
+| Preparation in the idle class | p99 7-12 ms, in one second 22 ms. Searches cost up to 14% more |
+| The batch, and searches that wait for it | No slow batch was logged |
+| Locks and page faults | A scheduler trace at 10,500 searches/s had no uninterruptible sleep of 15 ms in a search or cluster thread |
+| **The merge's priority** | The probe ran just after publication, when the node is busiest, and chose nice 10. The merge then took up to 1.75 cores while searches were refused |
+| **Search cost until the merge ends** | 15-35% more, and 2.2 times as much for some tasks |
+
+**Wrong guess:** that a nice-10 thread gets a tenth of a core. It gets that where it shares a core. Waking threads treat its core as busy, so the searches queued on the other cores, and it kept most of its own.
+
+| Change | Gain by itself |
+| --- | --- |
+| A job probes until there is spare time (a merge for 30 s), and then has one nice thread for four cores | 7,000 searches/s for 50 s with both bulk tasks: p99 10.5 ms and no failure, against 54,828 failures (one run each). With the task of the next row, three alternating runs: 18,653-20,746 failures against 22,154-34,702 |
+| The test for a live document with a word skips deleted runs | A task that replaced both ends of a segment made each search decode the deleted half of its words' postings. At 7,500 searches/s: 22% more CPU instead of 118%, and no failure instead of 17,554 (one run each) |
+| A scan finds the end of a deleted run in the bitmap instead of the bitset | About 3% of search CPU after a task that replaced the first half of a segment (profile shares) |
+
+The second row appeared only because an alternating comparison happened to draw another id range. Five more ranges showed only the third row.
+
+Three alternating runs at 10,000 searches/s for 20 s with a 300 MB task compare `6e202b0` (profiling build) with `7acefd2` (release build), which also has faster searches:
+
+| Commit | p99, ms | Failed searches | Task visible after its upload, s |
+| --- | --- | --- | --- |
+| `6e202b0` | 69, failed, 25 | 1,587, 13,725, 239 | 13.9, 11.8, 8.3 |
+| `7acefd2` | 7.5, 11.1, 6.1 | 0, 0, 0 | 6.0, 9.3, 5.9 |
+
+`lockstep-bench capacity` did not separate the two: 3,003 and 2,242 per core before, and 2,442 and 2,608 after. Its steps alternate between documents and a price list, and the 3,003 is a price list step, so the figure depends on which kind a rate draws. The first step after the change had a p99 of 19-24 ms at 10,400 searches/s without failures, which was not explained. Single seconds with a p99 of 20-80 ms also remain during uploads and preparations, and no trace caught one.
+
+### What remains
+
+Until the merge ends, searches read 2.25 million documents in two large segments instead of 1.5 million in one. The profile is flat: typo expansion takes 1.4-2 times as long and is a tenth of the increase, followed by liveness tests and sorted traversals. Steps with a price list pass at higher rates, because patches add only 5-8%.
+
+| Option | Verdict |
+| --- | --- |
+| Warming the new segment's caches | Not built. With the merge held back, the cost stayed 25-35% higher for all 15 s, so it is not cold caches or the merge's memory traffic |
+| Merging before registration | Not built. It is the only option that removes the state, and would raise capacity by up to a quarter. The merged segment would need two sequence bases, because small tasks take sequences between its old and new documents, so the manifest would change. Its files would differ between replicas, and a busy node would publish after about 25 s instead of 10 |
+| A guaranteed share for merges | Not built. At 1.5 times the capacity, the idle class still got 0.03-0.16 of 4 cores, as much as a nice-10 thread beside a search. Any larger share comes out of the searches exactly when they cost most |
+| Fewer tail segments | Not built. Folding each small write into a segment of 12,000 documents would take about 4% of 4 cores, which is near what one segment costs (an estimate) |
+
+## Reindexing under load
+
+12 million documents on 8 cores, 2,400 searches/s and 400 tasks a minute, one run: a new stop word took 45 s and a new filterable attribute 9.8 s. Search p99 was 8.6 ms and at most 15.4 ms in any second, small tasks were visible after at most 20 ms, and the heap peaked at 1,969 MiB.
+
 ## Lending priority to a preparation
 
 A thread cannot leave the idle class, so a preparation's pool has as many unstarted workers as started ones. A batch that has to wait starts them, and they inherit its priority and steal the remaining work. An idle-class thread can still hold a chunk, so the wait ends after 1 s for each 20 MB. A preparation that is still queued when its batch arrives is skipped. A unit test covers the takeover; its gain on a slow replica is not measured.

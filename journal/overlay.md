@@ -61,3 +61,26 @@ A deletion is prepared as the digest delta of its documents. The batch evaluates
 An update merged overlay layers of any size, so one small task could re-encode millions of prices. Layers of 16,384 documents now merge on a background thread.
 
 That exposed a slow path. A second price list leaves the first layer almost fully superseded, and sorting started with the largest layer, where it found nothing: 624 µs instead of 56 µs for an unfiltered sort of a million documents. A run on 8 million documents had six seconds with a p99 of 65-130 ms in that state. Runs are now ordered by their size minus that of newer runs (58 µs).
+
+Overlay files had no checksum. Each now has one in memory, and the scrub rebuilds a corrupt overlay from the patches. Reporting it as corruption would have made the replica copy a snapshot for data that it can derive. A merged layer keeps any corrupt input, because its own checksum would be valid.
+
+## A price list of 300 MB
+
+7.5 million rows into 12 million documents on 8 idle cores, with the data in tmpfs. Times run from the end of the upload. The first profile had 26 s of CPU in 4.55 s: 0.55 s of sequential hashing and splitting, 0.4 s of parsing and sorting, 2.1 s of lookups, and 1.5 s of building layers on two segments at a time. Single runs vary by up to 1 s with the cost of page faults, so most gains are given as profile shares.
+
+| Change | Gain by itself |
+| --- | --- |
+| Split JSON in parallel from predicted boundaries | The sequential split fell from 0.4 s to about 0.15 s |
+| Look up each id once, with prefetching, starting in the segment of the previous id. Read a leading id without iterating over the fields | Lookups and ids: 6 s of CPU to 1.2 s |
+| Find a patch's keys by substring search (`c4b7f0b`) | 2.7 s of CPU to 2.2 s, a third of it in constructing the searcher. Removed: the bit mask scan of members takes 1.2 s |
+| Bound concurrent segments by their patches instead of their number | Building layers: 1.5 s to 1.0 s, for about 100 MiB of heap |
+| Sort ids in 16 shards | 0.4 s to 0.15 s |
+| Allocate a layer's arrays once | Within the noise: 2.4 and 2.4 s against 3.5 and 2.1 s |
+| Prefetch patch texts | Rows in random order: 17.2 s of user CPU to 15.1 s (one run each) |
+| Parse CSV rows without quotes in one loop | With the previous row, 12 million CSV rows: 8.0 s to 5.0 s, and the upload 3.7 s to 3.1 s (one run each) |
+
+Three alternating runs: 4.57, 4.61 and 4.39 s before, and 2.80, 3.08 and 2.62 s after. Six runs of a release build took 2.50-3.18 s, two of them with rows in random order (2.96 and 3.13 s). Beside 2,400 searches/s and 400 tasks a minute it took 4.2-4.9 s, and small tasks were visible after at most 23 ms.
+
+The digest hashes whole documents, so each row must decompress its document, find the fields and hash it twice: about 0.45 µs, or 0.4 s on 8 cores. Parsing and columns add 0.3 s. A row takes 1.8 µs of user CPU, and the largest function has about a tenth of it. The kernel takes another 4-5 s to clear about 1.4 GB of fresh pages, because this virtual machine returns free pages to its host. About 0.8 s runs on one or two cores.
+
+A CSV row is shorter and is kept in its converted form, so 211 MB with 12 million rows still takes 5.0-6.1 s and 2.2 GiB of heap.
