@@ -20,7 +20,7 @@ pub struct CapacityOptions {
     pub initial_rate_per_core: f64,
     #[arg(long, default_value_t = 6)]
     pub steps: u32,
-    /// Length of each step. Every step contains one bulk task.
+    /// Length of each step. Every step contains one bulk task of documents.
     #[arg(long, default_value_t = 20)]
     pub step_seconds: u64,
     #[arg(long, default_value_t = 5)]

@@ -23,7 +23,7 @@ use crate::workload::{Catalog, Random};
 pub struct DriverOptions {
     #[arg(long, default_value_t = 400.0)]
     pub tasks_per_minute: f64,
-    /// Size of each bulk task; 0 sends none. Documents and price lists alternate.
+    /// Size of each bulk task; 0 sends none. Each run alternates documents, then a price list.
     #[arg(long, default_value_t = 300)]
     pub bulk_megabytes: u64,
     /// Seconds between bulk tasks. The first starts a tenth into the interval or the run.
@@ -58,7 +58,6 @@ pub struct Driver {
     model: RwLock<Model>,
     indexes: Vec<OwnedIndex>,
     last_update_number: AtomicU64,
-    bulk_count: AtomicU64,
     /// The newest acknowledged small task; 0 before the first.
     recent_task_uid: AtomicU64,
 }
@@ -144,7 +143,6 @@ impl Driver {
             model: model.into(),
             indexes,
             last_update_number,
-            bulk_count: 0.into(),
             recent_task_uid: 0.into(),
         }))
     }

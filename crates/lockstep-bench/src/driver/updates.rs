@@ -34,12 +34,13 @@ pub(super) async fn send_updates(run: &Arc<Run>) -> Result<()> {
         schedule.sort();
     }
     let mut tasks = JoinSet::new();
+    let mut bulk_count = 0;
     for (scheduled_time, is_bulk) in schedule {
         sleep_until(scheduled_time - ENCODING_LEAD_TIME).await;
         let number = driver.allocate_update_number();
         let update = if is_bulk {
-            let change = [Change::Write, Change::Price]
-                [driver.bulk_count.fetch_add(1, Relaxed) as usize % 2];
+            let change = [Change::Write, Change::Price][bulk_count % 2];
+            bulk_count += 1;
             driver.catalog.generate_bulk_update(
                 0,
                 number,
