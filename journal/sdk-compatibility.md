@@ -7,3 +7,30 @@ the route would have ignored a parameter, so the route exists.
 
 The suites missed that task cancelation and deletion answer 200, not 202. Sending 130 requests to both
 servers and comparing the answers found it.
+
+## After the HTTP and engine optimizations
+
+The suites ran on three release builds, against a follower of
+`lockstep dev --no-sample --master-key masterKey` that `MEILISEARCH_URL` named. They found no regression.
+
+| Commit | JavaScript, of 1,706 | Python, of 376 |
+| --- | --- | --- |
+| f3d5f3b | 1,605 | 343 |
+| 335f711 | 1,605 | 344 |
+| 6142901 | 1,605 | 343 |
+
+Every failure uses a feature that is documented as unsupported, except
+`test_wait_for_task_interval_custom`. It expects to sleep for one poll interval, and fails when the
+task has finished by the first poll. The JavaScript failure caused by fake timers did not recur.
+
+The first measurement (1,598 of 1,692 and 341 or 342 of 371) did not record its list of excluded tests,
+so these runs exclude whole files and have 19 more tests. Meilisearch was not measured again. The
+additional failures, 8 in JavaScript and 3 in Python, change `/network` or the `embedders` setting.
+
+- `vitest run --exclude 'tests/{chat-*,embedders,multi_modal_search,webhooks,render-template}.test.ts'`
+- `pytest` with `--ignore-glob='*NAME*'` for `chat_completions`, `exports`, `client_network`,
+  `render_template`, `sharding`, `webhooks`, `multimodal` and `settings_embedders`
+
+The Go example in docs/sdks.md did not compile: SDK 0.37 removed `SearchWithContext` and gave `Search` a
+context parameter. With 0.38.1, the corrected example read each of five writes from a follower without
+waiting for the task, and returned an error for a task uid that did not exist.
