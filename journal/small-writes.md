@@ -76,6 +76,11 @@ Only grouping gained time, on 15 nodes that saturate the cores; the row without 
 "before", and we did not find out why. The other three are kept for hosts on which a message costs
 much CPU, where their gain is unmeasured.
 
+At first every lease request waited for the heartbeat. With five test clusters on four cores, a rolling
+restart then refused five `minTaskUid` searches: the restarted node served before its first reply had
+named the lease holders, and waited for its own slow replay. Only renewals wait now. The window is
+shorter, not closed: a node that has loaded its checkpoint serves without waiting for that reply.
+
 Grouping costs completion time: at 4,000 writes a minute, `succeeded` takes 93 ms instead of 47 (p50).
 It starts only when a second batch is unfinished, so a client that waits for each task never pays.
 

@@ -135,7 +135,14 @@ impl Replica {
             view.get_leading_term().filter(|_| view.members.contains_key(&session.node_id))?;
         self.clone().handle_report(report).await;
         // After the confirmation, the task state holds every batch that an earlier leader finished.
-        let committed_log_index = self.consensus.confirm_leadership_passively(term).await.ok()?;
+        // A renewal can wait for a heartbeat. A replica without a lease needs the reply at once,
+        // because it names the holders to forward searches to.
+        let is_renewal =
+            self.with_leader_state(term, |leader, now| leader.ledger.holds_lease(session, now))?;
+        let committed_log_index = match is_renewal {
+            true => self.consensus.confirm_leadership_passively(term).await.ok()?,
+            false => self.consensus.confirm_leadership(term).await.ok()?,
+        };
         let (finished_batch_count, committed_task_count) = self
             .consensus
             .read_state(|state| (state.next_unfinished_batch_uid(), count_registered_tasks(state)));

@@ -146,6 +146,10 @@ impl Ledger {
             .insert(id, Session { last_seen_at: now, released: true, ..Session::default() });
     }
 
+    pub fn holds_lease(&self, id: SessionId, now: Duration) -> bool {
+        self.iterate_holders(now).any(|(holder_id, _)| *holder_id == id)
+    }
+
     pub fn list_lease_holders(&self, now: Duration) -> BTreeSet<NodeId> {
         self.iterate_holders(now).map(|(id, _)| id.node_id).collect()
     }
