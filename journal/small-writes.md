@@ -78,8 +78,9 @@ much CPU, where their gain is unmeasured.
 
 At first every lease request waited for the heartbeat. With five test clusters on four cores, a rolling
 restart then refused five `minTaskUid` searches: the restarted node served before its first reply had
-named the lease holders, and waited for its own slow replay. Only renewals wait now. The window is
-shorter, not closed: a node that has loaded its checkpoint serves without waiting for that reply.
+named the lease holders, and waited for its own slow replay. Only renewals wait now. That shortened
+the window without closing it, because a node serves as soon as it has loaded its checkpoint. A search
+that waits for its task is therefore forwarded once the reply arrives.
 
 Grouping costs completion time: at 4,000 writes a minute, `succeeded` takes 93 ms instead of 47 (p50).
 It starts only when a second batch is unfinished, so a client that waits for each task never pays.

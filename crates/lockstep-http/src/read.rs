@@ -140,12 +140,17 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
     };
     if should_forward {
         let start_time = std::time::Instant::now();
-        let timeout = min_task.as_ref().map_or(Duration::ZERO, |min_task| min_task.timeout);
+        let total_timeout = min_task.as_ref().map_or(Duration::ZERO, |min_task| min_task.timeout);
+        let get_remaining_timeout = || total_timeout.saturating_sub(start_time.elapsed());
+        if let Some(MinTask { uid, timeout }) = min_task {
+            api.node.replica().wait_for_task_or_lease_holder(uid, timeout).boxed().await;
+        }
+        let timeout = get_remaining_timeout();
         if let Some(response) = forward_read(api, &request.head, body, timeout).boxed().await {
             return Ok(response);
         }
         if let Some(min_task) = &mut min_task {
-            min_task.timeout = timeout.saturating_sub(start_time.elapsed());
+            min_task.timeout = get_remaining_timeout();
         }
     }
     read_locally(api, request, &access?, min_task, execute).await

@@ -10,6 +10,7 @@ use lockstep_runtime::{Lane, Request};
 use lockstep_types::{ApiError, AppliedPosition, ErrorCode, NodeId, TaskUid};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::freshness::add_drift_margin;
@@ -27,6 +28,7 @@ pub(super) struct Forwarding {
     pub handler: Mutex<Option<ReadHandler>>,
     /// The other lease holders in the leader's last reply, without those that have failed since.
     pub targets: Mutex<VecDeque<NodeId>>,
+    targets_replaced: Notify,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,6 +110,25 @@ impl Replica {
         Err(ApiError::new(ErrorCode::MinTaskNotApplied, message))
     }
 
+    /// Returns once a lease holder is known to forward to, or [`Self::wait_for_task`] returns.
+    /// A starting node serves reads before the leader's first reply names the holders.
+    pub async fn wait_for_task_or_lease_holder(&self, task_uid: TaskUid, timeout: Duration) {
+        let holder_is_known = async {
+            loop {
+                let replacement = self.forwarding.targets_replaced.notified();
+                if !self.forwarding.targets.lock().is_empty() {
+                    return;
+                }
+                replacement.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = holder_is_known => {}
+            _ = self.wait_for_task(task_uid, timeout) => {}
+        }
+    }
+
     fn refuse_skipped_uid(&self, task_uid: TaskUid) -> Result<(), ApiError> {
         if let Some(gap) =
             self.read_state.load().skipped_task_uids.iter().find(|gap| gap.contains(&task_uid))
@@ -166,5 +187,6 @@ impl Replica {
         let is_other =
             |id: &NodeId| view.members.get(id).is_some_and(|member| member.name != self.name);
         *self.forwarding.targets.lock() = lease_holders.iter().copied().filter(is_other).collect();
+        self.forwarding.targets_replaced.notify_waiters();
     }
 }

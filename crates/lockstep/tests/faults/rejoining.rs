@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lockstep_verify::{Cluster, ClusterOptions, Method, Workload, WorkloadOptions};
+use lockstep_verify::{
+    Cluster, ClusterOptions, Method, Response, Workload, WorkloadOptions, wait_until,
+};
 
 use crate::catalog::*;
 use crate::create_options;
@@ -92,6 +94,31 @@ async fn transfer_outlasts_many_checkpoints_while_searches_are_forwarded() -> Re
         Ok(())
     })
     .await
+}
+
+/// The search arrives before the node has heard of any lease holder, and must not wait for the
+/// end of its transfer.
+#[tokio::test]
+async fn waiting_search_is_forwarded_once_a_lease_holder_is_known() -> Result<()> {
+    let Scenario { mut cluster, workload, node, index_bytes } =
+        Scenario::create(create_options()).await?;
+    cluster.throttle_node(node, index_bytes / 3 / TRANSFER_SECONDS);
+    let other_nodes = cluster.list_other_nodes(&[node]);
+    cluster.isolate_nodes(&[node]);
+    cluster.start_node(node)?;
+    let client = cluster.get_client(node);
+    wait_until("the node listens", async || client.get("/health").await).await?;
+    let path = "/indexes/catalog-0/search?minTaskUid=0&minTaskTimeoutMs=30000";
+    let search = tokio::spawn(Response::receive(client.build_request(Method::GET, path)));
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.update_links(&[node], &other_nodes, |link| link.is_blocked = false);
+    cluster.update_links(&other_nodes, &[node], |link| link.is_blocked = false);
+
+    let response = search.await??;
+    assert_ne!(response.parse_header("lockstep-node"), Some(client.name));
+    assert_eq!(response.into_success()?["estimatedTotalHits"], 1000);
+    cluster.heal_network();
+    cluster.verify_workload(workload).await.map(drop)
 }
 
 #[tokio::test]
