@@ -64,3 +64,11 @@ declared field and validates the responses with undeclared fields forbidden.
 
 A fresh clone passed `cargo test --workspace` on two cores of a loaded machine in 2,058 s: 875 s to
 build and 978 s for the fault tests, which then run one cluster at a time. No test had to change.
+
+## Idle connections during a shutdown
+
+The rolling restart test lost one search while the whole machine stalled for a second. The history
+fits a request on a pooled connection that the node had just closed as idle, 250 ms after its listener;
+the client was stalled too, so the order is not proven. HTTP/1.1 cannot close an idle connection without
+that race. Idle connections now stay open for 2 s, during which each response closes its connection, so
+the race needs a connection that is unused for that long and then used at the moment of closing.

@@ -30,8 +30,9 @@ use crate::response::{api_error, build_error_response};
 use crate::{Api, HttpConfig, TlsFiles};
 
 const LISTEN_BACKLOG: u32 = 4096;
-/// During shutdown, how long an idle connection stays open for a request that is already in flight.
-const IDLE_CLOSE_DELAY: Duration = Duration::from_millis(250);
+/// During shutdown, how long an idle connection stays open for its next request, whose response
+/// closes it. Closing it unasked can cross a request that the client is sending.
+const IDLE_CLOSE_DELAY: Duration = Duration::from_secs(2);
 /// How long a connection above `max_connections` may take to send the request that is refused.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
