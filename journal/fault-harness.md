@@ -46,6 +46,42 @@ Wrong guess: we expected the first failures in snapshot transfer and disk loss. 
 or returned wrong hits. A symmetric partition, or a one-way block of all bytes, does not expose the
 first bug: it needs a fault that depends on who opened the connection.
 
+## Recordings on separate hosts
+
+Each used five 2-core hosts. The last two ran `lockstep-verify record --writes-per-second 30
+--reads-per-second 300` on a sixth host, with seeds 4108 and 4109, once each. Their operator wrote no
+server code. A leadership transfer before a fault selected whether it hit the leader.
+
+| Commit | Faults | Acknowledged writes | Answered reads | Violations |
+| --- | --- | --- | --- | --- |
+| `b84a1b8` | Power loss on one, two and three times on all five; two-way and one-way partitions; a slow disk; the leader's host destroyed and replaced | 5,362 | 31,114 | 0 |
+| `50f3b9c` | 10 minutes: power loss on one, two and six times on all five; two-way, one-way, partial and three-sided partitions; a restart inside a minority; paused leaders and a paused follower; a leader that resumes inside a minority; 20 IOPS on a follower and on the leader; a follower with 300-500 ms of delay and 5% loss; the leader's host destroyed and replaced | 16,630 | 172,599 (9,285 stale) | 0 |
+| `d78fcc9` | 7 minutes: the same without the partial and three-sided partitions and the delay, with five power losses on all five, and with a rolling restart by SIGTERM and by power loss | 10,978 | 113,485 (5,178 stale) | 0 |
+
+The recorder does not know the faults. For the last two we added their intervals to `expectations` in
+the saved history and ran `lockstep-verify check` again: `Progress` and `MinorityWrite` hold in all 30
+majority and 14 minority intervals. Both runs ended with no payload left on any node.
+
+| Fault | Write outage in those two runs |
+| --- | --- |
+| Power loss on one node, the leader included; any fault on a follower; a slow disk; SIGTERM | Under 0.5 s |
+| Power loss on the leader and a follower | 0.64 and 0.71 s |
+| The leader is isolated, paused or destroyed, or cannot send | 0.69-0.72 s |
+| The leader cannot receive | 1.10 and 1.18 s |
+| Power loss on all five | 3.6-6.2 s, ending at most 1.2 s after the restart |
+| No majority for 13.0 s | 13.4 s |
+
+The empty replacement was fresh 1.3 and 1.5 s after its start. The slowest 503 took 9.9 s, from a node
+that was paused for 6 s. Hundreds of requests without a response after a power loss looked like a
+stall; those that we examined failed within 0.5 s, most within milliseconds, as on a reset connection.
+
+Not checked by these runs: the delays of `succeeded`, the limits of F1 and F2 (the indexes are small),
+the 24 hours of an idempotency key, and clock, disk-full and corruption faults.
+
+One defect that breaks no promise was seen at `d78fcc9`: 489 of 984 `min_task_not_applied` messages say
+"within 0 ms" after a full wait, against 87 of 1,644 at `50f3b9c`. The wait for a lease holder uses up
+the timeout, and the message names the remainder.
+
 ## Sensitivity
 
 Eight defects were switched on one at a time in a temporary build, for two 60 s schedules each
@@ -85,6 +121,10 @@ Each of the first three corrections was checked by someone other than its author
   passing runs a full disk therefore failed writes but still reported free space.
 - One recording on separate hosts was void. The restart script took the zombie of a process killed
   by power loss for a running node, so three nodes stayed down and there was no final state.
+
+The flipped-bit test as of `4d8ab75` was checked by someone other than its author. It is stricter than
+its parent, but requires a corrupted payload file on one node only, where the version before the payload
+journal required one on each. In one run it corrupted 2 to 7 files and the journal on each of the five.
 
 ## Unexplained
 
