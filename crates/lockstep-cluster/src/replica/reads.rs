@@ -102,9 +102,8 @@ impl Replica {
             None => "no task".into(),
         };
         let message = format!(
-            "Task {task_uid} (`minTaskUid`) was not applied within {} ms: node `{}` has applied \
-             {applied_description}.",
-            timeout.as_millis(),
+            "Task {task_uid} (`minTaskUid`) was not applied within `minTaskTimeoutMs`: node `{}` has \
+             applied {applied_description}.",
             self.name
         );
         Err(ApiError::new(ErrorCode::MinTaskNotApplied, message))
