@@ -25,6 +25,10 @@ pub struct CapacityOptions {
     pub step_seconds: u64,
     #[arg(long, default_value_t = 5)]
     pub warmup_seconds: u64,
+    /// Idle time before each later step. Without it, a step inherits the unfinished merge of the
+    /// previous bulk task, which the reference workload sends five minutes earlier.
+    #[arg(long, default_value_t = 20)]
+    pub pause_seconds: u64,
     /// Append one row per step to this CSV file: searches/s per core, p50 and p99 in ms.
     #[arg(long)]
     pub curve: Option<PathBuf>,
@@ -41,7 +45,10 @@ pub async fn measure_capacity(
     ensure!(warmup.wrong_answers.is_empty(), "{warmup}");
     let mut best: Option<(f64, Report)> = None;
     let mut failed_rate = None;
-    for _ in 0..options.steps {
+    for step in 0..options.steps {
+        if step > 0 {
+            tokio::time::sleep(Duration::from_secs(options.pause_seconds)).await;
+        }
         let report = driver.run_workload(rate, Duration::from_secs(options.step_seconds)).await?;
         ensure!(report.wrong_answers.is_empty(), "{report}");
         let [p50, p99] = [0.5, 0.99].map(|quantile| report.get_search_quantile_ms(quantile));
