@@ -48,8 +48,8 @@ first bug: it needs a fault that depends on who opened the connection.
 
 ## Recordings on separate hosts
 
-Each used five 2-core hosts. The last two ran `lockstep-verify record --writes-per-second 30
---reads-per-second 300` on a sixth host, with seeds 4108 and 4109, once each. Their operator wrote no
+Each used five 2-core hosts. The last three ran `lockstep-verify record --writes-per-second 30
+--reads-per-second 300` on a sixth host, with seeds 4108 to 4110, once each. Their operators wrote no
 server code. A leadership transfer before a fault selected whether it hit the leader.
 
 | Commit | Faults | Acknowledged writes | Answered reads | Violations |
@@ -57,8 +57,9 @@ server code. A leadership transfer before a fault selected whether it hit the le
 | `b84a1b8` | Power loss on one, two and three times on all five; two-way and one-way partitions; a slow disk; the leader's host destroyed and replaced | 5,362 | 31,114 | 0 |
 | `50f3b9c` | 10 minutes: power loss on one, two and six times on all five; two-way, one-way, partial and three-sided partitions; a restart inside a minority; paused leaders and a paused follower; a leader that resumes inside a minority; 20 IOPS on a follower and on the leader; a follower with 300-500 ms of delay and 5% loss; the leader's host destroyed and replaced | 16,630 | 172,599 (9,285 stale) | 0 |
 | `d78fcc9` | 7 minutes: the same without the partial and three-sided partitions and the delay, with five power losses on all five, and with a rolling restart by SIGTERM and by power loss | 10,978 | 113,485 (5,178 stale) | 0 |
+| `34d51af` | 5 minutes: power loss on a follower, on the leader, on the leader and a follower, and five times on all five (once 3 s after a restart, once during a partition); two-way and one-way partitions; a restart inside a minority; a pause and 20 IOPS, each on the leader and on a follower. No rolling restart and no replaced host | 8,065 | 84,024 (4,583 stale) | 0 |
 
-The recorder does not know the faults. For the last two we added their intervals to `expectations` in
+The recorder does not know the faults. For `50f3b9c` and `d78fcc9` we added their intervals to `expectations` in
 the saved history and ran `lockstep-verify check` again: `Progress` and `MinorityWrite` hold in all 30
 majority and 14 minority intervals. Both runs ended with no payload left on any node.
 
@@ -80,7 +81,20 @@ the 24 hours of an idempotency key, and clock, disk-full and corruption faults.
 
 One defect that breaks no promise was seen at `d78fcc9`: 489 of 984 `min_task_not_applied` messages say
 "within 0 ms" after a full wait, against 87 of 1,644 at `50f3b9c`. The wait for a lease holder uses up
-the timeout, and the message names the remainder.
+the timeout, and the message names the remainder. Since `5399ea8` it names `minTaskTimeoutMs` instead,
+as do all 946 such messages at `34d51af`.
+
+At `34d51af`, `Progress` and `MinorityWrite` hold in all 16 majority and 6 minority intervals.
+`lockstep cluster verify` found equal digests, no payload file was left, and no node panicked or
+restarted outside the schedule. The slowest 503 took 4.1 s.
+
+| Fault | Write outage at `34d51af` |
+| --- | --- |
+| Power loss on one node, the leader included; a paused follower; a slow disk | Under 0.5 s |
+| Power loss on the leader and a follower | 0.72 s |
+| The leader is isolated, in a minority of two or paused, or cannot send | 0.69-0.78 s |
+| The leader cannot receive | 1.01 s |
+| Power loss on all five, with a restart after 3 s | 3.9-4.1 s |
 
 ## Sensitivity
 
