@@ -13,11 +13,14 @@ commands are in [the manual](../docs/performance.md).
 | `df67ada` | 531 s | 16.8 GB | 1.2-1.3 ms of CPU; 0.4-1.5% over 10 ms inside the server, 0.6-2.5% with two nodes down |
 | `a3c4576` | 394 s | 17.2 GB | About 1 ms of CPU; p99 13.2 and 26.6 ms from two generators; 300 MB in 10.7 s, a price list in 22.9 s |
 | `ee3f5a0` | 437 s | 16.6 GB | Not run |
+| `6e202b0` | 491 s | 16.7 GB | A whole hour: 0.6-1.1 ms of CPU with indexing; p99 10.3-14.3 ms |
+| `50f3b9c` | The same data | 17.3 GB | A whole hour: 0.7-1.3 ms on most nodes; p99 12.9-15.7 ms |
 
-**No one-hour run is complete.** The run on `df67ada` was interrupted after about 48 minutes and its
-client records were lost, so it has only the servers' figures and no verdict on the answers. The run on
-`ee3f5a0` ended after the load. Also not run: a 25 GB transfer over a throttled link, and the
-replacement of a whole host at this size (its disk was wiped instead).
+The run on `df67ada` was interrupted after about 48 minutes and its client records were lost. The run on
+`ee3f5a0` ended after the load. `a3c4576` ran for 8 minutes: an empty disk was fresh in 65 s against a
+plain copy's 108 s. Between the two whole hours, the nodes were upgraded one at a time under load without
+a failed search. In the second, our script did not restart the leader that it had killed at 1,836 s, so
+two nodes were down for about half of that hour instead of a fifth.
 
 ## Findings
 
@@ -28,7 +31,7 @@ replacement of a whole host at this size (its disk was wiped instead).
 - **The heap was not flat** on `df67ada`: 720 MiB at the start, 1,535 at 4 minutes, 2,480 at 20, 2,830
   at 35, and 4,216-4,347 during price lists. A leak was suspected and none was found. Caches now share
   one limit and large overlays are files. At 8 million documents the peak fell from 2,572 to
-  1,624-1,801 MiB; that is unconfirmed at 60 million.
+  1,624-1,801 MiB. At 60 million, nodes that never stopped then peaked at 2.7-2.9 GiB.
 - **Wrong guess: locks caused the tail around a bulk task.** The profile showed throughput instead: a
   search cost 700 µs instead of 450-600 until the starved merge ended.
 - **The bottleneck at 28,000 searches/s is search CPU** (71-81% busy). At 20,000 the profile was flat:
@@ -36,6 +39,26 @@ replacement of a whole host at this size (its disk was wiped instead).
 - **Overload on 2-core hosts** (`ee3f5a0`): offered 10,000, 14,000 and 18,000 searches/s, five nodes
   answered 9,980, 10,730 and 6,800. On one machine, goodput stayed at 80-99%. The likely cause, not
   profiled, is the tunnel's CPU time for each refusal and retry.
+- **Restarted nodes kept up to 1 GiB more heap** in the first whole hour, with hundreds of idle threads
+  ([heap.md](heap.md)). That is fixed and has a test.
+- **The second hour was slower at the client than the first**, although its build is faster on one
+  machine, and the share of searches over 10 ms inside the servers was equal (0.06 and 0.07%). It had
+  three nodes for longer, and hosts with up to 0.9 cores of steal time. A regression in the new HTTP
+  executor, whose queueing the servers' histogram does not include, was not ruled out.
+- **Search tails on hosts are mostly outside the handlers.** 2.4-4.2% of searches took over 10 ms at the
+  client and 0.07% inside the servers, which used 2-4 of 8 cores. Of the seconds with p99 > 20 ms, all four
+  generators saw 38 of 210 and 72 of 299. Bulk tasks triple their frequency; each replica then receives
+  300 MB through the same tunnel.
+- **Small writes follow their roofline** of three round trips and three fsyncs
+  ([small-writes.md](small-writes.md)): with round trips of about 4 ms, p50 was 18-21 ms, and with 30 ms,
+  100 ms. The p99 of 50-95 ms was not traced.
+- **A destroyed host delayed two writes by 1.08 s** in the second hour, and visibility by 1.5 s, which is
+  the driver's timeout for a probe.
+- **A node that replays 40 minutes ends with an index 2 GB larger** until its merges catch up. Disk use
+  then peaked at 23.9 GB, the tightest limit in these runs, and the next snapshot had 19 GB instead of 17.
+- **Scale-out.** `df67ada` peaked at 7,570 searches/s on five small hosts and 19,800-24,000 on 15.
+  `d78fcc9` reaches 14,830 and 45,130. A third fewer messages per write did not change the 40% rise in
+  write latency. Each short step's p99 at 15 replicas is set by its first second, when the generators connect.
 
 ## At ten times the size
 
@@ -43,6 +66,6 @@ These are estimates from the figures above.
 
 | Ten times the | First limit | Design that would follow |
 | --- | --- | --- |
-| Documents | A 167 GB index exceeds 32 GiB of page cache, and a search makes hundreds of dependent reads. With enough memory a search costs 3.2 times as much, and an empty node takes 11 minutes | Assign whole indexes to replica groups that follow one log, and route by index. Split an index by primary key only past about 30 million documents; ranking uses no corpus statistics, so results merge exactly |
+| Documents | A 167 GB index exceeds 32 GiB of page cache, and a search makes hundreds of dependent reads. With enough memory a search costs 3-5 times as much, and an empty node takes 16-23 minutes | Assign whole indexes to replica groups that follow one log, and route by index. Split an index by primary key only past about 30 million documents; ranking uses no corpus statistics, so results merge exactly |
 | Searches | 120,000/s at 0.6-1 ms need 70-120 busy cores, or 15-25 hosts. Every lease holder delays `FinishBatch`, and write latency already rises 40% at 15 replicas | Non-voting replicas fed through a relay tree, with lease reports aggregated on the way back |
-| Update bytes | A 300 MB task every 30 s, at 11-23 s each plus its merge, makes every replica index most of the time. A node that is 40 minutes behind needs 23 GB of payloads, more than the disk budget | Index and merge on two replicas and copy the content-addressed files to the others, which took 65 s against 394 s for indexing |
+| Update bytes | A 300 MB task every 30 s, at 60-115 core-seconds each with its merge, makes every replica index most of the time. A node that is 40 minutes behind needs 23 GB of payloads, more than the disk budget | Index and merge on two replicas and copy the content-addressed files to the others, which took 96-139 s against 491 s for indexing |

@@ -28,3 +28,7 @@ mimalloc purges whole huge pages only, so one live block keeps 2 MiB. Two nodes 
 | No huge pages, purge delay 10 ms | 573-915 | 12.3 | 11.9 |
 
 The default stays: about 200 MiB is cheaper than the page faults. The second row also loses huge pages for the index files, because mimalloc disables them for the process.
+
+## Threads that outlive a burst
+
+In the first full hour at 60 million documents, the nodes that never stopped held 2.0 GiB. Two that had restarted and replayed held 2.6 and 3.0 GiB, with peaks of 3.3 and 3.7. They had 150 and 222 threads instead of 72-80, and 160 of the latter belonged to the foreground pool. tokio wakes the blocking thread that has been idle longest, so a steady stream of jobs keeps every thread of a burst from timing out, and mimalloc keeps pages for each. The pool now wakes the thread that became idle last. In the next hour, a restarted node fell from 148 threads to 69, and its heap stayed below that of the nodes that kept running. No heap profile confirms that the threads held the memory, and that build had other changes too.

@@ -40,7 +40,48 @@ had at that rate a p99 of 78, 12.9 and 344 ms, and scored 0, 600 and 0 per core.
 
 ## First comparison with a peer
 
-[The manual](../docs/performance.md) has the figures. Tests ran on four other cores during the first
+`b84a1b8` reached 3,002, 2,495 and 2,494 per core, and OpenSearch 189, 150 and 74, in 8 s steps. Tests ran on four other cores during the first
 round. OpenSearch's cold warm-up at 1,500 searches/s failed 21,456 of 60,000 searches, so its JIT
 compiler may not have finished in the measured runs. Meilisearch refused the 300 MB loads with its
 default 100 MB limit, and needs `--http-payload-size-limit`; that run was not repeated.
+
+## Second comparison
+
+[The manual](../docs/performance.md) has the figures. The simulator or the fault harness ran on other
+cores meanwhile. Meilisearch reads `1Gb` as 125 MB, which cost one more attempt. The guess that
+OpenSearch had lacked warm-up was wrong: after two minutes of it, and without concurrent segment search
+(not measured by itself), it reached 122-143. Its p99 is 13-17 ms at any load, so small disturbances fail
+a step long before it saturates. With a 300 MB task at 100 searches/s per core, its p99 was 191 ms and
+its small updates took up to 10 s (one run).
+
+## Five nodes against the baseline
+
+| Steps | Seed | Baseline | Commit | Searches/s per core |
+| --- | --- | --- | --- | --- |
+| 15 s | 9173 | 0, 0, 0 | `b84a1b8` | 1,001, 1,001, 1,001 |
+| 20 s | 27183 | 94, 94, 94 | `50f3b9c` | 1,500, 1,500, 1,500 |
+| 30 s, 20 s apart, the same driver for both | 31415 | 250, 250, 250 | `34d51af` | 1,499, 2,001, 1,750 |
+
+The rows differ in method and are not comparable with each other. The benchmark had two flaws:
+
+- Steps alternated between documents and a price list, which disturbs searches less. From the second
+  row on, every step has documents (the baseline of that row still used its own driver).
+- A step began with the previous step's bulk task unmerged. In the second row, 1,500 passed with a p99
+  of 6-8 ms, and 1,690 failed tens of thousands of searches after three overloaded steps. Steps are now
+  20 s apart. That also shows a weakness: under sustained overload, merges fall behind and capacity drops.
+
+## Why 3,000 is missed with a bulk task
+
+3,000 per core leaves 333 µs per search at full utilization, and about 290 at the 85-90% that keeps p99.
+
+| Cost per search | µs | Source |
+| --- | --- | --- |
+| The server with updates; the engine is 78% and the kernel 13% | 281 | [Profile](http-search-path.md), before the last engine changes |
+| The unmerged bulk task, 15-45% more | 40-125 | [merges.md](merges.md) |
+| Indexing the task: about 16 core-seconds in 30 s on 4 cores, partly deferred | Up to 45 | 2 s on 8 idle cores |
+
+The sum of 330-450 µs allows 2,000-2,700 per core. One node reached 2,249 and narrowly failed 3,000 twice
+(p99 24 ms). Five nodes reach less, with the driver and five indexers sharing one machine's memory and
+caches; that gap was not profiled. The engine's [roofline](ranking.md) is 20% below its text cost, and
+at most 6% is left in HTTP. What remains is the second large segment, which only merging before
+registration removes, at twice the time to visibility.

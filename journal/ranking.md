@@ -191,7 +191,8 @@ All of them, on the commit before them (release builds, three pairs):
 | 15 million, updated | 728, 734, 739 | 665, 666, 666 | -3 to -9% |
 | LEGO names repeated to 1 million (`--names`) | 238, 231, 207 | 201, 199, 174 | -13 to -16% |
 
-With that day's changes to facets, filters and hits (`603ece8` against `6e202b0`), in alternate runs
+With that day's changes to facets, filters and hits (a working commit that was rebased into `d070d3d`, against
+`6e202b0`), in alternate runs
 on a core of their own. The first four rows use seed 7, which nothing was tuned to:
 
 | Index | Before, mean µs | After | p99 after, ms | Slowest after, ms |
