@@ -43,16 +43,18 @@ two nodes were down for about half of that hour instead of a fifth.
   ([heap.md](heap.md)). That is fixed and has a test.
 - **The second hour was slower at the client than the first**, although its build is faster on one
   machine, and the share of searches over 10 ms inside the servers was equal (0.06 and 0.07%). It had
-  three nodes for longer, and hosts with up to 0.9 cores of steal time. A regression in the new HTTP
-  executor, whose queueing the servers' histogram does not include, was not ruled out.
+  three nodes for longer, and hosts with up to 0.9 cores of steal time. We suspected the new HTTP
+  executor, whose queueing the servers' histogram does not include. Three alternating runs on the same
+  hosts at 20,000 searches/s cleared it: 8.3, 6.9 and 5.1% of searches took over 10 ms on `6e202b0`, and
+  8.5, 3.2 and 3.0% on `34d51af` (38 s each, after 20 s of warm-up). Writes were not compared.
 - **Search tails on hosts are mostly outside the handlers.** 2.4-4.2% of searches took over 10 ms at the
   client and 0.07% inside the servers, which used 2-4 of 8 cores. Of the seconds with p99 > 20 ms, all four
-  generators saw 38 of 210 and 72 of 299. Bulk tasks triple their frequency; each replica then receives
+  generators saw 38 of 210 and 72 of 299. Bulk tasks make them 2-4 times as frequent; each replica then receives
   300 MB through the same tunnel.
 - **Small writes follow their roofline** of three round trips and three fsyncs
   ([small-writes.md](small-writes.md)): with round trips of about 4 ms, p50 was 18-21 ms, and with 30 ms,
   100 ms. The p99 of 50-95 ms was not traced.
-- **A destroyed host delayed two writes by 1.08 s** in the second hour, and visibility by 1.5 s, which is
+- **A destroyed host delayed writes by up to 1.08 s** in the second hour, and visibility by 1.5 s, which is
   the driver's timeout for a probe.
 - **A node that replays 40 minutes ends with an index 2 GB larger** until its merges catch up. Disk use
   then peaked at 23.9 GB, the tightest limit in these runs, and the next snapshot had 19 GB instead of 17.
