@@ -1,8 +1,7 @@
 //! Typed calls between nodes.
 //!
-//! A request is a postcard [`Header`] followed by the postcard body. A response is a postcard
-//! `Result<Response, Refusal>`. The format version is the first field of the header and the first
-//! variant of [`Refusal`], so that nodes of any two versions can refuse each other by name.
+//! A request is a [`Header`] in postcard, whose first field is the protocol version, followed by the
+//! body in the tagged encoding. A response is a tagged `Result<Response, Refusal>`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use lockstep_types::FORMAT_VERSION;
+use lockstep_types::encoding::{append_tagged, decode_tagged, encode_tagged};
+use lockstep_types::versions::PEER_PROTOCOL;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -119,7 +119,7 @@ impl Endpoint {
         Fut: Future<Output = R::Response> + Send + 'static,
     {
         let service: Service = Arc::new(move |body| {
-            let response = handler(decode_request(body)?.0);
+            let response = handler(decode_tagged(body).map_err(refuse_malformed)?);
             Ok(response.map(|response| encode_message(&Ok::<_, Refusal>(response))).boxed())
         });
         self.registry.services.write().insert(R::SERVICE, (service, R::REQUIRES_CLUSTER_ID));
@@ -133,15 +133,17 @@ impl Endpoint {
         timeout: Duration,
     ) -> Result<R::Response, CallError> {
         let header = Header {
-            format_version: FORMAT_VERSION,
+            format_version: PEER_PROTOCOL.current,
             cluster_id: self.get_cluster_id(),
             service: R::SERVICE,
         };
-        let call = self.network.call(address, R::LANE, encode_message(&(header, request)));
+        let mut message = postcard::to_stdvec(&header).expect("the header has a known length");
+        append_tagged(request, &mut message);
+        let call = self.network.call(address, R::LANE, message.into());
         let response = tokio::time::timeout(timeout, call)
             .await
             .map_err(|_| CallError::Timeout(timeout))??;
-        let result: Result<R::Response, Refusal> = postcard::from_bytes(&response)
+        let result: Result<R::Response, Refusal> = decode_tagged(&response)
             .map_err(|error| CallError::MalformedResponse(error.to_string()))?;
         Ok(result?)
     }
@@ -154,11 +156,11 @@ impl Endpoint {
 
 impl Registry {
     fn dispatch_request(&self, request: &[u8]) -> Dispatch {
-        let (received, _) = decode_request::<u32>(request)?;
-        if received != FORMAT_VERSION {
-            return Err(Refusal::FormatVersion { expected: FORMAT_VERSION, received });
+        let (received, _) = decode_header::<u32>(request)?;
+        if PEER_PROTOCOL.check_version(received).is_err() {
+            return Err(Refusal::FormatVersion { expected: PEER_PROTOCOL.current, received });
         }
-        let (header, body) = decode_request::<Header>(request)?;
+        let (header, body) = decode_header::<Header>(request)?;
         let cluster_ids = self.cluster_id.read().zip(header.cluster_id);
         if let Some((expected, received)) = cluster_ids
             && expected != received
@@ -190,9 +192,13 @@ impl RequestHandler for Registry {
 }
 
 fn encode_message(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("postcard supports every peer message type").into()
+    encode_tagged(message).into()
 }
 
-fn decode_request<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Refusal> {
-    postcard::take_from_bytes(bytes).map_err(|error| Refusal::MalformedRequest(error.to_string()))
+fn decode_header<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Refusal> {
+    postcard::take_from_bytes(bytes).map_err(refuse_malformed)
+}
+
+fn refuse_malformed(error: impl ToString) -> Refusal {
+    Refusal::MalformedRequest(error.to_string())
 }

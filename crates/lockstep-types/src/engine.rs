@@ -71,10 +71,15 @@ pub struct Checkpoint {
 pub enum EngineError {
     #[error("index I/O failed: {0}")]
     Io(#[from] io::Error),
+    /// A checksum or digest does not match.
     #[error("index state is corrupt: {0}")]
     Corrupt(String),
-    #[error("index engine panicked: {0}")]
-    Panicked(String),
+    /// Intact data or a batch of a newer release.
+    #[error("{0}")]
+    Unsupported(String),
+    /// A panic or a broken invariant.
+    #[error("the index engine has a bug: {0}")]
+    Bug(String),
 }
 
 /// The index state of one replica. Methods block and may be called from several threads, except

@@ -1,23 +1,24 @@
 //! Types shared by the Lockstep crates.
-//!
-//! Serializable types are stored with postcard, which encodes by position: reordering fields or
-//! variants changes the storage format.
 
+pub mod encoding;
 mod engine;
 mod error;
+mod memory;
 mod operation;
 mod payload;
+pub mod versions;
+mod work;
 
 pub use engine::*;
 pub use error::*;
+pub use memory::*;
 pub use operation::*;
 pub use payload::*;
+pub use versions::ENGINE_VERSION;
+pub use work::*;
 
 /// Version of the data directory layout and of every file and peer message.
 pub const FORMAT_VERSION: u32 = 1;
-
-/// Newest indexing behavior that this build implements.
-pub const ENGINE_VERSION: u32 = 1;
 
 pub type TaskUid = u64;
 pub type BatchUid = u64;

@@ -203,7 +203,7 @@ impl IndexEngine for ModelEngine {
             let mut record = Record { enqueued_at: task.enqueued_at, content: None };
             let mut outcome = TaskOutcome::default();
             match (task.operation.as_ref().and_then(IndexOperation::index_uid), &task.payload) {
-                (Some(PANICKING_INDEX), _) => return Err(EngineError::Panicked("model".into())),
+                (Some(PANICKING_INDEX), _) => return Err(EngineError::Bug("model".into())),
                 (Some(INVALID_INDEX), _) => {
                     outcome.error = Some(ApiError::new(ErrorCode::MissingDocumentId, "model"));
                 }

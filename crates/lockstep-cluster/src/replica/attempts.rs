@@ -45,7 +45,7 @@ impl AttemptCounter {
         let result = apply();
         match &result {
             Ok(_) => self.store_attempts(None),
-            Err(EngineError::Panicked(_)) => {}
+            Err(EngineError::Bug(_)) => {}
             Err(_) => self.store_attempts(previous),
         }
         // A power loss can keep the first record and lose the second. Without this fsync, repeated
@@ -134,10 +134,10 @@ mod tests {
             counter.run_attempt(batch, || result).ok();
             counter.get_failure_count(BATCH)
         };
-        assert_eq!(run(BATCH, Err(EngineError::Panicked(String::new()))), 1);
+        assert_eq!(run(BATCH, Err(EngineError::Bug(String::new()))), 1);
         assert_eq!(run(BATCH, Err(std::io::Error::other("full").into())), 1);
         assert_eq!(run(PendingBatch { uid: 0, revision: 0 }, Ok(())), 1);
-        assert_eq!(run(BATCH, Err(EngineError::Panicked(String::new()))), 2);
+        assert_eq!(run(BATCH, Err(EngineError::Bug(String::new()))), 2);
         assert_eq!(run(BATCH, Ok(())), 0);
     }
 }

@@ -190,9 +190,8 @@ impl Replica {
     ) -> Result<T, EngineError> {
         let engine = self.engine.clone();
         let job = move || {
-            catch_unwind(AssertUnwindSafe(|| call(&*engine))).unwrap_or_else(|_| {
-                Err(EngineError::Panicked("the log has the panic message".into()))
-            })
+            catch_unwind(AssertUnwindSafe(|| call(&*engine)))
+                .unwrap_or_else(|_| Err(EngineError::Bug("the log has the panic message".into())))
         };
         self.runtime.run_blocking(priority, job).await
     }

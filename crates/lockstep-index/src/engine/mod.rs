@@ -261,7 +261,7 @@ fn catch_failures<T>(operation: impl FnOnce() -> io::Result<T>) -> Result<T, Eng
                 .downcast_ref::<String>()
                 .map(String::as_str)
                 .or(panic.downcast_ref().copied());
-            Err(EngineError::Panicked(message.unwrap_or("unknown cause").to_owned()))
+            Err(EngineError::Bug(message.unwrap_or("unknown cause").to_owned()))
         }
     }
 }
