@@ -12,6 +12,10 @@ pub const MAX_FIELD_COUNT: usize = 65_535;
 /// Longest dotted field path, in bytes.
 pub const MAX_FIELD_PATH_BYTES: usize = 1024;
 
+/// Most bytes of dotted paths for each byte of a document. The path of every key counts, and in a
+/// long path so does each prefix that ends at a dot of the key. Indexing holds them all in memory.
+pub const MAX_PATH_EXPANSION: usize = 32;
+
 /// Longest document id, in bytes.
 pub const MAX_DOCUMENT_ID_BYTES: usize = 511;
 

@@ -14,6 +14,7 @@ pub(crate) struct Schema {
     pub synonyms: SynonymMap,
     /// The settings as JSON.
     pub section: Arc<Section>,
+    /// The hash of the canonical encoding of the settings.
     pub hash: blake3::Hash,
 }
 
@@ -32,7 +33,7 @@ impl Schema {
         let tokenizer = Tokenizer::new(&get_tokenizer_options(&settings));
         let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
         Arc::new(Self {
-            hash: blake3::hash(&section.bytes),
+            hash: blake3::hash(&settings.encode_canonically()),
             settings,
             tokenizer,
             synonyms,
@@ -50,7 +51,11 @@ impl Schema {
     pub fn has_same_text(&self, other: &Self) -> bool {
         let [left, right] = [&self.settings, &other.settings].map(|settings| {
             let attributes = [&settings.searchable_attributes, &settings.part_number_attributes];
-            (attributes.map(BTreeSet::from_iter), get_tokenizer_options(settings))
+            (
+                attributes.map(BTreeSet::from_iter),
+                &settings.localized_attributes,
+                get_tokenizer_options(settings),
+            )
         });
         left == right
     }

@@ -27,7 +27,22 @@ pub struct FlatField<'a> {
     pub path_id: u32,
     /// Whether the value is an array element, as opposed to the value of an object key.
     pub in_array: bool,
+    /// The innermost element that contains the value, as an index for [`FlatDocument::get_element`].
+    pub element: Option<u32>,
     pub value: FlatValue<'a>,
+}
+
+/// A non-empty nested object. One that is not in an array counts as the only element of its path.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FlatElement<'a> {
+    pub path: &'a str,
+    pub path_id: u32,
+    /// The innermost element that contains this one.
+    pub parent: Option<u32>,
+    /// The canonical text of the object.
+    pub json: &'a str,
+    /// The positions of its values in [`FlatDocument::iter`], those of nested elements included.
+    pub fields: Range<usize>,
 }
 
 /// The values of one document.
@@ -40,11 +55,20 @@ pub struct FlatDocument<'a> {
 impl<'a> FlatDocument<'a> {
     /// Iterates in document order, with one item for each array element.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = FlatField<'a>> + Clone + use<'a> {
+        self.iterate_fields(0..self.flattener.entries.len())
+    }
+
+    /// Iterates over the values at `positions`, such as [`FlatElement::fields`].
+    pub fn iterate_fields(
+        &self,
+        positions: Range<usize>,
+    ) -> impl ExactSizeIterator<Item = FlatField<'a>> + Clone + use<'a> {
         let Self { json, flattener } = *self;
-        flattener.entries.iter().map(move |entry| FlatField {
+        flattener.entries[positions].iter().map(move |entry| FlatField {
             path: &flattener.paths[entry.path_id as usize],
             path_id: entry.path_id,
             in_array: entry.in_array,
+            element: entry.element,
             value: match &entry.value {
                 EntryValue::Constant(value) => *value,
                 EntryValue::Number(range) => FlatValue::Number(&json[range.clone()]),
@@ -54,6 +78,25 @@ impl<'a> FlatDocument<'a> {
                 }
             },
         })
+    }
+
+    /// Iterates in document order, so that an element precedes those nested in it.
+    pub fn elements(&self) -> impl ExactSizeIterator<Item = FlatElement<'a>> + Clone + use<'a> {
+        let document = *self;
+        (0..self.flattener.elements.len() as u32).map(move |index| document.get_element(index))
+    }
+
+    /// Returns the item of [`Self::elements`] at `index`.
+    pub fn get_element(&self, index: u32) -> FlatElement<'a> {
+        let Element { path_id, parent, ref text, ref fields } =
+            self.flattener.elements[index as usize];
+        FlatElement {
+            path: &self.flattener.paths[path_id as usize],
+            path_id,
+            parent,
+            json: &self.json[text.clone()],
+            fields: fields.clone(),
+        }
     }
 }
 
@@ -67,7 +110,15 @@ enum EntryValue {
 struct Entry {
     path_id: u32,
     in_array: bool,
+    element: Option<u32>,
     value: EntryValue,
+}
+
+struct Element {
+    path_id: u32,
+    parent: Option<u32>,
+    text: Range<usize>,
+    fields: Range<usize>,
 }
 
 /// The key that the previous document had at the same position.
@@ -86,6 +137,8 @@ pub struct Flattener {
     key_count: usize,
     path_buffer: String,
     entries: Vec<Entry>,
+    elements: Vec<Element>,
+    current_element: Option<u32>,
     unescaped: String,
 }
 
@@ -97,6 +150,7 @@ impl Flattener {
     /// Flattens a canonical document, such as the output of `serde_json::to_string`.
     pub fn flatten<'a>(&'a mut self, json: &'a str) -> FlatDocument<'a> {
         self.entries.clear();
+        self.elements.clear();
         self.unescaped.clear();
         self.key_count = 0;
         if json.len() > 2 {
@@ -147,6 +201,18 @@ impl Flattener {
         offset + 1
     }
 
+    /// Like `visit_object`, for a nested object.
+    fn visit_element(&mut self, json: &str, offset: usize, path_id: u32) -> usize {
+        let (index, first_field) = (self.elements.len(), self.entries.len());
+        let parent = self.current_element.replace(index as u32);
+        self.elements.push(Element { path_id, parent, text: 0..0, fields: 0..0 });
+        let end = self.visit_object(json, offset, Some(path_id));
+        let element = &mut self.elements[index];
+        (element.text, element.fields) = (offset..end, first_field..self.entries.len());
+        self.current_element = parent;
+        end
+    }
+
     /// Visits the value at `offset` and returns the offset after it.
     fn visit_value(
         &mut self,
@@ -170,7 +236,7 @@ impl Flattener {
             }
             [b'{', b'}', ..] => (EntryValue::Constant(FlatValue::EmptyObject), offset + 2),
             [b'[', b']', ..] => (EntryValue::Constant(FlatValue::EmptyArray), offset + 2),
-            [b'{', ..] => return self.visit_object(json, offset, Some(path_id)),
+            [b'{', ..] => return self.visit_element(json, offset, path_id),
             [b'[', ..] => {
                 while bytes[offset] != b']' {
                     offset = self.visit_value(json, offset + 1, path_id, true);
@@ -188,7 +254,7 @@ impl Flattener {
                 (EntryValue::Number(offset..end), end)
             }
         };
-        self.entries.push(Entry { path_id, in_array, value });
+        self.entries.push(Entry { path_id, in_array, element: self.current_element, value });
         end
     }
 }
@@ -199,4 +265,37 @@ fn get_string_range(json: &str, offset: usize) -> (Range<usize>, bool) {
     let (end, has_escapes) =
         find_string_end(json.as_bytes(), offset + 1).expect("canonical strings are terminated");
     (offset + 1..end, has_escapes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_name_their_innermost_element() {
+        let json = r#"{"a":[{"b":1,"c":[{"d":2},3]},{},{"b":4}],"e":{"f":5}}"#;
+        let mut flattener = Flattener::new();
+        let document = flattener.flatten(json);
+        assert_eq!(
+            Vec::from_iter(document.iter().map(|field| (field.path, field.element))),
+            [
+                ("a.b", Some(0)),
+                ("a.c.d", Some(1)),
+                ("a.c", Some(0)),
+                ("a", None),
+                ("a.b", Some(2)),
+                ("e.f", Some(3))
+            ]
+        );
+        let elements = document.elements();
+        assert_eq!(
+            Vec::from_iter(elements.map(|item| (item.path, item.parent, item.json, item.fields))),
+            [
+                ("a", None, r#"{"b":1,"c":[{"d":2},3]}"#, 0..3),
+                ("a.c", Some(0), r#"{"d":2}"#, 1..2),
+                ("a", None, r#"{"b":4}"#, 4..5),
+                ("e", None, r#"{"f":5}"#, 5..6)
+            ]
+        );
+    }
 }

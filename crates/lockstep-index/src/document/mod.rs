@@ -8,11 +8,13 @@ mod fields;
 mod flatten;
 mod members;
 mod normalize;
+mod path;
 mod primary_key;
 
 pub use fields::{RawField, iterate_fields, iterate_members, unescape_string};
 pub(crate) use fields::{apply_patch, push_field};
-pub use flatten::{FlatDocument, FlatField, FlatValue, Flattener};
+pub use flatten::{FlatDocument, FlatElement, FlatField, FlatValue, Flattener};
 pub(crate) use normalize::{Normalizer, SyntaxError, find_string_end, is_json_number};
+pub use path::*;
 pub use primary_key::is_valid_document_id;
 pub(crate) use primary_key::{extract_document_id, infer_primary_key};

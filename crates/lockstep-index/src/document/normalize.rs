@@ -5,7 +5,10 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use crate::limits::{MAX_FIELD_COUNT, MAX_FIELD_PATH_BYTES, MAX_NESTING_DEPTH};
+use crate::limits::{MAX_FIELD_COUNT, MAX_FIELD_PATH_BYTES, MAX_NESTING_DEPTH, MAX_PATH_EXPANSION};
+
+/// The dots of shorter paths are not counted for `MAX_PATH_EXPANSION`.
+const MIN_LONG_PATH_BYTES: usize = 64;
 
 /// Invalid input at a byte offset.
 #[derive(Debug)]
@@ -104,6 +107,7 @@ impl Normalizer {
             offset: 0,
             copied_offset: 0,
             field_count: 0,
+            total_path_bytes: 0,
             output: &mut self.output,
             members: &mut self.members,
         };
@@ -113,6 +117,13 @@ impl Normalizer {
         parser.parse_object(1, 0)?;
         if parser.peek_token().is_some() {
             return Err(parser.create_error("trailing characters"));
+        }
+        if parser.total_path_bytes > MAX_PATH_EXPANSION * parser.get_output_position() {
+            let message = format!(
+                "the dotted field paths of a document exceed the limit of {MAX_PATH_EXPANSION} \
+                 times its size (use shorter keys, or fewer dots in them)"
+            );
+            return Err(SyntaxError::new(0, message));
         }
         if parser.copied_offset == 0 {
             return Ok(input);
@@ -128,6 +139,7 @@ struct Parser<'a> {
     offset: usize,
     copied_offset: usize,
     field_count: usize,
+    total_path_bytes: usize,
     output: &'a mut String,
     members: &'a mut Vec<Member>,
 }
@@ -286,7 +298,13 @@ impl Parser<'_> {
             let message = format!("a document exceeds the limit of {MAX_FIELD_COUNT} fields");
             return Err(self.create_error(message));
         }
-        if prefix_bytes + key.len() - 2 > MAX_FIELD_PATH_BYTES {
+        let path_bytes = prefix_bytes + key.len() - 2;
+        self.total_path_bytes += path_bytes;
+        if path_bytes >= MIN_LONG_PATH_BYTES {
+            let dots = memchr::memchr_iter(b'.', self.get_token(&key));
+            self.total_path_bytes += dots.map(|offset| prefix_bytes + offset - 1).sum::<usize>();
+        }
+        if path_bytes > MAX_FIELD_PATH_BYTES {
             let message = format!("a field path exceeds the limit of {MAX_FIELD_PATH_BYTES} bytes");
             return Err(self.create_error(message));
         }

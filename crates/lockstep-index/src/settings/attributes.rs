@@ -1,22 +1,9 @@
-//! Attribute matching and the rules of `filterableAttributes`.
+//! The rules of `filterableAttributes`.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-/// Whether the dotted `path` is `attribute` or is nested inside it.
-pub fn is_path_within(path: &str, attribute: &str) -> bool {
-    path.strip_prefix(attribute).is_some_and(|suffix| suffix.is_empty() || suffix.starts_with('.'))
-}
-
-/// Matches `path` against a pattern with an optional `*` at either end.
-pub fn matches_attribute_pattern(path: &str, pattern: &str) -> bool {
-    match (pattern.strip_prefix('*'), pattern.strip_suffix('*')) {
-        (Some(suffix), Some(_)) => path.contains(suffix.strip_suffix('*').unwrap_or(suffix)),
-        (Some(suffix), None) => path.ends_with(suffix),
-        (None, Some(prefix)) => path.starts_with(prefix),
-        (None, None) => path == pattern,
-    }
-}
+use crate::{is_path_within, matches_attribute_pattern};
 
 /// One element of `filterableAttributes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -1,17 +1,21 @@
 //! Index settings. The serde representation is the JSON of the settings routes.
 
 mod attributes;
+mod locale;
 mod patch;
 mod ranking_rule;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use attributes::*;
+pub use locale::{Locale, LocalizedRule};
 pub use patch::{SETTING_NAMES, SettingsPatch};
 pub use ranking_rule::RankingRule;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+
+use crate::{is_path_within, iterate_parent_paths, matches_attribute_pattern};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields, rename_all = "camelCase")]
@@ -39,6 +43,11 @@ pub struct Settings {
     pub prefix_search: PrefixSearch,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub part_number_attributes: Vec<String>,
+    /// Never an empty list.
+    pub localized_attributes: Option<Vec<LocalizedRule>>,
+    /// The attribute whose number or time orders the writes to a document.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version_attribute: Option<String>,
 }
 
 impl Default for Settings {
@@ -64,6 +73,8 @@ impl Default for Settings {
             facet_search: true,
             prefix_search: PrefixSearch::IndexingTime,
             part_number_attributes: Vec::new(),
+            localized_attributes: None,
+            version_attribute: None,
         }
     }
 }
@@ -73,8 +84,16 @@ impl Settings {
     pub fn to_json(&self) -> Value {
         let mut json = serde_json::json!(self);
         json["embedders"] = serde_json::json!({});
-        json["localizedAttributes"] = Value::Null;
         json
+    }
+
+    /// The encoding that the state digest covers: JSON with sorted keys, and without the values
+    /// that equal their defaults. Adding a setting therefore changes no digest.
+    pub fn encode_canonically(&self) -> Vec<u8> {
+        let mut json = serde_json::json!(self);
+        remove_defaults(&mut json, &serde_json::json!(Self::default()));
+        json.sort_all_objects();
+        json.to_string().into_bytes()
     }
 
     /// The value of one of `SETTING_NAMES`.
@@ -102,6 +121,17 @@ impl Settings {
         self.part_number_attributes.iter().any(|attribute| is_path_within(path, attribute))
     }
 
+    /// The languages of the first rule of `localizedAttributes` that matches `path` or a parent.
+    pub fn get_locales(&self, path: &str) -> &[Locale] {
+        let matches_path = |pattern: &String| {
+            let mut paths = iterate_parent_paths(path).chain([path]);
+            paths.any(|path| matches_attribute_pattern(path, pattern))
+        };
+        let mut rules = self.localized_attributes.iter().flatten();
+        let rule = rules.find(|rule| rule.attribute_patterns.iter().any(matches_path));
+        rule.map_or(&[], |rule| &rule.locales)
+    }
+
     pub fn is_sortable(&self, path: &str) -> bool {
         self.sortable_attributes.iter().any(|attribute| is_path_within(path, attribute))
     }
@@ -110,6 +140,15 @@ impl Settings {
     pub fn get_filterable_features(&self, path: &str) -> Option<FilterableFeatures> {
         let rule = self.filterable_attributes.iter().find(|rule| rule.matches_path(path))?;
         Some(rule.features())
+    }
+}
+
+fn remove_defaults(json: &mut Value, defaults: &Value) {
+    if let (Value::Object(fields), Value::Object(defaults)) = (json, defaults) {
+        fields.retain(|name, value| defaults.get(name) != Some(value));
+        for (name, value) in fields {
+            remove_defaults(value, defaults.get(name).unwrap_or(&Value::Null));
+        }
     }
 }
 

@@ -43,11 +43,12 @@ define_settings! {
     "pagination" => InvalidSettingsPagination,
     "embedders" => FeatureNotSupported,
     "searchCutoffMs" => InvalidSettingsSearchCutoffMs,
-    "localizedAttributes" => FeatureNotSupported,
+    "localizedAttributes" => InvalidSettingsLocalizedAttributes,
     "facetSearch" => InvalidSettingsFacetSearch,
     "prefixSearch" => InvalidSettingsPrefixSearch,
     "chat" => FeatureNotSupported,
     "partNumberAttributes" => InvalidSettingsPartNumberAttributes,
+    "versionAttribute" => InvalidSettingsVersionAttribute,
 }
 
 /// Objects whose fields are patched one by one. Every other value is replaced as a whole.
@@ -110,6 +111,7 @@ impl SettingsPatch {
         validate_word_sizes(settings.typo_tolerance.min_word_size_for_typos)?;
         normalize_attributes(&mut settings.displayed_attributes);
         normalize_attributes(&mut settings.searchable_attributes);
+        settings.localized_attributes.take_if(|rules| rules.is_empty());
         settings.faceting.sort_facet_values_by.entry("*".to_owned()).or_insert(FacetOrder::Alpha);
         Ok(settings)
     }
@@ -196,6 +198,9 @@ fn parse_setting(name: &str, value: &Value) -> Result<Settings, ApiError> {
     }
     if settings.part_number_attributes.iter().any(|attribute| attribute == "*") {
         return reject("expected attribute names, but found the wildcard `*`");
+    }
+    if settings.version_attribute.as_ref().is_some_and(|name| name.is_empty() || name == "*") {
+        return reject("expected the name of one attribute");
     }
     let has_rule = |rule| settings.ranking_rules.contains(&rule);
     if has_rule(RankingRule::Attribute)

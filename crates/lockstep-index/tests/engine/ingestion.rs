@@ -157,6 +157,24 @@ fn input_is_accepted_at_each_limit_and_refused_above_it() {
 }
 
 #[test]
+fn paths_that_are_much_larger_than_their_document_are_refused() {
+    let create_document = |parent: &str, suffix: &str| {
+        let fields = Value::from_iter((0..100).map(|key| (format!("{key}{suffix}"), 1)));
+        json!({ "id": 1, parent: fields }).to_string()
+    };
+    for document in [create_document("a", &".".repeat(1000)), create_document(&"a".repeat(900), "")]
+    {
+        let error = ingest_payload(Json, &document).unwrap_err();
+        assert!(error.message.contains("32 times its size"), "{error}");
+    }
+    for document in
+        [create_document("a", &".abc".repeat(20)), create_document(&"a".repeat(200), "")]
+    {
+        assert_eq!(ingest_payload(Json, &document).unwrap(), [document]);
+    }
+}
+
+#[test]
 fn an_endless_record_is_refused_before_the_upload_ends() {
     for (format, start) in [(Json, "{\"a\":\""), (CSV, "\""), (CSV, "id\n\"")] {
         let mut validator = PayloadValidator::new(format);

@@ -76,3 +76,38 @@ fn invalid_and_unsupported_settings_are_refused() {
         );
     }
 }
+
+#[test]
+fn the_canonical_encoding_has_only_values_that_differ_from_their_defaults() {
+    assert_eq!(Settings::default().encode_canonically(), b"{}");
+    let patch = json!({
+        "versionAttribute": "updatedAt",
+        "typoTolerance": { "enabled": true, "minWordSizeForTypos": { "oneTypo": 4 } },
+        "localizedAttributes": [],
+    });
+    let encoding = apply_patch(&Settings::default(), patch).unwrap().encode_canonically();
+    assert_eq!(
+        String::from_utf8(encoding).unwrap(),
+        r#"{"typoTolerance":{"minWordSizeForTypos":{"oneTypo":4}},"versionAttribute":"updatedAt"}"#
+    );
+}
+
+#[test]
+fn the_first_matching_localized_rule_selects_the_languages() {
+    let rules = json!([
+        { "attributePatterns": ["*_de"], "locales": ["de"] },
+        { "attributePatterns": ["name*"], "locales": ["eng", "fr"] },
+    ]);
+    let settings = apply_patch(&Settings::default(), json!({ "localizedAttributes": rules }));
+    let settings = settings.unwrap();
+    assert_eq!(settings.get_setting("localizedAttributes"), rules);
+    let get_codes =
+        |path| Vec::from_iter(settings.get_locales(path).iter().map(|locale| locale.get_code()));
+    assert_eq!(
+        ["name_de", "text_de.short", "name", "sku"].map(get_codes),
+        [vec!["deu"], vec!["deu"], vec!["eng", "fra"], vec![]]
+    );
+    let patch = json!({ "localizedAttributes": [{ "attributePatterns": [], "locales": ["xx"] }] });
+    let error = SettingsPatch::from_json(patch).unwrap_err();
+    assert_eq!(error.code.as_str(), "invalid_settings_localized_attributes");
+}
