@@ -3,18 +3,27 @@
 //! [`Node`] is the entry point. The crate reaches the clock, the network, the disk and randomness
 //! only through [`lockstep_runtime::Runtime`], so it runs unchanged in the seeded simulator.
 
+mod apply;
 mod background_tasks;
 pub mod backup;
+mod components;
 mod config;
 pub mod consensus;
+mod inspection;
 mod leader_call;
+pub mod lease;
 mod membership;
 mod node;
+pub mod read;
 mod read_barrier;
 pub mod replica;
+mod retention;
+pub mod scrub;
+mod snapshot;
 mod status;
 mod write;
 
+pub use components::ReplicaComponents;
 pub use config::{ClusterConfig, RaftConfig};
 pub use node::{Node, StartError};
 pub use status::{ClusterStatus, MemberStatus, NodeStatus, PayloadStoreStatus};

@@ -13,9 +13,10 @@ use tokio::time::Instant;
 use crate::ClusterConfig;
 use crate::background_tasks::BackgroundTasks;
 use crate::backup::OpenBackups;
+use crate::components::ReplicaComponents;
 use crate::consensus::{ClusterView, Consensus, StoreError};
 use crate::leader_call::RecentAttempts;
-use crate::replica::{ApplierPhase, Replica};
+use crate::replica::ApplierPhase;
 use crate::write::PayloadIds;
 
 #[derive(Debug, thiserror::Error)]
@@ -34,7 +35,7 @@ pub struct Node {
     pub(crate) endpoint: Endpoint,
     pub(crate) consensus: Consensus,
     pub(crate) payloads: PayloadStore,
-    pub(crate) replica: Arc<Replica>,
+    pub(crate) replica: ReplicaComponents,
     pub(crate) payload_ids: Mutex<PayloadIds>,
     pub(crate) recent_attempts: Mutex<RecentAttempts>,
     /// Held by the leader throughout each membership change.
@@ -76,7 +77,7 @@ impl Node {
                 == PayloadStatus::Unreferenced
         });
         set_payload_members(&payloads, &consensus.get_view());
-        let replica = Replica::start(
+        let replica = ReplicaComponents::start(
             &config,
             runtime.clone(),
             endpoint.clone(),
@@ -128,7 +129,7 @@ impl Node {
         &self.payloads
     }
 
-    pub fn replica(&self) -> &Arc<Replica> {
+    pub fn replica(&self) -> &ReplicaComponents {
         &self.replica
     }
 
@@ -147,8 +148,8 @@ impl Node {
     pub async fn wait_for_startup(&self) {
         let deadline = Instant::now() + self.config.raft.election_timeout * 2;
         while Instant::now() < deadline
-            && (self.replica.get_status().phase == ApplierPhase::Loading
-                || !self.replica.is_available())
+            && (self.replica.inspector.get_status().phase == ApplierPhase::Loading
+                || !self.replica.reads.is_available())
         {
             tokio::time::sleep(self.config.raft.heartbeat_interval / 2).await;
         }
@@ -167,7 +168,7 @@ impl Node {
     /// node still serves every request, so the caller drains its connections afterward.
     pub async fn begin_shutdown(&self) {
         self.resign_leadership().await;
-        self.replica.release_lease().await;
+        self.replica.leases.release_lease().await;
     }
 
     /// Commits a last checkpoint, stops all background tasks and closes the stores.

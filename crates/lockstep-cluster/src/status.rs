@@ -73,7 +73,7 @@ impl Node {
 
     /// Describes this node and asks every member for its status, with a short timeout.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
-        let mut replication = self.replica.get_replication_status().await;
+        let mut replication = self.replica.inspector.get_replication_status().await;
         let view = self.consensus.get_view();
         let members = view.members.iter().map(|(id, member)| MemberStatus {
             name: member.name.clone(),
@@ -88,7 +88,7 @@ impl Node {
     }
 
     fn build_node_status(&self, view: &ClusterView) -> NodeStatus {
-        let replica = self.replica.get_status();
+        let replica = self.replica.inspector.get_status();
         NodeStatus {
             name: self.config.name.clone(),
             id: format!("{:016x}", view.node_id),

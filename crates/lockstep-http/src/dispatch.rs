@@ -141,7 +141,7 @@ async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     match request.route.handler {
         Handler::Read(parse) => serve_read(api, request, parse).await,
         Handler::Async(handle) => {
-            if !api.node.replica().is_fresh()
+            if !api.node.replica().leases.is_fresh()
                 && api.authenticator.uses_replicated_key(&request.head.headers)
             {
                 let _ = tokio::time::timeout(KEY_BARRIER_TIMEOUT, api.pass_read_barrier()).await;

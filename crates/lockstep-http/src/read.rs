@@ -8,7 +8,7 @@ use futures::FutureExt;
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
-use lockstep_cluster::replica::Freshness;
+use lockstep_cluster::lease::Freshness;
 use lockstep_index::Version;
 use lockstep_types::{ErrorCode, TaskUid};
 use serde::{Deserialize, Serialize};
@@ -124,7 +124,8 @@ async fn parse_read(
 }
 
 pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadParser) -> ApiResult {
-    let should_forward = !is_local_read(&request.head.headers)? && !api.node.replica().is_fresh();
+    let should_forward =
+        !is_local_read(&request.head.headers)? && !api.node.replica().leases.is_fresh();
     let access = match request.authorize(api) {
         // A node without a lease may lack a new key, so the lease holder decides.
         access
@@ -143,7 +144,7 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
         let total_timeout = min_task.as_ref().map_or(Duration::ZERO, |min_task| min_task.timeout);
         let get_remaining_timeout = || total_timeout.saturating_sub(start_time.elapsed());
         if let Some(MinTask { uid, timeout }) = min_task {
-            api.node.replica().wait_for_task_or_lease_holder(uid, timeout).boxed().await;
+            api.node.replica().reads.wait_for_task_or_lease_holder(uid, timeout).boxed().await;
         }
         let timeout = get_remaining_timeout();
         if let Some(response) = forward_read(api, &request.head, body, timeout).boxed().await {
@@ -169,15 +170,13 @@ async fn read_locally(
 ) -> ApiResult {
     let replica = api.node.replica();
     let wait_result = match &min_task {
-        Some(min_task) => replica.wait_for_task(min_task.uid, min_task.timeout).await,
+        Some(min_task) => replica.reads.wait_for_task(min_task.uid, min_task.timeout).await,
         None => Ok(()),
     };
     let permit = api.search_admission.acquire_permit().await?;
-    let Some((freshness, version)) = api
-        .engine
-        .get_version()
-        .and_then(|version| Some((replica.get_freshness(version.position.as_ref())?, version)))
-    else {
+    let Some((freshness, version)) = api.engine.get_version().and_then(|version| {
+        Some((replica.leases.get_freshness(version.position.as_ref())?, version))
+    }) else {
         wait_result?;
         return Err(build_unavailable_error());
     };
@@ -270,6 +269,7 @@ fn forward_read(
     };
     let reply = api.call_node(move |node| async move {
         node.replica()
+            .reads
             .forward_read(postcard::to_stdvec(&request).ok()?.into(), min_task_timeout)
             .await
     });
@@ -302,7 +302,7 @@ async fn serve_forwarded_read(api: &Api, message: &[u8]) -> Option<Bytes> {
 
 pub(crate) fn register_forwarded_read_handler(api: &Arc<Api>) {
     let (weak_api, executor) = (Arc::downgrade(api), api.executor.clone());
-    api.node.replica().set_read_handler(Arc::new(move |message| {
+    api.node.replica().reads.set_read_handler(Arc::new(move |message| {
         let api = weak_api.upgrade();
         let task = executor.spawn_task(async move { serve_forwarded_read(&*api?, &message).await });
         // An empty reply does not decode, so the sender answers from its own state.

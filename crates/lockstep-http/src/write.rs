@@ -195,7 +195,7 @@ pub(crate) async fn submit_documents(
         sender.close_channel();
     } else if task.idempotency_key.is_none() {
         // A retry is exempt, because its task may already be registered.
-        api.node.replica().admit_write(declared_bytes)?;
+        api.node.replica().retention.admit_write(declared_bytes)?;
     }
 
     // The channel also closes when the client disconnects, which must not register a prefix.

@@ -39,7 +39,9 @@ fn run_scenario(scenario: fn(&mut Simulation, usize, &[usize])) {
                 Simulation::from_config(SeededRandom::new(seed), config, HOST_COUNT);
             simulation.wait_until(|simulation| {
                 let nodes = simulation.hosts.iter().map(|host| host.get_node());
-                nodes.into_iter().all(|node| node.is_some_and(|node| node.replica().is_fresh()))
+                nodes
+                    .into_iter()
+                    .all(|node| node.is_some_and(|node| node.replica().leases.is_fresh()))
             });
             simulation.time_completion(0);
             let leader = simulation.find_leader().expect("a task has just finished");
@@ -179,7 +181,7 @@ fn slow_replica_loses_its_lease_two_seconds_behind_a_majority() {
     run_scenario(|simulation, leader, followers| {
         simulation.get_process(followers[0]).engine.stall_batches();
         simulation.assert_single_delay(leader, Duration::from_secs(2) + LEASE_DURATION);
-        assert!(!simulation.get_node(followers[0]).replica().is_fresh());
+        assert!(!simulation.get_node(followers[0]).replica().leases.is_fresh());
     });
 }
 

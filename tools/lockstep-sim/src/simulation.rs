@@ -158,7 +158,8 @@ impl Simulation {
         let mut nodes = majority.iter().filter_map(|index| self.hosts[*index].get_node());
         let has_progress = nodes.any(|node| {
             let finished = node.read_state(|state| state.last_finished_position());
-            node.replica().is_fresh() && finished.is_some_and(|last| last.task_uid >= task_uid)
+            node.replica().leases.is_fresh()
+                && finished.is_some_and(|last| last.task_uid >= task_uid)
         });
         has_progress.then_some(()).ok_or("a connected majority finished no task".into())
     }
@@ -188,7 +189,7 @@ impl Simulation {
             require(finished_count == task_count, "has unfinished tasks")?;
             let position = process.engine.get_version().and_then(|version| version.position);
             require(position == finished, "has not published the last batch")?;
-            require(node.replica().is_fresh(), "has no read lease")?;
+            require(node.replica().leases.is_fresh(), "has no read lease")?;
             let file_count = host.disk.lock_image().list_files(PAYLOAD_DIRECTORY).count();
             require(file_count == 0, "still has payload files")?;
             require(node.payloads().get_usage().payload_count == 0, "still has journal records")?;

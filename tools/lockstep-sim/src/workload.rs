@@ -216,7 +216,7 @@ fn start_min_task_read(simulation: &Simulation, host: &Host) {
     let engine = process.engine.clone();
     let uid = simulation.checker.lock().get_task_count().saturating_sub(1);
     host.spawn_operation(|node| async move {
-        if node.replica().wait_for_task(uid, Duration::from_secs(1)).await.is_ok() {
+        if node.replica().reads.wait_for_task(uid, Duration::from_secs(1)).await.is_ok() {
             let task_count = engine.get_max_published_task_count();
             assert!(task_count > uid, "P3: the wait for task {uid} ended after {task_count} tasks");
         }

@@ -13,7 +13,7 @@ use lockstep_types::{AppliedPosition, ENGINE_VERSION, IndexEngine, TaskUid, Veri
 
 use super::{BackupDirectory, BackupError, to_file};
 use crate::consensus::{decode_task_state, found_cluster, load_task_state};
-use crate::replica::{Verdict, verify_position};
+use crate::replica::{DigestCheck, verify_position};
 use crate::{ClusterConfig, StartError};
 
 const MIN_SKIPPED_UID_COUNT: u64 = 1_000_000;
@@ -124,7 +124,7 @@ impl StoppedNode {
     ) -> Result<RecoveryReport, BackupError> {
         let is_checkpoint_usable = checkpoint
             .map_or(state.retention().floor.is_none(), |position| {
-                verify_position(&state, position) == Verdict::Matches
+                verify_position(&state, position) == DigestCheck::Matches
             });
         if !is_checkpoint_usable {
             let message = "the index checkpoint is older than the retained tasks or differs from \

@@ -55,7 +55,7 @@ impl Node {
         if is_stale && self.read_state(|state| state.last_task_uid().is_none()) {
             return Err(build_unavailable_error("it has no task and reaches no leader"));
         }
-        let checkpoint = self.replica.get_verified_checkpoint();
+        let checkpoint = self.replica.snapshot_server.get_verified_checkpoint();
         let next_task_uid =
             checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.position.task_uid + 1);
         let mut payloads = CollectedPayloads { next_task_uid, contents: Vec::new() };
@@ -148,6 +148,7 @@ impl Node {
             }
             None => self
                 .replica
+                .snapshot_server
                 .read_index_file(*file, offset, CHUNK_BYTES)
                 .await
                 .map_err(build_unavailable_error),

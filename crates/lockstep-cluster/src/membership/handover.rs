@@ -123,7 +123,7 @@ impl Node {
     async fn is_unreachable_for_majority(&self, view: &ClusterView) -> bool {
         let voters = view.list_other_voters();
         let (connected, silent): (Vec<_>, Vec<_>) =
-            voters.partition(|(id, _)| self.replica.has_recent_request(view.term, *id));
+            voters.partition(|(id, _)| self.replica.finisher.has_recent_request(view.term, *id));
         if connected.len() >= silent.len() {
             return false;
         }

@@ -81,7 +81,7 @@ impl Node {
             let is_growth = voters.len() > current_voters.len();
             if is_growth
                 && (find_growth_blocker(&view, id).is_some()
-                    || !self.replica.holds_retained_state(id, caught_up_index).await)
+                    || !self.replica.payload_keeper.holds_retained_state(id, caught_up_index).await)
             {
                 continue;
             }
@@ -148,7 +148,7 @@ impl Node {
         deadline: Instant,
     ) -> Result<(), AttemptError> {
         let wait_for_voter = |id: NodeId| async move {
-            while !self.replica.holds_retained_state(id, log_index).await {
+            while !self.replica.payload_keeper.holds_retained_state(id, log_index).await {
                 sleep(self.config.raft.heartbeat_interval).await;
             }
         };

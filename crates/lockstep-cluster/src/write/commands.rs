@@ -44,7 +44,7 @@ impl Node {
         // This node may hold no lease, and the client's next request is likely to come here.
         let applied_locally = self.consensus.wait_for_applied(applied.log_index);
         let applied_locally = timeout(self.config.read_barrier_timeout, applied_locally);
-        let applied_by_holders = self.replica.wait_for_lease_holders(applied.log_index);
+        let applied_by_holders = self.replica.leases.wait_for_lease_holders(applied.log_index);
         let _ = futures::future::join(applied_locally, applied_by_holders).await;
         Ok(match applied.reply {
             Reply::ApiKey(key) => Some(*key),

@@ -43,7 +43,7 @@ impl Node {
     ) -> Result<TaskSummary, ApiError> {
         // Only the leader can tell whether a request with a key repeats a registered one.
         if request.idempotency_key.is_none() && body.is_some() {
-            self.replica.admit_write(0)?;
+            self.replica.retention.admit_write(0)?;
         }
         // The staged copies exist as long as `upload`, so a retry transfers nothing again.
         let mut body_ended_at = Instant::now();

@@ -66,7 +66,10 @@ impl LeaderRequest for SubmitTask {
             return Ok(original);
         }
         if self.upload.is_some() {
-            node.replica.admit_write(self.get_payload_bytes()).map_err(AttemptError::Refused)?;
+            node.replica
+                .retention
+                .admit_write(self.get_payload_bytes())
+                .map_err(AttemptError::Refused)?;
         }
         loop {
             match node.register_task(&self, term, deadline).await? {
@@ -130,7 +133,7 @@ impl Node {
             .map_err(|error| AttemptError::Retryable(error.into()))?;
         record.payload = Some(payload);
         let TaskOperation::Index(operation) = &record.operation else { return Ok(None) };
-        Ok(self.replica.prepare_on_all_replicas(operation, payload).await)
+        Ok(self.replica.preparer.prepare_on_all_replicas(operation, payload).await)
     }
 
     /// Appends `StartBatch` directly behind the task, so that both commit in one round.

@@ -62,7 +62,7 @@ pub(super) struct TaskFailure {
 pub(super) async fn check_health(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
     if api.is_shutting_down() {
         Err(api_error!(ErrorCode::ReplicaUnavailable, "This node is shutting down."))
-    } else if api.node.replica().is_available() {
+    } else if api.node.replica().reads.is_available() {
         respond_ok(&Health { status: "available" })
     } else {
         Err(build_unavailable_error())
@@ -74,7 +74,7 @@ pub(super) async fn check_freshness(
     request: &mut Request,
     access: &Access,
 ) -> ApiResult {
-    if !api.node.replica().is_fresh() {
+    if !api.node.replica().leases.is_fresh() {
         return Err(api_error!(
             ErrorCode::ReplicaUnavailable,
             "This node has no usable read lease."
@@ -109,7 +109,7 @@ pub(super) async fn get_digest(api: &Api, _: &mut Request, _: &Access) -> ApiRes
 pub(super) async fn verify_replicas(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
     let (results, status) = api
         .call_node(|node| async move {
-            (node.replica().scrub_all_replicas().await, node.get_cluster_status().await)
+            (node.replica().scrubber.scrub_all_replicas().await, node.get_cluster_status().await)
         })
         .await;
     let members: Vec<_> = (status.members.iter())

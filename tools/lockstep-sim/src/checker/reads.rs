@@ -28,7 +28,7 @@ impl Checker {
         observation: &mut ReadObservation,
     ) {
         let Some(version) = engine.get_version() else { return };
-        let Some(freshness) = node.replica().get_freshness(version.position.as_ref()) else {
+        let Some(freshness) = node.replica().leases.get_freshness(version.position.as_ref()) else {
             observation.contradiction_step = None;
             return;
         };

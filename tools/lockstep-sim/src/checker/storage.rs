@@ -164,7 +164,7 @@ impl Checker {
         let node_id = node.consensus().get_view().node_id;
         let is_voter = self.storage.voter_sets.iter().all(|voters| voters.contains(&node_id));
         is_voter == host.config.is_voting
-            && node.replica().is_fresh()
+            && node.replica().leases.is_fresh()
             && Some(node.consensus().get_applied().index) > host.damaged_at_index
             && self.storage.list_retained_payloads().all(|payload| holds_payload(host, payload))
             && node.read_state(|state| {

@@ -2,23 +2,81 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
+use lockstep_runtime::DiskSpace;
 use lockstep_tasks::{Command, TaskState, UpdateRetention};
 use lockstep_types::{ApiError, BatchUid, ErrorCode, NodeId};
+use parking_lot::Mutex;
 
-use super::Replica;
-use super::inspection::join_member_names;
-use super::progress::{count_tasks, get_floor};
-use super::retention_policy::{RetentionInput, RetentionPlan, RetentionReport, plan_retention};
+use super::policy::{RetentionInput, RetentionPlan, RetentionReport, plan_retention};
 use crate::consensus::ClusterView;
+use crate::replica::{
+    ReplicaContext, ReplicaState, count_tasks, get_retention_floor, join_member_names,
+};
 
 /// The smallest payload that is refused while a replica's catch-up throttles bulk writes.
-const MIN_BULK_PAYLOAD_BYTES: u64 = 1 << 20;
+const MIN_THROTTLED_PAYLOAD_BYTES: u64 = 1 << 20;
 
-impl Replica {
+/// A member's report to this node as the leader of `term`.
+struct ReceivedReport {
+    term: u64,
+    received_at: Duration,
+    report: RetentionReport,
+}
+
+pub struct RetentionPlanner {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+    reports: Mutex<BTreeMap<NodeId, ReceivedReport>>,
+    /// Why the retention floor is behind the finished batches, on the leader.
+    blocker: Mutex<Option<String>>,
+    disk_space: Mutex<Option<DiskSpace>>,
+    are_large_writes_throttled: AtomicBool,
+}
+
+impl RetentionPlanner {
+    pub(crate) fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Arc<Self> {
+        Arc::new(Self {
+            context,
+            state,
+            reports: Mutex::default(),
+            blocker: Mutex::default(),
+            disk_space: Mutex::default(),
+            are_large_writes_throttled: AtomicBool::new(false),
+        })
+    }
+
+    pub(crate) fn record_report(&self, term: u64, node_id: NodeId, report: RetentionReport) {
+        let received_at = self.context.get_time();
+        self.reports.lock().insert(node_id, ReceivedReport { term, received_at, report });
+    }
+
+    pub(crate) fn get_blocker(&self) -> Option<String> {
+        self.blocker.lock().clone()
+    }
+
+    pub(crate) fn get_disk_space(&self) -> Option<DiskSpace> {
+        *self.disk_space.lock()
+    }
+
+    pub(crate) fn set_large_writes_throttled(&self, is_throttled: bool) {
+        self.are_large_writes_throttled.store(is_throttled, Relaxed);
+    }
+
+    pub(crate) async fn run_disk_monitor(self: Arc<Self>) {
+        loop {
+            if let Some(space) = self.context.measure_disk_space().await {
+                *self.disk_space.lock() = Some(space);
+            }
+            tokio::time::sleep(self.context.config.retention_interval).await;
+        }
+    }
+
     /// Applies backpressure (`too_many_requests`) to a write of `payload_bytes` (0 if unknown).
     pub fn admit_write(&self, payload_bytes: u64) -> Result<(), ApiError> {
-        let (unfinished_task_count, retained_bytes) = self.consensus.read_state(|state| {
+        let (unfinished_task_count, retained_bytes) = self.context.consensus.read_state(|state| {
             let first_uid = count_tasks(state.last_finished_position());
             let gaps = state.skipped_task_uids().iter().filter(|gap| gap.start >= first_uid);
             let count = state.next_task_uid()
@@ -28,17 +86,17 @@ impl Replica {
         });
         // Pins yield to the budget, so only a lagging majority retains more than that. Computing the
         // budget reads every payload's size, which most writes skip.
-        let is_over_budget = retained_bytes > self.config.max_backlog_bytes
-            && retained_bytes - self.config.max_backlog_bytes > self.get_retention_budget();
-        let cause = if unfinished_task_count >= self.config.max_backlog_task_count {
+        let is_over_budget = retained_bytes > self.context.config.max_backlog_bytes
+            && retained_bytes - self.context.config.max_backlog_bytes > self.get_retention_budget();
+        let cause = if unfinished_task_count >= self.context.config.max_backlog_task_count {
             format!("{unfinished_task_count} tasks are waiting to be indexed")
         } else if is_over_budget {
             format!("{retained_bytes} payload bytes are waiting for a majority's checkpoints")
-        } else if payload_bytes >= MIN_BULK_PAYLOAD_BYTES
-            && self.activity.lock().are_bulk_writes_throttled
+        } else if payload_bytes >= MIN_THROTTLED_PAYLOAD_BYTES
+            && self.are_large_writes_throttled.load(Relaxed)
         {
             format!(
-                "payloads of {MIN_BULK_PAYLOAD_BYTES} bytes or more wait for a replica to catch up"
+                "payloads of {MIN_THROTTLED_PAYLOAD_BYTES} bytes or more wait for a replica to catch up"
             )
         } else {
             return Ok(());
@@ -49,36 +107,36 @@ impl Replica {
 
     /// By default, three quarters of the space that payloads could occupy, and at most a quarter
     /// of the disk.
-    pub(super) fn get_retention_budget(&self) -> u64 {
-        self.config.retention_budget_bytes.unwrap_or_else(|| {
-            let Some(space) = self.activity.lock().disk_space else { return u64::MAX };
-            let usable_bytes =
-                space.available_bytes.saturating_add(self.payloads.get_usage().payload_bytes);
+    pub(crate) fn get_retention_budget(&self) -> u64 {
+        self.context.config.retention_budget_bytes.unwrap_or_else(|| {
+            let Some(space) = self.get_disk_space() else { return u64::MAX };
+            let usable_bytes = space
+                .available_bytes
+                .saturating_add(self.context.payloads.get_usage().payload_bytes);
             (usable_bytes / 4 * 3).min(space.total_bytes / 4)
         })
     }
 
-    pub(super) fn build_retention_report(&self) -> RetentionReport {
+    pub(crate) fn build_report(&self) -> RetentionReport {
         let budget_bytes = self.get_retention_budget();
-        let finished_batch_count = self.consensus.read_state(TaskState::next_unfinished_batch_uid);
-        let checkpoint_batch_count = self.progress.borrow().count_checkpoint_batches();
-        let mut activity = self.activity.lock();
-        let now = self.get_time();
+        let finished_batch_count =
+            self.context.consensus.read_state(TaskState::next_unfinished_batch_uid);
+        let checkpoint_batch_count = self.state.get_progress().count_checkpoint_batches();
         if checkpoint_batch_count >= finished_batch_count {
-            activity.last_progress_at = now;
+            self.state.record_durable_progress();
         }
-        let stall_duration = now.saturating_sub(activity.last_progress_at);
+        let stall_duration = self.state.get_stall_duration();
         RetentionReport { checkpoint_batch_count, stall_duration, budget_bytes }
     }
 
-    pub(super) async fn run_retention(self: Arc<Self>) {
+    pub(crate) async fn run(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(self.config.retention_interval).await;
-            let view = self.consensus.get_view();
+            tokio::time::sleep(self.context.config.retention_interval).await;
+            let view = self.context.consensus.get_view();
             if let Some(term) = view.get_leading_term()
                 && let Some(update) = self.plan_retention_update(term, &view)
                 && let Err(error) =
-                    self.consensus.propose(term, Command::UpdateRetention(update)).await
+                    self.context.consensus.propose(term, Command::UpdateRetention(update)).await
             {
                 tracing::debug!(%error, "UpdateRetention did not take effect");
             }
@@ -88,31 +146,35 @@ impl Replica {
     /// Returns `None` if nothing changes. The state machine checks I8 again at the entry's
     /// position, where the voter sets may differ.
     fn plan_retention_update(&self, term: u64, view: &ClusterView) -> Option<UpdateRetention> {
-        let reports: BTreeMap<NodeId, RetentionReport> = self
-            .with_leader_state(term, |leader, _| {
-                leader.members.iter().map(|(id, member)| (*id, member.retention)).collect()
-            })?;
+        let reports: BTreeMap<NodeId, RetentionReport> = {
+            let now = self.context.get_time();
+            let mut reports = self.reports.lock();
+            reports.retain(|_, entry| {
+                entry.term == term && now < entry.received_at + self.context.config.lease_duration
+            });
+            reports.iter().map(|(id, entry)| (*id, entry.report)).collect()
+        };
         // The median, so that one filled disk does not expire every pin.
         let mut budgets: Vec<u64> = reports.values().map(|report| report.budget_bytes).collect();
         budgets.sort_unstable();
         let budget_bytes = *budgets.get(budgets.len() / 2)?;
-        let (input, finished_batch_count) = self.consensus.read_state(|state| {
+        let (input, finished_batch_count) = self.context.consensus.read_state(|state| {
             let input = RetentionInput {
-                floor: get_floor(state),
+                floor: get_retention_floor(state),
                 records: state.retention().members.clone(),
                 members: view.members.keys().copied().collect(),
                 voter_sets: state.get_required_voter_sets(),
                 reports,
                 budget_floor: find_budget_floor(state, budget_bytes),
-                pin_timeout: self.config.pin_timeout,
-                now: self.runtime.clock.get_wall_time_micros(),
+                pin_timeout: self.context.config.pin_timeout,
+                now: self.context.runtime.clock.get_wall_time_micros(),
             };
             (input, state.next_unfinished_batch_uid())
         });
         let plan = plan_retention(&input);
         let blocker =
             (plan.floor < finished_batch_count).then(|| describe_floor_blocker(&plan, view));
-        self.with_leader_state(term, |leader, _| leader.floor_blocker = blocker);
+        *self.blocker.lock() = blocker;
 
         let removed_ids = input.records.keys().filter(|id| !plan.records.contains_key(id));
         let members: Vec<_> = (plan.records.keys().chain(removed_ids))
@@ -130,7 +192,7 @@ impl Replica {
 
 /// Returns the lowest floor at which at most `budget_bytes` of payloads are retained.
 fn find_budget_floor(state: &TaskState, budget_bytes: u64) -> BatchUid {
-    let mut floor = get_floor(state);
+    let mut floor = get_retention_floor(state);
     let mut retained_bytes = state.retained_payload_bytes();
     while retained_bytes > budget_bytes
         && let Some(batch) = state.get_replay_batch(floor)

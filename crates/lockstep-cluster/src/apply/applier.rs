@@ -9,12 +9,16 @@ use lockstep_payload::PayloadError;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{ReplayTask, TaskState};
 use lockstep_types::{BatchInput, BatchUid, EngineError, TaskInput, TaskUid};
+use parking_lot::Mutex;
 
-use super::attempts::AttemptCounter;
-use super::catch_up::Backlog;
-use super::ledger::{BatchReport, PendingBatch};
-use super::progress::{Restore, count_batches, count_tasks, get_floor, get_revision};
-use super::{ApplierPhase, Replica};
+use super::Preparer;
+use super::attempts::{AttemptCounter, clear_attempts, open_attempt_counter};
+use crate::lease::LeaseHolder;
+use crate::replica::{
+    ApplierPhase, BatchReport, PendingBatch, ReplicaContext, ReplicaState, Restore, count_batches,
+    count_tasks, get_retention_floor, get_revision,
+};
+use crate::snapshot::{Backlog, SnapshotClient, TransferError};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -22,17 +26,15 @@ const SLOW_BATCH_DURATION: Duration = Duration::from_millis(100);
 const CONCURRENT_PAYLOAD_READS: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum ApplierError {
+enum ApplierError {
     #[error(transparent)]
     Engine(#[from] EngineError),
     #[error("cannot read the payload of task {0}: {1}")]
     Payload(TaskUid, PayloadError),
     #[error("the payload of task {0} is still being fetched")]
     PayloadPending(TaskUid),
-    #[error("no member offers an index snapshot with at least {0} batches")]
-    NoSnapshotSource(u64),
-    #[error("the snapshot transfer lost its source: {0}")]
-    TransferInterrupted(String),
+    #[error(transparent)]
+    Transfer(#[from] TransferError),
     #[error(
         "batch {batch_uid} (tasks {first_task_uid} to {last_task_uid}) crashed {attempt_count} \
          times; run `lockstep cluster fail-task`, or restart the node gracefully to retry"
@@ -60,16 +62,46 @@ enum Step {
     Apply(PlannedBatch),
 }
 
-impl Replica {
-    pub(super) async fn run_applier(self: Arc<Self>) {
-        let attempts = self.open_attempt_counter().await;
-        let mut applied = self.consensus.watch_applied();
-        let mut progress = self.progress.subscribe();
+pub(crate) struct Applier {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+    preparer: Arc<Preparer>,
+    leases: Arc<LeaseHolder>,
+    snapshots: Arc<SnapshotClient>,
+    error: Mutex<Option<String>>,
+}
+
+impl Applier {
+    pub fn new(
+        context: Arc<ReplicaContext>,
+        state: Arc<ReplicaState>,
+        preparer: Arc<Preparer>,
+        leases: Arc<LeaseHolder>,
+        snapshots: Arc<SnapshotClient>,
+    ) -> Arc<Self> {
+        Arc::new(Self { context, state, preparer, leases, snapshots, error: Mutex::default() })
+    }
+
+    /// Returns the local error on which the applier is retrying.
+    pub fn get_error(&self) -> Option<String> {
+        self.error.lock().clone().filter(|_| self.state.get_phase() != ApplierPhase::Transferring)
+    }
+
+    /// A graceful restart grants a stopped applier new attempts.
+    pub async fn clear_attempts(&self) {
+        clear_attempts(&self.context).await;
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let attempts = open_attempt_counter(&self.context).await;
+        let mut applied = self.context.consensus.watch_applied();
+        let mut progress = self.state.watch_progress();
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut next_backlog_check_at = Duration::ZERO;
         loop {
-            let Some(step) = self.consensus.read_state(|state| self.plan_step(state)) else {
-                self.activity.lock().catch_up.restart_replay();
+            let Some(step) = self.context.consensus.read_state(|state| self.plan_step(state))
+            else {
+                self.snapshots.restart_replay();
                 tokio::select! {
                     biased;
                     Ok(()) = applied.changed() => {}
@@ -88,30 +120,31 @@ impl Replica {
                 tokio::time::sleep(retry_delay).await;
                 retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
             } else {
-                let mut activity = self.activity.lock();
-                (activity.phase, activity.applier_error) = (ApplierPhase::Applying, None);
+                self.state.set_phase(ApplierPhase::Applying);
+                *self.error.lock() = None;
                 retry_delay = MIN_RETRY_DELAY;
             }
-            if self.get_time() >= next_backlog_check_at {
+            if self.context.get_time() >= next_backlog_check_at {
                 self.transfer_if_replay_is_too_slow().await;
-                next_backlog_check_at = self.get_time() + self.config.replay_progress_timeout / 16;
+                next_backlog_check_at =
+                    self.context.get_time() + self.context.config.replay_progress_timeout / 16;
             }
         }
     }
 
     /// Returns `None` when there is nothing to do.
     fn plan_step(&self, state: &TaskState) -> Option<Step> {
-        if self.read_state.load().skipped_task_uids != state.skipped_task_uids() {
-            self.update_read_state(|read| {
+        if self.state.get_serving_state().skipped_task_uids != state.skipped_task_uids() {
+            self.state.update_serving_state(|read| {
                 read.skipped_task_uids = state.skipped_task_uids().to_vec()
             });
         }
-        let progress = self.progress.borrow();
+        let progress = self.state.get_progress();
         if let Some(restore) = progress.pending_restore {
             return Some(Step::Restore(restore));
         }
         let uid = count_batches(progress.position);
-        if uid < get_floor(state) {
+        if uid < get_retention_floor(state) {
             return Some(Step::Transfer);
         }
         let batch =
@@ -126,52 +159,52 @@ impl Replica {
     }
 
     fn record_applier_error(&self, error: &ApplierError) {
-        let mut activity = self.activity.lock();
-        activity.phase = match error {
+        self.state.set_phase(match error {
             ApplierError::AttemptsExhausted { .. } => ApplierPhase::Stopped,
             _ => ApplierPhase::Retrying,
-        };
-        if activity.applier_error.replace(error.to_string()) != activity.applier_error {
+        });
+        let mut last_error = self.error.lock();
+        if last_error.replace(error.to_string()) != *last_error {
             tracing::warn!(%error, "the index applier cannot proceed");
         }
     }
 
     async fn load_local_checkpoint(&self) -> Result<(), ApplierError> {
-        self.activity.lock().phase = ApplierPhase::Loading;
-        let _guard = self.checkpoint_lock.lock().await;
-        match self.call_engine(Priority::Foreground, |engine| engine.load_committed_state()).await {
-            Ok(position) => self.begin_session(position),
+        self.state.set_phase(ApplierPhase::Loading);
+        let _guard = self.state.lock_checkpoint().await;
+        match self
+            .context
+            .call_engine(Priority::Foreground, |engine| engine.load_committed_state())
+            .await
+        {
+            Ok(position) => self.state.begin_session(position),
             Err(error @ EngineError::Io(_)) => return Err(error.into()),
             Err(error) => {
-                self.record_corruption(&error);
-                self.end_session(Restore::FromSnapshot);
+                self.state.record_corruption(&error);
+                self.state.end_session(Restore::FromSnapshot);
             }
         }
         Ok(())
     }
 
-    pub(super) fn record_corruption(&self, error: &EngineError) {
-        tracing::error!(%error, "the index state is unusable; restoring");
-        self.activity.lock().counters.corruption_count += 1;
-    }
-
     /// Replaces an unusable state with a snapshot, or with a replay if the whole log is retained.
     async fn replace_state(&self) -> Result<(), ApplierError> {
         match self.transfer_snapshot().await {
-            Err(ApplierError::NoSnapshotSource(_))
-                if self.consensus.read_state(|state| state.get_replay_batch(0).is_some()) =>
+            Err(ApplierError::Transfer(TransferError::NoSource(_)))
+                if self
+                    .context
+                    .consensus
+                    .read_state(|state| state.get_replay_batch(0).is_some()) =>
             {
-                self.withdraw_state().await?;
+                self.state.withdraw_state().await?;
                 self.load_local_checkpoint().await
             }
             result => result,
         }
     }
 
-    pub(super) async fn withdraw_state(&self) -> Result<(), EngineError> {
-        self.end_session(Restore::FromSnapshot);
-        let _guard = self.checkpoint_lock.lock().await;
-        self.call_engine(Priority::Foreground, |engine| engine.withdraw_state()).await
+    async fn transfer_snapshot(&self) -> Result<(), ApplierError> {
+        Ok(self.snapshots.transfer_snapshot().await?)
     }
 
     async fn apply_within_attempt_limit(
@@ -180,7 +213,7 @@ impl Replica {
         attempts: &Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
         let attempt_count = attempts.get_failure_count(plan.batch);
-        if attempt_count < self.config.max_batch_attempts {
+        if attempt_count < self.context.config.max_batch_attempts {
             return self.apply_batch(plan, attempts.clone()).await;
         }
         if !plan.is_finished {
@@ -193,7 +226,7 @@ impl Replica {
         }
         // A finished batch is known to be applicable, and `FailTask` can no longer remove it.
         match self.transfer_snapshot().await {
-            Err(ApplierError::NoSnapshotSource(_)) => {
+            Err(ApplierError::Transfer(TransferError::NoSource(_))) => {
                 self.apply_batch(plan, attempts.clone()).await
             }
             result => result,
@@ -206,29 +239,30 @@ impl Replica {
         attempts: Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
         let PlannedBatch { session_nonce, batch, engine_version, tasks, is_finished } = plan;
-        let started_at = self.get_time();
+        let started_at = self.context.get_time();
         let inputs = stream::iter(tasks).map(|task| self.read_task_input(task, is_finished));
         let tasks = inputs.buffered(CONCURRENT_PAYLOAD_READS).try_collect().await?;
         let input = BatchInput { uid: batch.uid, engine_version, tasks };
         let result = self
+            .context
             .call_engine(Priority::Foreground, move |engine| {
                 attempts.run_attempt(batch, || engine.apply_batch(&input))
             })
             .await;
-        let elapsed = self.get_time() - started_at;
+        let elapsed = self.context.get_time() - started_at;
         if elapsed >= SLOW_BATCH_DURATION {
             tracing::info!(batch.uid, ?elapsed, "a batch delayed the tasks behind it");
         }
         if let Err(error @ EngineError::Corrupt(_)) = &result {
-            self.record_corruption(error);
-            self.restore_after_fault(batch.uid);
+            self.state.record_corruption(error);
+            self.state.restore_after_fault(batch.uid);
         }
         let report = BatchReport { revision: batch.revision, result: result? };
-        self.progress.send_if_modified(|progress| {
+        self.state.update_progress(|progress| {
             let is_same_session = progress.session_nonce == session_nonce;
             if is_same_session {
                 if progress.position.replace(report.result.position).is_none() {
-                    self.update_read_state(|state| state.can_serve = true);
+                    self.state.update_serving_state(|state| state.can_serve = true);
                 }
                 progress.unverified_reports.push_back(report);
             }
@@ -248,8 +282,8 @@ impl Replica {
         let payload = payload.filter(|_| operation.is_some());
         if let Some(payload) = payload.filter(|_| is_finished) {
             let fetch = tokio::time::timeout(
-                self.config.replay_progress_timeout,
-                self.payloads.repair_payload(payload),
+                self.context.config.replay_progress_timeout,
+                self.context.payloads.repair_payload(payload),
             );
             fetch
                 .await
@@ -258,7 +292,8 @@ impl Replica {
         }
         let payload = match payload {
             Some(payload) => Some(
-                self.read_payload(payload)
+                self.preparer
+                    .read_payload(payload)
                     .await
                     .map_err(|error| ApplierError::Payload(uid, error))?,
             ),
@@ -270,9 +305,9 @@ impl Replica {
     /// Counts finished batches, since only those can be in a peer's checkpoint. The count is the
     /// leader's: against a local log that is catching up too, the backlog would seem to grow.
     fn measure_backlog(&self) -> Backlog {
-        let position = self.get_position();
-        let finished_batch_count = self.activity.lock().leader_finished_batch_count;
-        let payload_bytes = self.consensus.read_state(|state| {
+        let position = self.state.get_position();
+        let finished_batch_count = self.leases.get_leader_finished_batch_count();
+        let payload_bytes = self.context.consensus.read_state(|state| {
             let last_batch = state.get_replay_batch(finished_batch_count.checked_sub(1)?)?;
             let tasks = state.get_replay_tasks_from(count_tasks(position));
             let tasks = tasks.take_while(|task| task.uid <= last_batch.last_task_uid);
@@ -286,9 +321,8 @@ impl Replica {
 
     async fn transfer_if_replay_is_too_slow(&self) {
         let backlog = self.measure_backlog();
-        if backlog.batch_count > 0 && self.progress.borrow().pending_restore.is_none() {
-            if self.activity.lock().catch_up.observe_backlog(backlog, &self.config, self.get_time())
-            {
+        if backlog.batch_count > 0 && self.state.get_progress().pending_restore.is_none() {
+            if self.snapshots.observe_backlog(backlog) {
                 return;
             }
             tracing::warn!(?backlog, "the backlog is not shrinking; copying a newer checkpoint");
@@ -296,6 +330,6 @@ impl Replica {
                 self.record_applier_error(&error);
             }
         }
-        self.activity.lock().catch_up.restart_replay();
+        self.snapshots.restart_replay();
     }
 }

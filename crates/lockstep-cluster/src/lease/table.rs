@@ -1,5 +1,5 @@
 //! The leader's record of leases and batch reports, and its decisions to grant and to finish
-//! (I13, I15). A ledger lives for one term. It does no I/O; times are boot-clock readings.
+//! (I13, I15). A table lives for one term. It does no I/O; times are boot-clock readings.
 //!
 //! Leases and reports belong to a *session*: one replica between two moments at which its
 //! published version may have gone backward (a restart or a restore). A delayed report can
@@ -11,7 +11,7 @@ use std::time::Duration;
 use lockstep_types::{BatchResult, BatchUid, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::ReplicaConfig;
+use crate::replica::{BatchReport, PendingBatch, ReplicaConfig};
 
 /// A session is forgotten after this many lease periods without a message.
 const SESSION_TIMEOUT_LEASE_PERIODS: u32 = 5;
@@ -20,20 +20,6 @@ const SESSION_TIMEOUT_LEASE_PERIODS: u32 = 5;
 pub(super) struct SessionId {
     pub node_id: NodeId,
     pub nonce: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct BatchReport {
-    /// The number of tasks up to this batch that an operator had failed when it was applied.
-    pub revision: u32,
-    pub result: BatchResult,
-}
-
-/// An unfinished batch at its current revision.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct PendingBatch {
-    pub uid: BatchUid,
-    pub revision: u32,
 }
 
 /// Why a batch cannot be finished yet.
@@ -65,7 +51,7 @@ impl Session {
     }
 }
 
-pub(super) struct Ledger {
+pub(super) struct LeaseTable {
     config: ReplicaConfig,
     /// Leases of earlier leaders may be valid until this time.
     previous_leases_expire_at: Duration,
@@ -76,7 +62,7 @@ pub(super) struct Ledger {
     sessions: BTreeMap<SessionId, Session>,
 }
 
-impl Ledger {
+impl LeaseTable {
     pub fn new(config: ReplicaConfig, elected_at: Duration) -> Self {
         Self {
             previous_leases_expire_at: elected_at + config.lease_duration,
@@ -249,102 +235,102 @@ mod tests {
         Duration::from_secs(seconds)
     }
 
-    fn create_ledger() -> Ledger {
-        Ledger::new(ReplicaConfig::default(), Duration::ZERO)
+    fn create_table() -> LeaseTable {
+        LeaseTable::new(ReplicaConfig::default(), Duration::ZERO)
     }
 
     fn create_session(node_id: NodeId) -> SessionId {
         SessionId { node_id, nonce: node_id << 32 }
     }
 
-    fn report_digest(ledger: &mut Ledger, id: SessionId, digest_byte: u8, seconds: u64) {
+    fn report_digest(table: &mut LeaseTable, id: SessionId, digest_byte: u8, seconds: u64) {
         let position =
             AppliedPosition { batch_uid: 0, task_uid: 0, digest: Digest([digest_byte; 32]) };
         let report =
             BatchReport { revision: 0, result: BatchResult { position, outcomes: vec![] } };
-        ledger.record_reports(id, vec![report], to_time(seconds));
+        table.record_reports(id, vec![report], to_time(seconds));
     }
 
-    fn report_digests(ledger: &mut Ledger, digest_bytes: &[u8], seconds: u64) {
+    fn report_digests(table: &mut LeaseTable, digest_bytes: &[u8], seconds: u64) {
         for (node_id, digest_byte) in (1..).zip(digest_bytes) {
-            report_digest(ledger, create_session(node_id), *digest_byte, seconds);
+            report_digest(table, create_session(node_id), *digest_byte, seconds);
         }
     }
 
-    fn decide_digest(ledger: &mut Ledger, seconds: u64) -> Result<u8, FinishBlocker> {
-        let result = ledger.decide_batch(FIRST_BATCH, 5, to_time(seconds));
+    fn decide_digest(table: &mut LeaseTable, seconds: u64) -> Result<u8, FinishBlocker> {
+        let result = table.decide_batch(FIRST_BATCH, 5, to_time(seconds));
         result.map(|result| result.position.digest.0[0])
     }
 
     #[test]
     fn new_leader_waits_one_lease_period() {
-        let mut ledger = create_ledger();
-        report_digests(&mut ledger, &[7, 7], 0);
-        assert_eq!(decide_digest(&mut ledger, 1), Err(FinishBlocker::PreviousLeaderLeases));
-        assert_eq!(decide_digest(&mut ledger, 2), Ok(7));
-        assert_eq!(ledger.grant_lease(create_session(1), 1, to_time(2)), Some(1));
+        let mut table = create_table();
+        report_digests(&mut table, &[7, 7], 0);
+        assert_eq!(decide_digest(&mut table, 1), Err(FinishBlocker::PreviousLeaderLeases));
+        assert_eq!(decide_digest(&mut table, 2), Ok(7));
+        assert_eq!(table.grant_lease(create_session(1), 1, to_time(2)), Some(1));
     }
 
     #[test]
     fn lagging_holder_blocks_until_its_renewal_is_refused() {
-        let mut ledger = create_ledger();
+        let mut table = create_table();
         let lagging = create_session(5);
         let blocked = Err(FinishBlocker::LeaseHolders([5].into()));
-        report_digests(&mut ledger, &[7, 7, 7], 10);
+        report_digests(&mut table, &[7, 7, 7], 10);
         for seconds in 10..=13 {
-            assert_eq!(ledger.grant_lease(lagging, 0, to_time(seconds)), Some(0));
-            assert_eq!(decide_digest(&mut ledger, seconds), blocked);
+            assert_eq!(table.grant_lease(lagging, 0, to_time(seconds)), Some(0));
+            assert_eq!(decide_digest(&mut table, seconds), blocked);
         }
-        assert_eq!(ledger.grant_lease(lagging, 0, to_time(14)), None);
-        assert_eq!(decide_digest(&mut ledger, 14), blocked);
-        assert_eq!(decide_digest(&mut ledger, 15), Ok(7));
-        assert_eq!(ledger.grant_lease(lagging, 0, to_time(15)), None);
+        assert_eq!(table.grant_lease(lagging, 0, to_time(14)), None);
+        assert_eq!(decide_digest(&mut table, 14), blocked);
+        assert_eq!(decide_digest(&mut table, 15), Ok(7));
+        assert_eq!(table.grant_lease(lagging, 0, to_time(15)), None);
     }
 
     #[test]
     fn report_from_before_a_restart_does_not_cover_the_new_lease() {
-        let mut ledger = create_ledger();
+        let mut table = create_table();
         let restarted = SessionId { node_id: 1, nonce: 1 };
-        assert_eq!(ledger.grant_lease(restarted, 0, to_time(10)), Some(0));
-        report_digests(&mut ledger, &[7, 7], 10);
-        assert_eq!(decide_digest(&mut ledger, 10), Err(FinishBlocker::LeaseHolders([1].into())));
+        assert_eq!(table.grant_lease(restarted, 0, to_time(10)), Some(0));
+        report_digests(&mut table, &[7, 7], 10);
+        assert_eq!(decide_digest(&mut table, 10), Err(FinishBlocker::LeaseHolders([1].into())));
     }
 
     #[test]
     fn one_node_has_one_vote() {
-        let mut ledger = create_ledger();
-        report_digest(&mut ledger, create_session(1), 7, 10);
-        report_digest(&mut ledger, SessionId { node_id: 1, nonce: 1 }, 7, 11);
-        assert_eq!(decide_digest(&mut ledger, 11), Err(FinishBlocker::TooFewReports));
+        let mut table = create_table();
+        report_digest(&mut table, create_session(1), 7, 10);
+        report_digest(&mut table, SessionId { node_id: 1, nonce: 1 }, 7, 11);
+        assert_eq!(decide_digest(&mut table, 11), Err(FinishBlocker::TooFewReports));
     }
 
     #[test]
     fn session_has_one_vote_across_an_id_change() {
-        let mut ledger = create_ledger();
-        report_digest(&mut ledger, create_session(1), 7, 10);
-        report_digest(&mut ledger, SessionId { node_id: 2, ..create_session(1) }, 7, 11);
-        assert_eq!(decide_digest(&mut ledger, 11), Err(FinishBlocker::TooFewReports));
+        let mut table = create_table();
+        report_digest(&mut table, create_session(1), 7, 10);
+        report_digest(&mut table, SessionId { node_id: 2, ..create_session(1) }, 7, 11);
+        assert_eq!(decide_digest(&mut table, 11), Err(FinishBlocker::TooFewReports));
     }
 
     #[test]
     fn plurality_wins_and_a_lasting_tie_is_recomputed() {
-        let mut ledger = create_ledger();
-        report_digests(&mut ledger, &[6, 7, 7], 10);
-        assert_eq!(decide_digest(&mut ledger, 10), Ok(7));
+        let mut table = create_table();
+        report_digests(&mut table, &[6, 7, 7], 10);
+        assert_eq!(decide_digest(&mut table, 10), Ok(7));
 
-        let mut ledger = create_ledger();
-        report_digests(&mut ledger, &[6, 6, 7, 7], 10);
-        assert_eq!(decide_digest(&mut ledger, 11), Err(FinishBlocker::Tie));
-        assert!(!ledger.must_recompute(create_session(1)));
-        assert_eq!(decide_digest(&mut ledger, 13), Err(FinishBlocker::Tie));
-        assert!((1..=4).all(|node_id| ledger.must_recompute(create_session(node_id))));
+        let mut table = create_table();
+        report_digests(&mut table, &[6, 6, 7, 7], 10);
+        assert_eq!(decide_digest(&mut table, 11), Err(FinishBlocker::Tie));
+        assert!(!table.must_recompute(create_session(1)));
+        assert_eq!(decide_digest(&mut table, 13), Err(FinishBlocker::Tie));
+        assert!((1..=4).all(|node_id| table.must_recompute(create_session(node_id))));
     }
 
     #[test]
     fn reports_of_an_older_revision_do_not_count() {
-        let mut ledger = create_ledger();
-        report_digests(&mut ledger, &[7, 7], 10);
-        let result = ledger.decide_batch(PendingBatch { uid: 0, revision: 1 }, 5, to_time(10));
+        let mut table = create_table();
+        report_digests(&mut table, &[7, 7], 10);
+        let result = table.decide_batch(PendingBatch { uid: 0, revision: 1 }, 5, to_time(10));
         assert_eq!(result, Err(FinishBlocker::TooFewReports));
     }
 }

@@ -12,8 +12,7 @@ use lockstep_runtime::{DiskFile, OpenMode, Priority};
 use lockstep_types::{EngineError, FORMAT_VERSION};
 use parking_lot::Mutex;
 
-use super::Replica;
-use super::ledger::PendingBatch;
+use crate::replica::{PendingBatch, ReplicaContext};
 
 const RECORD_BYTES: usize = 64;
 
@@ -83,29 +82,24 @@ fn decode_record(record: &[u8]) -> Attempts {
     attempts.filter(|_| encode_record(attempts) == record)
 }
 
-impl Replica {
-    fn get_attempts_path(&self) -> PathBuf {
-        self.data_directory.join("tasks").join("attempts")
-    }
+fn get_record_path(context: &ReplicaContext) -> PathBuf {
+    context.data_directory.join("tasks").join("attempts")
+}
 
-    pub(super) async fn open_attempt_counter(&self) -> Arc<AttemptCounter> {
-        let (disk, path) = (self.runtime.disk.clone(), self.get_attempts_path());
-        let open = move || AttemptCounter {
-            attempts: Mutex::new(
-                disk.read_file(&path).ok().and_then(|bytes| decode_record(&bytes)),
-            ),
-            file: disk.open_file(&path, OpenMode::OpenOrCreate).ok(),
-        };
-        Arc::new(self.runtime.run_blocking(Priority::Foreground, open).await)
-    }
+pub(super) async fn open_attempt_counter(context: &ReplicaContext) -> Arc<AttemptCounter> {
+    let (disk, path) = (context.runtime.disk.clone(), get_record_path(context));
+    let open = move || AttemptCounter {
+        attempts: Mutex::new(disk.read_file(&path).ok().and_then(|bytes| decode_record(&bytes))),
+        file: disk.open_file(&path, OpenMode::OpenOrCreate).ok(),
+    };
+    Arc::new(context.runtime.run_blocking(Priority::Foreground, open).await)
+}
 
-    /// A graceful restart grants a stopped applier new attempts.
-    pub(super) async fn clear_attempts(&self) {
-        let (disk, path) = (self.runtime.disk.clone(), self.get_attempts_path());
-        let remove = move || disk.remove_file_if_present(&path);
-        if let Err(error) = self.runtime.run_blocking(Priority::Foreground, remove).await {
-            tracing::warn!(%error, "cannot clear the attempt count");
-        }
+pub(super) async fn clear_attempts(context: &ReplicaContext) {
+    let (disk, path) = (context.runtime.disk.clone(), get_record_path(context));
+    let remove = move || disk.remove_file_if_present(&path);
+    if let Err(error) = context.runtime.run_blocking(Priority::Foreground, remove).await {
+        tracing::warn!(%error, "cannot clear the attempt count");
     }
 }
 

@@ -14,18 +14,21 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lockstep_runtime::{Endpoint, Priority};
 use lockstep_types::{Checkpoint, EngineError, IndexFile};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::applier::ApplierError;
-use super::progress::{count_batches, get_floor};
-use super::scrub::Scrub;
-use super::transfer_source::{
+use super::catch_up::{Backlog, CatchUpTracker};
+use super::server::{
     CloseSnapshot, HOLD_TIMEOUT, MAX_CHUNK_BYTES, OpenSnapshot, ReadChunk, SnapshotOffer,
 };
-use super::{ApplierPhase, Replica, TransferProgress};
 use crate::consensus::Member;
+use crate::replica::{
+    ApplierPhase, CatchUpStage, ReplicaContext, ReplicaState, TransferProgress, count_batches,
+    get_retention_floor,
+};
+use crate::scrub::Scrub;
 
 const CONCURRENT_FILES: usize = 8;
 /// Limits the requests in flight for the whole transfer, and the chunks buffered for one file.
@@ -35,6 +38,16 @@ const MIN_CHUNK_BYTES: u64 = 16 << 10;
 /// traffic on a slow link queues for a bounded time.
 const TARGET_CHUNK_DURATION: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum TransferError {
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    #[error("no member offers an index snapshot with at least {0} batches")]
+    NoSource(u64),
+    #[error("the snapshot transfer lost its source: {0}")]
+    Interrupted(String),
+}
 
 struct Source {
     member: Member,
@@ -84,21 +97,62 @@ fn sum_file_bytes<'a>(files: impl IntoIterator<Item = &'a IndexFile>) -> u64 {
     files.into_iter().map(|file| file.size_bytes).sum()
 }
 
-impl Replica {
+pub(crate) struct SnapshotClient {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+    transfer: Mutex<Option<TransferProgress>>,
+    /// The files of the snapshot whose transfer is running or was interrupted.
+    transfer_files: Mutex<BTreeSet<IndexFile>>,
+    catch_up: Mutex<CatchUpTracker>,
+}
+
+impl SnapshotClient {
+    pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Arc<Self> {
+        Arc::new(Self {
+            context,
+            state,
+            transfer: Mutex::default(),
+            transfer_files: Mutex::default(),
+            catch_up: Mutex::default(),
+        })
+    }
+
+    pub fn get_transfer_progress(&self) -> Option<TransferProgress> {
+        self.transfer.lock().clone()
+    }
+
+    pub fn get_catch_up_stage(&self) -> CatchUpStage {
+        self.catch_up.lock().get_stage(self.context.get_time())
+    }
+
+    /// Records the backlog, and returns whether replay is still shrinking it.
+    pub fn observe_backlog(&self, backlog: Backlog) -> bool {
+        self.catch_up.lock().observe_backlog(backlog, &self.context.config, self.context.get_time())
+    }
+
+    pub fn restart_replay(&self) {
+        self.catch_up.lock().restart_replay();
+    }
+
+    pub fn finish_catch_up(&self) {
+        self.catch_up.lock().finish_catch_up();
+    }
+
     /// Runs one round: installs a checkpoint that is at or above the floor and newer than the
     /// published version. After an error, the next call resumes.
-    pub(super) async fn transfer_snapshot(&self) -> Result<(), ApplierError> {
-        let floor = self.consensus.read_state(get_floor);
-        let min_batch_count = floor.max(count_batches(self.get_position()) + 1);
-        let open_request = OpenSnapshot { receiver_name: self.name.clone(), min_batch_count };
+    pub async fn transfer_snapshot(&self) -> Result<(), TransferError> {
+        let floor = self.context.consensus.read_state(get_retention_floor);
+        let min_batch_count = floor.max(count_batches(self.state.get_position()) + 1);
+        let open_request =
+            OpenSnapshot { receiver_name: self.context.name.clone(), min_batch_count };
         let sources = self.open_sources(&open_request).await;
         let target =
-            self.select_target(&sources).ok_or(ApplierError::NoSnapshotSource(min_batch_count))?;
+            self.select_target(&sources).ok_or(TransferError::NoSource(min_batch_count))?;
 
         let renew_holds = async {
             loop {
                 tokio::time::sleep(HOLD_TIMEOUT / 4).await;
-                self.call_members(&open_request, CALL_TIMEOUT).await;
+                self.context.call_members(&open_request, CALL_TIMEOUT).await;
             }
         };
         let result = tokio::select! {
@@ -106,23 +160,27 @@ impl Replica {
             result = self.download_and_install(&target, &sources) => result,
             result = renew_holds => result,
         };
-        self.activity.lock().transfer = None;
+        *self.transfer.lock() = None;
         if result.is_ok() {
-            let request = CloseSnapshot { receiver_name: self.name.clone() };
-            self.call_members(&request, self.config.lease_renewal_interval).await;
+            let request = CloseSnapshot { receiver_name: self.context.name.clone() };
+            self.context.call_members(&request, self.context.config.lease_renewal_interval).await;
         }
         result
     }
 
     /// Once one member has made an offer, the others get one more lease renewal interval.
     async fn open_sources(&self, request: &OpenSnapshot) -> Vec<Source> {
-        let view = self.consensus.get_view();
+        let view = self.context.consensus.get_view();
         let mut calls = stream::FuturesUnordered::new();
         for (id, member) in &view.members {
             let is_leader = view.leader_id == Some(*id);
             calls.push(async move {
-                let offer =
-                    self.endpoint.call(&member.address, request, CALL_TIMEOUT).await.ok()??;
+                let offer = self
+                    .context
+                    .endpoint
+                    .call(&member.address, request, CALL_TIMEOUT)
+                    .await
+                    .ok()??;
                 let files = offer.checkpoint.files.iter().copied().collect();
                 Some(Source {
                     member: member.clone(),
@@ -138,8 +196,9 @@ impl Replica {
         let mut sources = Vec::new();
         while let Ok(Some(source)) = tokio::time::timeout_at(deadline, calls.next()).await {
             if source.is_some() {
-                deadline =
-                    Instant::now() + started_at.elapsed() + self.config.lease_renewal_interval;
+                deadline = Instant::now()
+                    + started_at.elapsed()
+                    + self.context.config.lease_renewal_interval;
             }
             sources.extend(source);
         }
@@ -148,9 +207,9 @@ impl Replica {
 
     /// Prefers the offer that shares the most with the interrupted round, then the newest.
     fn select_target(&self, sources: &[Source]) -> Option<Arc<Checkpoint>> {
-        let mut activity = self.activity.lock();
+        let mut transfer_files = self.transfer_files.lock();
         let source = sources.iter().max_by_key(|source| {
-            let shared_bytes = sum_file_bytes(source.files.intersection(&activity.transfer_files));
+            let shared_bytes = sum_file_bytes(source.files.intersection(&transfer_files));
             let SnapshotOffer { is_resumed, checkpoint } = &source.offer;
             (
                 shared_bytes,
@@ -160,7 +219,7 @@ impl Replica {
                 &source.member.name,
             )
         })?;
-        activity.transfer_files = source.files.clone();
+        *transfer_files = source.files.clone();
         Some(source.offer.checkpoint.clone())
     }
 
@@ -168,9 +227,10 @@ impl Replica {
         &self,
         target: &Arc<Checkpoint>,
         sources: &[Source],
-    ) -> Result<(), ApplierError> {
+    ) -> Result<(), TransferError> {
         let checkpoint = target.clone();
         let mut missing_files = self
+            .context
             .call_engine(Priority::Foreground, move |engine| {
                 engine.set_transfer_target(&checkpoint)
             })
@@ -186,19 +246,16 @@ impl Replica {
             missing_bytes,
             "copying an index snapshot"
         );
-        {
-            let mut activity = self.activity.lock();
-            (activity.phase, activity.applier_error) = (ApplierPhase::Transferring, None);
-            let completed_bytes = total_bytes - missing_bytes;
-            activity.transfer =
-                Some(TransferProgress { total_bytes, completed_bytes, ..Default::default() });
-        }
+        self.state.set_phase(ApplierPhase::Transferring);
+        let completed_bytes = total_bytes - missing_bytes;
+        *self.transfer.lock() =
+            Some(TransferProgress { total_bytes, completed_bytes, ..Default::default() });
         self.free_space_for_download(target, missing_bytes).await?;
 
         let round = &Round {
             sources,
             reader: Arc::new(ChunkReader {
-                endpoint: self.endpoint.clone(),
+                endpoint: self.context.endpoint.clone(),
                 permits: Semaphore::new(CONCURRENT_CHUNKS),
                 chunk_bytes: MIN_CHUNK_BYTES.into(),
             }),
@@ -213,19 +270,21 @@ impl Replica {
             .try_collect::<()>()
             .await?;
 
-        let _guard = self.checkpoint_lock.lock().await;
+        let _guard = self.state.lock_checkpoint().await;
         let checkpoint = target.clone();
-        self.call_engine(Priority::Foreground, move |engine| {
-            engine.install_checkpoint(&checkpoint)
-        })
-        .await?;
-        self.begin_session(Some(target.position));
+        self.context
+            .call_engine(Priority::Foreground, move |engine| engine.install_checkpoint(&checkpoint))
+            .await?;
+        self.state.begin_session(Some(target.position));
         tracing::info!(elapsed = ?round.started_at.elapsed(), "installed the index snapshot");
-        let mut activity = self.activity.lock();
-        activity.phase = ApplierPhase::Applying;
-        activity.transfer_files.clear();
-        activity.counters.installed_snapshot_count += 1;
-        activity.catch_up.complete_round(missing_bytes, &self.config, self.get_time());
+        self.state.set_phase(ApplierPhase::Applying);
+        self.state.update_counters(|counters| counters.installed_snapshot_count += 1);
+        self.transfer_files.lock().clear();
+        self.catch_up.lock().complete_round(
+            missing_bytes,
+            &self.context.config,
+            self.context.get_time(),
+        );
         Ok(())
     }
 
@@ -235,16 +294,17 @@ impl Replica {
         target: &Checkpoint,
         missing_bytes: u64,
     ) -> Result<(), EngineError> {
-        let Some(free_bytes) = self.measure_free_bytes().await else { return Ok(()) };
+        let Some(space) = self.context.measure_disk_space().await else { return Ok(()) };
+        let free_bytes = space.available_bytes;
         let target_files: BTreeSet<_> = target.files.iter().collect();
-        let obsolete_bytes = self.engine.get_committed_checkpoint().map(|checkpoint| {
+        let obsolete_bytes = self.context.engine.get_committed_checkpoint().map(|checkpoint| {
             sum_file_bytes(checkpoint.files.iter().filter(|file| !target_files.contains(file)))
         });
         // Payloads keep arriving during the download.
         let is_short = free_bytes < missing_bytes + missing_bytes / 4;
         if is_short && obsolete_bytes.is_none_or(|bytes| free_bytes + bytes >= missing_bytes) {
             tracing::warn!(free_bytes, missing_bytes, "deleting the old index files to make room");
-            self.withdraw_state().await?;
+            self.state.withdraw_state().await?;
         }
         Ok(())
     }
@@ -256,7 +316,7 @@ impl Replica {
         file_index: usize,
         file: IndexFile,
         mut offset: u64,
-    ) -> Result<(), ApplierError> {
+    ) -> Result<(), TransferError> {
         let mut cause = format!("no remaining source has the file {}", file.hash);
         loop {
             let mut candidates: Vec<&Source> = (round.sources.iter())
@@ -266,15 +326,16 @@ impl Replica {
                 candidates.retain(|source| !source.is_leader);
             }
             let Some(index) = file_index.checked_rem(candidates.len()) else {
-                return Err(ApplierError::TransferInterrupted(cause));
+                return Err(TransferError::Interrupted(cause));
             };
             let Source { member, has_failed, .. } = candidates[index];
             match self.download_from_member(round, member, file, &mut offset).await {
-                Err(ApplierError::TransferInterrupted(error)) => cause = error,
-                Err(ApplierError::Engine(EngineError::Corrupt(error))) => {
+                Err(TransferError::Interrupted(error)) => cause = error,
+                Err(TransferError::Engine(EngineError::Corrupt(error))) => {
                     // The source's copy may be corrupt. Its scrub continues after this timeout.
-                    self.endpoint
-                        .call(&member.address, &Scrub, self.config.lease_renewal_interval)
+                    self.context
+                        .endpoint
+                        .call(&member.address, &Scrub, self.context.config.lease_renewal_interval)
                         .await
                         .ok();
                     (offset, cause) = (0, error);
@@ -294,7 +355,7 @@ impl Replica {
         member: &Member,
         file: IndexFile,
         stored_bytes: &mut u64,
-    ) -> Result<(), ApplierError> {
+    ) -> Result<(), TransferError> {
         let mut next_offset = Some(*stored_bytes);
         let requests = std::iter::from_fn(|| {
             let offset = next_offset?;
@@ -309,12 +370,13 @@ impl Replica {
         let mut chunks = stream::iter(requests).buffered(CONCURRENT_CHUNKS);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|error| error.to_string()).flatten();
-            let bytes = chunk.map_err(ApplierError::TransferInterrupted)?;
+            let bytes = chunk.map_err(TransferError::Interrupted)?;
             let (offset, length) = (*stored_bytes, bytes.len() as u64);
-            self.call_engine(Priority::Foreground, move |engine| {
-                engine.append_to_download(file, offset, &bytes)
-            })
-            .await?;
+            self.context
+                .call_engine(Priority::Foreground, move |engine| {
+                    engine.append_to_download(file, offset, &bytes)
+                })
+                .await?;
             *stored_bytes += length;
             self.record_chunk(round, member, length);
         }
@@ -323,10 +385,9 @@ impl Replica {
 
     fn record_chunk(&self, round: &Round, member: &Member, length: u64) {
         let downloaded_bytes = round.downloaded_bytes.fetch_add(length, Relaxed) + length;
-        let mut activity = self.activity.lock();
-        activity.last_progress_at = self.get_time();
-        activity.counters.downloaded_snapshot_bytes += length;
-        let Some(transfer) = &mut activity.transfer else { return };
+        self.state.record_durable_progress();
+        self.state.update_counters(|counters| counters.downloaded_snapshot_bytes += length);
+        let Some(transfer) = &mut *self.transfer.lock() else { return };
         if let Err(index) = transfer.sources.binary_search(&member.name) {
             transfer.sources.insert(index, member.name.clone());
         }

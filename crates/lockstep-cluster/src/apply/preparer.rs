@@ -1,7 +1,7 @@
 //! Has replicas index a large payload before its task is registered, so that applying it does not
 //! hold up the tasks behind it. Preparation is only a cache: any part of it may fail or be skipped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,14 +10,14 @@ use futures::stream::FuturesUnordered;
 use lockstep_payload::PayloadError;
 use lockstep_runtime::{Lane, Priority, Request};
 use lockstep_tasks::PayloadStatus;
-use lockstep_types::{IndexOperation, NodeId, PayloadRef, TaskUid, VerifiedPayload};
+use lockstep_types::{IndexOperation, NodeId, PayloadId, PayloadRef, TaskUid, VerifiedPayload};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
 
-use super::inspection::join_member_names;
-use super::progress::count_tasks;
-use super::{ApplierPhase, Replica};
+use crate::lease::LeaseHolder;
+use crate::replica::{ApplierPhase, ReplicaContext, ReplicaState, count_tasks, join_member_names};
 
 /// How often the wait is reconsidered, since a dead replica's lease expires without an event.
 const HOLDER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,7 +33,7 @@ const MAX_MINORITY_PAYLOAD_TIME: Duration = Duration::from_secs(10);
 const MIN_SERIALIZED_PAYLOAD_BYTES: u64 = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Preparation {
+struct Preparation {
     operation: IndexOperation,
     payload: PayloadRef,
     /// The last registered task, which may change the settings that the preparation depends on.
@@ -59,7 +59,40 @@ fn compute_minority_timeout(majority_duration: Duration, payload_bytes: u64) -> 
     (majority_duration * MAX_MINORITY_SLOWDOWN).max(payload_time.min(MAX_MINORITY_PAYLOAD_TIME))
 }
 
-impl Replica {
+pub(crate) struct Preparer {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+    leases: Arc<LeaseHolder>,
+    /// Kept until they are applied, because hashing 300 MB again would delay later tasks.
+    prepared_payloads: Mutex<Vec<(PayloadId, VerifiedPayload)>>,
+    /// By index uid, on the leader.
+    preparation_locks: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+impl Preparer {
+    pub fn new(
+        context: Arc<ReplicaContext>,
+        state: Arc<ReplicaState>,
+        leases: Arc<LeaseHolder>,
+    ) -> Arc<Self> {
+        let preparer = Arc::new(Self {
+            context,
+            state,
+            leases,
+            prepared_payloads: Mutex::default(),
+            preparation_locks: Mutex::default(),
+        });
+        preparer.context.register_service(&preparer, Self::handle_preparation);
+        preparer
+    }
+
+    pub async fn run_cleanup(self: Arc<Self>) {
+        loop {
+            self.discard_obsolete_preparations().await;
+            tokio::time::sleep(self.context.config.retention_interval).await;
+        }
+    }
+
     /// Has all replicas prepare a stored payload before its `RegisterTask` is proposed. Returns at
     /// once for a small task. Otherwise waits for every lease holder, but at most for
     /// `compute_minority_timeout`, and at most `preparation_timeout`.
@@ -73,10 +106,10 @@ impl Replica {
         operation: &IndexOperation,
         payload: PayloadRef,
     ) -> Option<OwnedMutexGuard<()>> {
-        let timeout = self.config.preparation_timeout;
+        let timeout = self.context.config.preparation_timeout;
         let is_bulk = is_bulk_task(operation, payload);
         // The cost of a deletion by filter does not show in its payload size.
-        let is_small = payload.size_bytes < self.config.min_preparation_bytes
+        let is_small = payload.size_bytes < self.context.config.min_preparation_bytes
             && !matches!(operation, IndexOperation::DeleteDocumentsByFilter { .. });
         if (is_small && !is_bulk) || timeout.is_zero() {
             return None;
@@ -106,21 +139,21 @@ impl Replica {
         payload: PayloadRef,
         mut deadline: Instant,
     ) {
-        let timeout = self.config.preparation_timeout;
-        let preceding_task_uid = self.consensus.read_state(|state| state.last_task_uid());
+        let timeout = self.context.config.preparation_timeout;
+        let preceding_task_uid = self.context.consensus.read_state(|state| state.last_task_uid());
         let request = &Preparation { operation: operation.clone(), payload, preceding_task_uid };
-        let view = self.consensus.get_view();
+        let view = self.context.consensus.get_view();
         let mut pending: BTreeSet<NodeId> = view.members.keys().copied().collect();
         let mut calls = FuturesUnordered::new();
         for (id, member) in &view.members {
-            calls.push(
-                async move { (id, self.endpoint.call(&member.address, request, timeout).await) },
-            );
+            calls.push(async move {
+                (id, self.context.endpoint.call(&member.address, request, timeout).await)
+            });
         }
         let started_at = Instant::now();
         let mut prepared_count = 0;
         while pending.contains(&view.node_id)
-            || self.forwarding.targets.lock().iter().any(|id| pending.contains(id))
+            || self.leases.list_other_holders().iter().any(|id| pending.contains(id))
         {
             if Instant::now() >= deadline {
                 let (members, elapsed) = (join_member_names(&view, &pending), started_at.elapsed());
@@ -145,7 +178,7 @@ impl Replica {
         }
     }
 
-    pub(super) async fn handle_preparation(self: Arc<Self>, request: Preparation) -> bool {
+    async fn handle_preparation(self: Arc<Self>, request: Preparation) -> bool {
         let Preparation { operation, payload, preceding_task_uid } = request;
         if let Some(uid) = preceding_task_uid
             && !self.wait_for_preceding_task(uid, is_bulk_task(&operation, payload)).await
@@ -157,6 +190,7 @@ impl Replica {
         let entry = (payload.id, content.clone());
         self.prepared_payloads.lock().push(entry.clone());
         let result = self
+            .context
             .call_engine(Priority::Background, move |engine| {
                 engine.prepare_task(&operation, &content)
             })
@@ -175,22 +209,19 @@ impl Replica {
     /// itself. A bulk task waits for as long as this replica is fresh and applying, which also
     /// slows its sender. Any other task is left unprepared after one lease period.
     async fn wait_for_preceding_task(&self, task_uid: TaskUid, is_bulk: bool) -> bool {
-        let deadline = Instant::now() + self.config.preparation_timeout;
+        let deadline = Instant::now() + self.context.config.preparation_timeout;
         loop {
-            if self.wait_for_task(task_uid, self.config.lease_duration).await.is_ok() {
+            if self.state.wait_for_task(task_uid, self.context.config.lease_duration).await {
                 return true;
             }
-            let is_applying = self.activity.lock().phase == ApplierPhase::Applying;
-            if !(is_bulk && is_applying && self.is_fresh() && Instant::now() < deadline) {
+            let is_applying = self.state.get_phase() == ApplierPhase::Applying;
+            if !(is_bulk && is_applying && self.leases.is_fresh() && Instant::now() < deadline) {
                 return false;
             }
         }
     }
 
-    pub(super) async fn read_payload(
-        &self,
-        payload: PayloadRef,
-    ) -> Result<VerifiedPayload, PayloadError> {
+    pub async fn read_payload(&self, payload: PayloadRef) -> Result<VerifiedPayload, PayloadError> {
         let prepared = self
             .prepared_payloads
             .lock()
@@ -199,16 +230,16 @@ impl Replica {
             .cloned();
         match prepared {
             Some((_, content)) => Ok(content),
-            None => self.payloads.read_payload(payload).await,
+            None => self.context.payloads.read_payload(payload).await,
         }
     }
 
     /// Releases the preparations of payloads that are applied or never will be. Retention can keep
     /// an applied payload for hours, and one of a few megabytes is on the heap.
-    pub(super) async fn discard_obsolete_preparations(&self) {
+    async fn discard_obsolete_preparations(&self) {
         let mut hashes = Vec::new();
-        let applied_task_count = count_tasks(self.get_position());
-        self.consensus.read_state(|state| {
+        let applied_task_count = count_tasks(self.state.get_position());
+        self.context.consensus.read_state(|state| {
             let is_unapplied = |payload| {
                 let mut tasks = state.get_replay_tasks_from(applied_task_count);
                 tasks.any(|task| task.payload == Some(payload))
@@ -224,8 +255,9 @@ impl Replica {
             hashes.retain(|hash| prepared.iter().all(|(_, content)| content.hash != *hash));
         });
         for hash in hashes {
-            let engine = self.engine.clone();
-            self.runtime
+            let engine = self.context.engine.clone();
+            self.context
+                .runtime
                 .run_blocking(Priority::Background, move || engine.discard_preparation(hash))
                 .await;
         }

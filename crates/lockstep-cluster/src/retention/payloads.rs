@@ -4,14 +4,13 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use lockstep_runtime::{Lane, Priority, Request};
+use lockstep_runtime::{Lane, Request};
 use lockstep_tasks::PayloadStatus;
 use lockstep_types::{NodeId, PayloadId, PayloadRef, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use super::Replica;
-use super::progress::get_floor;
+use crate::replica::{ReplicaContext, ReplicaState, get_retention_floor};
 
 /// Bounds the time for which a scan blocks the state machine.
 const RECORDS_PER_STATE_READ: usize = 1024;
@@ -22,7 +21,7 @@ const MIN_LARGE_PAYLOAD_BYTES: u64 = 64 << 10;
 
 /// Asks whether the node `node_id` could serve as one of the majority of I6 and I8.
 #[derive(Serialize, Deserialize)]
-pub(super) struct RetainedStateCheck {
+struct RetainedStateCheck {
     node_id: NodeId,
     log_index: u64,
 }
@@ -33,27 +32,41 @@ impl Request for RetainedStateCheck {
     const LANE: Lane = Lane::Control;
 }
 
-impl Replica {
+pub(crate) struct PayloadKeeper {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+}
+
+impl PayloadKeeper {
+    pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Arc<Self> {
+        let keeper = Arc::new(Self { context, state });
+        keeper.context.register_service(&keeper, Self::handle_retained_state_check);
+        keeper
+    }
+
     /// Whether the member `node_id` has applied the entry at `log_index`, and holds a checkpoint
     /// at or above the floor and every retained payload that was registered before that entry (I9).
     pub async fn holds_retained_state(&self, node_id: NodeId, log_index: u64) -> bool {
-        let view = self.consensus.get_view();
+        let view = self.context.consensus.get_view();
         let Some(member) = view.members.get(&node_id) else { return false };
         let request = RetainedStateCheck { node_id, log_index };
-        self.endpoint.call(&member.address, &request, self.config.lease_duration).await == Ok(true)
+        self.context
+            .endpoint
+            .call(&member.address, &request, self.context.config.lease_duration)
+            .await
+            == Ok(true)
     }
 
-    pub(super) async fn handle_retained_state_check(
-        self: Arc<Self>,
-        request: RetainedStateCheck,
-    ) -> bool {
+    async fn handle_retained_state_check(self: Arc<Self>, request: RetainedStateCheck) -> bool {
         let RetainedStateCheck { node_id, log_index } = request;
-        if self.consensus.get_view().node_id != node_id || !self.wait_for_log(log_index).await {
+        if self.context.consensus.get_view().node_id != node_id
+            || !self.context.wait_for_log(log_index).await
+        {
             return false;
         }
-        let payload_ids: Option<Vec<PayloadId>> = self.consensus.read_state(|state| {
-            let floor = get_floor(state);
-            let has_checkpoint = self.progress.borrow().count_checkpoint_batches() >= floor;
+        let payload_ids: Option<Vec<PayloadId>> = self.context.consensus.read_state(|state| {
+            let floor = get_retention_floor(state);
+            let has_checkpoint = self.state.get_progress().count_checkpoint_batches() >= floor;
             // A batch that starts after the entry and is not full takes every earlier task.
             let covering_batch =
                 (floor..).map_while(|uid| state.get_replay_batch(uid)).find(|batch| {
@@ -65,11 +78,12 @@ impl Replica {
             let tasks = state.get_replay_tasks_from(0).take_while(|task| task.uid <= last_task_uid);
             has_checkpoint.then(|| tasks.filter_map(|task| Some(task.payload?.id)).collect())
         });
-        payload_ids.is_some_and(|ids| ids.into_iter().all(|id| self.payloads.contains_payload(id)))
+        payload_ids
+            .is_some_and(|ids| ids.into_iter().all(|id| self.context.payloads.contains_payload(id)))
     }
 
     /// Fetches in task order, so that it also serves as the read-ahead of a replaying applier.
-    pub(super) async fn run_payload_repair(self: Arc<Self>) {
+    pub async fn run_repair(self: Arc<Self>) {
         let permits = &Semaphore::new(CONCURRENT_LARGE_REPAIRS);
         loop {
             let mut next_task_uid = 0;
@@ -82,12 +96,12 @@ impl Replica {
                 repairs.buffer_unordered(CONCURRENT_REPAIRS).collect::<()>().await;
                 tokio::task::yield_now().await;
             }
-            tokio::time::sleep(self.config.retention_interval).await;
+            tokio::time::sleep(self.context.config.retention_interval).await;
         }
     }
 
     fn list_retained_payloads(&self, first_task_uid: TaskUid) -> Vec<(TaskUid, PayloadRef)> {
-        self.consensus.read_state(|state| {
+        self.context.consensus.read_state(|state| {
             let tasks = state.get_replay_tasks_from(first_task_uid);
             tasks
                 .filter_map(|task| Some((task.uid, task.payload?)))
@@ -101,27 +115,16 @@ impl Replica {
             true => Some(large_permits.acquire().await),
             false => None,
         };
-        if let Err(error) = self.payloads.repair_payload(payload).await {
+        if let Err(error) = self.context.payloads.repair_payload(payload).await {
             tracing::debug!(%error, %payload.id, "cannot repair a payload yet");
         }
     }
 
-    pub(super) async fn run_cleanup(self: Arc<Self>) {
+    pub async fn run_cleanup(self: Arc<Self>) {
         loop {
-            self.measure_free_bytes().await;
-            self.expire_snapshot_holds().await;
-            self.discard_obsolete_preparations().await;
             self.delete_unreferenced_payloads().await;
-            tokio::time::sleep(self.config.retention_interval).await;
+            tokio::time::sleep(self.context.config.retention_interval).await;
         }
-    }
-
-    pub(super) async fn measure_free_bytes(&self) -> Option<u64> {
-        let (disk, path) = (self.runtime.disk.clone(), self.data_directory.clone());
-        let space = self.runtime.run_blocking(Priority::Foreground, move || disk.get_space(&path));
-        let space = space.await.ok()?;
-        self.activity.lock().disk_space = Some(space);
-        Some(space.available_bytes)
     }
 
     /// The order matters (I8). The floor is read after the ids, so that it covers them. The task
@@ -129,25 +132,27 @@ impl Replica {
     /// an entry whose payload is gone.
     async fn delete_unreferenced_payloads(&self) {
         let mut ids = Vec::new();
-        for payloads in self.payloads.list_payloads().chunks(RECORDS_PER_STATE_READ) {
-            self.consensus.read_state(|state| {
+        for payloads in self.context.payloads.list_payloads().chunks(RECORDS_PER_STATE_READ) {
+            self.context.consensus.read_state(|state| {
                 let is_unreferenced =
                     |id: &PayloadId| state.get_payload_status(*id) == PayloadStatus::Unreferenced;
                 ids.extend(payloads.iter().map(|(id, _)| *id).filter(is_unreferenced));
             });
             tokio::task::yield_now().await;
         }
-        let floor_log_index = self.consensus.read_state(|state| state.retention().floor_log_index);
-        if ids.is_empty() && floor_log_index <= self.consensus.get_log_status().purged_index {
-            return;
-        }
-        self.consensus.sync_state().await;
-        if let Some(log_index) = floor_log_index
-            && !self.consensus.purge_log(log_index).await
+        let floor_log_index =
+            self.context.consensus.read_state(|state| state.retention().floor_log_index);
+        if ids.is_empty() && floor_log_index <= self.context.consensus.get_log_status().purged_index
         {
             return;
         }
-        if let Err(error) = self.payloads.delete_payloads(ids).await {
+        self.context.consensus.sync_state().await;
+        if let Some(log_index) = floor_log_index
+            && !self.context.consensus.purge_log(log_index).await
+        {
+            return;
+        }
+        if let Err(error) = self.context.payloads.delete_payloads(ids).await {
             tracing::warn!(%error, "cannot delete unreferenced payloads");
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// What one member tells the leader about its needs.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct RetentionReport {
+pub(crate) struct RetentionReport {
     /// The number of batches in the member's durable, digest-verified checkpoint.
     pub checkpoint_batch_count: u64,
     /// How long the member has had work to do without making durable progress.

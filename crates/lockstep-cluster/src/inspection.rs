@@ -5,21 +5,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_runtime::{Lane, Request};
-use lockstep_types::{BatchUid, NodeId};
+use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::ledger::FinishBlocker;
-use super::progress::get_floor;
-use super::{Blockers, MemberReplicaStatus, Replica, ReplicaStatus, ReplicationStatus};
-use crate::consensus::ClusterView;
+use crate::apply::{Applier, Checkpointer};
+use crate::lease::{BatchFinisher, LeaseHolder};
+use crate::replica::{
+    Blockers, MemberReplicaStatus, ReplicaContext, ReplicaState, ReplicaStatus, ReplicationStatus,
+    get_retention_floor,
+};
+use crate::retention::RetentionPlanner;
+use crate::snapshot::SnapshotClient;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct StatusRequest;
+struct StatusRequest;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct StatusReply {
+struct StatusReply {
     /// Differs from the id that was called if the node has since taken a new one (I11).
     node_id: NodeId,
     status: ReplicaStatus,
@@ -33,21 +37,37 @@ impl Request for StatusRequest {
     const LANE: Lane = Lane::Control;
 }
 
-impl Replica {
+/// Reads the status of each component, and has no state of its own.
+pub struct Inspector {
+    pub(crate) context: Arc<ReplicaContext>,
+    pub(crate) state: Arc<ReplicaState>,
+    pub(crate) applier: Arc<Applier>,
+    pub(crate) checkpointer: Arc<Checkpointer>,
+    pub(crate) leases: Arc<LeaseHolder>,
+    pub(crate) finisher: Arc<BatchFinisher>,
+    pub(crate) retention: Arc<RetentionPlanner>,
+    pub(crate) snapshots: Arc<SnapshotClient>,
+}
+
+impl Inspector {
+    pub(crate) fn register_service(self: &Arc<Self>) {
+        self.context.register_service(self, Self::handle_status_request);
+    }
+
     /// Describes this replica without network access.
     pub fn get_status(&self) -> ReplicaStatus {
-        let position = self.get_position();
-        let freshness = self.get_freshness(position.as_ref());
+        let position = self.state.get_position();
+        let freshness = self.leases.get_freshness(position.as_ref());
         let staleness_ms = freshness.map_or_else(
-            || self.estimate_staleness(position).as_millis() as u64,
+            || self.leases.estimate_staleness(position).as_millis() as u64,
             |freshness| freshness.staleness_ms,
         );
-        let checkpoint = self.engine.get_committed_checkpoint();
-        let payload_usage = self.payloads.get_usage();
-        let activity = self.activity.lock();
+        let checkpoint = self.context.engine.get_committed_checkpoint();
+        let payload_usage = self.context.payloads.get_usage();
+        let disk_space = self.retention.get_disk_space();
         ReplicaStatus {
-            phase: activity.phase,
-            error: activity.applier_error.clone().or_else(|| activity.checkpoint_error.clone()),
+            phase: self.state.get_phase(),
+            error: self.applier.get_error().or_else(|| self.checkpointer.get_error()),
             last_applied_task_uid: position.map(|position| position.task_uid),
             checkpoint_task_uid: checkpoint.as_ref().map(|checkpoint| checkpoint.position.task_uid),
             has_lease: freshness.is_some_and(|freshness| !freshness.stale),
@@ -58,36 +78,37 @@ impl Replica {
                 .map(|file| file.size_bytes)
                 .sum(),
             payload_bytes: payload_usage.payload_bytes + payload_usage.staged_bytes,
-            disk_free_bytes: activity.disk_space.map_or(0, |space| space.available_bytes),
-            disk_total_bytes: activity.disk_space.map_or(0, |space| space.total_bytes),
-            transfer: activity.transfer.clone(),
-            catch_up_stage: activity.catch_up.get_stage(self.get_time()),
-            counters: activity.counters,
+            disk_free_bytes: disk_space.map_or(0, |space| space.available_bytes),
+            disk_total_bytes: disk_space.map_or(0, |space| space.total_bytes),
+            transfer: self.snapshots.get_transfer_progress(),
+            catch_up_stage: self.snapshots.get_catch_up_stage(),
+            counters: self.state.get_counters(),
         }
     }
 
-    pub(super) async fn handle_status_request(self: Arc<Self>, _: StatusRequest) -> StatusReply {
-        let view = self.consensus.get_view();
-        let blockers = view.get_leading_term().and_then(|term| {
-            self.with_leader_state(term, |leader, _| Blockers {
-                batch: (leader.finish_blocker.as_ref()).map(|(batch_uid, blocker)| {
-                    describe_finish_blocker(*batch_uid, blocker, &view)
-                }),
-                retention_floor: leader.floor_blocker.clone(),
-            })
+    async fn handle_status_request(self: Arc<Self>, _: StatusRequest) -> StatusReply {
+        let view = self.context.consensus.get_view();
+        let blockers = view.get_leading_term().map(|_| Blockers {
+            batch: self.finisher.describe_blocker(&view),
+            retention_floor: self.retention.get_blocker(),
         });
         StatusReply { node_id: view.node_id, status: self.get_status(), blockers }
     }
 
     /// Asks every member for its status, with a short timeout.
     pub async fn get_replication_status(&self) -> ReplicationStatus {
-        let replies = self.call_members(&StatusRequest, STATUS_TIMEOUT).await;
+        let replies = self.context.call_members(&StatusRequest, STATUS_TIMEOUT).await;
         let mut replies: BTreeMap<NodeId, StatusReply> =
             replies.into_values().flatten().map(|reply| (reply.node_id, reply)).collect();
-        let view = self.consensus.get_view();
-        let (retention, retention_floor, retained_bytes) = self.consensus.read_state(|state| {
-            (state.retention().clone(), get_floor(state), state.retained_payload_bytes())
-        });
+        let view = self.context.consensus.get_view();
+        let (retention, retention_floor, retained_bytes) =
+            self.context.consensus.read_state(|state| {
+                (
+                    state.retention().clone(),
+                    get_retention_floor(state),
+                    state.retained_payload_bytes(),
+                )
+            });
         let blockers =
             replies.values_mut().find_map(|reply| reply.blockers.take()).unwrap_or_else(|| {
                 let cause = Some("no leader answers".to_owned());
@@ -113,33 +134,8 @@ impl Replica {
             members: members.collect(),
             retention_floor,
             retained_bytes,
-            retention_budget_bytes: self.get_retention_budget(),
+            retention_budget_bytes: self.retention.get_retention_budget(),
             blockers,
         }
     }
-}
-
-pub(super) fn join_member_names<'a>(
-    view: &ClusterView,
-    ids: impl IntoIterator<Item = &'a NodeId>,
-) -> String {
-    let names: BTreeSet<&str> =
-        ids.into_iter().filter_map(|id| Some(view.members.get(id)?.name.as_str())).collect();
-    Vec::from_iter(names).join(", ")
-}
-
-fn describe_finish_blocker(
-    batch_uid: BatchUid,
-    blocker: &FinishBlocker,
-    view: &ClusterView,
-) -> String {
-    let cause = match blocker {
-        FinishBlocker::TooFewReports => "replicas to apply it".into(),
-        FinishBlocker::Tie => "replicas with different results to recompute it".into(),
-        FinishBlocker::PreviousLeaderLeases => "the previous leader's leases to expire".into(),
-        FinishBlocker::LeaseHolders(ids) => {
-            format!("the lease holders {}", join_member_names(view, ids))
-        }
-    };
-    format!("batch {batch_uid} waits for {cause}")
 }

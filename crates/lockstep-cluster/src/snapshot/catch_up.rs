@@ -7,14 +7,14 @@
 
 use std::time::Duration;
 
-use super::{CatchUpStage, ReplicaConfig};
+use crate::replica::{CatchUpStage, ReplicaConfig};
 
 /// One replica throttles bulk writes for at most one part in this many of the time.
 const THROTTLE_PERIOD_FACTOR: u32 = 30;
 
 /// The work between the published version and the last finished batch.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     pub batch_count: u64,
     /// `u64::MAX` while the local log lacks some of the batches.
     pub payload_bytes: u64,

@@ -1,12 +1,11 @@
 //! The holder's side of a read lease, and the staleness bound of a version (P4, P5).
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
-use lockstep_types::{AppliedPosition, TaskUid};
+use lockstep_types::AppliedPosition;
 
-use super::progress::{count_batches, count_tasks};
+use crate::replica::{count_batches, count_tasks};
 
 /// Clock rates may differ by one part in this many.
 const CLOCK_DRIFT_DIVISOR: u32 = 10;
@@ -46,17 +45,15 @@ pub(super) struct CommitObservation {
 
 /// What a read needs to know, published as one immutable value.
 #[derive(Clone, Debug, Default)]
-pub(super) struct ReadState {
-    /// `false` while the published version is absent, divergent, or empty and never yet fresh.
-    pub can_serve: bool,
+pub(super) struct LeaseState {
     pub lease: Option<Lease>,
-    /// A copy from the task state, whose lock a search must not wait for.
-    pub skipped_task_uids: Vec<Range<TaskUid>>,
+    /// The session for which `lease` was granted.
+    pub session_nonce: u64,
     /// Ascending in both fields.
     observations: VecDeque<CommitObservation>,
 }
 
-impl ReadState {
+impl LeaseState {
     /// A fresh answer also needs an observed staleness bound, so that it never carries an estimate.
     pub fn has_usable_lease(&self, position: Option<AppliedPosition>, now: Duration) -> bool {
         self.lease.is_some_and(|lease| lease.is_usable(count_batches(position), now))
@@ -106,7 +103,7 @@ mod tests {
 
     #[test]
     fn staleness_bounds_a_long_backlog_in_bounded_memory() {
-        let mut state = ReadState::default();
+        let mut state = LeaseState::default();
         for second in 1..=1000 {
             let requested_at = Duration::from_secs(second);
             let observation = CommitObservation { requested_at, task_count: second };

@@ -7,21 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use lockstep_runtime::{Lane, Priority, Request};
 use lockstep_types::{Checkpoint, EngineError, IndexFile};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::Replica;
+use crate::replica::{ReplicaContext, ReplicaState};
 
 /// A hold outlasts a restart of its receiver, which then resumes the same snapshot.
 pub(super) const HOLD_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) const MAX_CHUNK_BYTES: u64 = 2 << 20;
-
-#[derive(Default)]
-pub(super) struct TransferSource {
-    /// Each receiver's checkpoint and the time of its last request, by receiver name.
-    holds: BTreeMap<String, (Arc<Checkpoint>, Duration)>,
-    /// The time at which the bytes served so far are within the rate limit.
-    next_read_at: Duration,
-}
 
 /// Opens a snapshot, or renews the receiver's hold if that has at least `min_batch_count` batches.
 #[derive(Serialize, Deserialize)]
@@ -66,44 +59,61 @@ impl Request for CloseSnapshot {
     const LANE: Lane = Lane::Control;
 }
 
-impl Replica {
-    /// Returns the committed checkpoint, unless it is unverified or known to be bad. Its files
-    /// stay on disk while the result is alive.
-    pub(crate) fn get_verified_checkpoint(&self) -> Option<Arc<Checkpoint>> {
-        self.engine
-            .get_committed_checkpoint()
-            .filter(|_| self.progress.borrow().has_verified_base())
+pub(crate) struct SnapshotServer {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+    /// Each receiver's checkpoint and the time of its last request, by receiver name.
+    holds: Mutex<BTreeMap<String, (Arc<Checkpoint>, Duration)>>,
+    /// The time at which the bytes served so far are within the rate limit.
+    next_read_at: Mutex<Duration>,
+}
+
+impl SnapshotServer {
+    pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Arc<Self> {
+        let server = Arc::new(Self {
+            context,
+            state,
+            holds: Mutex::default(),
+            next_read_at: Mutex::default(),
+        });
+        server.context.register_service(&server, Self::handle_open_snapshot);
+        server.context.register_service(&server, Self::handle_read_chunk);
+        server.context.register_service(&server, Self::handle_close_snapshot);
+        server
     }
 
-    pub(super) async fn handle_open_snapshot(
-        self: Arc<Self>,
-        request: OpenSnapshot,
-    ) -> Option<SnapshotOffer> {
+    /// Returns the committed checkpoint, unless it is unverified or known to be bad. Its files
+    /// stay on disk while the result is alive.
+    pub fn get_verified_checkpoint(&self) -> Option<Arc<Checkpoint>> {
+        self.context
+            .engine
+            .get_committed_checkpoint()
+            .filter(|_| self.state.get_progress().has_verified_base())
+    }
+
+    async fn handle_open_snapshot(self: Arc<Self>, request: OpenSnapshot) -> Option<SnapshotOffer> {
         let OpenSnapshot { receiver_name, min_batch_count } = request;
         let is_recent =
             |checkpoint: &Arc<Checkpoint>| checkpoint.position.batch_uid + 1 >= min_batch_count;
         let newest = self
             .get_verified_checkpoint()
             .filter(is_recent)
-            .filter(|_| receiver_name != self.name)?;
-        let mut source = self.transfer_source.lock();
-        let held = source.holds.remove(&receiver_name).map(|hold| hold.0).filter(is_recent);
+            .filter(|_| receiver_name != self.context.name)?;
+        let mut holds = self.holds.lock();
+        let held = holds.remove(&receiver_name).map(|hold| hold.0).filter(is_recent);
         let offer =
             SnapshotOffer { is_resumed: held.is_some(), checkpoint: held.unwrap_or(newest) };
-        source.holds.insert(receiver_name, (offer.checkpoint.clone(), self.get_time()));
+        holds.insert(receiver_name, (offer.checkpoint.clone(), self.context.get_time()));
         Some(offer)
     }
 
-    pub(super) async fn handle_read_chunk(
-        self: Arc<Self>,
-        request: ReadChunk,
-    ) -> Result<Bytes, String> {
+    async fn handle_read_chunk(self: Arc<Self>, request: ReadChunk) -> Result<Bytes, String> {
         let ReadChunk { file, offset, length } = request;
         self.read_index_file(file, offset, length).await.map_err(|error| error.to_string())
     }
 
     /// Reads at most [`MAX_CHUNK_BYTES`], within `transfer_bytes_per_second`.
-    pub(crate) async fn read_index_file(
+    pub async fn read_index_file(
         &self,
         file: IndexFile,
         offset: u64,
@@ -111,43 +121,43 @@ impl Replica {
     ) -> Result<Bytes, EngineError> {
         let length = length.min(MAX_CHUNK_BYTES).min(file.size_bytes.saturating_sub(offset));
         let cost = Duration::from_secs_f64(
-            length as f64 / self.config.transfer_bytes_per_second.max(1) as f64,
+            length as f64 / self.context.config.transfer_bytes_per_second.max(1) as f64,
         );
-        let now = self.get_time();
+        let now = self.context.get_time();
         let read_at = {
-            let mut source = self.transfer_source.lock();
-            let read_at = source.next_read_at.max(now);
-            source.next_read_at = read_at + cost;
+            let mut next_read_at = self.next_read_at.lock();
+            let read_at = (*next_read_at).max(now);
+            *next_read_at = read_at + cost;
             read_at
         };
         if read_at > now {
             tokio::time::sleep(read_at - now).await;
         }
-        self.call_engine(Priority::Background, move |engine| {
-            engine.read_file_range(file, offset, length as usize).map(Bytes::from)
-        })
-        .await
+        self.context
+            .call_engine(Priority::Background, move |engine| {
+                engine.read_file_range(file, offset, length as usize).map(Bytes::from)
+            })
+            .await
     }
 
-    pub(super) async fn handle_close_snapshot(self: Arc<Self>, request: CloseSnapshot) {
+    async fn handle_close_snapshot(self: Arc<Self>, request: CloseSnapshot) {
         self.release_holds(|receiver_name, _| receiver_name == request.receiver_name).await;
     }
 
-    pub(super) async fn expire_snapshot_holds(&self) {
-        let now = self.get_time();
-        self.release_holds(|_, renewed_at| renewed_at + HOLD_TIMEOUT < now).await;
+    pub async fn run_hold_expiry(self: Arc<Self>) {
+        loop {
+            let now = self.context.get_time();
+            self.release_holds(|_, renewed_at| renewed_at + HOLD_TIMEOUT < now).await;
+            tokio::time::sleep(self.context.config.retention_interval).await;
+        }
     }
 
     /// Dropping a checkpoint may delete files, so it runs as a blocking job.
     async fn release_holds(&self, is_released: impl Fn(&str, Duration) -> bool) {
-        let released: Vec<_> = self
-            .transfer_source
-            .lock()
-            .holds
-            .extract_if(.., |name, hold| is_released(name, hold.1))
-            .collect();
+        let released: Vec<_> =
+            self.holds.lock().extract_if(.., |name, hold| is_released(name, hold.1)).collect();
         if !released.is_empty() {
-            self.runtime.run_blocking(Priority::Background, move || drop(released)).await;
+            self.context.runtime.run_blocking(Priority::Background, move || drop(released)).await;
         }
     }
 }

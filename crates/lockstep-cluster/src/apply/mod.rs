@@ -1,0 +1,13 @@
+//! Everything between the log and the index engine: preparing tasks, applying batches in order,
+//! comparing the results with the log, and checkpoints.
+
+mod applier;
+mod attempts;
+mod checkpointer;
+mod preparer;
+mod verifier;
+
+pub(crate) use applier::Applier;
+pub(crate) use checkpointer::Checkpointer;
+pub(crate) use preparer::Preparer;
+pub(crate) use verifier::DigestVerifier;

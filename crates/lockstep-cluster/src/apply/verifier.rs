@@ -1,0 +1,93 @@
+//! Compares the replica's results with the logged ones, and restores after a difference.
+
+use std::sync::Arc;
+
+use lockstep_tasks::TaskState;
+use lockstep_types::BatchUid;
+
+use crate::replica::{
+    DigestCheck, Progress, ReplicaContext, ReplicaState, Restore, verify_position,
+};
+
+/// Why the published version is invalid.
+enum Invalidation {
+    DivergentCheckpoint,
+    DivergentBatch(BatchUid),
+    TaskFailedByOperator,
+}
+
+/// Removes the results that the log confirms, and stops at the first that it contradicts.
+fn verify_progress(progress: &mut Progress, state: &TaskState) -> Result<(), Invalidation> {
+    match progress.unverified_base.map(|base| verify_position(state, base)) {
+        Some(DigestCheck::Matches) => progress.unverified_base = None,
+        Some(DigestCheck::Differs) => return Err(Invalidation::DivergentCheckpoint),
+        _ => {}
+    }
+    if progress.includes_failed_task(state) {
+        return Err(Invalidation::TaskFailedByOperator);
+    }
+    while let Some(report) = progress.unverified_reports.front() {
+        let position = report.result.position;
+        match verify_position(state, position) {
+            DigestCheck::Unfinished => break,
+            DigestCheck::Differs => return Err(Invalidation::DivergentBatch(position.batch_uid)),
+            DigestCheck::Matches => progress.unverified_base = None,
+            DigestCheck::BelowFloor => {}
+        }
+        progress.unverified_reports.pop_front();
+    }
+    Ok(())
+}
+
+pub(crate) struct DigestVerifier {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+}
+
+impl DigestVerifier {
+    pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Self {
+        Self { context, state }
+    }
+
+    /// Compares each local result with the logged one as soon as both exist.
+    pub async fn run(self) {
+        let mut applied = self.context.consensus.watch_applied();
+        let mut progress = self.state.watch_progress();
+        loop {
+            match self.verify_results() {
+                Ok(()) => {}
+                Err(Invalidation::TaskFailedByOperator) => {
+                    tracing::warn!("an operator failed a published task; restoring");
+                    self.state.end_session(Restore::FromLocalCheckpoint);
+                }
+                Err(Invalidation::DivergentCheckpoint) => {
+                    tracing::error!("the checkpoint's digest differs from the log; restoring");
+                    self.state.update_counters(|counters| counters.divergence_count += 1);
+                    self.state.end_session(Restore::FromSnapshot);
+                }
+                Err(Invalidation::DivergentBatch(batch_uid)) => {
+                    tracing::error!(batch_uid, "the digest differs from the log; restoring");
+                    self.state.update_counters(|counters| counters.divergence_count += 1);
+                    self.state.restore_after_fault(batch_uid);
+                }
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = applied.changed() => {}
+                _ = progress.changed() => {}
+            }
+        }
+    }
+
+    fn verify_results(&self) -> Result<(), Invalidation> {
+        let mut result = Ok(());
+        self.context.consensus.read_state(|state| {
+            self.state.update_progress(|progress| {
+                let before = (progress.unverified_base, progress.unverified_reports.len());
+                result = verify_progress(progress, state);
+                before != (progress.unverified_base, progress.unverified_reports.len())
+            })
+        });
+        result
+    }
+}

@@ -1,0 +1,242 @@
+//! The position of the published version, and the sessions between which it may go backward.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::{ArcSwap, Guard};
+use lockstep_runtime::Priority;
+use lockstep_tasks::TaskState;
+use lockstep_types::{AppliedPosition, BatchUid, EngineError, TaskUid};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::{
+    ApplierPhase, BatchReport, ReplicaContext, ReplicaCounters, count_batches, count_tasks,
+    get_revision,
+};
+
+/// What the applier must do before it applies another batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Restore {
+    FromLocalCheckpoint,
+    FromSnapshot,
+}
+
+/// State that other tasks wait on.
+pub(crate) struct Progress {
+    /// Changes whenever the published version may go backward.
+    pub session_nonce: u64,
+    /// While this is set, the node serves no read and `position` is `None`.
+    pub pending_restore: Option<Restore>,
+    pub position: Option<AppliedPosition>,
+    pub checkpoint: Option<AppliedPosition>,
+    /// A checkpoint that was loaded from disk and is not yet compared with the log.
+    pub unverified_base: Option<AppliedPosition>,
+    /// Results of the published batches that are not finished in the local log.
+    pub unverified_reports: VecDeque<BatchReport>,
+    pub is_shutting_down: bool,
+}
+
+impl Progress {
+    pub fn new(session_nonce: u64) -> Self {
+        Self {
+            session_nonce,
+            pending_restore: Some(Restore::FromLocalCheckpoint),
+            position: None,
+            checkpoint: None,
+            unverified_base: None,
+            unverified_reports: VecDeque::new(),
+            is_shutting_down: false,
+        }
+    }
+
+    /// Whether the published version descends from a state that the log confirms.
+    pub fn has_verified_base(&self) -> bool {
+        self.pending_restore.is_none() && self.unverified_base.is_none()
+    }
+
+    /// Whether an operator has failed a task after this replica applied it. No batch may be applied
+    /// to such a version, because its report would carry the new revision with a wrong digest.
+    pub fn includes_failed_task(&self, state: &TaskState) -> bool {
+        self.unverified_reports.back().is_some_and(|report| {
+            report.revision != get_revision(state, report.result.position.task_uid)
+        })
+    }
+
+    pub fn count_checkpoint_batches(&self) -> u64 {
+        count_batches(self.checkpoint.filter(|_| self.has_verified_base()))
+    }
+}
+
+/// What a read needs to know, published as one immutable value.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ServingState {
+    pub session_nonce: u64,
+    /// `false` while the published version is absent, divergent, or empty and never yet fresh.
+    pub can_serve: bool,
+    /// A copy from the task state, whose lock a search must not wait for.
+    pub skipped_task_uids: Vec<Range<TaskUid>>,
+}
+
+#[derive(Default)]
+struct Activity {
+    phase: ApplierPhase,
+    counters: ReplicaCounters,
+    /// When the replica last stored a checkpoint or a snapshot chunk, or had nothing to store.
+    last_progress_at: Duration,
+    /// The batch at which the state last proved divergent or corrupt.
+    last_fault_batch: Option<BatchUid>,
+}
+
+pub(crate) struct ReplicaState {
+    context: Arc<ReplicaContext>,
+    progress: watch::Sender<Progress>,
+    serving: ArcSwap<ServingState>,
+    activity: Mutex<Activity>,
+    checkpoint_lock: tokio::sync::Mutex<()>,
+}
+
+impl ReplicaState {
+    pub fn new(context: Arc<ReplicaContext>) -> Self {
+        let session_nonce = context.runtime.random.generate_u64();
+        Self {
+            progress: watch::Sender::new(Progress::new(session_nonce)),
+            serving: ArcSwap::from_pointee(ServingState { session_nonce, ..Default::default() }),
+            activity: Mutex::new(Activity {
+                last_progress_at: context.started_at,
+                ..Default::default()
+            }),
+            checkpoint_lock: Default::default(),
+            context,
+        }
+    }
+
+    pub fn get_progress(&self) -> watch::Ref<'_, Progress> {
+        self.progress.borrow()
+    }
+
+    pub fn watch_progress(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    /// Wakes the watchers if `update` returns `true`.
+    pub fn update_progress(&self, update: impl FnOnce(&mut Progress) -> bool) {
+        self.progress.send_if_modified(update);
+    }
+
+    pub fn get_position(&self) -> Option<AppliedPosition> {
+        self.progress.borrow().position
+    }
+
+    pub fn get_session_nonce(&self) -> u64 {
+        self.progress.borrow().session_nonce
+    }
+
+    /// Returns whether the published version includes `task_uid` within `timeout`.
+    pub async fn wait_for_task(&self, task_uid: TaskUid, timeout: Duration) -> bool {
+        let is_applied = |progress: &Progress| count_tasks(progress.position) > task_uid;
+        if !is_applied(&self.get_progress()) && !timeout.is_zero() {
+            tokio::time::timeout(timeout, self.watch_progress().wait_for(is_applied)).await.ok();
+        }
+        is_applied(&self.get_progress())
+    }
+
+    pub fn get_serving_state(&self) -> Guard<Arc<ServingState>> {
+        self.serving.load()
+    }
+
+    pub fn update_serving_state(&self, update: impl Fn(&mut ServingState)) {
+        self.serving.rcu(|current| {
+            let mut next = ServingState::clone(current);
+            update(&mut next);
+            next
+        });
+    }
+
+    /// Held while the engine's committed checkpoint is loaded, replaced or withdrawn.
+    pub async fn lock_checkpoint(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.checkpoint_lock.lock().await
+    }
+
+    /// Starts serving the checkpoint at `position`, which the engine has just published.
+    pub fn begin_session(&self, position: Option<AppliedPosition>) {
+        self.replace_session(|progress| {
+            progress.pending_restore = None;
+            progress.position = position;
+            progress.checkpoint = position;
+            progress.unverified_base = position;
+        });
+    }
+
+    /// Stops serving reads at once, and makes the applier restore.
+    pub fn end_session(&self, restore: Restore) {
+        self.replace_session(|progress| {
+            progress.pending_restore = progress.pending_restore.max(Some(restore));
+            progress.position = None;
+            progress.checkpoint = None;
+            progress.unverified_base = None;
+        });
+    }
+
+    /// Readers see the new nonce, which voids the lease, before a watcher of the progress can
+    /// release the old session.
+    fn replace_session(&self, update: impl FnOnce(&mut Progress)) {
+        self.progress.send_modify(|progress| {
+            progress.session_nonce = self.context.runtime.random.generate_u64();
+            progress.unverified_reports.clear();
+            update(progress);
+            self.update_serving_state(|state| {
+                state.session_nonce = progress.session_nonce;
+                state.can_serve = progress.position.is_some();
+            });
+        });
+    }
+
+    /// Recomputes from the local checkpoint, which cures a transient fault in seconds. A second
+    /// fault at the same batch shows that the checkpoint or this node is at fault.
+    pub fn restore_after_fault(&self, batch_uid: BatchUid) {
+        let previous_batch = self.activity.lock().last_fault_batch.replace(batch_uid);
+        self.end_session(match previous_batch == Some(batch_uid) {
+            true => Restore::FromSnapshot,
+            false => Restore::FromLocalCheckpoint,
+        });
+    }
+
+    pub async fn withdraw_state(&self) -> Result<(), EngineError> {
+        self.end_session(Restore::FromSnapshot);
+        let _guard = self.lock_checkpoint().await;
+        self.context.call_engine(Priority::Foreground, |engine| engine.withdraw_state()).await
+    }
+
+    pub fn record_corruption(&self, error: &EngineError) {
+        tracing::error!(%error, "the index state is unusable; restoring");
+        self.update_counters(|counters| counters.corruption_count += 1);
+    }
+
+    pub fn get_phase(&self) -> ApplierPhase {
+        self.activity.lock().phase
+    }
+
+    pub fn set_phase(&self, phase: ApplierPhase) {
+        self.activity.lock().phase = phase;
+    }
+
+    pub fn get_counters(&self) -> ReplicaCounters {
+        self.activity.lock().counters
+    }
+
+    pub fn update_counters(&self, update: impl FnOnce(&mut ReplicaCounters)) {
+        update(&mut self.activity.lock().counters);
+    }
+
+    /// Records that the replica stored a checkpoint or a snapshot chunk, or had nothing to store.
+    pub fn record_durable_progress(&self) {
+        self.activity.lock().last_progress_at = self.context.get_time();
+    }
+
+    pub fn get_stall_duration(&self) -> Duration {
+        self.context.get_time().saturating_sub(self.activity.lock().last_progress_at)
+    }
+}

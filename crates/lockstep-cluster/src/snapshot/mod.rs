@@ -1,0 +1,9 @@
+//! Index snapshots, with which a replica that cannot replay the log catches up (F2).
+
+mod catch_up;
+mod client;
+mod server;
+
+pub(crate) use catch_up::Backlog;
+pub(crate) use client::{SnapshotClient, TransferError};
+pub(crate) use server::SnapshotServer;
