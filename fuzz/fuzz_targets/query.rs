@@ -57,7 +57,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &str)| {
         let request = SearchRequest::from_json(body.to_string().as_bytes()).ok()?;
         let (version, mut output) =
             (ENGINES[options % 2].engine.get_version().unwrap(), Vec::new());
-        execute_search(&version, INDEX_UID, &request, &mut output).unwrap();
+        execute_search(&version, INDEX_UID, &request, &Default::default(), &mut output).unwrap();
         let response: Value = serde_json::from_slice(&output).unwrap();
         let hits = response["hits"]
             .as_array()

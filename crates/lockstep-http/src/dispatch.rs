@@ -8,7 +8,7 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::Api;
 use crate::auth::Access;
@@ -33,12 +33,22 @@ pub(crate) struct Request {
     pub resource_id: String,
     /// Set by [`Self::validate_head`].
     pub query: Query,
+    /// The budget of a read. It is canceled if the client disconnects.
+    pub work: WorkContext,
 }
 
 impl Request {
     pub(crate) fn new(matched: RouteMatch, head: Parts, body: BodyReader) -> Self {
         let RouteMatch { route, index_uid, resource_id } = matched;
-        Self { route, head, body, index_uid, resource_id, query: Query::default() }
+        Self {
+            route,
+            head,
+            body,
+            index_uid,
+            resource_id,
+            query: Query::default(),
+            work: WorkContext::default(),
+        }
     }
 
     fn get_path_index_uid(&self) -> Option<&str> {

@@ -182,16 +182,35 @@ fn execute_request(
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
     match kind {
-        "federation" => {
-            execute_multi_search(version, &MultiSearchRequest::from_json(body)?, output)
-        }
-        "fetch-deep" | "fetch-sorted" => {
-            fetch_documents(version, uid, &FetchRequest::from_json(body)?, output)
-        }
-        "facet-search" | "facet-search-q" => {
-            execute_facet_search(version, uid, &FacetSearchRequest::from_json(body)?, output)
-        }
-        _ => execute_search(version, uid, &SearchRequest::from_json(body)?, output),
+        "federation" => execute_multi_search(
+            version,
+            &MultiSearchRequest::from_json(body)?,
+            &Default::default(),
+            output,
+        )
+        .map(drop),
+        "fetch-deep" | "fetch-sorted" => fetch_documents(
+            version,
+            uid,
+            &FetchRequest::from_json(body)?,
+            &Default::default(),
+            output,
+        ),
+        "facet-search" | "facet-search-q" => execute_facet_search(
+            version,
+            uid,
+            &FacetSearchRequest::from_json(body)?,
+            &Default::default(),
+            output,
+        ),
+        _ => execute_search(
+            version,
+            uid,
+            &SearchRequest::from_json(body)?,
+            &Default::default(),
+            output,
+        )
+        .map(drop),
     }
 }
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use croaring::Bitmap;
 use lockstep_index::{IndexView, SegmentView, Version};
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::hits::{AttributeSet, write_attributes};
 use crate::json::{write_member, write_separator};
@@ -30,7 +30,10 @@ pub fn get_document(
         index.segments()[address.segment_index].read_document(address.ordinal, &mut buffer);
     write_attributes(
         document,
-        [AttributeSet::All, AttributeSet::new(request.fields.as_deref())],
+        [
+            AttributeSet::ALL.exclude(&request.excluded),
+            AttributeSet::new(request.fields.as_deref()),
+        ],
         output,
     );
     Ok(())
@@ -41,8 +44,10 @@ pub fn fetch_documents(
     version: &Version,
     index_uid: &str,
     request: &FetchRequest,
+    work: &WorkContext,
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
+    work.check_cancellation()?;
     let index = version.get_index(index_uid)?;
     check_sortable(index.settings(), &request.sort, ErrorCode::InvalidDocumentSort)?;
     let selection = select_documents(index, request)?;
@@ -54,7 +59,10 @@ pub fn fetch_documents(
     let total = count_candidates(&candidates);
     let page = find_page(candidates, &request.sort, request.pagination.get_hit_range(total));
 
-    let attribute_sets = [AttributeSet::All, AttributeSet::new(request.fields.as_deref())];
+    let attribute_sets = [
+        AttributeSet::ALL.exclude(&request.excluded),
+        AttributeSet::new(request.fields.as_deref()),
+    ];
     let mut buffer = Vec::new();
     output.extend_from_slice(br#"{"results":["#);
     for documents in page.chunks(SegmentView::PREFETCH_BATCH_LENGTH) {

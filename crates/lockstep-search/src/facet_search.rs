@@ -6,7 +6,7 @@ use std::time::Instant;
 use itertools::Itertools;
 use lockstep_index::text::{TypoAutomaton, normalize_text};
 use lockstep_index::{Settings, TypoTolerance, Version, is_path_within};
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::json;
 
 use crate::FacetSearchRequest;
@@ -19,8 +19,10 @@ pub fn execute_facet_search(
     version: &Version,
     index_uid: &str,
     request: &FacetSearchRequest,
+    work: &WorkContext,
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
+    work.check_cancellation()?;
     let start_time = Instant::now();
     let index = version.get_index(index_uid)?;
     let (settings, path) = (index.settings(), request.facet_name.as_str());

@@ -7,7 +7,7 @@ use std::time::Instant;
 use itertools::Itertools;
 use lockstep_index::columns::{ColumnValue, FieldView};
 use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::json;
 
 use crate::facets::{Facets, resolve_facet_paths};
@@ -16,22 +16,25 @@ use crate::json::{write_key, write_member, write_separator};
 use crate::ranking::{RankedHit, Ranking, RuleScore, SegmentCandidates};
 use crate::request::Federation;
 use crate::search::{RankingScope, add_context, finish_response, rank_request, write_pagination};
-use crate::{IndexQuery, MultiSearchRequest, execute_search};
+use crate::{IndexQuery, MultiSearchRequest, SearchSummary, execute_search};
 
-/// Appends the response of a multi-search to `output`.
+/// Appends the response of a multi-search to `output`. Returns one summary for each query.
 pub fn execute_multi_search(
     version: &Version,
     request: &MultiSearchRequest,
+    work: &WorkContext,
     output: &mut Vec<u8>,
-) -> Result<(), ApiError> {
+) -> Result<Vec<SearchSummary>, ApiError> {
     if let Some(federation) = &request.federation {
         return execute_federation(version, &request.queries, federation, output);
     }
+    let mut summaries = Vec::with_capacity(request.queries.len());
     output.extend_from_slice(br#"{"results":["#);
     for (position, query) in request.queries.iter().enumerate() {
         write_separator(output);
-        execute_search(version, &query.index_uid, &query.request, output)
+        let summary = execute_search(version, &query.index_uid, &query.request, work, output)
             .map_err(|error| add_query_context(error, position))?;
+        summaries.push(summary);
         // Reopens the object.
         output.pop();
         write_member(output, "indexUid", &query.index_uid);
@@ -41,7 +44,7 @@ pub fn execute_multi_search(
         output.push(b'}');
     }
     output.extend_from_slice(b"]}");
-    Ok(())
+    Ok(summaries)
 }
 
 fn add_query_context(error: ApiError, position: usize) -> ApiError {
@@ -67,7 +70,7 @@ fn execute_federation(
     queries: &[IndexQuery],
     federation: &Federation,
     output: &mut Vec<u8>,
-) -> Result<(), ApiError> {
+) -> Result<Vec<SearchSummary>, ApiError> {
     let start_time = Instant::now();
     let hit_range = federation.pagination.get_hit_range(usize::MAX);
     let query_counts = queries.iter().counts_by(|query| &query.index_uid);
@@ -128,7 +131,7 @@ fn execute_federation(
     write_pagination(federation.pagination, total_hits.saturating_sub(removed_count), output);
     write_facets(facets, federation.merged_facet_limit, output)?;
     finish_response(start_time, results.iter().any(|result| result.ranking.degraded), output);
-    Ok(())
+    Ok(vec![SearchSummary { total_hits, duration: start_time.elapsed() }; queries.len()])
 }
 
 /// Rejects queries whose hits have no common order: at each step, all queries must rank by

@@ -1,7 +1,7 @@
 //! Read requests over an immutable index [`Version`](lockstep_index::Version).
 //!
-//! A request is parsed without an index, so the caller can wait for its [`Freshness`] and add a
-//! tenant filter before it picks a version. Each execution function is synchronous and appends one
+//! A request is parsed without an index, so the caller can wait for its [`Freshness`] and apply
+//! [`Restrictions`] before it picks a version. Each execution function is synchronous and appends one
 //! JSON object to a buffer. After an error, the buffer's new content is unspecified.
 
 mod documents;
@@ -21,8 +21,8 @@ pub use documents::{fetch_documents, get_document};
 pub use facet_search::execute_facet_search;
 pub use federation::execute_multi_search;
 pub use request::{
-    FacetSearchRequest, FetchRequest, Freshness, GetDocumentRequest, IndexQuery, MAX_QUERY_COUNT,
-    MultiSearchRequest, SearchRequest,
+    ExcludedAttributes, FacetSearchRequest, FetchRequest, Freshness, GetDocumentRequest,
+    IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest, Restrictions, SearchRequest,
 };
 pub use response_size::{MAX_RESPONSE_BYTES, limit_rendering_memory};
-pub use search::execute_search;
+pub use search::{SearchSummary, execute_search};

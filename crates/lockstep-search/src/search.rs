@@ -7,7 +7,7 @@ use itertools::Itertools;
 use lockstep_index::columns::TopSelection;
 use lockstep_index::filter::{Filter, SplitFilter, describe_filterable_attributes};
 use lockstep_index::{IndexView, RankingRule, SegmentView, Settings, Version};
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::SearchRequest;
 use crate::facets::{Facets, is_filterable, resolve_facet_paths};
@@ -16,13 +16,22 @@ use crate::json::{write_member, write_processing_time};
 use crate::ranking::{Ranking, RankingRequest, SortCriterion, rank_documents};
 use crate::request::Pagination;
 
+/// What the operator's log of slow and empty searches needs to know about one query.
+#[derive(Clone, Copy, Debug)]
+pub struct SearchSummary {
+    pub total_hits: usize,
+    pub duration: std::time::Duration,
+}
+
 /// Appends the response of a search to `output`.
 pub fn execute_search(
     version: &Version,
     index_uid: &str,
     request: &SearchRequest,
+    work: &WorkContext,
     output: &mut Vec<u8>,
-) -> Result<(), ApiError> {
+) -> Result<SearchSummary, ApiError> {
+    work.check_cancellation()?;
     let start_time = Instant::now();
     let index = version.get_index(index_uid)?;
     let facet_paths = request
@@ -59,7 +68,7 @@ pub fn execute_search(
         facets.write_members("facetDistribution", "facetStats", output);
     }
     finish_response(start_time, ranking.degraded, output);
-    Ok(())
+    Ok(SearchSummary { total_hits: ranking.total_hits, duration: start_time.elapsed() })
 }
 
 /// What the caller needs from a ranking.
@@ -82,7 +91,8 @@ pub(crate) fn rank_request<'a>(
     let add_index_context = |error| add_context(error, &format!("Index `{index_uid}`"));
     validate_request(settings, request, scope.distinct).map_err(add_index_context)?;
 
-    let distinct = scope.distinct.or(settings.distinct_attribute.as_deref());
+    let distinct =
+        scope.distinct.or(request.restrictions.excluded.get_distinct_attribute(settings));
     let is_listing = request.query.trim().is_empty()
         && !scope.needs_candidates
         && distinct.is_none()

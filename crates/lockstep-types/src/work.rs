@@ -3,12 +3,26 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use crate::{ApiError, ErrorCode};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WorkError {
     #[error("the request exceeds its work budget")]
     BudgetExceeded,
     #[error("the request was canceled")]
     Canceled,
+}
+
+impl From<WorkError> for ApiError {
+    fn from(error: WorkError) -> Self {
+        let message = match error {
+            WorkError::BudgetExceeded => {
+                "The request exceeds its work budget. Use fewer conditions, facets or queries."
+            }
+            WorkError::Canceled => "The client closed its connection before the answer was ready.",
+        };
+        Self::new(ErrorCode::BadRequest, message)
+    }
 }
 
 /// Clones share the budget and the cancellation, so one context covers a whole multi-search.

@@ -10,10 +10,10 @@ use arc_swap::{ArcSwap, Guard};
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
 use lockstep_cluster::Node;
+use lockstep_search::{ExcludedAttributes, Restrictions};
 use lockstep_tasks::matches_index_pattern;
 use lockstep_types::{ApiError, ErrorCode};
 use parking_lot::Mutex;
-use serde_json::Value;
 
 pub(crate) use action::{Action, grants_index_action, is_valid_action_pattern};
 use keyring::Keyring;
@@ -70,14 +70,15 @@ impl Access {
         ))
     }
 
-    /// Calls `add_filter` if the credential is a tenant token with a filter for `index_uid`.
-    pub(crate) fn apply_tenant_filter(
-        &self,
-        index_uid: &str,
-        add_filter: impl FnOnce(&Value) -> ApiResult<()>,
-    ) -> ApiResult<()> {
+    /// Returns the attributes that the key excludes in all indexes.
+    pub(crate) fn get_excluded_attributes(&self) -> ExcludedAttributes {
+        ExcludedAttributes::default()
+    }
+
+    /// Returns what a search of `index_uid` may read.
+    pub(crate) fn get_restrictions(&self, index_uid: &str) -> ApiResult<Restrictions> {
         let filter = self.search_rules.as_ref().and_then(|rules| rules.get_filter(index_uid));
-        filter.map_or(Ok(()), add_filter)
+        Restrictions::new(filter, self.get_excluded_attributes())
     }
 }
 

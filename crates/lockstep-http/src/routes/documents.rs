@@ -32,12 +32,19 @@ pub(super) struct FilterDeletion {
     filter: Value,
 }
 
-fn plan_fetch(fetch: FetchRequest) -> ApiResult<ReadPlan> {
+fn plan_fetch(mut fetch: FetchRequest) -> ApiResult<ReadPlan> {
     Ok(ReadPlan {
         min_task: fetch.freshness,
-        execute: Box::new(move |ReadContext { version, request, .. }| {
+        execute: Box::new(move |ReadContext { version, request, access, .. }| {
+            fetch.exclude_attributes(access.get_excluded_attributes())?;
             let mut output = Vec::new();
-            lockstep_search::fetch_documents(version, &request.index_uid, &fetch, &mut output)?;
+            lockstep_search::fetch_documents(
+                version,
+                &request.index_uid,
+                &fetch,
+                &request.work,
+                &mut output,
+            )?;
             Ok(output)
         }),
     })
@@ -52,10 +59,11 @@ pub(super) fn parse_fetch_body(_: &Request, body: &[u8]) -> ApiResult<ReadPlan> 
 }
 
 pub(super) fn parse_get_document(request: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
-    let options = GetDocumentRequest::from_query_pairs(request.query.pairs())?;
+    let mut options = GetDocumentRequest::from_query_pairs(request.query.pairs())?;
     Ok(ReadPlan {
         min_task: options.freshness,
-        execute: Box::new(move |ReadContext { version, request, .. }| {
+        execute: Box::new(move |ReadContext { version, request, access, .. }| {
+            options.excluded = access.get_excluded_attributes();
             let Request { index_uid, resource_id, .. } = request;
             let mut output = Vec::new();
             lockstep_search::get_document(version, index_uid, resource_id, &options, &mut output)?;

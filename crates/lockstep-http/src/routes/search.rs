@@ -40,11 +40,15 @@ fn plan_search(mut search: SearchRequest) -> ApiResult<ReadPlan> {
         min_task: search.freshness,
         execute: Box::new(move |context| {
             let index_uid = &context.request.index_uid;
-            context
-                .access
-                .apply_tenant_filter(index_uid, |filter| search.add_tenant_filter(filter))?;
+            search.apply_restrictions(context.access.get_restrictions(index_uid)?)?;
             let mut output = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
-            lockstep_search::execute_search(context.version, index_uid, &search, &mut output)?;
+            lockstep_search::execute_search(
+                context.version,
+                index_uid,
+                &search,
+                &context.request.work,
+                &mut output,
+            )?;
             Ok(append_response_fields(context, output, true))
         }),
     })
@@ -64,20 +68,17 @@ pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
     Ok(ReadPlan {
         min_task: searches.freshness,
         execute: Box::new(move |context| {
-            searches
-                .get_facet_index_uids()
-                .try_for_each(|uid| context.access.check_body_index_uid(uid))?;
-            for (position, query) in searches.queries.iter_mut().enumerate() {
-                context.access.check_body_index_uid(&query.index_uid).map_err(|mut error| {
-                    error.message.insert_str(0, &format!("Inside `.queries[{position}]`: "));
-                    error
-                })?;
-                context.access.apply_tenant_filter(&query.index_uid, |filter| {
-                    query.request.add_tenant_filter(filter)
-                })?;
-            }
+            searches.apply_restrictions(|index_uid| {
+                context.access.check_body_index_uid(index_uid)?;
+                context.access.get_restrictions(index_uid)
+            })?;
             let mut output = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
-            lockstep_search::execute_multi_search(context.version, &searches, &mut output)?;
+            lockstep_search::execute_multi_search(
+                context.version,
+                &searches,
+                &context.request.work,
+                &mut output,
+            )?;
             Ok(append_response_fields(context, output, searches.is_federated()))
         }),
     })
@@ -89,14 +90,13 @@ pub(super) fn parse_facet_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
         min_task: search.freshness,
         execute: Box::new(move |context| {
             let index_uid = &context.request.index_uid;
-            context
-                .access
-                .apply_tenant_filter(index_uid, |filter| search.add_tenant_filter(filter))?;
+            search.apply_restrictions(context.access.get_restrictions(index_uid)?)?;
             let mut output = Vec::new();
             lockstep_search::execute_facet_search(
                 context.version,
                 index_uid,
                 &search,
+                &context.request.work,
                 &mut output,
             )?;
             Ok(output)

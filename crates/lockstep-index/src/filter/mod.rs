@@ -68,6 +68,17 @@ impl Filter {
         Self(Expression::And(vec![self.0, other.0]))
     }
 
+    /// Calls `visit` with the full path of each condition, and with whether the condition depends
+    /// on the attributes nested in that path.
+    pub fn visit_paths(
+        &self,
+        mut visit: impl FnMut(&str, bool) -> Result<(), ApiError>,
+    ) -> Result<(), ApiError> {
+        self.0.visit_conditions(&mut |path, condition| {
+            visit(path, matches!(condition, Condition::Exists | Condition::IsEmpty))
+        })
+    }
+
     /// Checks that `settings` allow every attribute and operator.
     pub fn validate(&self, settings: &Settings, error_code: ErrorCode) -> Result<(), ApiError> {
         self.0.visit_conditions(&mut |path, condition| {

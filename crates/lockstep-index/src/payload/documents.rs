@@ -101,7 +101,7 @@ impl DocumentPayload {
             }
             chunk.text.shrink_to_fit();
             retained_bytes.fetch_add(chunk.text.len(), Ordering::Relaxed);
-            Ok((chunk, results))
+            Ok::<_, ApiError>((chunk, results))
         };
         let chunks =
             map_in_parallel(split_range(0..self.document_count(), CHUNK_LENGTH), convert_chunk)?;

@@ -29,7 +29,8 @@ pub(crate) struct HitWriter<'a> {
 
 impl<'a> HitWriter<'a> {
     pub fn new(index: &'a IndexView, ranking: &'a Ranking<'a>, options: &'a HitOptions) -> Self {
-        let displayed = AttributeSet::new(Some(&index.settings().displayed_attributes));
+        let displayed = AttributeSet::new(Some(&index.settings().displayed_attributes))
+            .exclude(&options.excluded);
         let attribute_sets =
             [displayed, AttributeSet::new(options.attributes_to_retrieve.as_deref())];
         Self {

@@ -2,6 +2,7 @@
 
 use lockstep_index::{RawField, is_path_within, iterate_members};
 
+use crate::ExcludedAttributes;
 use crate::json::write_separator;
 
 /// How much of the value at a path is selected.
@@ -10,25 +11,52 @@ pub(super) enum Coverage {
     None,
     /// Only attributes nested in it.
     Partial,
+    /// The value itself, except for excluded attributes nested in it.
     Full,
 }
 
 /// A set of dotted attribute names, or all attributes.
 #[derive(Clone, Copy)]
-pub(crate) enum AttributeSet<'a> {
-    All,
-    Names(&'a [String]),
+pub(crate) struct AttributeSet<'a> {
+    names: Option<&'a [String]>,
+    excluded: Option<&'a ExcludedAttributes>,
 }
 
 impl<'a> AttributeSet<'a> {
+    pub const ALL: Self = Self { names: None, excluded: None };
+
     /// `None` and a list that contains `*` select all attributes.
     pub fn new(names: Option<&'a [String]>) -> Self {
-        names.filter(|names| !names.iter().any(|name| name == "*")).map_or(Self::All, Self::Names)
+        Self { names: names.filter(|names| !names.iter().any(|name| name == "*")), excluded: None }
+    }
+
+    pub fn exclude(self, excluded: &'a ExcludedAttributes) -> Self {
+        Self { excluded: Some(excluded).filter(|excluded| !excluded.is_empty()), ..self }
+    }
+
+    /// Whether the value `json` at a covered `path` must be traversed to omit excluded attributes.
+    #[inline]
+    pub(super) fn may_exclude_nested(self, path: &str, json: &str) -> bool {
+        self.excluded.is_some_and(|excluded| {
+            json.starts_with(['{', '[']) && excluded.may_contain_nested(path)
+        })
     }
 
     #[inline]
     pub(super) fn get_coverage(self, path: &str) -> Coverage {
-        let Self::Names(names) = self else { return Coverage::Full };
+        let coverage = self.get_name_coverage(path);
+        match self.excluded {
+            Some(excluded) if excluded.contains(path) => {
+                let has_inclusion = excluded.may_include_nested(path);
+                coverage.min(if has_inclusion { Coverage::Partial } else { Coverage::None })
+            }
+            _ => coverage,
+        }
+    }
+
+    #[inline]
+    fn get_name_coverage(self, path: &str) -> Coverage {
+        let Some(names) = self.names else { return Coverage::Full };
         let mut coverage = Coverage::None;
         for name in names.iter().filter(|name| name.bytes().next() == path.bytes().next()) {
             if is_path_within(path, name) {
@@ -61,8 +89,8 @@ pub(super) trait Projection {
 /// Selects the attributes that both sets contain.
 impl Projection for [AttributeSet<'_>; 2] {
     #[inline]
-    fn is_unchanged(&self, _: &str, _: &str) -> bool {
-        true
+    fn is_unchanged(&self, path: &str, json: &str) -> bool {
+        !self.iter().any(|set| set.may_exclude_nested(path, json))
     }
 
     #[inline]
@@ -82,9 +110,10 @@ pub(crate) fn write_attributes(
     mut sets: [AttributeSet<'_>; 2],
     output: &mut Vec<u8>,
 ) {
-    match sets {
-        [AttributeSet::All, AttributeSet::All] => output.extend_from_slice(document.as_bytes()),
-        _ => write_projection(document, &mut sets, output),
+    if sets.iter().all(|set| set.names.is_none() && set.excluded.is_none()) {
+        output.extend_from_slice(document.as_bytes());
+    } else {
+        write_projection(document, &mut sets, output);
     }
 }
 

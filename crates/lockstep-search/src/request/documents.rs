@@ -7,7 +7,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde_json::Value;
 
 use super::parameter::{Parameter, visit_body, visit_query_pairs};
-use super::{Freshness, Pagination};
+use super::{ExcludedAttributes, Freshness, Pagination};
 use crate::ranking::SortCriterion;
 
 /// A read of one document.
@@ -15,6 +15,7 @@ use crate::ranking::SortCriterion;
 pub struct GetDocumentRequest {
     pub freshness: Freshness,
     pub(crate) fields: Option<Vec<String>>,
+    pub excluded: ExcludedAttributes,
 }
 
 impl GetDocumentRequest {
@@ -25,7 +26,7 @@ impl GetDocumentRequest {
             "fields" | "retrieveVectors" => request.set_parameter(parameter),
             _ => request.freshness.set_parameter(parameter, "fields"),
         })?;
-        Ok(Self { freshness: request.freshness, fields: request.fields })
+        Ok(Self { freshness: request.freshness, fields: request.fields, ..Self::default() })
     }
 }
 
@@ -38,6 +39,7 @@ pub struct FetchRequest {
     pub(crate) ids: Option<Vec<String>>,
     pub(crate) filter: Option<Filter>,
     pub(crate) sort: Vec<SortCriterion>,
+    pub(crate) excluded: ExcludedAttributes,
 }
 
 impl FetchRequest {
@@ -52,6 +54,14 @@ impl FetchRequest {
         let mut request = Self::default();
         visit_query_pairs(pairs, |parameter| request.set_parameter(parameter))?;
         Ok(request)
+    }
+
+    /// Hides `excluded` in the results, and refuses parameters that name one of them.
+    pub fn exclude_attributes(&mut self, excluded: ExcludedAttributes) -> Result<(), ApiError> {
+        excluded.check_sort(&self.sort, InvalidDocumentSort)?;
+        self.filter.iter().try_for_each(|it| excluded.check_filter(it, InvalidDocumentFilter))?;
+        self.excluded = excluded;
+        Ok(())
     }
 
     fn set_parameter(&mut self, parameter: Parameter<'_>) -> Result<(), ApiError> {

@@ -2,10 +2,9 @@
 
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
-use serde_json::Value;
 
 use super::parameter::{Parameter, visit_body};
-use super::{Freshness, SearchRequest};
+use super::{Freshness, Restrictions, SearchRequest};
 
 /// Accepts every search parameter, because InstantSearch sends those of the current search.
 #[derive(Clone, Debug, Default)]
@@ -48,8 +47,9 @@ impl FacetSearchRequest {
         Ok(request)
     }
 
-    /// Restricts the counts to the documents that also match `filter`.
-    pub fn add_tenant_filter(&mut self, filter: &Value) -> Result<(), ApiError> {
-        self.search.add_tenant_filter(filter)
+    /// See [`SearchRequest::apply_restrictions`].
+    pub fn apply_restrictions(&mut self, restrictions: Restrictions) -> Result<(), ApiError> {
+        restrictions.excluded.check_path(&self.facet_name, InvalidFacetSearchFacetName)?;
+        self.search.apply_restrictions(restrictions)
     }
 }

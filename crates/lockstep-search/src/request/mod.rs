@@ -4,6 +4,7 @@ mod documents;
 mod facet_search;
 mod multi_search;
 mod parameter;
+mod restrictions;
 mod search;
 
 pub use documents::{FetchRequest, GetDocumentRequest};
@@ -12,6 +13,7 @@ use lockstep_types::{ApiError, ErrorCode, TaskUid};
 pub(crate) use multi_search::Federation;
 pub use multi_search::{IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest};
 use parameter::Parameter;
+pub use restrictions::{ExcludedAttributes, Restrictions};
 pub use search::SearchRequest;
 pub(crate) use search::{HitOptions, Pagination};
 

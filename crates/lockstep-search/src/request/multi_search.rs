@@ -4,7 +4,7 @@ use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
 
 use super::parameter::{Parameter, visit_body};
-use super::{Freshness, Pagination, SearchRequest};
+use super::{Freshness, Pagination, Restrictions, SearchRequest};
 
 /// Most queries in one multi-search.
 pub const MAX_QUERY_COUNT: usize = 1000;
@@ -42,10 +42,27 @@ impl MultiSearchRequest {
         self.federation.is_some()
     }
 
-    /// The indexes in `federation.facetsByIndex`, which need not appear in any query.
-    pub fn get_facet_index_uids(&self) -> impl Iterator<Item = &str> {
-        let facets = self.federation.iter().flat_map(|federation| &federation.facets_by_index);
-        facets.map(|(index_uid, _)| index_uid.as_str())
+    /// Calls `authorize_index` for every index that the request names, and applies its result.
+    pub fn apply_restrictions(
+        &mut self,
+        authorize_index: impl Fn(&str) -> Result<Restrictions, ApiError>,
+    ) -> Result<(), ApiError> {
+        let federation = self.federation.as_ref();
+        for (index_uid, names) in federation.iter().flat_map(|it| &it.facets_by_index) {
+            authorize_index(index_uid)?.excluded.check_names(names, InvalidSearchFacets)?;
+        }
+        let distinct = federation.and_then(|federation| federation.distinct.as_deref());
+        for (position, query) in self.queries.iter_mut().enumerate() {
+            let result = authorize_index(&query.index_uid).and_then(|restrictions| {
+                let excluded = &restrictions.excluded;
+                distinct.map_or(Ok(()), |path| excluded.check_path(path, InvalidSearchDistinct))?;
+                query.request.apply_restrictions(restrictions)
+            });
+            result.map_err(|ApiError { code, message }| {
+                ApiError::new(code, format!("Inside `.queries[{position}]`: {message}"))
+            })?;
+        }
+        Ok(())
     }
 
     pub fn from_json(body: &[u8]) -> Result<Self, ApiError> {

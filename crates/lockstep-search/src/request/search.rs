@@ -5,10 +5,9 @@ use std::ops::Range;
 use lockstep_index::filter::Filter;
 use lockstep_types::ErrorCode::*;
 use lockstep_types::{ApiError, ErrorCode};
-use serde_json::Value;
 
 use super::parameter::{Parameter, visit_body, visit_query_pairs};
-use super::{DEFAULT_LIMIT, Freshness};
+use super::{DEFAULT_LIMIT, ExcludedAttributes, Freshness, Restrictions};
 use crate::ranking::{MatchingStrategy, SortCriterion};
 
 /// Longest `q`.
@@ -27,7 +26,9 @@ pub struct SearchRequest {
     pub freshness: Freshness,
     pub(crate) query: String,
     pub(crate) pagination: Pagination,
+    /// Includes `restrictions.filter`.
     pub(crate) filter: Option<Filter>,
+    pub(crate) restrictions: Restrictions,
     pub(crate) sort: Vec<SortCriterion>,
     pub(crate) distinct: Option<String>,
     pub(crate) facets: Option<Vec<String>>,
@@ -40,6 +41,8 @@ pub struct SearchRequest {
 /// How each hit is rendered.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct HitOptions {
+    /// Hidden like the attributes that are not displayed.
+    pub excluded: ExcludedAttributes,
     pub attributes_to_retrieve: Option<Vec<String>>,
     pub attributes_to_highlight: Option<Vec<String>>,
     pub attributes_to_crop: Option<Vec<String>>,
@@ -75,11 +78,21 @@ impl SearchRequest {
         Ok(request)
     }
 
-    /// Restricts hits, totals and facets to the documents that also match `filter`.
-    pub fn add_tenant_filter(&mut self, filter: &Value) -> Result<(), ApiError> {
-        let tenant_filter = Filter::from_json(filter, InvalidSearchFilter)?;
-        self.filter =
-            tenant_filter.into_iter().chain(self.filter.take()).reduce(Filter::intersect_with);
+    /// Applies the tenant's filter, and refuses parameters that name an excluded attribute.
+    pub fn apply_restrictions(&mut self, restrictions: Restrictions) -> Result<(), ApiError> {
+        let excluded = &restrictions.excluded;
+        excluded.check_sort(&self.sort, InvalidSearchSort)?;
+        excluded.check_names(self.facets.as_deref().unwrap_or_default(), InvalidSearchFacets)?;
+        excluded.check_names(
+            self.attributes_to_search_on.as_deref().unwrap_or_default(),
+            InvalidSearchAttributesToSearchOn,
+        )?;
+        self.distinct
+            .iter()
+            .try_for_each(|path| excluded.check_path(path, InvalidSearchDistinct))?;
+        self.filter = restrictions.restrict_filter(self.filter.take(), InvalidSearchFilter)?;
+        self.hit_options.excluded = excluded.clone();
+        self.restrictions = restrictions;
         Ok(())
     }
 

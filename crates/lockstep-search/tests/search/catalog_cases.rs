@@ -155,7 +155,14 @@ fn hits_keep_the_digits_of_numbers() {
     for body in ["{}", r#"{"attributesToRetrieve":["price","offer.ean"]}"#] {
         let mut output = Vec::new();
         let request = SearchRequest::from_json(body.as_bytes()).unwrap();
-        execute_search(&engine.get_version(), INDEX_UID, &request, &mut output).unwrap();
+        execute_search(
+            &engine.get_version(),
+            INDEX_UID,
+            &request,
+            &Default::default(),
+            &mut output,
+        )
+        .unwrap();
         assert!(String::from_utf8(output).unwrap().contains(fields), "{body}");
     }
 }

@@ -9,8 +9,8 @@ use crate::harness::TestEngine;
 /// The index that single-index requests address.
 pub const INDEX_UID: &str = "parts";
 
-fn parse_response(
-    execute: impl FnOnce(&mut Vec<u8>) -> Result<(), ApiError>,
+fn parse_response<T>(
+    execute: impl FnOnce(&mut Vec<u8>) -> Result<T, ApiError>,
 ) -> Result<Value, ApiError> {
     let mut output = Vec::new();
     execute(&mut output)?;
@@ -39,7 +39,9 @@ impl TestEngine {
     }
 
     pub fn run_parsed_search(&self, request: &SearchRequest) -> Result<Value, ApiError> {
-        parse_response(|output| execute_search(&self.get_version(), INDEX_UID, request, output))
+        parse_response(|output| {
+            execute_search(&self.get_version(), INDEX_UID, request, &Default::default(), output)
+        })
     }
 
     pub fn search_ids(&self, body: Value) -> Vec<u64> {
@@ -48,18 +50,28 @@ impl TestEngine {
 
     pub fn run_multi_search(&self, body: Value) -> Result<Value, ApiError> {
         let request = MultiSearchRequest::from_json(body.to_string().as_bytes())?;
-        parse_response(|output| execute_multi_search(&self.get_version(), &request, output))
+        parse_response(|output| {
+            execute_multi_search(&self.get_version(), &request, &Default::default(), output)
+        })
     }
 
     pub fn run_facet_search(&self, body: Value) -> Result<Value, ApiError> {
         let request = FacetSearchRequest::from_json(body.to_string().as_bytes())?;
         parse_response(|output| {
-            execute_facet_search(&self.get_version(), INDEX_UID, &request, output)
+            execute_facet_search(
+                &self.get_version(),
+                INDEX_UID,
+                &request,
+                &Default::default(),
+                output,
+            )
         })
     }
 
     pub fn run_fetch(&self, body: Value) -> Result<Value, ApiError> {
         let request = FetchRequest::from_json(body.to_string().as_bytes())?;
-        parse_response(|output| fetch_documents(&self.get_version(), INDEX_UID, &request, output))
+        parse_response(|output| {
+            fetch_documents(&self.get_version(), INDEX_UID, &request, &Default::default(), output)
+        })
     }
 }

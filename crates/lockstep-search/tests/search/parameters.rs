@@ -95,7 +95,9 @@ fn tenant_filter_restricts_hits_totals_and_facets() {
     let mut request =
         SearchRequest::from_json(br#"{"filter": "id < 5 OR shop = 2", "facets": ["shop"]}"#)
             .unwrap();
-    request.add_tenant_filter(&json!("shop = 1")).unwrap();
+    let restrictions =
+        lockstep_search::Restrictions::new(Some(&json!("shop = 1")), Default::default());
+    request.apply_restrictions(restrictions.unwrap()).unwrap();
     let response = create_engine().run_parsed_search(&request).unwrap();
     assert_eq!(get_ids(&response["hits"]), [1, 4]);
     assert_eq!(response["estimatedTotalHits"], 2);
