@@ -291,8 +291,9 @@ impl Workspace {
             offer_documents(&mut self.competitive, segment, collector);
         }
         if let Some(documents) = &sorted_documents {
-            let filter =
-                DocumentFilter { documents, document_count: documents.cardinality(), ..filter };
+            // `filter.words` holds the live documents, and a scan would test it instead of `documents`.
+            let document_count = documents.cardinality();
+            let filter = DocumentFilter { documents, document_count, words: None, ..filter };
             self.collect_segment(segment, set, filter, scorer, pass, collector);
         }
     }

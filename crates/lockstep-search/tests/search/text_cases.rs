@@ -199,3 +199,20 @@ fn words_match_across_many_fields() {
 fn a_part_number_combines_the_position_of_a_key_with_an_exact_last_word() {
     assert_hits(&index_part_numbers(&["a 27k x", "a 27k x a27"]), &[("a27", &[1, 0])]);
 }
+
+#[test]
+fn a_sorted_search_returns_each_document_once_after_a_deletion() {
+    let get_price = |id: u64| id * 7919 % 20_011;
+    let is_best = |id: u64| id >= 10_000 && id.is_multiple_of(250);
+    let documents = (0..20_000).map(|id| {
+        let name = if is_best(id) { "pad" } else { "rotor" };
+        json!({"id": id, "name": name, "description": "pad", "price": get_price(id)})
+    });
+    let settings =
+        json!({"searchableAttributes": ["name", "description"], "sortableAttributes": ["price"]});
+    let engine = TestEngine::with_index(settings, documents.collect());
+    engine.delete_documents(crate::client::INDEX_UID, "[0]");
+    let mut expected: Vec<u64> = (0..20_000).filter(|&id| is_best(id)).collect();
+    expected.sort_by_key(|&id| get_price(id));
+    assert_eq!(engine.search_ids(json!({"q": "pad", "sort": ["price:asc"]})), expected[..20]);
+}
