@@ -18,13 +18,14 @@ mod field;
 mod forward;
 mod number_spelling;
 mod overlay;
-pub(crate) mod packed;
 mod rank_directory;
 mod select;
 mod sort;
 mod string_table;
 mod top;
 mod value;
+
+pub(crate) use lockstep_codec::packed;
 
 pub use anchor::{AnchorDocuments, AnchorKey, CountAnchor, LiveTerm};
 pub use builder::ColumnsBuilder;

@@ -17,13 +17,10 @@
 //!
 //! Readers trust the bytes: the segment's checksum is verified before they are opened.
 
-mod bitsets;
 mod builder;
 mod cache;
 mod dictionary;
 mod document_set;
-mod encoding;
-mod kernels;
 mod merge;
 mod occurrence;
 mod part_numbers;
@@ -32,7 +29,6 @@ mod prefetch;
 mod reader;
 mod section;
 mod shard_writer;
-mod sorted_arrays;
 mod suffix_filter;
 mod synonyms;
 #[cfg(test)]
@@ -41,6 +37,8 @@ mod tokenizer;
 mod typo_search;
 mod typos;
 mod word_filter;
+
+use lockstep_codec::{bitsets, encoding, kernels, sorted_arrays};
 
 pub use bitsets::{append_set_bits, contains_bit, flag_set_bits, intersect_bits, set_bits};
 pub use builder::{TextBuilder, TextField, TextRun, write_text};

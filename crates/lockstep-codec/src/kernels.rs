@@ -3,43 +3,37 @@
 
 use std::mem::MaybeUninit;
 
-use super::encoding::read_u64;
+use crate::encoding::read_u64;
 
 /// The kernels may read this many bytes from the last element of an array on.
-pub(super) const PADDING_BYTES: usize = 64;
+pub const PADDING_BYTES: usize = 64;
 
 /// An 8-byte read at any bit offset holds at least this many bits.
-pub(super) const WINDOW_BITS: u32 = 56;
+pub const WINDOW_BITS: u32 = 56;
 
 /// This many decoded values fit in the level 1 cache.
-pub(super) const CHUNK_LENGTH: u32 = 2048;
+pub const CHUNK_LENGTH: u32 = 2048;
 
 /// The bits from offset `bit` on. Those after the first [`WINDOW_BITS`] may be cleared.
 #[inline(always)]
-pub(super) fn read_window(bytes: &[u8], bit: usize) -> u64 {
+pub fn read_window(bytes: &[u8], bit: usize) -> u64 {
     read_u64(bytes, bit / 8) >> (bit % 8)
 }
 
 #[inline(always)]
-pub(super) fn read_bits(bytes: &[u8], bit: usize, bit_count: u8) -> u32 {
+pub fn read_bits(bytes: &[u8], bit: usize, bit_count: u8) -> u32 {
     (read_window(bytes, bit) & ((1 << bit_count) - 1)) as u32
 }
 
 /// Clears the lowest `count` set bits of `word`.
 #[inline(always)]
-pub(super) fn drop_set_bits(word: u64, count: u32) -> u64 {
+pub fn drop_set_bits(word: u64, count: u32) -> u64 {
     (0..count).fold(word, |word, _| word & word.wrapping_sub(1))
 }
 
 /// For each of the first `count` set bits from offset `bit` on, appends `base` plus the number of
 /// clear bits before it.
-pub(super) fn append_unary(
-    bytes: &[u8],
-    bit: usize,
-    base: u32,
-    count: usize,
-    output: &mut Vec<u32>,
-) {
+pub fn append_unary(bytes: &[u8], bit: usize, base: u32, count: usize, output: &mut Vec<u32>) {
     #[cfg(target_arch = "x86_64")]
     if avx512::is_available() {
         // SAFETY: the processor has the features that the function enables.
@@ -84,13 +78,7 @@ fn append_unary_with(
 
 /// Shifts each of `values` left by `bit_count`, and adds `base` and the next element of the packed
 /// array at offset `bit`.
-pub(super) fn shift_in_bits(
-    bytes: &[u8],
-    bit: usize,
-    bit_count: u8,
-    base: u32,
-    values: &mut [u32],
-) {
+pub fn shift_in_bits(bytes: &[u8], bit: usize, bit_count: u8, base: u32, values: &mut [u32]) {
     #[cfg(target_arch = "x86_64")]
     if bit_count <= avx512::MAX_BIT_COUNT && avx512::is_available() {
         // SAFETY: the processor has the features that the function enables.
@@ -107,7 +95,7 @@ fn shift_in_bits_portably(bytes: &[u8], bit: usize, bit_count: u8, base: u32, va
 }
 
 #[cfg(target_arch = "x86_64")]
-pub(super) mod bmi2 {
+pub mod bmi2 {
     #[inline]
     pub fn is_available() -> bool {
         is_x86_feature_detected!("bmi1")
@@ -115,6 +103,9 @@ pub(super) mod bmi2 {
             && is_x86_feature_detected!("popcnt")
     }
 
+    /// # Safety
+    ///
+    /// The processor must have BMI2.
     #[inline]
     #[target_feature(enable = "bmi2")]
     pub fn drop_set_bits(word: u64, count: u32) -> u64 {
@@ -123,7 +114,7 @@ pub(super) mod bmi2 {
 }
 
 #[cfg(target_arch = "x86_64")]
-pub(super) mod avx512 {
+pub(crate) mod avx512 {
     use std::arch::x86_64::*;
 
     /// An element at any bit offset lies within four bytes.

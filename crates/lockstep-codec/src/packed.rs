@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::text::prefetch_range;
+use crate::encoding::prefetch_range;
+pub use crate::encoding::read_u64;
 
 const PREFETCH_DISTANCE: usize = 96;
 
 /// The location of a packed array in a section.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct PackedLayout {
+pub struct PackedLayout {
     offset: usize,
     pub length: usize,
     bit_width: usize,
@@ -55,7 +56,7 @@ impl PackedLayout {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct PackedArray<'a> {
+pub struct PackedArray<'a> {
     bytes: &'a [u8],
     bit_width: usize,
     mask: u64,
@@ -95,14 +96,9 @@ impl PackedArray<'_> {
     }
 }
 
-#[inline]
-pub(super) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
-    u64::from_le_bytes(bytes[offset..offset + 8].try_into().expect("the slice has 8 bytes"))
-}
-
 /// Returns the first integer of `range` for which the monotonic predicate `is_before` is false.
 #[inline]
-pub(crate) fn find_partition_point(range: Range<u32>, is_before: impl Fn(u32) -> bool) -> u32 {
+pub fn find_partition_point(range: Range<u32>, is_before: impl Fn(u32) -> bool) -> u32 {
     let Range { mut start, mut end } = range;
     while start < end {
         let middle = start + (end - start) / 2;

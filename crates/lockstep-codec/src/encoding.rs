@@ -3,19 +3,19 @@
 use std::io;
 
 #[inline]
-pub(super) fn read_u32(bytes: &[u8], offset: usize) -> u32 {
+pub fn read_u32(bytes: &[u8], offset: usize) -> u32 {
     u32::from_le_bytes(bytes[offset..offset + 4].try_into().expect("the slice has 4 bytes"))
 }
 
 #[inline]
-pub(super) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
+pub fn read_u64(bytes: &[u8], offset: usize) -> u64 {
     u64::from_le_bytes(bytes[offset..offset + 8].try_into().expect("the slice has 8 bytes"))
 }
 
 /// Hints that `bytes[offset]` will be read soon. `offset` may be out of bounds.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-pub(super) fn prefetch_line<T>(bytes: &[T], offset: usize) {
+pub fn prefetch_line<T>(bytes: &[T], offset: usize) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has SSE, and a prefetch accepts any address.
     unsafe {
@@ -27,25 +27,25 @@ pub(super) fn prefetch_line<T>(bytes: &[T], offset: usize) {
 /// Hints that the 8 bytes from `bytes[offset]` on will be read soon. One such read in nine spans two
 /// cache lines, and waiting for the second costs more than all other reads together.
 #[inline(always)]
-pub(super) fn prefetch_u64(bytes: &[u8], offset: usize) {
+pub fn prefetch_u64(bytes: &[u8], offset: usize) {
     prefetch_line(bytes, offset);
     prefetch_line(bytes, offset.wrapping_add(7));
 }
 
 /// Hints that `length` bytes from `bytes[offset]` on will be read soon.
 #[inline(always)]
-pub(crate) fn prefetch_range(bytes: &[u8], offset: usize, length: usize) {
+pub fn prefetch_range(bytes: &[u8], offset: usize, length: usize) {
     for line in 0..length.div_ceil(64) + 1 {
         prefetch_line(bytes, offset + (line * 64).min(length));
     }
 }
 
-pub(super) fn write_u32(output: &mut Vec<u8>, value: u32) {
+pub fn write_u32(output: &mut Vec<u8>, value: u32) {
     output.extend_from_slice(&value.to_le_bytes());
 }
 
 #[inline]
-pub(super) fn read_varint(bytes: &[u8], offset: &mut usize) -> u32 {
+pub fn read_varint(bytes: &[u8], offset: &mut usize) -> u32 {
     let (mut value, mut shift) = (0, 0);
     loop {
         let byte = bytes[*offset];
@@ -58,7 +58,7 @@ pub(super) fn read_varint(bytes: &[u8], offset: &mut usize) -> u32 {
     }
 }
 
-pub(super) fn write_varint(output: &mut Vec<u8>, mut value: u32) {
+pub fn write_varint(output: &mut Vec<u8>, mut value: u32) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;
@@ -67,10 +67,10 @@ pub(super) fn write_varint(output: &mut Vec<u8>, mut value: u32) {
 }
 
 /// Number of bits that hold every value below `count`.
-pub(super) fn get_index_bits(count: u32) -> u32 {
+pub fn get_index_bits(count: u32) -> u32 {
     u32::BITS - count.saturating_sub(1).leading_zeros()
 }
 
-pub(super) fn create_invalid_data_error(message: impl ToString) -> io::Error {
+pub fn create_invalid_data_error(message: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message.to_string())
 }

@@ -2,8 +2,8 @@
 
 use std::mem::MaybeUninit;
 
-use super::encoding::prefetch_line;
-use super::kernels;
+use crate::encoding::prefetch_line;
+use crate::kernels;
 
 /// Empty words are skipped this many at a time.
 const CHUNK_WORDS: usize = 64;

@@ -1,0 +1,11 @@
+//! Bit packing, posting lists and SIMD kernels: the engine's only `unsafe` code.
+//!
+//! Input bytes may come from a damaged file. Every read of them is bounds-checked, so damage causes
+//! a wrong value or a panic, and never undefined behavior. Each vector kernel is selected at run
+//! time and has a portable version, which the tests compare it with.
+
+pub mod bitsets;
+pub mod encoding;
+pub mod kernels;
+pub mod packed;
+pub mod sorted_arrays;
