@@ -41,6 +41,8 @@ pub(crate) struct TaskSummary {
     #[schemars(extend("enum" = TaskType::VARIANTS))]
     r#type: &'static str,
     enqueued_at: DateTimeText,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    custom_metadata: Option<String>,
 }
 
 fn build_task_request(request: &Request, operation: TaskOperation) -> ApiResult<TaskRequest> {
@@ -65,7 +67,7 @@ fn build_task_request(request: &Request, operation: TaskOperation) -> ApiResult<
                 ));
             }
         };
-    Ok(TaskRequest { operation, custom_metadata, idempotency_key })
+    Ok(TaskRequest { operation, custom_metadata, idempotency_key, authorizing_key_uid: None })
 }
 
 /// Serializes `details` in at most `max_bytes` (I1). The largest fields go first: a string is
@@ -105,6 +107,7 @@ fn start_submission<D: FnOnce() -> Value + Send + 'static>(
         .map_or(0, |bytes| bytes.len());
     let max_bytes = MAX_TASK_RECORD_BYTES.saturating_sub(used_bytes + TASK_RECORD_OVERHEAD_BYTES);
     let build_details_json = move || Some(abbreviate_details(build_details(), max_bytes));
+    let custom_metadata = task.custom_metadata.clone();
     let submission = api
         .call_node(|node| async move { node.submit_task(task, payload, build_details_json).await });
     async move {
@@ -115,6 +118,7 @@ fn start_submission<D: FnOnce() -> Value + Send + 'static>(
             status: TaskStatus::Enqueued.into(),
             r#type: task.task_type.into(),
             enqueued_at: format_timestamp(task.enqueued_at),
+            custom_metadata,
         };
         Ok(build_json_response(success_status, &summary))
     }

@@ -8,6 +8,8 @@ use crate::{Reply, TaskState};
 /// Covers the key changes that can commit while one of them is being retried.
 const MAX_RECENT_REPLY_COUNT: usize = 256;
 
+const MAX_CHANGED_UID_COUNT: usize = 256;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ApiKey {
     pub uid: String,
@@ -15,6 +17,9 @@ pub struct ApiKey {
     pub description: Option<String>,
     pub actions: Vec<String>,
     pub indexes: Vec<String>,
+    /// Patterns of the attributes that the key's holder cannot read.
+    #[serde(default)]
+    pub exclude_attributes: Vec<String>,
     pub expires_at: Option<TimestampMicros>,
     /// Set by the state machine, like `updated_at`.
     pub created_at: TimestampMicros,
@@ -29,7 +34,9 @@ pub enum ApiKeyChange {
     /// An outer `None` keeps the current value.
     Update {
         uid: String,
+        #[serde(with = "field_change")]
         name: Option<Option<String>>,
+        #[serde(with = "field_change")]
         description: Option<Option<String>>,
     },
     Delete {
@@ -43,6 +50,17 @@ impl TaskState {
         self.api_keys.values()
     }
 
+    pub fn get_api_key(&self, uid: &str) -> Option<&ApiKey> {
+        self.api_keys.get(uid)
+    }
+
+    /// The uids of the keys that may have changed after `revision`. `None` if that is too old.
+    pub fn list_changed_api_key_uids(&self, revision: u64) -> Option<impl Iterator<Item = &str>> {
+        let change_count = self.header.api_key_revision.checked_sub(revision)? as usize;
+        let uids = &self.changed_api_key_uids;
+        Some(uids.range(uids.len().checked_sub(change_count)?..).map(String::as_str))
+    }
+
     /// Increases with every key entry, for invalidating caches.
     pub fn api_key_revision(&self) -> u64 {
         self.header.api_key_revision
@@ -52,17 +70,30 @@ impl TaskState {
         self.header.has_created_default_keys
     }
 
+    /// Makes a revocation apply to every request that has not yet taken effect.
+    pub(crate) fn check_authorizing_key(&self, uid: Option<&str>) -> Result<(), ApiError> {
+        if uid.is_none_or(|uid| self.api_keys.contains_key(uid)) {
+            return Ok(());
+        }
+        let message = "The provided API key was deleted before the request took effect.";
+        Err(ApiError::new(ErrorCode::InvalidApiKey, message))
+    }
+
     pub(crate) fn update_api_key_once(
         &mut self,
         request_id: u128,
         timestamp: TimestampMicros,
         change: ApiKeyChange,
+        authorizing_key_uid: Option<String>,
     ) -> Reply {
         let replies = &self.header.recent_api_key_replies;
         if let Some((_, reply)) = replies.iter().find(|(id, _)| *id == request_id) {
             return reply.clone();
         }
-        let reply = self.update_api_key(timestamp, change).unwrap_or_else(Reply::Rejected);
+        let reply = self
+            .check_authorizing_key(authorizing_key_uid.as_deref())
+            .and_then(|()| self.update_api_key(timestamp, change))
+            .unwrap_or_else(Reply::Rejected);
         let replies = &mut self.header.recent_api_key_replies;
         if replies.len() == MAX_RECENT_REPLY_COUNT {
             replies.pop_front();
@@ -81,6 +112,14 @@ impl TaskState {
             ApiError::new(ErrorCode::ApiKeyNotFound, format!("API key `{uid}` not found."))
         };
         self.header.api_key_revision += 1;
+        if self.changed_api_key_uids.len() == MAX_CHANGED_UID_COUNT {
+            self.changed_api_key_uids.pop_front();
+        }
+        self.changed_api_key_uids.push_back(match &change {
+            ApiKeyChange::Create(key) => key.uid.clone(),
+            ApiKeyChange::CreateDefaults(_) => String::new(),
+            ApiKeyChange::Update { uid, .. } | ApiKeyChange::Delete { uid } => uid.clone(),
+        });
         match change {
             ApiKeyChange::Create(mut key) => {
                 if self.api_keys.contains_key(&key.uid) {
@@ -116,5 +155,21 @@ impl TaskState {
                 Ok(Reply::Applied)
             }
         }
+    }
+}
+
+/// Encodes a change as a list of no or one value. The tagged encoding has a single null, so it would
+/// turn `Some(None)` into `None`. The postcard bytes equal those of an `Option`.
+pub(crate) mod field_change {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    type Change = Option<Option<String>>;
+
+    pub fn serialize<S: Serializer>(change: &Change, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(change.as_slice())
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Change, D::Error> {
+        Ok(Vec::deserialize(deserializer)?.pop())
     }
 }

@@ -1,12 +1,13 @@
 //! Batch decisions and outcomes (I3, I4), and the replay records from which replicas build indexes.
 
+use croaring::Bitmap64;
 use lockstep_types::{
     ApiError, AppliedPosition, BatchResult, BatchUid, Digest, ErrorCode, IndexOperation,
     PayloadRef, TaskUid, TimestampMicros,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, FinishBatch, Reply, TaskState, TaskStatus};
+use crate::{FinishBatch, Reply, TaskState, TaskStatus};
 
 /// Bounds the size of one batch's outcomes in a `FinishBatch` entry.
 pub const MAX_BATCH_TASK_COUNT: u64 = 256;
@@ -20,6 +21,9 @@ pub struct ReplayTask {
     pub operation: Option<IndexOperation>,
     pub payload: Option<PayloadRef>,
     pub is_failed_by_operator: bool,
+    /// As in [`RegisterTask`](crate::RegisterTask).
+    #[serde(default)]
+    pub engine_version: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +41,14 @@ pub struct ReplayBatch {
 impl TaskState {
     pub fn has_unbatched_tasks(&self) -> bool {
         self.header.next_unbatched_task_uid < self.header.next_task_uid
+    }
+
+    pub fn count_unbatched_tasks(&self) -> u64 {
+        self.header.next_task_uid - self.header.next_unbatched_task_uid
+    }
+
+    pub fn count_unfinished_batches(&self) -> u64 {
+        self.header.next_batch_uid - self.next_unfinished_batch_uid()
     }
 
     pub fn last_started_batch_uid(&self) -> Option<BatchUid> {
@@ -75,6 +87,18 @@ impl TaskState {
         self.replay_tasks.range(first_uid..).map(|(_, task)| task)
     }
 
+    /// A time at or before which task `uid` was enqueued, even if it has left the history.
+    pub fn get_enqueued_at_lower_bound(&self, uid: TaskUid) -> TimestampMicros {
+        let header = &self.header;
+        let retained =
+            self.replay_tasks.range(..=uid).next_back().map(|(_, task)| task.enqueued_at);
+        let floor = header.retention.floor.filter(|floor| floor.task_uid <= uid);
+        retained
+            .or(floor.map(|_| header.floor_enqueued_at).filter(|time| *time > 0))
+            .or_else(|| Some(self.tasks.get_task_at_or_before(uid)?.enqueued_at))
+            .unwrap_or(header.first_enqueued_at)
+    }
+
     pub(crate) fn start_batch(
         &mut self,
         log_index: u64,
@@ -85,8 +109,11 @@ impl TaskState {
             return Reply::Applied;
         }
         let first_task_uid = self.header.next_unbatched_task_uid;
-        let last_task_uid =
-            self.header.next_task_uid.min(first_task_uid + MAX_BATCH_TASK_COUNT) - 1;
+        let required_version = self.replay_tasks[&first_task_uid].engine_version;
+        let engine_version = required_version.unwrap_or(engine_version);
+        let tasks = self.get_replay_tasks_from(first_task_uid).take(MAX_BATCH_TASK_COUNT as usize);
+        let task_count = tasks.take_while(|task| task.engine_version == required_version).count();
+        let last_task_uid = first_task_uid + task_count as u64 - 1;
         let uid = self.header.next_batch_uid;
         self.header.next_batch_uid += 1;
         self.header.next_unbatched_task_uid = last_task_uid + 1;
@@ -98,11 +125,7 @@ impl TaskState {
                 task.started_at = Some(started_at);
             });
         }
-        self.batch_first_task_uids.insert(first_task_uid);
-        self.batches.insert(
-            uid,
-            Batch { uid, first_task_uid, last_task_uid, started_at, finished_at: None },
-        );
+        self.tasks.mark_batch_start(first_task_uid);
         self.replay_batches.insert(
             uid,
             ReplayBatch {
@@ -131,7 +154,10 @@ impl TaskState {
                 self.finish_batch(result, entry.timestamp)?;
             }
         }
-        self.prune_history(entry.max_task_history);
+        if let Some(position) = self.header.last_finished_position {
+            self.tasks.prune_tasks(entry.max_task_history, position.task_uid);
+            self.tasks.archive_tasks(position.task_uid);
+        }
         Ok(Reply::Applied)
     }
 
@@ -156,6 +182,7 @@ impl TaskState {
         batch.digest = Some(position.digest);
         let first_task_uid = batch.first_task_uid;
         let finished_at = Some(self.advance_timestamp(timestamp));
+        let mut deleted_uids = Bitmap64::new();
         for (task_uid, outcome) in (first_task_uid..).zip(outcomes) {
             // A batch that disaster recovery has reopened may have deleted tasks.
             self.tasks.update(task_uid, |task| {
@@ -177,14 +204,12 @@ impl TaskState {
                 };
                 task.error = error.map(Box::new);
                 task.finished_at = finished_at;
+                if task.is_deletion_pending {
+                    deleted_uids.add(task_uid);
+                }
             });
-            if self.get_task(task_uid).is_some_and(|task| task.is_deletion_pending) {
-                self.delete_task(task_uid);
-            }
         }
-        if let Some(batch) = self.batches.get_mut(&uid) {
-            batch.finished_at = finished_at;
-        }
+        self.tasks.remove_tasks(&deleted_uids);
         self.header.last_finished_position = Some(position);
         Ok(())
     }

@@ -1,4 +1,5 @@
-//! Log entries and the replies that applying them produces.
+//! Log entries and the replies that applying them produces. They use the tagged encoding, so a new
+//! field takes `#[serde(default)]`, and its default must keep the behavior of older entries.
 
 use std::collections::BTreeSet;
 
@@ -8,8 +9,10 @@ use lockstep_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::table::encode_value;
-use crate::{ApiKey, ApiKeyChange, IdempotencyKey, MemberRetention, TaskFilter, TaskSummary};
+use crate::{
+    ApiKey, ApiKeyChange, IdempotencyKey, MemberRetention, QueuedWrite, RequestId, TaskFilter,
+    TaskSummary,
+};
 
 /// Exclusive limit on the encoded size of a task record (I1).
 pub const MAX_TASK_RECORD_BYTES: usize = 2048;
@@ -47,6 +50,19 @@ pub enum Command {
         request_id: u128,
         timestamp: TimestampMicros,
         change: ApiKeyChange,
+        /// As in [`RegisterTask`].
+        #[serde(default)]
+        authorizing_key_uid: Option<String>,
+    },
+    /// Sets the duration of the read leases that leaders grant.
+    SetLeaseDuration {
+        millis: u64,
+    },
+    /// Gives a write its position in the order of registration.
+    QueueWrite(Box<QueuedWrite>),
+    /// Removes writes from the queue for good. Has no effect on those that are not in it.
+    CloseWrites {
+        request_ids: Vec<RequestId>,
     },
 }
 
@@ -68,12 +84,40 @@ pub struct RegisterTask {
     pub membership_epoch: u64,
     pub idempotency_key: IdempotencyKey,
     pub timestamp: TimestampMicros,
+    /// Names the write's queue entry, if it has one.
+    #[serde(default)]
+    pub request_id: Option<RequestId>,
+    /// The API key of the request, unless that is the master key. The entry is rejected if the key
+    /// no longer exists.
+    #[serde(default)]
+    pub authorizing_key_uid: Option<String>,
+    /// Set by the migration: the task applies under this engine version, whatever its batch names.
+    #[serde(default)]
+    pub engine_version: Option<u32>,
 }
 
 impl RegisterTask {
-    /// The proposer refuses a record of [`MAX_TASK_RECORD_BYTES`] or more.
+    pub fn new(operation: TaskOperation, idempotency_key: IdempotencyKey) -> Self {
+        Self {
+            operation,
+            details_json: None,
+            custom_metadata: None,
+            payload: None,
+            membership_epoch: 0,
+            idempotency_key,
+            timestamp: 0,
+            request_id: None,
+            authorizing_key_uid: None,
+            engine_version: None,
+        }
+    }
+
+    /// The size of the client's parameters, without field names, plus an allowance for the other
+    /// fields. The proposer refuses a record of [`MAX_TASK_RECORD_BYTES`] or more.
     pub fn compute_encoded_size(&self) -> usize {
-        encode_value(self).len()
+        const FIXED_FIELD_BYTES: usize = 116;
+        let parameters = (&self.operation, &self.details_json, &self.custom_metadata);
+        postcard::to_stdvec(&parameters).map_or(usize::MAX, |bytes| bytes.len() + FIXED_FIELD_BYTES)
     }
 }
 

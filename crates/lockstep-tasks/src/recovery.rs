@@ -22,6 +22,8 @@ impl TaskState {
     /// Forgets the old members, and releases the finished batches up to `checkpoint`.
     pub fn reset_retention(&mut self, checkpoint: Option<BatchUid>) {
         self.header.retention.members.clear();
+        let request_ids = Vec::from_iter(self.queued_writes().map(|write| write.request_id));
+        self.write_queue.close_writes(&request_ids);
         self.set_voters(Vec::new(), None);
         self.release_batches(checkpoint);
     }
@@ -71,9 +73,6 @@ impl TaskState {
             self.tasks.update(task_uid, |task| {
                 (task.status, task.error, task.finished_at) = (TaskStatus::Processing, None, None);
             });
-        }
-        if let Some(batch) = self.batches.get_mut(&uid) {
-            batch.finished_at = None;
         }
         let previous = self.replay_batches.range(..uid).next_back().and_then(|(_, batch)| {
             Some(AppliedPosition {

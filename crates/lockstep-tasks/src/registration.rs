@@ -10,25 +10,35 @@ use crate::{
 
 impl TaskState {
     pub(crate) fn register_task(&mut self, record: RegisterTask) -> Result<Reply, ApiError> {
-        let is_fenced = record.payload.is_some_and(|payload| {
-            payload.id.term != self.header.term
-                || self.get_payload_status(payload.id) != PayloadStatus::Pending
-                || record.membership_epoch != self.header.membership_epoch
-        });
+        // The leader appends conflicting writes in order without waiting for each to commit. So a
+        // change of voters fences a write without a payload too, and it cannot pass a fenced one.
+        let has_epoch = record.payload.is_some() || record.request_id.is_some();
+        let is_fenced = (has_epoch && record.membership_epoch != self.header.membership_epoch)
+            || record.payload.is_some_and(|payload| {
+                payload.id.term != self.header.term
+                    || self.get_payload_status(payload.id) != PayloadStatus::Pending
+            });
         // An id gets one attempt, so the payload of a duplicate or refused record is an orphan.
         if let Some(payload) = record.payload {
             self.close_payload_id(payload.id);
         }
-        if let Some(original) = self.find_idempotent_task(&record.idempotency_key)? {
-            return Ok(Reply::Task(original));
-        }
-        if is_fenced {
+        let original = self.find_idempotent_task(&record.idempotency_key);
+        if is_fenced && original == Ok(None) {
             return Ok(Reply::PayloadFenced);
         }
+        let dequeued = record.request_id.map_or(Ok(()), |id| self.write_queue.remove_write(id));
+        if let Some(original) = original? {
+            return Ok(Reply::Task(original));
+        }
+        dequeued?;
+        self.check_authorizing_key(record.authorizing_key_uid.as_deref())?;
 
         let uid = self.header.next_task_uid;
         self.header.next_task_uid += 1;
         let enqueued_at = self.advance_timestamp(record.timestamp);
+        if uid == 0 {
+            self.header.first_enqueued_at = enqueued_at;
+        }
         let task_type = record.operation.task_type();
         let (operation, details_patch) = match record.operation {
             TaskOperation::Index(operation) => (Some(operation), None),
@@ -68,6 +78,7 @@ impl TaskState {
                 operation,
                 payload: record.payload,
                 is_failed_by_operator: false,
+                engine_version: record.engine_version,
             },
         );
         self.idempotency.insert(record.idempotency_key, summary.clone());
@@ -76,35 +87,35 @@ impl TaskState {
 
     /// Cancels the matching index tasks that are in no batch yet. Returns a details patch.
     fn cancel_tasks(&mut self, filter: &TaskFilter, canceled_by: TaskUid) -> String {
-        let matched_uids = self.find_task_uids(filter);
+        let mut uids = self.tasks.find_uids(filter);
+        let matched_count = uids.cardinality();
+        uids.remove_range(..self.header.next_unbatched_task_uid);
         let mut canceled_count = 0;
-        for uid in &matched_uids {
-            if uid >= self.header.next_unbatched_task_uid
-                && self
-                    .replay_tasks
-                    .get_mut(&uid)
-                    .and_then(|replay| replay.operation.take())
-                    .is_some()
+        for uid in uids.iter() {
+            if self.replay_tasks.get_mut(&uid).and_then(|replay| replay.operation.take()).is_some()
             {
                 self.tasks.update(uid, |task| task.canceled_by = Some(canceled_by));
                 canceled_count += 1;
             }
         }
-        json!({"matchedTasks": matched_uids.len(), "canceledTasks": canceled_count}).to_string()
+        json!({"matchedTasks": matched_count, "canceledTasks": canceled_count}).to_string()
     }
 
     /// Deletes the matching tasks, except those that are in no batch yet. Returns a details patch.
     fn delete_tasks(&mut self, filter: &TaskFilter) -> String {
-        let mut uids = self.find_task_uids(filter);
-        let matched_count = uids.len();
+        let mut uids = self.tasks.find_uids(filter);
+        let matched_count = uids.cardinality();
         uids.remove_range(self.header.next_unbatched_task_uid..);
-        for uid in &uids {
-            if self.tasks[&uid].status.is_finished() {
-                self.delete_task(uid);
-            } else {
-                self.tasks.update(uid, |task| task.is_deletion_pending = true);
-            }
+        let deleted_count = uids.cardinality();
+        let first_unfinished_uid =
+            self.last_finished_position().map_or(0, |last| last.task_uid + 1);
+        let mut processing_uids = uids.clone();
+        processing_uids.remove_range(..first_unfinished_uid);
+        for uid in processing_uids.iter() {
+            self.tasks.update(uid, |task| task.is_deletion_pending = true);
         }
-        json!({"matchedTasks": matched_count, "deletedTasks": uids.len()}).to_string()
+        uids.remove_range(first_unfinished_uid..);
+        self.tasks.remove_tasks(&uids);
+        json!({"matchedTasks": matched_count, "deletedTasks": deleted_count}).to_string()
     }
 }

@@ -151,7 +151,9 @@ impl TaskState {
     fn release_batch(&mut self, batch_uid: BatchUid) {
         let batch = self.replay_batches.remove(&batch_uid).expect("the caller found the batch");
         for uid in batch.first_task_uid..=batch.last_task_uid {
-            if let Some(payload) = self.replay_tasks.remove(&uid).and_then(|task| task.payload) {
+            let task = self.replay_tasks.remove(&uid).expect("a retained batch has all its tasks");
+            self.header.floor_enqueued_at = task.enqueued_at;
+            if let Some(payload) = task.payload {
                 self.release_payload(payload);
             }
         }
@@ -161,8 +163,14 @@ impl TaskState {
         self.header.retention.floor_log_index = Some(batch.log_index);
     }
 
+    pub(crate) fn rebuild_retained_payloads(&mut self) {
+        let payloads = Vec::from_iter(self.replay_tasks.values().filter_map(|task| task.payload));
+        payloads.into_iter().for_each(|payload| self.retain_payload(payload));
+    }
+
     pub(crate) fn retain_payload(&mut self, payload: PayloadRef) {
-        self.retained_payloads.insert(payload.id, payload);
+        let previous = self.retained_payloads.insert(payload.id, payload);
+        assert!(previous.is_none(), "payload {} is registered twice", payload.id);
         self.retained_payload_bytes += payload.size_bytes;
     }
 

@@ -3,36 +3,55 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
+use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use lockstep_types::{
     AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, TaskUid, TimestampMicros,
 };
 use rangemap::RangeInclusiveSet;
-use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
+use crate::history::TaskTable;
 use crate::idempotency::IdempotencyTable;
-use crate::table::{Table, encode_value};
-use crate::task_table::TaskTable;
+use crate::table::{StoredTable, Table};
+use crate::write_queue::WriteQueue;
 use crate::{
-    ApiKey, Batch, Command, DecodeError, LogPosition, RecordChange, ReplayBatch, ReplayTask, Reply,
+    ApiKey, Command, DecodeError, LogPosition, RecordChange, ReplayBatch, ReplayTask, Reply,
     Retention,
 };
 
-// The first byte of a record key names its table.
+/// The first byte of a record key names its table.
 const HEADER_TAG: u8 = 0;
-const TASK_TAG: u8 = 1;
-const BATCH_TAG: u8 = 2;
-const REPLAY_TASK_TAG: u8 = 3;
-const REPLAY_BATCH_TAG: u8 = 4;
-const IDEMPOTENCY_TAG: u8 = 5;
-const API_KEY_TAG: u8 = 6;
+
+/// Lists the tables of a [`TaskState`] with their tags, by shared or mutable reference.
+macro_rules! list_tables {
+    ($state:ident, $($reference:tt)+) => {{
+        let tables: [(u8, $($reference)+ dyn StoredTable); _] = [
+            (1, $($reference)+ $state.tasks.recent),
+            (2, $($reference)+ $state.tasks.chunks),
+            (3, $($reference)+ $state.replay_tasks),
+            (4, $($reference)+ $state.replay_batches),
+            (5, $($reference)+ $state.api_keys),
+            (6, $($reference)+ $state.idempotency.client_keys.recent),
+            (7, $($reference)+ $state.idempotency.client_keys.chunks),
+            (8, $($reference)+ $state.idempotency.generated_keys.recent),
+            (9, $($reference)+ $state.idempotency.generated_keys.chunks),
+            (10, $($reference)+ $state.write_queue.entries),
+            (11, $($reference)+ $state.write_queue.closed_ids),
+        ];
+        tables
+    }};
+}
 
 /// State whose size does not grow with the task count, stored as one record.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Header {
     /// Term of the last applied entry.
     pub term: u64,
     pub last_timestamp: TimestampMicros,
+    /// `enqueued_at` of the first task, and of the last task below the retention floor. 0 if unknown.
+    pub first_enqueued_at: TimestampMicros,
+    pub floor_enqueued_at: TimestampMicros,
     pub next_task_uid: TaskUid,
     pub next_unbatched_task_uid: TaskUid,
     pub skipped_task_uids: Vec<Range<TaskUid>>,
@@ -45,6 +64,7 @@ pub(crate) struct Header {
     pub intended_voters: Option<BTreeSet<NodeId>>,
     pub membership_epoch: u64,
     pub retention: Retention,
+    pub lease_duration_millis: Option<u64>,
     pub api_key_revision: u64,
     pub has_created_default_keys: bool,
     pub recent_api_key_replies: VecDeque<(u128, Reply)>,
@@ -54,13 +74,13 @@ pub(crate) struct Header {
 pub struct TaskState {
     pub(crate) header: Header,
     pub(crate) tasks: TaskTable,
-    pub(crate) batches: Table<BatchUid, Batch>,
-    /// Derived from `batches`.
-    pub(crate) batch_first_task_uids: RoaringTreemap,
     pub(crate) replay_tasks: Table<TaskUid, ReplayTask>,
     pub(crate) replay_batches: Table<BatchUid, ReplayBatch>,
     pub(crate) idempotency: IdempotencyTable,
     pub(crate) api_keys: Table<String, ApiKey>,
+    /// The uid that each of the latest key revisions changed. Not stored.
+    pub(crate) changed_api_key_uids: VecDeque<String>,
+    pub(crate) write_queue: WriteQueue,
     /// Derived from `replay_tasks`, like `retained_payload_bytes`.
     pub(crate) retained_payloads: BTreeMap<PayloadId, PayloadRef>,
     pub(crate) retained_payload_bytes: u64,
@@ -81,9 +101,15 @@ impl TaskState {
                 Ok(Reply::Applied)
             }
             Command::FailTask { task_uid } => self.fail_task(task_uid),
-            Command::UpdateApiKey { request_id, timestamp, change } => {
-                Ok(self.update_api_key_once(request_id, timestamp, change))
+            Command::UpdateApiKey { request_id, timestamp, change, authorizing_key_uid } => {
+                Ok(self.update_api_key_once(request_id, timestamp, change, authorizing_key_uid))
             }
+            Command::SetLeaseDuration { millis } => {
+                self.header.lease_duration_millis = Some(millis);
+                Ok(Reply::Applied)
+            }
+            Command::QueueWrite(write) => self.write_queue.insert_write(position.index, *write),
+            Command::CloseWrites { request_ids } => Ok(self.write_queue.close_writes(&request_ids)),
         };
         result.unwrap_or_else(Reply::Rejected)
     }
@@ -101,6 +127,11 @@ impl TaskState {
         let next_uid = self.header.next_task_uid;
         let gap = self.header.skipped_task_uids.last().filter(|gap| gap.end == next_uid);
         gap.map_or(next_uid, |gap| gap.start).checked_sub(1)
+    }
+
+    /// `None` until a leader has logged one.
+    pub fn lease_duration_millis(&self) -> Option<u64> {
+        self.header.lease_duration_millis
     }
 
     /// The newest timestamp in any applied entry.
@@ -126,28 +157,20 @@ impl TaskState {
     /// with the applied log position.
     pub fn take_changes(&mut self) -> Vec<RecordChange> {
         let mut changes = vec![self.build_header_record()];
-        self.tasks.drain_changes(TASK_TAG, &mut changes);
-        self.batches.drain_changes(BATCH_TAG, &mut changes);
-        self.replay_tasks.drain_changes(REPLAY_TASK_TAG, &mut changes);
-        self.replay_batches.drain_changes(REPLAY_BATCH_TAG, &mut changes);
-        self.idempotency.records.drain_changes(IDEMPOTENCY_TAG, &mut changes);
-        self.api_keys.drain_changes(API_KEY_TAG, &mut changes);
+        for (tag, table) in list_tables!(self, &mut) {
+            table.drain_changes(tag, &mut changes);
+        }
         changes
     }
 
     /// Returns every record, whether or not it has changed.
     pub fn to_records(&self) -> impl Iterator<Item = RecordChange> {
-        std::iter::once(self.build_header_record())
-            .chain(self.tasks.to_records(TASK_TAG))
-            .chain(self.batches.to_records(BATCH_TAG))
-            .chain(self.replay_tasks.to_records(REPLAY_TASK_TAG))
-            .chain(self.replay_batches.to_records(REPLAY_BATCH_TAG))
-            .chain(self.idempotency.records.to_records(IDEMPOTENCY_TAG))
-            .chain(self.api_keys.to_records(API_KEY_TAG))
+        let rows = list_tables!(self, &).into_iter().flat_map(|(tag, table)| table.to_records(tag));
+        std::iter::once(self.build_header_record()).chain(rows)
     }
 
     fn build_header_record(&self) -> RecordChange {
-        RecordChange { key: vec![HEADER_TAG], value: Some(encode_value(&self.header)) }
+        RecordChange { key: vec![HEADER_TAG], value: Some(encode_tagged(&self.header)) }
     }
 
     /// Rebuilds the state from all stored `(key, value)` records, in any order.
@@ -155,29 +178,19 @@ impl TaskState {
         records: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
     ) -> Result<Self, DecodeError> {
         let mut state = Self::default();
-        let mut tasks = Table::default();
         for (key, value) in records {
-            let value = value.as_ref();
-            match key.as_ref() {
-                [HEADER_TAG] => state.header = postcard::from_bytes(value)?,
-                [TASK_TAG, key @ ..] => tasks.load_record(key, value)?,
-                [BATCH_TAG, key @ ..] => state.batches.load_record(key, value)?,
-                [REPLAY_TASK_TAG, key @ ..] => state.replay_tasks.load_record(key, value)?,
-                [REPLAY_BATCH_TAG, key @ ..] => state.replay_batches.load_record(key, value)?,
-                [IDEMPOTENCY_TAG, key @ ..] => state.idempotency.records.load_record(key, value)?,
-                [API_KEY_TAG, key @ ..] => state.api_keys.load_record(key, value)?,
-                key => return Err(DecodeError::Key(key.to_vec())),
+            let (key, value) = (key.as_ref(), value.as_ref());
+            if key == [HEADER_TAG] {
+                state.header = decode_tagged(value)?;
+                continue;
             }
+            let mut tables = list_tables!(state, &mut).into_iter();
+            let table = tables.find(|(tag, _)| key.first() == Some(tag));
+            table.ok_or_else(|| DecodeError::Key(key.to_vec()))?.1.load_record(&key[1..], value)?;
         }
-        state.tasks = TaskTable::from_rows(tasks);
-        state.batch_first_task_uids =
-            state.batches.values().map(|batch| batch.first_task_uid).collect();
-        state.idempotency.rebuild_expiry_queues();
-        let payloads: Vec<_> =
-            state.replay_tasks.values().filter_map(|task| task.payload).collect();
-        for payload in payloads {
-            state.retain_payload(payload);
-        }
+        state.tasks.rebuild_postings();
+        state.idempotency.rebuild_index();
+        state.rebuild_retained_payloads();
         Ok(state)
     }
 }

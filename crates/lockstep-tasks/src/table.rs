@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
+use bytes::Bytes;
+use lockstep_types::encoding::{self, decode_tagged, encode_tagged};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,7 +20,9 @@ pub enum DecodeError {
     #[error("task state record has an invalid key {0:02x?}")]
     Key(Vec<u8>),
     #[error("task state record has an invalid value: {0}")]
-    Value(#[from] postcard::Error),
+    Value(#[from] encoding::DecodeError),
+    #[error("task state record of format version 1 has an invalid value: {0}")]
+    Version1Value(#[from] postcard::Error),
 }
 
 /// A key whose encoding preserves its order, so that consecutive uids share storage pages.
@@ -36,15 +40,6 @@ impl RecordKey for u64 {
     }
 }
 
-impl RecordKey for [u8; 16] {
-    fn encode_key(&self, output: &mut Vec<u8>) {
-        output.extend(self);
-    }
-    fn decode_key(bytes: &[u8]) -> Option<Self> {
-        bytes.try_into().ok()
-    }
-}
-
 impl RecordKey for String {
     fn encode_key(&self, output: &mut Vec<u8>) {
         output.extend(self.as_bytes());
@@ -54,8 +49,15 @@ impl RecordKey for String {
     }
 }
 
-pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("task state types serialize infallibly")
+pub(crate) fn compress_value(value: &impl Serialize) -> Bytes {
+    let compressed = zstd::bulk::compress(&encode_tagged(value), 1);
+    // A copy, because the compressor's buffer has the capacity of the input.
+    Bytes::copy_from_slice(&compressed.expect("compressing into a vector cannot fail"))
+}
+
+pub(crate) fn decompress_value<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    let encoded = zstd::decode_all(bytes).expect("the record's checksum was verified");
+    decode_tagged(&encoded).expect("the record's checksum was verified")
 }
 
 #[derive(Clone, Debug)]
@@ -96,25 +98,40 @@ impl<K: RecordKey, V: Serialize + DeserializeOwned> Table<K, V> {
         Some(value)
     }
 
-    pub fn drain_changes(&mut self, tag: u8, changes: &mut Vec<RecordChange>) {
-        for key in std::mem::take(&mut self.changed_keys) {
-            changes.push(Self::build_record(tag, &key, self.rows.get(&key)));
-        }
-    }
-
-    pub fn to_records(&self, tag: u8) -> impl Iterator<Item = RecordChange> {
-        self.rows.iter().map(move |(key, value)| Self::build_record(tag, key, Some(value)))
+    pub fn pop_first(&mut self) -> Option<V> {
+        let (key, value) = self.rows.pop_first()?;
+        self.changed_keys.insert(key);
+        Some(value)
     }
 
     fn build_record(tag: u8, key: &K, value: Option<&V>) -> RecordChange {
         let mut encoded_key = vec![tag];
         key.encode_key(&mut encoded_key);
-        RecordChange { key: encoded_key, value: value.map(encode_value) }
+        RecordChange { key: encoded_key, value: value.map(encode_tagged) }
+    }
+}
+
+/// The persistence of a table. `tag` is the first byte of its record keys.
+pub(crate) trait StoredTable {
+    fn drain_changes(&mut self, tag: u8, changes: &mut Vec<RecordChange>);
+    fn to_records(&self, tag: u8) -> Box<dyn Iterator<Item = RecordChange> + '_>;
+    fn load_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError>;
+}
+
+impl<K: RecordKey, V: Serialize + DeserializeOwned> StoredTable for Table<K, V> {
+    fn drain_changes(&mut self, tag: u8, changes: &mut Vec<RecordChange>) {
+        for key in std::mem::take(&mut self.changed_keys) {
+            changes.push(Self::build_record(tag, &key, self.rows.get(&key)));
+        }
     }
 
-    pub fn load_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+    fn to_records(&self, tag: u8) -> Box<dyn Iterator<Item = RecordChange> + '_> {
+        Box::new(self.rows.iter().map(move |(key, row)| Self::build_record(tag, key, Some(row))))
+    }
+
+    fn load_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let key = K::decode_key(key).ok_or_else(|| DecodeError::Key(key.to_vec()))?;
-        self.rows.insert(key, postcard::from_bytes(value)?);
+        self.rows.insert(key, decode_tagged(value)?);
         Ok(())
     }
 }

@@ -20,7 +20,7 @@ fn build_expected_page(mut uids: Vec<u64>, request: PageRequest) -> (Vec<u64>, u
 
 #[test]
 fn listings_equal_a_scan_before_and_after_a_restart() {
-    let state = support::generate_history(1000);
+    let state = support::generate_history(3000);
     let restarted_state = TaskState::from_records(
         state.to_records().map(|record| (record.key, record.value.unwrap())),
     )
@@ -32,9 +32,9 @@ fn listings_equal_a_scan_before_and_after_a_restart() {
             reverse,
         })
     });
+    let all_tasks = Vec::from_iter((0..3000).filter_map(|uid| state.get_task(uid)));
     for (name, filter) in support::list_filters(&state) {
-        let tasks =
-            (0..1000).filter_map(|uid| state.get_task(uid)).filter(|task| filter.matches(task));
+        let tasks = all_tasks.iter().filter(|task| filter.matches(task));
         assert!(tasks.clone().count() > 0, "{name}");
         for (request, state) in
             requests.clone().flat_map(|request| [(request, &state), (request, &restarted_state)])

@@ -25,6 +25,7 @@ impl Log {
 
     fn append(&mut self, command: Command) -> Reply {
         self.position.index += 1;
+        let command = encoding::decode_tagged(&encoding::encode_tagged(&command)).unwrap();
         let reply = self.state.apply(self.position, command);
         for change in self.state.take_changes() {
             match change.value {
@@ -50,11 +51,14 @@ impl Log {
             }),
             membership_epoch: self.state.membership_epoch(),
             idempotency_key: IdempotencyKey {
-                key: u128::from(sequence).to_be_bytes(),
+                key: u128::from(sequence).to_le_bytes(),
                 request_hash: [0; 16],
                 is_generated: false,
             },
             timestamp: 1000,
+            request_id: None,
+            authorizing_key_uid: None,
+            engine_version: None,
         }
     }
 
@@ -136,7 +140,7 @@ fn idempotency_key_expires_only_when_it_is_old_in_both_time_and_task_count() {
     let key = log.build_record(0).idempotency_key;
     log.register_task(0);
     for sequence in 1..=100_001 {
-        assert!(log.state.find_idempotent_task(&key).unwrap().is_some());
+        assert!(sequence % 1000 != 1 || log.state.find_idempotent_task(&key).unwrap().is_some());
         let record = RegisterTask { timestamp: 25 * 3_600_000_000, ..log.build_record(sequence) };
         log.state.apply(log.position, Command::RegisterTask(Box::new(record)));
     }

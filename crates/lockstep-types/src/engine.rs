@@ -100,6 +100,21 @@ pub trait IndexEngine: Send + Sync + 'static {
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError>;
 
+    /// Estimates how many bytes of JSON applying a small payload reads and writes. Does no I/O.
+    fn estimate_task_bytes(&self, _operation: &IndexOperation, payload: &VerifiedPayload) -> u64 {
+        (*payload.bytes).as_ref().len() as u64
+    }
+
+    /// Returns the ids and versions in a payload, under the primary key and the settings of the
+    /// published version. `None` if they are unknown or the task would fail.
+    fn read_write_set(
+        &self,
+        _operation: &IndexOperation,
+        _payload: &VerifiedPayload,
+    ) -> Result<Option<crate::WriteSet>, EngineError> {
+        Ok(None)
+    }
+
     /// Releases the preparation of a payload that will not be applied.
     fn discard_preparation(&self, payload_hash: Digest);
 

@@ -8,6 +8,7 @@ mod operation;
 mod payload;
 pub mod versions;
 mod work;
+mod write_set;
 
 pub use engine::*;
 pub use error::*;
@@ -16,6 +17,7 @@ pub use operation::*;
 pub use payload::*;
 pub use versions::ENGINE_VERSION;
 pub use work::*;
+pub use write_set::*;
 
 /// Version of the data directory layout and of every file and peer message.
 pub const FORMAT_VERSION: u32 = 1;

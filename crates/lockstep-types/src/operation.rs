@@ -74,6 +74,24 @@ pub enum IndexOperation {
 }
 
 impl IndexOperation {
+    /// Whether the task changes only the documents whose ids are in its payload.
+    pub fn has_write_set(&self) -> bool {
+        matches!(self, Self::WriteDocuments { .. } | Self::DeleteDocumentsById { .. })
+    }
+
+    /// Every index that the task may change, create or remove.
+    pub fn list_index_uids(&self) -> Vec<&str> {
+        match self {
+            Self::SwapIndexes { swaps } => {
+                swaps.iter().flat_map(|swap| [&*swap.indexes.0, &swap.indexes.1]).collect()
+            }
+            Self::UpdateIndex { index_uid, new_index_uid: Some(new_uid), .. } => {
+                vec![index_uid, new_uid]
+            }
+            _ => self.index_uid().into_iter().collect(),
+        }
+    }
+
     /// The target index, or `None` for a swap.
     pub fn index_uid(&self) -> Option<&str> {
         match self {

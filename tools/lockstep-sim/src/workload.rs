@@ -130,6 +130,7 @@ fn start_write(simulation: &Simulation, host: &Host, operation: TaskOperation) {
         let repeat_count = 1 + random.sample_index(random.choose_item(&[3, 3, 3, 30, 200, 1200]));
         let body = format!("{PAYLOAD_MARKER}{write_id}").repeat(repeat_count);
         let request = TaskRequest {
+            authorizing_key_uid: None,
             operation,
             custom_metadata: Some(write_id.to_string()),
             idempotency_key: random.sample_bool(0.5).then(|| format!("key-{write_id}")),
@@ -179,6 +180,7 @@ fn create_body_stream(
 fn start_api_key_change(simulation: &Simulation, host: &Host) {
     let uid = simulation.now.as_millis().to_string();
     let key = ApiKey {
+        exclude_attributes: Vec::new(),
         uid: uid.clone(),
         name: None,
         description: None,
@@ -190,7 +192,7 @@ fn start_api_key_change(simulation: &Simulation, host: &Host) {
     };
     let (checker, disk) = (simulation.checker.clone(), host.disk.clone());
     host.spawn_operation(|node| async move {
-        if node.update_api_key(ApiKeyChange::Create(key.into())).await.is_ok()
+        if node.update_api_key(ApiKeyChange::Create(key.into()), None).await.is_ok()
             && !disk.has_crashed()
         {
             checker.lock().last_created_key_uid = Some(uid);

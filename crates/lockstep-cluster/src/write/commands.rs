@@ -37,9 +37,14 @@ impl LeaderRequest for SubmitCommand {
 impl Node {
     /// Commits `change` and waits until every lease holder has applied it. Returns the key that
     /// was created or updated.
-    pub async fn update_api_key(&self, change: ApiKeyChange) -> Result<Option<ApiKey>, ApiError> {
+    pub async fn update_api_key(
+        &self,
+        change: ApiKeyChange,
+        authorizing_key_uid: Option<String>,
+    ) -> Result<Option<ApiKey>, ApiError> {
         let request_id = self.runtime.random.generate_u128();
-        let command = Command::UpdateApiKey { request_id, timestamp: 0, change };
+        let command =
+            Command::UpdateApiKey { request_id, timestamp: 0, change, authorizing_key_uid };
         let applied = self.call_leader(SubmitCommand(command), self.config.write_timeout).await?;
         // This node may hold no lease, and the client's next request is likely to come here.
         let applied_locally = self.consensus.wait_for_applied(applied.log_index);

@@ -10,7 +10,7 @@ use futures::stream::{BoxStream, StreamExt};
 use lockstep_tasks::{
     IdempotencyKey, MAX_TASK_RECORD_BYTES, RegisterTask, TaskOperation, TaskSummary,
 };
-use lockstep_types::{ApiError, Digest, ErrorCode, PayloadId, PayloadRef};
+use lockstep_types::{ApiError, Digest, ErrorCode};
 pub(crate) use registration::PayloadIds;
 use registration::SubmitTask;
 use tokio::time::Instant;
@@ -24,6 +24,8 @@ pub struct TaskRequest {
     pub custom_metadata: Option<String>,
     /// The `Idempotency-Key` header.
     pub idempotency_key: Option<String>,
+    /// The request's API key, unless that is the master key. Its deletion refuses the write.
+    pub authorizing_key_uid: Option<String>,
 }
 
 impl Node {
@@ -55,15 +57,12 @@ impl Node {
             None => None,
         };
         let descriptor = upload.as_ref().map(|upload| upload.descriptor.clone());
+        let key = self.build_idempotency_key(&request, descriptor.as_ref().map(|d| d.hash));
         let record = RegisterTask {
-            idempotency_key: self
-                .build_idempotency_key(&request, descriptor.as_ref().map(|d| d.hash)),
-            operation: request.operation,
             details_json: build_details(),
             custom_metadata: request.custom_metadata,
-            payload: None,
-            membership_epoch: 0,
-            timestamp: 0,
+            authorizing_key_uid: request.authorizing_key_uid,
+            ..RegisterTask::new(request.operation, key)
         };
         check_record_size(&record)?;
         let mut retry_timeout = self.config.write_timeout;
@@ -84,8 +83,16 @@ impl Node {
         let compute_hash = |bytes: &[u8]| -> [u8; 16] {
             *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
         };
-        let content = (&request.operation, &request.custom_metadata, payload_hash);
-        let content = postcard::to_stdvec(&content).expect("postcard supports task operations");
+        let TaskRequest { operation, custom_metadata, .. } = request;
+        let content =
+            lockstep_tasks::migration::encode_request(operation, custom_metadata, payload_hash)
+                .unwrap_or_else(|| {
+                    lockstep_types::encoding::encode_tagged(&(
+                        operation,
+                        custom_metadata,
+                        payload_hash,
+                    ))
+                });
         IdempotencyKey {
             key: match &request.idempotency_key {
                 Some(key) => compute_hash(key.as_bytes()),
@@ -99,14 +106,7 @@ impl Node {
 
 /// Enforces I1 with the largest values that the leader can add, so that every leader agrees.
 fn check_record_size(record: &RegisterTask) -> Result<(), ApiError> {
-    let id = PayloadId { term: u64::MAX, sequence: u64::MAX };
-    let largest = RegisterTask {
-        payload: Some(PayloadRef { id, size_bytes: u64::MAX, hash: Digest::default() }),
-        membership_epoch: u64::MAX,
-        timestamp: u64::MAX,
-        ..record.clone()
-    };
-    let size_bytes = largest.compute_encoded_size();
+    let size_bytes = record.compute_encoded_size();
     if size_bytes < MAX_TASK_RECORD_BYTES {
         return Ok(());
     }

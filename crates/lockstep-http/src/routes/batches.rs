@@ -69,8 +69,8 @@ pub(super) struct BatchObject {
 fn render_batch(api: &Api, uid: BatchUid, access_filter: &TaskFilter) -> Option<BatchObject> {
     let (batch, tasks) = api.node.read_state(|state| {
         let batch = state.get_batch(uid)?;
-        let tasks = state.get_batch_tasks(batch).filter(|task| access_filter.matches(task));
-        Some((batch.clone(), tasks.cloned().collect::<Vec<_>>()))
+        let tasks = state.get_batch_tasks(&batch).filter(|task| access_filter.matches(task));
+        Some((batch.clone(), tasks.collect::<Vec<_>>()))
     })?;
     (!tasks.is_empty()).then(|| BatchObject {
         uid: batch.uid,

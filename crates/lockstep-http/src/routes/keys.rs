@@ -98,7 +98,7 @@ fn render_key(master_key: &str, key: &ApiKey) -> KeyObject {
 /// Commits `change`, and answers with the resulting key if there is one.
 async fn commit_change(api: &Api, change: ApiKeyChange, status: StatusCode) -> ApiResult {
     let master_key = api.authenticator.get_master_key()?;
-    let key = api.call_node(|node| async move { node.update_api_key(change).await }).await?;
+    let key = api.call_node(|node| async move { node.update_api_key(change, None).await }).await?;
     Ok(key.map_or(build_empty_response(status), |key| {
         build_json_response(status, &render_key(master_key, &key))
     }))

@@ -125,7 +125,7 @@ pub(super) async fn list_tasks(api: &Api, request: &mut Request, access: &Access
 }
 
 fn find_task(api: &Api, uid: u64, access: &Access) -> ApiResult<Task> {
-    let task = api.node.read_state(|state| state.get_task(uid).cloned());
+    let task = api.node.read_state(|state| state.get_task(uid));
     task.filter(|task| build_access_filter(access).matches(task))
         .ok_or_else(|| api_error!(ErrorCode::TaskNotFound, "Task `{uid}` not found."))
 }

@@ -41,16 +41,10 @@ pub fn generate_history(task_count: u64) -> TaskState {
     let mut state = TaskState::default();
     let position = LogPosition::default();
     for uid in 0..task_count {
-        let key = u128::from(uid).to_be_bytes();
-        let record = RegisterTask {
-            operation: build_operation(uid),
-            details_json: None,
-            custom_metadata: None,
-            payload: None,
-            membership_epoch: 0,
-            idempotency_key: IdempotencyKey { key, request_hash: key, is_generated: true },
-            timestamp: uid * 10,
-        };
+        let key = u128::from(uid).to_le_bytes();
+        let key = IdempotencyKey { key, request_hash: key, is_generated: true };
+        let record =
+            RegisterTask { timestamp: uid * 10, ..RegisterTask::new(build_operation(uid), key) };
         state.apply(position, Command::RegisterTask(Box::new(record)));
         if uid % 7 > 1 && uid + 5 < task_count {
             state.apply(position, Command::StartBatch { timestamp: 0, engine_version: 1 });

@@ -79,7 +79,8 @@ impl Checker {
 
     pub(super) fn check_task_state(&mut self, applied: LogPosition, state: &TaskState) {
         let task_count = state.last_task_uid().map_or(0, |uid| uid + 1);
-        let tasks: Vec<_> = (0..task_count).filter_map(|uid| state.get_task(uid)).collect();
+        let page = lockstep_tasks::PageRequest { from: None, limit: usize::MAX, reverse: true };
+        let tasks = state.list_tasks(&Default::default(), page).results;
         if applied.index > self.get_committed_index() {
             assert!(task_count >= self.get_task_count(), "P1: committed task {task_count} is lost");
             self.extend_history(state, &tasks);
@@ -93,10 +94,10 @@ impl Checker {
                 assert_eq!(task.status, expected.get_final_status(), "I4: outcome of task {uid}");
             }
         }
-        let get_batch = |task: &Task| state.get_batch(task.batch_uid?).cloned();
+        let get_batch = |task: &Task| state.get_batch(task.batch_uid?);
         let listing = Listing {
             term: applied.term,
-            tasks: tasks.into_iter().map(|task| (task.clone(), get_batch(task))).collect(),
+            tasks: tasks.iter().map(|task| (task.clone(), get_batch(task))).collect(),
             retention: state.retention().clone(),
         };
         let (index, listings) = (applied.index, &mut self.history.listings_by_log_index);
@@ -105,7 +106,7 @@ impl Checker {
         listings.insert(index, listing);
     }
 
-    fn extend_history(&mut self, state: &TaskState, tasks: &[&Task]) {
+    fn extend_history(&mut self, state: &TaskState, tasks: &[Task]) {
         let history = &mut self.history;
         for task in tasks {
             if task.uid == history.tasks.len() as u64 {

@@ -1,10 +1,10 @@
-//! Task and batch objects as clients see them (I5), and their deletion.
+//! Task and batch objects as clients see them.
 
 use lockstep_types::{ApiError, BatchUid, IndexOperation, TaskUid, TimestampMicros};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::{TaskOperation, TaskState};
+use crate::TaskOperation;
 
 #[derive(
     Clone,
@@ -122,46 +122,12 @@ impl Task {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Derived from its tasks: the uid range spans those that were neither deleted nor pruned.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
     pub uid: BatchUid,
     pub first_task_uid: TaskUid,
     pub last_task_uid: TaskUid,
     pub started_at: TimestampMicros,
     pub finished_at: Option<TimestampMicros>,
-}
-
-impl TaskState {
-    pub fn get_task(&self, uid: TaskUid) -> Option<&Task> {
-        self.tasks.get(&uid)
-    }
-
-    pub fn get_batch(&self, uid: BatchUid) -> Option<&Batch> {
-        self.batches.get(&uid)
-    }
-
-    /// The tasks of `batch` that were neither deleted nor pruned.
-    pub fn get_batch_tasks(&self, batch: &Batch) -> impl Iterator<Item = &Task> {
-        self.tasks.range(batch.first_task_uid..=batch.last_task_uid).map(|(_, task)| task)
-    }
-
-    /// Removes a task from the history, and its batch with the last task. Replay records stay (I8).
-    pub(crate) fn delete_task(&mut self, uid: TaskUid) {
-        if let Some(batch_uid) = self.tasks.remove(&uid).and_then(|task| task.batch_uid)
-            && let Some(batch) = self.batches.get(&batch_uid)
-            && self.get_batch_tasks(batch).next().is_none()
-        {
-            self.batch_first_task_uids.remove(batch.first_task_uid);
-            self.batches.remove(&batch_uid);
-        }
-    }
-
-    pub(crate) fn prune_history(&mut self, max_task_count: u64) {
-        while self.tasks.len() as u64 > max_task_count
-            && let Some((&uid, task)) = self.tasks.first_key_value()
-            && task.status.is_finished()
-        {
-            self.delete_task(uid);
-        }
-    }
 }

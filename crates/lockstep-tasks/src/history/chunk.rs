@@ -1,0 +1,101 @@
+//! The finished tasks of one aligned range of uids, compressed. A chunk has the same form in memory
+//! and on disk, so a start decodes no task.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lockstep_types::encoding::{decode_tagged, encode_tagged};
+use lockstep_types::{BatchUid, TaskUid};
+use serde::{Deserialize, Serialize};
+
+use super::postings::{Terms, get_terms};
+use super::task::Task;
+use crate::table::{compress_value, decompress_value};
+
+/// A uid's offset in its chunk is its low byte.
+pub(super) const CHUNK_UID_COUNT: u64 = 256;
+
+pub(super) fn get_first_chunk_uid(uid: TaskUid) -> TaskUid {
+    uid - uid % CHUNK_UID_COUNT
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TaskChunk {
+    /// The offsets of the tasks that are not deleted. Deleting a task changes only this field.
+    offsets: Bytes,
+    stored_task_count: usize,
+    first_batch_uid: BatchUid,
+    /// Each task's batch uid less `first_batch_uid`, by offset.
+    batch_offsets: Bytes,
+    /// Compressed: each combination of terms, with the offsets of its tasks.
+    terms: Bytes,
+    /// Compressed: each encoded task, by offset.
+    tasks: Bytes,
+}
+
+/// Decodes single tasks of a decompressed chunk.
+pub(super) struct ChunkTasks(Vec<Bytes>);
+
+impl ChunkTasks {
+    pub fn decode_task(&self, uid: TaskUid) -> Task {
+        decode_tagged(&self.0[usize::from(uid as u8)]).expect("the record's checksum was verified")
+    }
+}
+
+impl TaskChunk {
+    /// `tasks` are at least one, ascending, finished, and in the range of one chunk.
+    pub(super) fn new(tasks: &[Task]) -> Self {
+        let get_batch_uid = |task: &Task| task.batch_uid.expect("a finished task has a batch");
+        let first_batch_uid = get_batch_uid(&tasks[0]);
+        let mut batch_offsets = vec![0; CHUNK_UID_COUNT as usize];
+        let mut encoded_tasks = vec![Bytes::new(); CHUNK_UID_COUNT as usize];
+        let mut terms = BTreeMap::<Terms, Vec<u8>>::new();
+        for task in tasks {
+            assert!(task.status.is_finished(), "task {} is archived unfinished", task.uid);
+            let offset = task.uid as u8;
+            batch_offsets[usize::from(offset)] =
+                (get_batch_uid(task) - first_batch_uid).try_into().expect("no batch is empty");
+            encoded_tasks[usize::from(offset)] = encode_tagged(task).into();
+            terms.entry(get_terms(task)).or_default().push(offset);
+        }
+        Self {
+            offsets: tasks.iter().map(|task| task.uid as u8).collect(),
+            stored_task_count: tasks.len(),
+            first_batch_uid,
+            batch_offsets: batch_offsets.into(),
+            terms: compress_value(&Vec::from_iter(terms)),
+            tasks: compress_value(&encoded_tasks),
+        }
+    }
+
+    pub(super) fn list_uids(&self, first_uid: TaskUid) -> impl Iterator<Item = TaskUid> {
+        self.offsets.iter().map(move |offset| first_uid + u64::from(*offset))
+    }
+
+    /// Returns whether any task remains. `uids` are in this chunk's range.
+    pub(super) fn remove_tasks(&mut self, uids: &[TaskUid]) -> bool {
+        let mut is_removed = [false; CHUNK_UID_COUNT as usize];
+        uids.iter().for_each(|uid| is_removed[usize::from(*uid as u8)] = true);
+        let offsets = self.offsets.iter().copied();
+        self.offsets = offsets.filter(|offset| !is_removed[usize::from(*offset)]).collect();
+        !self.offsets.is_empty()
+    }
+
+    /// Whether deleted tasks take most of the chunk.
+    pub(super) fn is_sparse(&self) -> bool {
+        self.offsets.len() * 2 < self.stored_task_count
+    }
+
+    pub(super) fn get_batch_uid(&self, uid: TaskUid) -> BatchUid {
+        self.first_batch_uid + u64::from(self.batch_offsets[usize::from(uid as u8)])
+    }
+
+    /// Includes deleted tasks.
+    pub(super) fn decompress_terms(&self) -> Vec<(Terms, Vec<u8>)> {
+        decompress_value(&self.terms)
+    }
+
+    pub(super) fn decompress_tasks(&self) -> ChunkTasks {
+        ChunkTasks(decompress_value(&self.tasks))
+    }
+}

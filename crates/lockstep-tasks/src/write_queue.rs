@@ -1,0 +1,92 @@
+//! The logged order of the writes that are being prepared, or that wait for such a write.
+//!
+//! The leader decides which writes conflict. The log only keeps their order across leader changes,
+//! and guarantees that a closed write is never registered.
+
+use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
+use serde::{Deserialize, Serialize};
+
+use crate::table::Table;
+use crate::{Reply, TaskState, TaskType};
+
+pub const MAX_QUEUED_WRITE_COUNT: usize = 1024;
+
+/// A submitter retries for seconds, in which far fewer writes are closed.
+const MAX_CLOSED_ID_COUNT: usize = 2 * MAX_QUEUED_WRITE_COUNT;
+
+/// The random identity of one client request, shared by all attempts to register it.
+pub type RequestId = u128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueuedWrite {
+    pub request_id: RequestId,
+    pub index_uids: Vec<String>,
+    pub task_type: TaskType,
+    pub payload_bytes: u64,
+    pub custom_metadata: Option<String>,
+    /// The name of the node that received the request.
+    pub submitter: String,
+    pub queued_at: TimestampMicros,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct WriteQueue {
+    /// By the log index of the `QueueWrite` entry.
+    pub entries: Table<u64, QueuedWrite>,
+    /// By sequence number.
+    pub closed_ids: Table<u64, RequestId>,
+}
+
+pub fn build_closed_write_error() -> ApiError {
+    let message = "The write was not registered: it left the write queue, because the node that \
+                   received it lost contact with the leader.";
+    ApiError::new(ErrorCode::NoQuorum, message)
+}
+
+impl WriteQueue {
+    fn find_log_index(&self, id: RequestId) -> Option<u64> {
+        self.entries.iter().find(|(_, write)| write.request_id == id).map(|(index, _)| *index)
+    }
+
+    fn check_not_closed(&self, id: RequestId) -> Result<(), ApiError> {
+        let is_closed = self.closed_ids.values().any(|closed_id| *closed_id == id);
+        if is_closed { Err(build_closed_write_error()) } else { Ok(()) }
+    }
+
+    /// A repeated entry keeps the write's first position.
+    pub fn insert_write(&mut self, log_index: u64, write: QueuedWrite) -> Result<Reply, ApiError> {
+        self.check_not_closed(write.request_id)?;
+        if self.find_log_index(write.request_id).is_none() {
+            self.entries.insert(log_index, write);
+        }
+        Ok(Reply::Applied)
+    }
+
+    /// Fails if the write is closed. A write need not have been queued.
+    pub fn remove_write(&mut self, id: RequestId) -> Result<(), ApiError> {
+        if let Some(log_index) = self.find_log_index(id) {
+            self.entries.remove(&log_index);
+        }
+        self.check_not_closed(id)
+    }
+
+    pub fn close_writes(&mut self, ids: &[RequestId]) -> Reply {
+        for &id in ids {
+            let Some(log_index) = self.find_log_index(id) else { continue };
+            self.entries.remove(&log_index);
+            let sequence = self.closed_ids.last_key_value().map_or(0, |(last, _)| last + 1);
+            self.closed_ids.insert(sequence, id);
+            if self.closed_ids.len() > MAX_CLOSED_ID_COUNT {
+                self.closed_ids.pop_first();
+            }
+        }
+        Reply::Applied
+    }
+}
+
+impl TaskState {
+    /// The queue, oldest first.
+    pub fn queued_writes(&self) -> impl ExactSizeIterator<Item = &QueuedWrite> {
+        self.write_queue.entries.values()
+    }
+}
