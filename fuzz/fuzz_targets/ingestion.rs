@@ -70,7 +70,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             ENGINE.update_settings(payload);
         } else {
             let index_uid = INDEX_UID.to_owned();
-            ENGINE.apply_task(IndexOperation::DeleteDocumentsById { index_uid }, payload);
+            ENGINE.apply_task(
+                IndexOperation::DeleteDocumentsById { index_uid, version: None },
+                payload,
+            );
         }
     }
     let documents = list_documents();

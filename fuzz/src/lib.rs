@@ -61,6 +61,8 @@ impl FuzzEngine {
             primary_key: None,
             skip_creation: false,
             allow_index_creation: true,
+            full_feed: None,
+            version: None,
         };
         self.apply_task(operation, payload)
     }

@@ -112,6 +112,17 @@ impl BodyReader {
         }
     }
 
+    /// Passes each chunk through `convert`, and finally an empty one with `true` for the end.
+    pub(crate) fn convert_chunks(
+        &mut self,
+        mut convert: impl FnMut(Bytes, bool) -> Bytes + Send + 'static,
+    ) {
+        let chunks = std::mem::replace(&mut self.chunks, futures::stream::empty().boxed());
+        let end = futures::stream::iter([Ok((Bytes::new(), true))]);
+        let chunks = chunks.map_ok(|chunk| (chunk, false)).chain(end);
+        self.chunks = chunks.map_ok(move |(chunk, is_last)| convert(chunk, is_last)).boxed();
+    }
+
     pub(crate) fn declared_bytes(&self) -> u64 {
         self.declared_bytes
     }

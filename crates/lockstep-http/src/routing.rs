@@ -56,7 +56,9 @@ static ROUTERS: LazyLock<Vec<(Method, matchit::Router<&Route>)>> = LazyLock::new
     let build_router = |method: Method| {
         let mut router = matchit::Router::new();
         for route in ROUTES.iter().filter(|route| route.method == method) {
-            router.insert(&route.path, route).expect("route paths do not conflict");
+            // A document id may contain slashes.
+            let path = route.path.replace("{documentId}", "{*documentId}");
+            router.insert(path, route).expect("route paths do not conflict");
         }
         (method, router)
     };
@@ -75,11 +77,13 @@ pub(crate) struct RouteMatch {
 pub(crate) fn match_route(method: &Method, path: &str) -> Result<RouteMatch, StatusCode> {
     // `DELETE .../documents/{id}` with an empty id must not delete all documents.
     let allows_trailing_slash = method != Method::DELETE && path != "/";
-    let path = path.strip_suffix('/').filter(|_| allows_trailing_slash).unwrap_or(path);
+    let trimmed_path = path.strip_suffix('/').filter(|_| allows_trailing_slash).unwrap_or(path);
     let method = if method == Method::HEAD { &Method::GET } else { method };
     let router = ROUTERS.iter().find(|(candidate, _)| candidate == method);
-    let Some(matched) = router.and_then(|(_, router)| router.at(path).ok()) else {
-        let path_exists = ROUTERS.iter().any(|(_, router)| router.at(path).is_ok());
+    let matched =
+        router.and_then(|(_, router)| router.at(path).or_else(|_| router.at(trimmed_path)).ok());
+    let Some(matched) = matched else {
+        let path_exists = ROUTERS.iter().any(|(_, router)| router.at(trimmed_path).is_ok());
         return Err(if path_exists {
             StatusCode::METHOD_NOT_ALLOWED
         } else {

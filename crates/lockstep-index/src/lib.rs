@@ -25,7 +25,10 @@ mod version;
 pub use document::*;
 pub use engine::{Engine, EngineOptions};
 pub use merge::MergePolicy;
-pub use payload::{PayloadValidator, convert_payload_to_ndjson};
+pub use payload::{
+    CharsetDecoder, PayloadRow, PayloadValidator, RowOptions, convert_payload_to_ndjson,
+    read_payload_rows, read_row_id,
+};
 pub use segment::SegmentView;
 pub use settings::*;
 pub use version::{DocumentAddress, IndexStats, IndexView, Version};

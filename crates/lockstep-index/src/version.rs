@@ -148,7 +148,7 @@ impl IndexView {
     }
 
     pub fn find_document(&self, id: &str) -> Option<DocumentAddress> {
-        self.load_document(id, &mut String::new())
+        self.load_document(&crate::escape_document_id(id), &mut String::new())
     }
 
     /// Finds a live document that probably has each of `id_hashes`, and starts to load it. `None`

@@ -219,7 +219,7 @@ fn time_deletions(engine: &TestEngine, uid: &str, filters: &[String]) {
     for filter in filters {
         let (previous_count, start_time) = (count_documents(), Instant::now());
         engine.apply_task(
-            IndexOperation::DeleteDocumentsByFilter { index_uid: uid.into() },
+            IndexOperation::DeleteDocumentsByFilter { index_uid: uid.into(), version: None },
             json!(filter).to_string(),
         );
         println!(

@@ -41,6 +41,7 @@ impl Log {
         RegisterTask {
             operation: TaskOperation::Index(IndexOperation::DeleteDocumentsById {
                 index_uid: "parts".into(),
+                version: None,
             }),
             details_json: None,
             custom_metadata: None,

@@ -28,6 +28,15 @@ pub struct IndexSwap {
     pub rename: bool,
 }
 
+/// The options of a write that also deletes the documents that its payload lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FullFeed {
+    /// A filter expression that selects the documents which the feed covers. `None` selects all.
+    pub filter: Option<String>,
+    /// The task fails if it would delete more than this many millionths of the covered documents.
+    pub max_deleted_millionths: u32,
+}
+
 /// A change to the index state. Data of unbounded size is in the task's payload.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum IndexOperation {
@@ -54,14 +63,23 @@ pub enum IndexOperation {
         primary_key: Option<String>,
         skip_creation: bool,
         allow_index_creation: bool,
+        #[serde(default)]
+        full_feed: Option<FullFeed>,
+        /// The version of every document, in place of the value of its `versionAttribute`.
+        #[serde(default)]
+        version: Option<String>,
     },
     /// Payload: a JSON array of document ids.
     DeleteDocumentsById {
         index_uid: String,
+        #[serde(default)]
+        version: Option<String>,
     },
     /// Payload: the filter as a JSON string or array.
     DeleteDocumentsByFilter {
         index_uid: String,
+        #[serde(default)]
+        version: Option<String>,
     },
     DeleteAllDocuments {
         index_uid: String,
@@ -99,8 +117,8 @@ impl IndexOperation {
             | Self::UpdateIndex { index_uid, .. }
             | Self::DeleteIndex { index_uid }
             | Self::WriteDocuments { index_uid, .. }
-            | Self::DeleteDocumentsById { index_uid }
-            | Self::DeleteDocumentsByFilter { index_uid }
+            | Self::DeleteDocumentsById { index_uid, .. }
+            | Self::DeleteDocumentsByFilter { index_uid, .. }
             | Self::DeleteAllDocuments { index_uid }
             | Self::UpdateSettings { index_uid, .. } => Some(index_uid),
             Self::SwapIndexes { .. } => None,

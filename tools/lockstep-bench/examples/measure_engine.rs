@@ -39,7 +39,7 @@ fn create_task(catalog: &Catalog, update: &Update) -> Task {
     let index_uid = Catalog::get_index_uid(update.index);
     let is_price = update.change == Change::Price;
     let operation = match update.change {
-        Change::Delete => IndexOperation::DeleteDocumentsById { index_uid },
+        Change::Delete => IndexOperation::DeleteDocumentsById { index_uid, version: None },
         Change::Write | Change::Price => IndexOperation::WriteDocuments {
             index_uid,
             method: if is_price { WriteMethod::Update } else { WriteMethod::Replace },
@@ -47,6 +47,8 @@ fn create_task(catalog: &Catalog, update: &Update) -> Task {
             primary_key: None,
             skip_creation: is_price,
             allow_index_creation: false,
+            full_feed: None,
+            version: None,
         },
     };
     (operation, create_payload(catalog.encode_update(update)))

@@ -119,6 +119,8 @@ pub fn create_document_write(index_uid: &str) -> TaskOperation {
         primary_key: None,
         skip_creation: false,
         allow_index_creation: true,
+        full_feed: None,
+        version: None,
     })
 }
 

@@ -1,13 +1,17 @@
 //! Document reads, writes and deletions.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use hyper::Method;
+use hyper::header::CONTENT_TYPE;
 use lockstep_index::filter::parse_deletion_filter;
+use lockstep_index::{CharsetDecoder, parse_document_id};
 use lockstep_search::{FetchRequest, GetDocumentRequest};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
 use schemars::JsonSchema;
-use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use crate::Api;
@@ -72,6 +76,14 @@ pub(super) fn parse_get_document(request: &Request, _: &[u8]) -> ApiResult<ReadP
     })
 }
 
+/// Returns the `charset` parameter of the `Content-Type` header.
+fn find_charset(request: &Request) -> Option<&str> {
+    let parameters = request.head.headers.get(CONTENT_TYPE)?.to_str().ok()?.split(';');
+    let mut pairs = parameters.filter_map(|parameter| parameter.split_once('='));
+    let (_, label) = pairs.find(|(name, _)| name.trim().eq_ignore_ascii_case("charset"))?;
+    Some(label.trim().trim_matches('"'))
+}
+
 fn parse_document_format(request: &Request) -> ApiResult<DocumentFormat> {
     let delimiter = request.query.parse_with(
         "csvDelimiter",
@@ -98,6 +110,13 @@ pub(super) async fn write_documents(
     access: &Access,
 ) -> ApiResult {
     let format = parse_document_format(request)?;
+    let mut decoder = CharsetDecoder::new(find_charset(request))?;
+    request.body.convert_chunks(move |chunk, is_last| {
+        match decoder.decode_chunk(&chunk, is_last) {
+            Cow::Borrowed(_) => chunk,
+            Cow::Owned(bytes) => bytes.into(),
+        }
+    });
     let skip_creation =
         request.query.parse_with("skipCreation", ErrorCode::InvalidSkipCreation, parse_boolean)?;
     let is_update = request.head.method == Method::PUT;
@@ -108,13 +127,18 @@ pub(super) async fn write_documents(
         primary_key: request.query.get_text("primaryKey").map(str::to_owned),
         skip_creation: skip_creation.unwrap_or(false),
         allow_index_creation: access.allows_action(Action::IndexesCreate),
+        full_feed: None,
+        version: None,
     };
     submit_documents(api, request, operation, format).await
 }
 
 async fn submit_id_list(api: &Api, request: &mut Request, ids_json: Bytes) -> ApiResult {
-    let id_count = parse_json::<Vec<IgnoredAny>>(&ids_json)?.len();
-    let operation = IndexOperation::DeleteDocumentsById { index_uid: request.index_uid.clone() };
+    let ids: Vec<&RawValue> = parse_json(&ids_json)?;
+    ids.iter().try_for_each(|id| parse_document_id(id.get()).map(drop))?;
+    let id_count = ids.len();
+    let operation =
+        IndexOperation::DeleteDocumentsById { index_uid: request.index_uid.clone(), version: None };
     let details =
         json!({"providedIds": id_count, "deletedDocuments": null, "originalFilter": null});
     submit_task(api, request, TaskOperation::Index(operation), Some(ids_json), details).await
@@ -141,8 +165,10 @@ pub(super) async fn delete_by_filter(api: &Api, request: &mut Request, _: &Acces
     };
     parse_deletion_filter(&filter)?;
     let filter_json = filter.to_string();
-    let operation =
-        IndexOperation::DeleteDocumentsByFilter { index_uid: request.index_uid.clone() };
+    let operation = IndexOperation::DeleteDocumentsByFilter {
+        index_uid: request.index_uid.clone(),
+        version: None,
+    };
     let details =
         json!({"providedIds": 0, "deletedDocuments": null, "originalFilter": filter_json});
     submit_task(api, request, TaskOperation::Index(operation), Some(filter_json.into()), details)

@@ -16,5 +16,7 @@ pub(crate) use fields::{apply_patch, push_field};
 pub use flatten::{FlatDocument, FlatElement, FlatField, FlatValue, Flattener};
 pub(crate) use normalize::{Normalizer, SyntaxError, find_string_end, is_json_number};
 pub use path::*;
-pub use primary_key::is_valid_document_id;
-pub(crate) use primary_key::{extract_document_id, infer_primary_key};
+pub(crate) use primary_key::{escape_document_id, extract_document_id};
+pub use primary_key::{
+    infer_primary_key, is_valid_document_id, parse_document_id, requires_distinct_ids,
+};

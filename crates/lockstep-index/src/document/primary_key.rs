@@ -1,30 +1,53 @@
 //! Primary key inference and document ids.
 
+use std::borrow::Cow;
+
 use lockstep_types::{ApiError, ErrorCode};
 
-use super::iterate_fields;
+use super::{iterate_fields, strip_parent_path, unescape_string};
 use crate::limits::MAX_DOCUMENT_ID_BYTES;
 
 /// Longest excerpt of a document in an error message. Task errors enter the replicated log.
 const MAX_EXCERPT_BYTES: usize = 600;
 
-/// Whether `id` has 1 to 511 bytes of `A-Z a-z 0-9 _ -`.
+/// Whether `id` has 1 to 511 bytes and is safe in the path of a URL without encoding: it has no
+/// control character, `#`, `?` or `%`, and no path segment `.` or `..`.
 pub fn is_valid_document_id(id: &str) -> bool {
-    (1..=MAX_DOCUMENT_ID_BYTES).contains(&id.len()) && id.bytes().all(is_id_byte)
+    let is_forbidden = |character: char| character.is_control() || "#?%".contains(character);
+    // URL parsers treat a backslash as a slash.
+    let has_dot_segment = || id.split(['/', '\\']).any(|segment| matches!(segment, "." | ".."));
+    (1..=MAX_DOCUMENT_ID_BYTES).contains(&id.len())
+        && (id.bytes().all(is_id_byte) || !id.contains(is_forbidden) && !has_dot_segment())
 }
 
+/// Whether `byte` is valid anywhere in an id, and needs no escape in JSON.
 fn is_id_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_'
 }
 
-/// Returns the id that a canonical JSON value denotes. `1` and `"1"` denote the same id.
-fn parse_document_id(value: &str) -> Option<&str> {
-    let id = match value.strip_prefix('"') {
-        Some(content) => content.strip_suffix('"')?,
-        None if value.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-') => value,
-        None => return None,
-    };
-    is_valid_document_id(id).then_some(id)
+/// Returns `id` as canonical JSON escapes it. The engine compares and hashes ids in this form.
+pub(crate) fn escape_document_id(id: &str) -> Cow<'_, str> {
+    if id.contains(['"', '\\']) {
+        id.replace('\\', r"\\").replace('"', r#"\""#).into()
+    } else {
+        id.into()
+    }
+}
+
+/// Returns the id that a JSON value denotes, still escaped. `1` and `"1"` denote the same id.
+pub fn parse_document_id(value: &str) -> Result<&str, ApiError> {
+    let is_integer = || value.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-');
+    let content = value.strip_prefix('"').and_then(|content| content.strip_suffix('"'));
+    let id = content.or_else(|| is_integer().then_some(value));
+    id.filter(|id| is_valid_document_id(&unescape_string(id))).ok_or_else(|| {
+        let message = format!(
+            "Document identifier `{}` is invalid. A document identifier is an integer, or a string \
+             of 1 to {MAX_DOCUMENT_ID_BYTES} bytes without control characters, `#`, `?`, `%` and \
+             the path segments `.` and `..`.",
+            format_excerpt(value)
+        );
+        ApiError::new(ErrorCode::InvalidDocumentId, message)
+    })
 }
 
 fn format_excerpt(text: &str) -> String {
@@ -33,14 +56,15 @@ fn format_excerpt(text: &str) -> String {
 }
 
 /// Collects every value at the dotted `path`, whose dots may belong to keys.
-fn collect_nested_values<'a>(object: &'a str, path: &str, values: &mut Vec<&'a str>) {
+pub(crate) fn collect_nested_values<'a>(object: &'a str, path: &str, values: &mut Vec<&'a str>) {
     for field in iterate_fields(object) {
-        match path.strip_prefix(&*field.name()) {
-            Some("") => values.push(field.value),
-            Some(suffix) if suffix.starts_with('.') && field.value.starts_with('{') => {
-                collect_nested_values(field.value, &suffix[1..], values);
-            }
-            _ => {}
+        let name = field.name();
+        if name == path {
+            values.push(field.value);
+        } else if let Some(suffix) = strip_parent_path(path, &name)
+            && field.value.starts_with('{')
+        {
+            collect_nested_values(field.value, suffix, values);
         }
     }
 }
@@ -66,6 +90,7 @@ fn read_leading_id<'a>(document: &'a str, primary_key: &str) -> Option<&'a str> 
     document.get(start..start + length).filter(|_| (1..=MAX_DOCUMENT_ID_BYTES).contains(&length))
 }
 
+/// Returns the id of a canonical document, as JSON escapes it.
 pub(crate) fn extract_document_id<'a>(
     document: &'a str,
     primary_key: &str,
@@ -89,29 +114,38 @@ pub(crate) fn extract_document_id<'a>(
     };
     let value =
         value.ok_or_else(|| create_error(ErrorCode::MissingDocumentId, "doesn't have a"))?;
-    parse_document_id(value).ok_or_else(|| {
-        let message = format!(
-            "Document identifier `{}` is invalid. A document identifier can be of type integer or \
-             string, only composed of alphanumeric characters (a-z A-Z 0-9), hyphens (-) and \
-             underscores (_), and can not be more than {MAX_DOCUMENT_ID_BYTES} bytes.",
-            format_excerpt(value)
-        );
-        ApiError::new(ErrorCode::InvalidDocumentId, message)
-    })
+    parse_document_id(value)
 }
 
-/// Selects the only top-level field whose name ends with `id`, in any letter case.
-pub(crate) fn infer_primary_key(document: &str) -> Result<String, ApiError> {
+/// Whether the last word of `name` is `id`, as in `id`, `part_id` and `BrandID`, but not `hybrid`.
+fn ends_with_id_word(name: &str) -> bool {
+    let Some((head, word)) = name.split_at_checked(name.len().saturating_sub(2)) else {
+        return false;
+    };
+    let begins_word = |previous: char| {
+        !previous.is_alphabetic() || word == "Id" || word == "ID" && previous.is_lowercase()
+    };
+    word.eq_ignore_ascii_case("id") && head.chars().next_back().is_none_or(begins_word)
+}
+
+/// Whether the values of an inferred `primary_key` must be distinct. A name such as `BrandID` can
+/// refer to something other than the document.
+pub fn requires_distinct_ids(primary_key: &str) -> bool {
+    !primary_key.eq_ignore_ascii_case("id")
+}
+
+/// Selects the only top-level field of a canonical document whose last word is `id`.
+pub fn infer_primary_key(document: &str) -> Result<String, ApiError> {
     let mut candidates: Vec<_> = iterate_fields(document)
         .map(|field| field.name())
-        .filter(|name| name.to_lowercase().ends_with("id"))
+        .filter(|name| ends_with_id_word(name))
         .collect();
     candidates.sort_unstable();
     let (code, cause) = match candidates.as_slice() {
         [name] => return Ok(name.to_string()),
         [] => (
             ErrorCode::IndexPrimaryKeyNoCandidateFound,
-            "did not find any field ending with `id` in its name".to_owned(),
+            "did not find any field ending with the word `id` in its name".to_owned(),
         ),
         [first, second, ..] => (
             ErrorCode::IndexPrimaryKeyMultipleCandidatesFound,
@@ -131,6 +165,28 @@ pub(crate) fn infer_primary_key(document: &str) -> Result<String, ApiError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_word_id_is_a_key_candidate() {
+        for name in ["id", "ID", "_id", "part_id", "Part ID", "BrandID", "partId", "SKUId"] {
+            assert!(ends_with_id_word(name), "{name}");
+        }
+        for name in ["", "d", "hybrid", "Hybrid", "HYBRID", "valid", "fluid", "idle", "é", "€"] {
+            assert!(!ends_with_id_word(name), "{name}");
+        }
+    }
+
+    #[test]
+    fn ids_are_safe_in_a_path() {
+        for id in ["W 712/52", "a.b", "...", "a//b/", "3/8\"", "é", "a\\b"] {
+            assert!(is_valid_document_id(id), "{id}");
+            let json = serde_json::Value::from(id).to_string();
+            assert_eq!(parse_document_id(&json).unwrap(), escape_document_id(id));
+        }
+        for id in ["", ".", "..", "a/../b", "./a", "..\\a", "a#", "a?", "a%20", "a\n", "\u{85}"] {
+            assert!(!is_valid_document_id(id), "{id}");
+        }
+    }
 
     #[test]
     fn an_id_is_the_same_in_the_first_field_and_in_a_later_one() {

@@ -296,6 +296,8 @@ mod tests {
                 primary_key: None,
                 skip_creation: false,
                 allow_index_creation: true,
+                full_feed: None,
+                version: None,
             };
             let hash = Digest(blake3::hash(text.as_bytes()).into());
             let payload = Some(VerifiedPayload { hash, bytes: Arc::new(text) });

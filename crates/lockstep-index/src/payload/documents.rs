@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lockstep_types::{ApiError, DocumentFormat, SharedBytes};
@@ -37,10 +36,10 @@ struct ConvertedChunk {
 }
 
 pub(crate) struct DocumentPayload {
-    format: DocumentFormat,
+    pub format: DocumentFormat,
     bytes: SharedBytes,
     records: Vec<Range<u32>>,
-    csv_header: Option<Arc<CsvHeader>>,
+    csv_header: Option<CsvHeader>,
     /// Empty until `convert_documents`.
     converted_chunks: Vec<ConvertedChunk>,
 }
@@ -69,7 +68,7 @@ impl DocumentPayload {
             }
             check_payload_limits(bytes.len() as u64, records.len() as u64)?;
         }
-        let csv_header = splitter.get_csv_header().cloned();
+        let csv_header = splitter.into_csv_header();
         Ok(Self { format, bytes: shared_bytes, records, csv_header, converted_chunks: Vec::new() })
     }
 
@@ -91,7 +90,7 @@ impl DocumentPayload {
             let may_retain = retained_bytes.load(Ordering::Relaxed) < MAX_RETAINED_BYTES;
             for position in positions {
                 let document = self.read_document(position, converter)?;
-                results.push(visit(document)?);
+                results.push(visit(document).map_err(|error| self.locate_error(position, error))?);
                 if may_retain && chunk.text.len() < MAX_RETAINED_CHUNK_BYTES {
                     if !std::ptr::eq(document.as_bytes(), self.get_record(position)) {
                         chunk.text.push_str(document);
@@ -108,6 +107,15 @@ impl DocumentPayload {
         let results: Vec<_>;
         (self.converted_chunks, results) = chunks.into_iter().unzip();
         Ok(results)
+    }
+
+    /// Adds the number and the line of the document at `position` to the message of `error`.
+    pub fn locate_error(&self, position: u32, error: ApiError) -> ApiError {
+        let prefix = &(*self.bytes).as_ref()[..self.records[position as usize].start as usize];
+        let line = TextPosition::default().advance_over(prefix).line + 1;
+        let message =
+            format!("{} This is document {}, at line {line}.", error.message, position + 1);
+        ApiError::new(error.code, message)
     }
 
     fn find_converted_document(&self, position: u32) -> Option<&str> {
@@ -177,6 +185,8 @@ fn predict_record_runs(format: DocumentFormat, bytes: &[u8]) -> Vec<Vec<Range<u3
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
 
     #[test]

@@ -1,25 +1,30 @@
 //! Document payloads in JSON, NDJSON and CSV.
 //!
 //! A payload is first split into records, which is cheap. Each record then converts
-//! to a canonical document independently. Upload validation and indexing share both steps, so the
-//! engine accepts exactly the payloads that the validator accepts.
+//! to a canonical document independently. Upload validation and indexing share both steps.
 
+mod charset;
 mod csv;
 mod documents;
 mod json;
+mod rows;
 mod validator;
 
 use std::ops::Range;
-use std::sync::Arc;
 
+pub use charset::CharsetDecoder;
 pub(crate) use documents::DocumentPayload;
 use lockstep_types::{ApiError, DocumentFormat, ErrorCode, SharedBytes};
+pub use rows::{PayloadRow, RowOptions, read_payload_rows};
 pub use validator::PayloadValidator;
 
-use self::csv::{CsvConverter, CsvHeader, CsvSplitter};
+use self::csv::{CsvConverter, CsvHeader, CsvSplitter, check_csv_id};
 use self::json::JsonSplitter;
-use crate::document::{Normalizer, SyntaxError};
+use crate::document::{Normalizer, SyntaxError, extract_document_id};
 use crate::limits::{MAX_DOCUMENT_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_DOCUMENT_COUNT};
+
+const ENCODING_HINT: &str = "name the file's encoding with `charset` in the Content-Type, or \
+    with `--encoding` in `lockstep import`; the default is UTF-8";
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -29,6 +34,19 @@ pub(crate) fn parse_json_payload<'a, T: serde::Deserialize<'a>>(
 ) -> Result<T, ApiError> {
     serde_json::from_slice(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes))
         .map_err(|error| create_malformed_error(DocumentFormat::Json, &error.to_string()))
+}
+
+/// Returns the id of a canonical document from a payload of `format`, as JSON escapes it.
+pub fn read_row_id<'a>(
+    format: DocumentFormat,
+    document: &'a str,
+    primary_key: &str,
+) -> Result<&'a str, ApiError> {
+    let id = extract_document_id(document, primary_key)?;
+    if let DocumentFormat::Csv { .. } = format {
+        check_csv_id(document, id)?;
+    }
+    Ok(id)
 }
 
 fn create_malformed_error(format: DocumentFormat, cause: &str) -> ApiError {
@@ -65,7 +83,10 @@ fn decode_utf8(bytes: &[u8]) -> Result<&str, SyntaxError> {
         return Ok(unsafe { str::from_utf8_unchecked(bytes) });
     }
     std::str::from_utf8(bytes).map_err(|error| {
-        SyntaxError::new(error.valid_up_to(), "invalid UTF-8 (save the file as UTF-8)")
+        SyntaxError::new(
+            error.valid_up_to(),
+            format!("invalid bytes for the encoding ({ENCODING_HINT})"),
+        )
     })
 }
 
@@ -74,22 +95,28 @@ fn decode_utf8(bytes: &[u8]) -> Result<&str, SyntaxError> {
 struct TextPosition {
     line: usize,
     column: usize,
+    follows_carriage_return: bool,
 }
 
 impl TextPosition {
+    /// A line ends with CR, LF or both.
     fn advance_over(self, bytes: &[u8]) -> Self {
-        match memchr::memrchr(b'\n', bytes) {
-            Some(offset) => Self {
-                line: self.line + memchr::memchr_iter(b'\n', bytes).count(),
-                column: bytes.len() - offset - 1,
-            },
-            None => Self { line: self.line, column: self.column + bytes.len() },
-        }
+        let follows_carriage_return =
+            bytes.last().map_or(self.follows_carriage_return, |&byte| byte == b'\r');
+        let Some(last_offset) = memchr::memrchr2(b'\r', b'\n', bytes) else {
+            return Self { column: self.column + bytes.len(), follows_carriage_return, ..self };
+        };
+        let is_unpaired = |offset: &usize| bytes.get(offset + 1) != Some(&b'\n');
+        let line_count = memchr::memchr_iter(b'\n', bytes).count()
+            + memchr::memchr_iter(b'\r', bytes).filter(is_unpaired).count()
+            - usize::from(self.follows_carriage_return && bytes[0] == b'\n');
+        let column = bytes.len() - last_offset - 1;
+        Self { line: self.line + line_count, column, follows_carriage_return }
     }
 
     /// Describes an error within `bytes`, which begin at this position.
     fn describe_error(self, format: DocumentFormat, bytes: &[u8], error: SyntaxError) -> ApiError {
-        let Self { line, column } = self.advance_over(&bytes[..error.offset.min(bytes.len())]);
+        let Self { line, column, .. } = self.advance_over(&bytes[..error.offset.min(bytes.len())]);
         let cause = format!("{} at line {} column {}", error.message, line + 1, column + 1);
         create_malformed_error(format, &cause)
     }
@@ -126,11 +153,24 @@ impl Splitter {
         Self { inner, is_at_start: true }
     }
 
-    fn get_csv_header(&self) -> Option<&Arc<CsvHeader>> {
+    fn get_csv_header(&self) -> Option<&CsvHeader> {
         match &self.inner {
             FormatSplitter::Json(_) => None,
             FormatSplitter::Csv(splitter) => splitter.header.as_ref(),
         }
+    }
+
+    fn into_csv_header(self) -> Option<CsvHeader> {
+        match self.inner {
+            FormatSplitter::Json(_) => None,
+            FormatSplitter::Csv(splitter) => splitter.header,
+        }
+    }
+
+    /// Whether a record can begin on the line after an error.
+    fn can_skip_line(&self) -> bool {
+        let is_ndjson = matches!(self.inner, FormatSplitter::Json(JsonSplitter::Stream));
+        !self.is_at_start && (is_ndjson || self.get_csv_header().is_some())
     }
 
     /// Returns the next record in `bytes` and advances `offset` past everything consumed.
@@ -146,7 +186,10 @@ impl Splitter {
                 return Ok(None);
             }
             if matches!(bytes, [0xff, 0xfe, ..] | [0xfe, 0xff, ..] | [0, ..] | [_, 0, ..]) {
-                return Err(SyntaxError::new(0, "UTF-16 or binary data (save the file as UTF-8)"));
+                return Err(SyntaxError::new(
+                    0,
+                    format!("UTF-16 or binary data ({ENCODING_HINT})"),
+                ));
             }
             self.is_at_start = false;
             if bytes.starts_with(BYTE_ORDER_MARK) {
@@ -201,7 +244,7 @@ impl RecordConverter {
         &'a mut self,
         bytes: &'a [u8],
         record: Range<usize>,
-        csv_header: Option<&Arc<CsvHeader>>,
+        csv_header: Option<&CsvHeader>,
     ) -> Result<&'a str, SyntaxError> {
         let start = record.start;
         decode_utf8(&bytes[record])

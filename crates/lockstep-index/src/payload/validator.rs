@@ -2,12 +2,13 @@
 
 use lockstep_types::{ApiError, DocumentFormat};
 
-use super::{RecordConverter, Splitter, TextPosition, check_payload_limits};
+use super::{FormatSplitter, RecordConverter, Splitter, TextPosition, check_payload_limits};
 
 /// Checks the syntax and limits of a document payload, in memory bounded by the document size
 /// limit plus one chunk. It cannot be used after an error.
 ///
-/// Errors that depend on the index, such as a missing document id, fail the task instead.
+/// Errors that depend on the index or on later rows, such as a missing document id or an ambiguous
+/// number, fail the task instead.
 pub struct PayloadValidator {
     format: DocumentFormat,
     splitter: Splitter,
@@ -23,9 +24,13 @@ pub struct PayloadValidator {
 
 impl PayloadValidator {
     pub fn new(format: DocumentFormat) -> Self {
+        let mut splitter = Splitter::new(format);
+        if let FormatSplitter::Csv(splitter) = &mut splitter.inner {
+            splitter.is_streaming = true;
+        }
         Self {
             format,
-            splitter: Splitter::new(format),
+            splitter,
             converter: RecordConverter::default(),
             pending: Vec::new(),
             pending_position: TextPosition::default(),

@@ -36,8 +36,9 @@ impl KeyedPayload {
         skip_creation: bool,
     ) -> Result<Self, ApiError> {
         let positions = 0..documents.document_count();
+        let format = documents.format;
         let hashes = documents.convert_documents(|document| {
-            Ok(compute_short_hash(extract_document_id(document, &primary_key)?))
+            Ok(compute_short_hash(crate::read_row_id(format, document, &primary_key)?))
         })?;
         let shard_count =
             if positions.len() < MIN_SHARDED_DOCUMENT_COUNT { 1 } else { SHARD_COUNT };

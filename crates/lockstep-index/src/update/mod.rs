@@ -182,8 +182,8 @@ impl TaskApplier<'_> {
                     _ => request.apply_to(files, index),
                 })
             }
-            IndexOperation::DeleteDocumentsById { index_uid }
-            | IndexOperation::DeleteDocumentsByFilter { index_uid } => {
+            IndexOperation::DeleteDocumentsById { index_uid, .. }
+            | IndexOperation::DeleteDocumentsByFilter { index_uid, .. } => {
                 let prepared = match preparation {
                     Some(Preparation::Deletion(deletion)) => Some(deletion),
                     _ => None,

@@ -89,7 +89,8 @@ fn a_refreshed_preparation_equals_direct_application() {
 #[test]
 fn a_prepared_deletion_by_filter_follows_later_changes() {
     let engine = create_engine(5_000);
-    let operation = IndexOperation::DeleteDocumentsByFilter { index_uid: INDEX_UID.to_owned() };
+    let operation =
+        IndexOperation::DeleteDocumentsByFilter { index_uid: INDEX_UID.to_owned(), version: None };
     let deletion = Task::new(operation, json!("price < 2"));
     engine.apply_task(create_price_list(0..100, 7));
     engine.prepare_task(&deletion);

@@ -31,6 +31,8 @@ impl Task {
             primary_key: None,
             skip_creation: false,
             allow_index_creation: true,
+            full_feed: None,
+            version: None,
         };
         Self::new(operation, payload)
     }
@@ -44,7 +46,10 @@ impl Task {
     }
 
     pub fn delete_documents(ids: impl ToString) -> Self {
-        Self::new(IndexOperation::DeleteDocumentsById { index_uid: INDEX_UID.to_owned() }, ids)
+        Self::new(
+            IndexOperation::DeleteDocumentsById { index_uid: INDEX_UID.to_owned(), version: None },
+            ids,
+        )
     }
 
     pub fn update_settings(patch: Value) -> Self {

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Task, TestEngine, list_documents};
 
-const CSV: DocumentFormat = DocumentFormat::Csv { delimiter: None };
+pub const CSV: DocumentFormat = DocumentFormat::Csv { delimiter: None };
 
 fn validate_in_chunks(
     format: DocumentFormat,
@@ -22,7 +22,7 @@ fn validate_in_chunks(
 }
 
 /// Indexes `payload`, and checks that the validator agrees with the engine for any chunking.
-fn ingest_payload(format: DocumentFormat, payload: &str) -> Result<Vec<String>, ApiError> {
+pub fn ingest_payload(format: DocumentFormat, payload: &str) -> Result<Vec<String>, ApiError> {
     let validation = validate_in_chunks(format, payload.as_bytes(), usize::MAX);
     for chunk_length in [1, 7] {
         assert_eq!(validate_in_chunks(format, payload.as_bytes(), chunk_length), validation);
@@ -31,7 +31,11 @@ fn ingest_payload(format: DocumentFormat, payload: &str) -> Result<Vec<String>, 
     let outcome = engine.apply_task(Task::write_documents(WriteMethod::Replace, format, payload));
     let is_malformed =
         outcome.error.as_ref().is_some_and(|error| error.code == ErrorCode::MalformedPayload);
-    assert_eq!(validation.is_err(), is_malformed, "{validation:?} {outcome:?}");
+    // Rows of totals and ambiguous numbers only fail the task.
+    assert!(
+        validation.is_err() == is_malformed || is_malformed && format == CSV,
+        "{validation:?} {outcome:?}"
+    );
     outcome.error.map_or_else(|| Ok(list_documents(&engine.get_index())), Err)
 }
 
@@ -110,7 +114,7 @@ fn errors_name_the_cause_and_the_line() {
         (CSV, "Price list,\nid,name\n1,bolt", "title above the header", 2),
         (DocumentFormat::Csv { delimiter: Some(b',') }, "id;name\n1;bolt", "csvDelimiter", 1),
         (CSV, "id;size, mm\n1;2,5", "several possible delimiters", 1),
-        (CSV, "id;price:number\n1;2,5", "found `2,5`", 2),
+        (CSV, "id;price:number\n1;2 kg", "found `2 kg`", 2),
         (CSV, "id,name\n1,bolt\n2", "a row has 1", 3),
         (CSV, "id,name\n1,\"bolt\n2,nut\n", "not closed", 2),
         (CSV, "id,name\n1,bolt\nid,name\n2,nut", "repeats the header", 3),
@@ -121,12 +125,13 @@ fn errors_name_the_cause_and_the_line() {
     ] {
         let message = ingest_payload(format, payload).expect_err(payload).message;
         assert!(
-            message.contains(cause) && message.contains(&format!("at line {line} ")),
+            message.contains(cause)
+                && [' ', '.'].iter().any(|end| message.contains(&format!("at line {line}{end}"))),
             "{message}"
         );
     }
     let error = validate_in_chunks(CSV, b"id,name\n1,\xc9crou", 3).unwrap_err();
-    assert!(error.message.contains("invalid UTF-8 (save the file as UTF-8) at line 2 column 3"));
+    assert!(error.message.contains("the default is UTF-8) at line 2 column 3"), "{error}");
 }
 
 #[test]
@@ -237,6 +242,11 @@ proptest! {
             let name = Some(cell).filter(|cell| !cell.is_empty());
             expected.push(json!({ "id": id.to_string(), "name": name }).to_string());
         }
-        prop_assert_eq!(ingest_payload(CSV, &payload).unwrap(), expected);
+        match ingest_payload(CSV, &payload) {
+            Err(error) if error.message.contains("each a complete row") => {
+                prop_assert!(cells.iter().any(|cell| cell.contains(&delimiter)));
+            }
+            result => prop_assert_eq!(result.unwrap(), expected),
+        }
     }
 }

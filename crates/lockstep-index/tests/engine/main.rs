@@ -8,3 +8,4 @@ mod model;
 mod operations;
 mod recovery;
 mod settings;
+mod supplier_files;

@@ -170,6 +170,8 @@ pub fn generate_task(random: &mut StdRng) -> Task {
                 primary_key: Some("id".to_owned()),
                 skip_creation: random.random_bool(0.2),
                 allow_index_creation: true,
+                full_feed: None,
+                version: None,
             };
             Task::new(
                 operation,
@@ -177,11 +179,11 @@ pub fn generate_task(random: &mut StdRng) -> Task {
             )
         }
         150..172 => Task::new(
-            DeleteDocumentsById { index_uid },
+            DeleteDocumentsById { index_uid, version: None },
             Value::from_iter((0..length).map(|_| generate_id(random))),
         ),
         172..178 => Task::new(
-            DeleteDocumentsByFilter { index_uid },
+            DeleteDocumentsByFilter { index_uid, version: None },
             json!(format!("price = {}", random.random_range(0..PRICE_COUNT))),
         ),
         178 => Task::new(DeleteAllDocuments { index_uid }, Value::Null),

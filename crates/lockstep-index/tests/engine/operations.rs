@@ -42,7 +42,7 @@ fn a_failed_task_changes_nothing() {
     let get_state = || (engine.get_position().unwrap().digest, engine.get_index().updated_at());
     let expected_state = get_state();
     for (task, expected_code) in [
-        (Task::replace_documents(json!([{ "id": 2 }, { "id": "a b" }])), InvalidDocumentId),
+        (Task::replace_documents(json!([{ "id": 2 }, { "id": "a#b" }])), InvalidDocumentId),
         (Task::replace_documents(json!([{ "id": 2 }, { "id": 1.5 }])), InvalidDocumentId),
         (Task::update_documents(json!([{ "id": 1, "a": 2 }, { "a": 3 }])), MissingDocumentId),
         (Task::update_documents(json!({ "id": 1, "b": long_text })), PayloadTooLarge),

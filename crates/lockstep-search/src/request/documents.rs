@@ -92,7 +92,8 @@ fn read_ids(parameter: Parameter<'_>, code: ErrorCode) -> Result<Vec<String>, Ap
             code,
             format!(
                 "In `.ids[{index}]`: Document identifier `{:.600}` is invalid. Expected an integer, \
-                 or a string of 1 to 511 characters from `a-z A-Z 0-9 - _`.",
+                 or a string of 1 to 511 bytes without control characters, `#`, `?`, `%` and the \
+                 path segments `.` and `..`.",
                 value.to_string()
             ),
         )),

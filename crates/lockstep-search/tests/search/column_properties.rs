@@ -82,8 +82,10 @@ impl Scenario {
             }
             4 => {
                 let (text, predicate) = generate_filter(&mut self.random, 2);
-                let operation =
-                    IndexOperation::DeleteDocumentsByFilter { index_uid: INDEX_UID.into() };
+                let operation = IndexOperation::DeleteDocumentsByFilter {
+                    index_uid: INDEX_UID.into(),
+                    version: None,
+                };
                 self.engine.apply_task(operation, json!([text, "stock = 3"]).to_string());
                 self.documents.retain(|document| !(predicate(document) && document["stock"] == 3));
             }

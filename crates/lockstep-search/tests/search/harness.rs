@@ -67,12 +67,17 @@ impl TestEngine {
             primary_key: Some("id".into()),
             skip_creation: method == WriteMethod::Update,
             allow_index_creation: true,
+            full_feed: None,
+            version: None,
         };
         self.apply_task(operation, documents);
     }
 
     /// `ids` is a JSON array.
     pub fn delete_documents(&self, index_uid: &str, ids: impl Into<Vec<u8>>) {
-        self.apply_task(IndexOperation::DeleteDocumentsById { index_uid: index_uid.into() }, ids);
+        self.apply_task(
+            IndexOperation::DeleteDocumentsById { index_uid: index_uid.into(), version: None },
+            ids,
+        );
     }
 }

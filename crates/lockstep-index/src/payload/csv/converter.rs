@@ -1,0 +1,115 @@
+//! Converts CSV rows to documents.
+
+use super::header::{Column, ColumnType, CsvHeader, DecimalMarks};
+use super::reject;
+use super::row_parser::RowParser;
+use crate::columns::{NumberSpelling, parse_number_spelling};
+use crate::document::{RawField, SyntaxError, is_json_number};
+use crate::payload::{check_document_size, decode_utf8};
+
+/// Converts the rows of one payload.
+#[derive(Default)]
+pub(in crate::payload) struct CsvConverter {
+    parser: Option<RowParser>,
+    output: Vec<u8>,
+}
+
+impl CsvConverter {
+    pub fn convert_row(&mut self, header: &CsvHeader, row: &str) -> Result<&str, SyntaxError> {
+        let parser = self.parser.get_or_insert_with(|| {
+            let mut parser = RowParser::new(header.delimiter);
+            parser.skips_space = header.skips_space;
+            parser
+        });
+        parser.parse_row(row.as_bytes(), true)?;
+        let cells = parser.iterate_cells()?;
+        let (cell_count, column_count) = (parser.get_cell_count(), header.columns.len());
+        if cell_count != column_count {
+            let hint = if column_count == 1 { " (remove any title above the header)" } else { "" };
+            return reject(format!(
+                "the header has {column_count} column(s){hint}, but a row has {cell_count}"
+            ));
+        }
+        let pairs = header.columns.iter().zip(cells);
+        let is_label = |(column, cell): (&Column, &str)| {
+            column.label == cell.trim_start_matches('\u{feff}').trim_matches('"')
+        };
+        if column_count > 1 && pairs.clone().all(is_label) {
+            return reject("a row repeats the header");
+        }
+        self.output.clear();
+        self.output.push(b'{');
+        for (column, cell) in pairs {
+            append_cell(header, column, cell, &mut self.output)?;
+        }
+        self.output.push(b'}');
+        check_document_size(self.output.len())?;
+        decode_utf8(&self.output)
+    }
+}
+
+fn append_cell(
+    header: &CsvHeader,
+    column: &Column,
+    cell: &str,
+    output: &mut Vec<u8>,
+) -> Result<(), SyntaxError> {
+    let mut append_value = |value: &str| RawField { key: &column.key, value }.append_to(output);
+    let reject_value = |expected: &str| {
+        reject(format!("column `{}` expects {expected}, but found `{cell:.100}`", column.label))
+    };
+    match (column.column_type, cell.trim()) {
+        (ColumnType::Unnamed, "") => {}
+        (ColumnType::Unnamed, _) => {
+            return reject(format!(
+                "the value `{cell:.100}` is in a column without a name (name the column, or \
+                 remove any title above the header)"
+            ));
+        }
+        (ColumnType::String, _) if !cell.is_empty() => {
+            append_value("");
+            serde_json::to_writer(output, cell).expect("writing to a Vec cannot fail");
+        }
+        (ColumnType::String, _) | (_, "") => append_value("null"),
+        (ColumnType::Boolean, text) if text.eq_ignore_ascii_case("true") => append_value("true"),
+        (ColumnType::Boolean, text) if text.eq_ignore_ascii_case("false") => append_value("false"),
+        (ColumnType::Boolean, _) => return reject_value("`true` or `false`"),
+        (ColumnType::Number, text) if is_json_number(text) && !header.has_decimal_comma => {
+            append_value(text)
+        }
+        (ColumnType::Number, text) => match parse_number_spelling(text) {
+            Some(NumberSpelling::Unambiguous { json, .. }) => append_value(&json),
+            Some(NumberSpelling::Ambiguous { point_json, comma_json }) => {
+                let DecimalMarks { has_point, has_comma } = column.decimal_marks;
+                // A decimal point is the default notation.
+                let allows_default = !header.has_decimal_comma && !text.contains(',');
+                match (has_point || allows_default, has_comma) {
+                    (true, false) => append_value(&point_json),
+                    (false, true) => append_value(&comma_json),
+                    _ => {
+                        return reject(format!(
+                            "`{text}` in column `{}` can mean {point_json} or {comma_json}, and \
+                             the other cells do not show one decimal mark (write the column \
+                             with decimal points and without digit grouping)",
+                            column.label
+                        ));
+                    }
+                }
+            }
+            None => match convert_to_json_number(text) {
+                Some(number) => append_value(&number),
+                None => return reject_value("a number such as `1234.5`"),
+            },
+        },
+    }
+    Ok(())
+}
+
+/// Respells numbers that JSON forbids (`+1`, `007`, `.5`, `5.`) without rounding them.
+fn convert_to_json_number(text: &str) -> Option<String> {
+    text.parse::<f64>().ok()?;
+    let sign = if text.starts_with('-') { "-" } else { "" };
+    let digits = text.trim_start_matches(['+', '-', '0']).trim_end_matches('.');
+    let zero = if digits.starts_with(|first: char| first.is_ascii_digit()) { "" } else { "0" };
+    Some(format!("{sign}{zero}{digits}")).filter(|number| is_json_number(number))
+}

@@ -1,0 +1,143 @@
+//! CSV payloads: delimiter selection and row boundaries.
+
+mod converter;
+mod header;
+mod row_checks;
+mod row_parser;
+
+use std::collections::BTreeMap;
+
+pub(super) use self::converter::CsvConverter;
+pub(super) use self::header::CsvHeader;
+pub(super) use self::row_checks::check_csv_id;
+use self::row_parser::RowParser;
+use super::{Token, decode_utf8};
+use crate::document::SyntaxError;
+
+const COMMON_DELIMITERS: [u8; 4] = *b",;\t|";
+
+fn reject<T>(message: impl Into<String>) -> Result<T, SyntaxError> {
+    Err(SyntaxError::new(0, message))
+}
+
+/// Counts each of `COMMON_DELIMITERS` outside quotes in the first row of `input`. Also returns
+/// the row's length without its terminator, if it has one.
+fn count_delimiters(input: &[u8]) -> (Vec<(usize, u8)>, Option<usize>) {
+    let mut counts = COMMON_DELIMITERS.map(|delimiter| (0, delimiter));
+    let (mut is_quoted, mut may_open_quote) = (false, true);
+    let row_length = input.iter().position(|&byte| {
+        if byte == b'"' && (is_quoted || may_open_quote) {
+            is_quoted = !is_quoted;
+        } else if !is_quoted {
+            let entry = counts.iter_mut().find(|(_, delimiter)| *delimiter == byte);
+            may_open_quote = entry.map(|(count, _)| *count += 1).is_some();
+        }
+        !is_quoted && matches!(byte, b'\r' | b'\n')
+    });
+    (counts.into_iter().filter(|&(count, _)| count > 0).collect(), row_length)
+}
+
+pub(super) struct CsvSplitter {
+    /// From the `csvDelimiter` parameter or a `sep=` line.
+    explicit_delimiter: Option<u8>,
+    parser: RowParser,
+    pub header: Option<CsvHeader>,
+    pub renamed_labels: BTreeMap<String, String>,
+    /// Whether rows are converted before all are split. The decimal marks of the columns are then
+    /// unknown, so the values of ambiguous numbers are arbitrary.
+    pub is_streaming: bool,
+}
+
+impl CsvSplitter {
+    pub fn new(explicit_delimiter: Option<u8>) -> Self {
+        Self {
+            explicit_delimiter,
+            parser: RowParser::new(b','),
+            header: None,
+            renamed_labels: BTreeMap::new(),
+            is_streaming: false,
+        }
+    }
+
+    pub fn read_token(&mut self, input: &[u8], is_last: bool) -> Result<Token, SyntaxError> {
+        if matches!(input[0], b'\r' | b'\n') {
+            return Ok(Token::Separator(1));
+        }
+        if self.header.is_none()
+            && let Some(token) = self.select_delimiter(input, is_last)?
+        {
+            return Ok(token);
+        }
+        let Some(length) = self.parser.parse_row(input, is_last)? else {
+            return Ok(Token::Incomplete);
+        };
+        if self.parser.get_content().trim_ascii().is_empty() {
+            return Ok(Token::Separator(length));
+        }
+        let may_have_other_delimiter = match &self.header {
+            Some(header) => header.columns.len() == 1 && self.explicit_delimiter.is_none(),
+            None => true,
+        };
+        if may_have_other_delimiter
+            && self.parser.get_cell_count() == 1
+            && let Some((_, delimiter)) = count_delimiters(&input[..length]).0.first()
+        {
+            return reject(format!(
+                "the header has one column, but a row contains the delimiter `{}` (remove any \
+                 title above the header, or set `csvDelimiter` to the file's delimiter)",
+                delimiter.escape_ascii()
+            ));
+        }
+        if let Some(header) = &mut self.header {
+            if !self.is_streaming {
+                header.record_decimal_marks(&self.parser);
+            }
+            return Ok(Token::Record(length));
+        }
+        decode_utf8(&input[..length])?;
+        self.parser.skips_space =
+            self.parser.skipped_space_count + 1 == self.parser.get_cell_count();
+        let header = self.header.insert(CsvHeader::parse(&self.parser, &self.renamed_labels)?);
+        if self.is_streaming {
+            header.assume_decimal_points();
+        }
+        Ok(Token::Separator(length))
+    }
+
+    /// Configures the parser for the header row, or returns a token if `input` begins with none.
+    fn select_delimiter(
+        &mut self,
+        input: &[u8],
+        is_last: bool,
+    ) -> Result<Option<Token>, SyntaxError> {
+        let (counts, row_length) = count_delimiters(input);
+        let Some(row_length) = row_length.or(is_last.then_some(input.len())) else {
+            return Ok(Some(Token::Incomplete));
+        };
+        let row = &input[..row_length];
+        if let [b's', b'e', b'p', b'=', delimiter] = *row {
+            self.explicit_delimiter.get_or_insert(delimiter);
+            return Ok(Some(Token::Separator(row_length)));
+        }
+        if row.iter().all(|byte| b" \"".contains(byte) || COMMON_DELIMITERS.contains(byte)) {
+            return Ok(Some(Token::Separator(row_length)));
+        }
+        let delimiter = match (self.explicit_delimiter, counts.as_slice()) {
+            (Some(delimiter), _) | (None, &[(_, delimiter)]) => delimiter,
+            (None, []) => b',',
+            (None, [(comma_count, b','), others @ ..])
+                if others.iter().all(|(count, _)| count < comma_count) =>
+            {
+                b','
+            }
+            _ => return reject("the header has several possible delimiters (set `csvDelimiter`)"),
+        };
+        if !delimiter.is_ascii() || b"\"\r\n".contains(&delimiter) {
+            return reject(format!("`{}` cannot be the delimiter", delimiter.escape_ascii()));
+        }
+        if delimiter != self.parser.delimiter {
+            self.parser = RowParser::new(delimiter);
+        }
+        Ok(None)
+    }
+}

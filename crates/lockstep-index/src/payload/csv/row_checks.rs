@@ -1,0 +1,96 @@
+//! Recognizes the rows of a spreadsheet that are no documents, and ids that it has reformatted.
+//!
+//! Only the id decides: `Total` is also a brand.
+
+use lockstep_types::{ApiError, ErrorCode};
+
+use crate::iterate_fields;
+
+const TOTALS_LABELS: [&str; 13] = [
+    "total",
+    "totals",
+    "grand total",
+    "subtotal",
+    "sum",
+    "summe",
+    "zwischensumme",
+    "gesamt",
+    "gesamtsumme",
+    "totale",
+    "totaal",
+    "suma",
+    "sous-total",
+];
+
+/// Checks the valid `id` of a document that was a CSV row.
+pub(in crate::payload) fn check_csv_id(document: &str, id: &str) -> Result<(), ApiError> {
+    let has_digit = id.bytes().any(|byte| byte.is_ascii_digit());
+    if has_digit && id.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
+        return Ok(());
+    }
+    let (code, problem) = if is_totals_row(document, id) {
+        (ErrorCode::MalformedPayload, "probably labels a row of totals (remove the row")
+    } else if is_note_row(document, id) {
+        (
+            ErrorCode::MalformedPayload,
+            "is probably a note in an otherwise empty row (remove the row",
+        )
+    } else if id.trim() != id {
+        (ErrorCode::InvalidDocumentId, "begins or ends with a space (remove the space")
+    } else if is_formatted_number(id) {
+        let problem =
+            "is probably a number that a spreadsheet has reformatted (export the column as text";
+        (ErrorCode::InvalidDocumentId, problem)
+    } else {
+        return Ok(());
+    };
+    let message =
+        format!("The id `{id}` {problem}, or upload the file as JSON if the id is right).");
+    Err(ApiError::new(code, message))
+}
+
+/// Iterates over the JSON of the values that are neither empty nor `id`.
+fn iterate_other_values<'a>(document: &'a str, id: &'a str) -> impl Iterator<Item = &'a str> {
+    let values = iterate_fields(document).map(|field| field.value);
+    values.filter(move |value| {
+        let text = value.trim_matches('"');
+        *value != "null" && text != id && !text.trim().is_empty()
+    })
+}
+
+/// Whether `id` is a label such as `Total:` or `Total (3 items)`, beside amounts only.
+fn is_totals_row(document: &str, id: &str) -> bool {
+    let label = id.split([':', '(']).next().unwrap_or(id).trim();
+    let is_amount = |value: &str| {
+        !value.contains(char::is_alphabetic)
+            || crate::columns::parse_number_spelling(value.trim_matches('"')).is_some()
+    };
+    TOTALS_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label))
+        && iterate_fields(document).nth(1).is_some()
+        && iterate_other_values(document, id).all(is_amount)
+}
+
+/// Whether `id` has several words, and the row has other columns that are all empty.
+fn is_note_row(document: &str, id: &str) -> bool {
+    let is_word = |text: &&str| text.chars().filter(|letter| letter.is_lowercase()).count() >= 2;
+    (id.split(' ').filter(is_word).count() >= 2 || id.contains(": "))
+        && iterate_fields(document).nth(1).is_some()
+        && iterate_other_values(document, id).next().is_none()
+}
+
+/// Recognizes `1.23457E+11`, `1234.0` and `1,234`.
+fn is_formatted_number(id: &str) -> bool {
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    let is_scientific =
+        id.split_once("E+").or_else(|| id.split_once("e+")).is_some_and(|(mantissa, exponent)| {
+            is_digits(exponent) && mantissa.split(['.', ',']).all(is_digits)
+        });
+    let is_grouped = id.split_once(',').is_some_and(|(first, groups)| {
+        is_digits(first)
+            && first.len() <= 3
+            && groups.split(',').all(|group| group.len() == 3 && is_digits(group))
+    });
+    is_scientific
+        || is_grouped
+        || [".0", ".00"].iter().any(|zero| id.strip_suffix(zero).is_some_and(is_digits))
+}

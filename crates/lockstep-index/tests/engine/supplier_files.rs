@@ -1,0 +1,141 @@
+//! Files as suppliers send them: charsets, number spellings, stray quotes and extra rows.
+
+use lockstep_index::{CharsetDecoder, RowOptions, read_payload_rows};
+use lockstep_types::DocumentFormat::{self, Ndjson};
+use serde_json::Value;
+
+use crate::ingestion::{CSV, ingest_payload};
+
+#[track_caller]
+fn assert_refused(payload: &str, cause: &str, line: usize) {
+    let message = ingest_payload(CSV, payload).expect_err(payload).message;
+    let has_line = [' ', '.'].iter().any(|end| message.contains(&format!("line {line}{end}")));
+    assert!(message.contains(cause) && has_line, "{message}");
+}
+
+fn create_price_list(cells: &[&str]) -> String {
+    let rows = cells.iter().enumerate().map(|(id, cell)| format!("{id};{cell}\n"));
+    format!("id;price:number\n{}", String::from_iter(rows))
+}
+
+#[test]
+fn a_number_column_accepts_each_spelling_with_one_possible_value() {
+    for (cells, expected) in [
+        (&["1,234.50", "$1,234.50", "848.50 TRY"][..], &["1234.50", "1234.50", "848.50"][..]),
+        (&["1234,50", "1.234,5", "12E3"], &["1234.50", "1234.5", "12E3"]),
+        (&["1,234", "1.234", "34.90"], &["1234", "1.234", "34.90"]),
+        (&["1,234", "1.234", "34,90"], &["1.234", "1234", "34.90"]),
+        (&["1.234", "7"], &["1.234", "7"]),
+    ] {
+        let documents = ingest_payload(CSV, &create_price_list(cells)).unwrap();
+        let prices = documents.iter().map(|json| json.rsplit(':').next().unwrap().replace('}', ""));
+        assert_eq!(Vec::from_iter(prices), expected, "{cells:?}");
+    }
+}
+
+#[test]
+fn an_ambiguous_number_is_refused_with_its_line_and_column() {
+    assert_refused(&create_price_list(&["7", "1,234"]), "column `price:number`", 3);
+    assert_refused(&create_price_list(&["1.234", "2.50", "2,50"]), "1.234 or 1234", 2);
+    assert_refused("id;stock:number;price:number\n1;1.200;2,50", "column `stock:number`", 2);
+}
+
+#[test]
+fn only_the_id_marks_a_row_of_totals_or_a_note() {
+    for payload in [
+        "brand,id,price:number\nBosch,100234,5\nTotal,213770,7",
+        "id,price\nTOTAL 5W30,7\nW 712/52,",
+        "id,price\n6.414-552.0,7\n712.52,3",
+    ] {
+        assert_eq!(ingest_payload(CSV, payload).expect(payload).len(), 2);
+    }
+    for (row, cause) in [
+        ("Total,12", "row of totals"),
+        ("Grand total (2 items),12.00 USD", "row of totals"),
+        ("Prices exclude VAT,", "a note"),
+        ("A2 ,3", "a space"),
+        ("4.00638E+12,3", "reformatted"),
+        ("1234.0,3", "reformatted"),
+        (",3", "identifier `null` is invalid"),
+    ] {
+        for line_end in ["\n", "\r\n", "\r"] {
+            assert_refused(&["id,price", "A1,5", row].join(line_end), cause, 3);
+        }
+    }
+}
+
+#[test]
+fn an_unclosed_quote_does_not_join_rows() {
+    for payload in [
+        "id,name,price\n1,\"Heavy duty clamp,50\n2,Hose,3\n3,Wiper 22\",7\n",
+        "id,name,price\r\n1,\"Clamp, heavy,50\r\n3,Pipe 1/2\",7\r\n",
+        "id;price;name\n1;50;\"Clamp\n2;3;Hose\n3;7;Wiper XL\"\n",
+    ] {
+        assert_refused(payload, "probably not closed", 2);
+    }
+    for cell in ["Clamp\nzinc plated", "Clamp, heavy\nsteel, size 22", "a, b, c\nd, e, f\ng, 1"] {
+        let documents = ingest_payload(CSV, &format!("id,name,price\n1,\"{cell}\",50")).unwrap();
+        assert_eq!(serde_json::from_str::<Value>(&documents[0]).unwrap()["name"], cell);
+    }
+}
+
+#[test]
+fn a_byte_order_mark_overrides_the_charset_for_any_chunking() {
+    let text = "id,name\nA1,Ölfilter für 5 €\n";
+    let encode_utf16 = |text: &str, encode_unit: fn(u16) -> [u8; 2]| {
+        Vec::from_iter(text.encode_utf16().flat_map(encode_unit))
+    };
+    let marked_text = format!("\u{feff}{text}");
+    for (charset, bytes) in [
+        (None, text.as_bytes().to_vec()),
+        (Some("Windows-1252"), b"id,name\nA1,\xd6lfilter f\xfcr 5 \x80\n".to_vec()),
+        (Some("utf-16be"), encode_utf16(text, u16::to_be_bytes)),
+        (None, encode_utf16(&marked_text, u16::to_le_bytes)),
+        (Some("windows-1252"), encode_utf16(&marked_text, u16::to_be_bytes)),
+        (Some("windows-1252"), marked_text.clone().into_bytes()),
+    ] {
+        for chunk_length in [1, 5, usize::MAX] {
+            let (mut decoder, mut output) = (CharsetDecoder::new(charset).unwrap(), Vec::new());
+            for chunk in bytes.chunks(chunk_length) {
+                output.extend_from_slice(&decoder.decode_chunk(chunk, false));
+            }
+            output.extend_from_slice(&decoder.decode_chunk(&[], true));
+            assert_eq!(output, text.as_bytes(), "{charset:?}");
+        }
+    }
+    assert!(CharsetDecoder::new(Some("ebcdic")).is_err());
+}
+
+/// Returns each row's line with its document, or with its text if it is invalid.
+fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<(usize, Result<String, String>)> {
+    let renamed_columns = [("Preis".to_owned(), "price:number".to_owned())].into();
+    let mut rows = Vec::new();
+    read_payload_rows(&RowOptions { format, charset: None, renamed_columns }, bytes, |row| {
+        let result = row.document.map(str::to_owned).map_err(|error| {
+            assert!(error.message.contains(&format!("at line {} ", row.line)), "{error}");
+            String::from_utf8_lossy(row.text).into_owned()
+        });
+        rows.push((row.line, result));
+    })
+    .unwrap();
+    rows
+}
+
+#[test]
+fn the_row_reader_continues_after_invalid_rows() {
+    let (valid, invalid) = (|text: &str| Ok(text.into()), |text: &str| Err(text.into()));
+    assert_eq!(
+        list_rows(CSV, b"id;Preis\r\nA;1.234\r\n\r\nB;x\r\n\"C;1\r\n\xd6;1\r\nE;2,5"),
+        [
+            (2, valid(r#"{"id":"A","price":1234}"#)),
+            (4, invalid("B;x")),
+            (5, invalid("\"C;1")),
+            (6, invalid("\u{fffd};1")),
+            (7, valid(r#"{"id":"E","price":2.5}"#)),
+        ]
+    );
+    assert_eq!(
+        list_rows(Ndjson, b"{\"id\":1\nx\n{\"id\": 3}"),
+        [(1, invalid("{\"id\":1")), (2, invalid("x")), (3, valid("{\"id\":3}"))]
+    );
+}
