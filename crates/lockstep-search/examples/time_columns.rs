@@ -9,7 +9,7 @@ use lockstep_index::{Flattener, Settings};
 #[global_allocator]
 static ALLOCATOR: lockstep_runtime::CachingAllocator = lockstep_runtime::CachingAllocator;
 
-const CATALOG: Catalog = Catalog { seed: 1, document_count: 4_000_000, index_count: 1 };
+const CATALOG: Catalog = Catalog::new(1, 4_000_000, 1);
 
 /// Times `count` changes of price and stock, flattening included.
 fn time_update(
@@ -39,12 +39,12 @@ fn time_update(
 }
 
 fn main() {
-    let settings: Settings = serde_json::from_value(Catalog::build_settings()).unwrap();
+    let settings: Settings = serde_json::from_value(CATALOG.build_settings()).unwrap();
     let (mut builder, mut flattener) = (ColumnsBuilder::new(&settings), Flattener::new());
     let (mut json, mut add_time) = (Vec::new(), Duration::ZERO);
     for id in 0..CATALOG.document_count {
         json.clear();
-        CATALOG.generate_part(0, id, Revision::default()).write_json(&mut json);
+        CATALOG.generate_part(0, id, Revision::default()).write_json(CATALOG.schema, &mut json);
         let document = flattener.flatten(str::from_utf8(&json).unwrap());
         let start_time = Instant::now();
         builder.add_document(&document);

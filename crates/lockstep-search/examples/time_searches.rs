@@ -12,22 +12,23 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use harness::TestEngine;
-use lockstep_bench::workload::{Catalog, Change, Random, Revision};
+use lockstep_bench::workload::{Catalog, Change, Mix, Random, Revision, encode_id};
 use lockstep_index::Version;
 use lockstep_search::*;
-use lockstep_types::{ApiError, IndexEngine, IndexOperation, WriteMethod};
+use lockstep_types::{ApiError, IndexEngine, IndexOperation, WorkContext, WriteMethod};
 use serde_json::{Value, json};
 
 #[global_allocator]
 static ALLOCATOR: lockstep_runtime::CachingAllocator = lockstep_runtime::CachingAllocator;
 
 const WORST_CASE_COUNT: u64 = 16;
-const DOCUMENTS_PER_TASK: u64 = 750_000;
 
 #[derive(Parser)]
 struct Options {
     #[command(flatten)]
     catalog: Catalog,
+    #[arg(long, value_enum, default_value = "all")]
+    mix: Mix,
     /// Keeps the index here, and reuses one that exists.
     #[arg(long)]
     data_dir: Option<PathBuf>,
@@ -48,9 +49,9 @@ struct Options {
     /// Untimed requests before those. The default is a quarter of `--searches`.
     #[arg(long)]
     warmup: Option<usize>,
-    /// Times only this kind of request.
-    #[arg(long)]
-    kind: Option<String>,
+    /// Times only these kinds of request.
+    #[arg(long, value_delimiter = ',')]
+    kind: Vec<String>,
     /// Times worst cases and the other read routes instead of the search mix.
     #[arg(long)]
     worst_cases: bool,
@@ -64,16 +65,10 @@ struct Options {
 
 fn load_catalog(engine: &TestEngine, catalog: &Catalog, update_count: u64) {
     for index in 0..catalog.index_count {
-        let (uid, size) = (Catalog::get_index_uid(index), catalog.compute_index_size(index));
-        engine.update_settings(&uid, &Catalog::build_settings());
-        for start in (0..size).step_by(DOCUMENTS_PER_TASK as usize) {
-            let mut payload = Vec::new();
-            for id in start..size.min(start + DOCUMENTS_PER_TASK) {
-                payload.push(if id == start { b'[' } else { b',' });
-                catalog.generate_part(index, id, Revision::default()).write_json(&mut payload);
-            }
-            payload.push(b']');
-            engine.write_documents(&uid, WriteMethod::Replace, payload);
+        let uid = Catalog::get_index_uid(index);
+        engine.update_settings(&uid, &catalog.build_settings());
+        for update in catalog.generate_load(index) {
+            engine.write_documents(&uid, WriteMethod::Replace, catalog.encode_update(&update));
         }
         for number in 1..=(update_count as f64 * catalog.compute_index_weight(index)) as u64 {
             let update = catalog.generate_update(index, number);
@@ -114,7 +109,7 @@ fn generate_name_search(names: &[&str], number: u64) -> (&'static str, Value) {
 fn change_prices(engine: &TestEngine, catalog: &Catalog, step: usize) {
     let patches = (0..catalog.compute_index_size(0)).step_by(step).map(|id| {
         let (cents, stock) = catalog.generate_price(0, id, u64::MAX);
-        json!({"id": id, "price": cents as f64 / 100.0, "stock": stock})
+        json!({"id": encode_id(id), "price": cents as f64 / 100.0, "stock": stock})
     });
     engine.write_documents(
         &Catalog::get_index_uid(0),
@@ -141,7 +136,9 @@ fn generate_worst_case(catalog: &Catalog, size: u64, number: u64) -> (&'static s
             json!({"filter": format!("category = '{}'", part.category), "facets": ["brand", "category"]}),
         ),
         7 => {
-            let vehicles: Vec<_> = (0..1000).map(|_| sample_part().vehicles.remove(0)).collect();
+            let vehicles: Vec<_> = (0..1000)
+                .map(|_| sample_part().iterate_vehicles().next().unwrap().get_id())
+                .collect();
             ("in-1000", json!({"q": name, "filter": format!("vehicles IN {vehicles:?}")}))
         }
         8 => (
@@ -160,7 +157,7 @@ fn generate_worst_case(catalog: &Catalog, size: u64, number: u64) -> (&'static s
         ),
         13 => (
             "facet-search",
-            json!({"facetName": "vehicles", "facetQuery": part.vehicles[0][..1 + part.id as usize % 8]}),
+            json!({"facetName": "brand", "facetQuery": part.brand[..1 + part.id as usize % 4]}),
         ),
         14 => (
             "facet-search-q",
@@ -169,7 +166,7 @@ fn generate_worst_case(catalog: &Catalog, size: u64, number: u64) -> (&'static s
         _ => {
             let queries = (0..catalog.index_count)
                 .map(|index| json!({"indexUid": Catalog::get_index_uid(index), "q": name}));
-            ("federation", json!({"federation": {}, "queries": queries.collect::<Value>()}))
+            ("federation", json!({"queries": queries.collect::<Value>(), "federation": {}}))
         }
     }
 }
@@ -181,37 +178,48 @@ fn execute_request(
     body: &[u8],
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
+    let work = &WorkContext::default();
     match kind {
-        "federation" => execute_multi_search(
-            version,
-            &MultiSearchRequest::from_json(body)?,
-            &Default::default(),
-            output,
-        )
-        .map(drop),
-        "fetch-deep" | "fetch-sorted" => fetch_documents(
-            version,
-            uid,
-            &FetchRequest::from_json(body)?,
-            &Default::default(),
-            output,
-        ),
-        "facet-search" | "facet-search-q" => execute_facet_search(
-            version,
-            uid,
-            &FacetSearchRequest::from_json(body)?,
-            &Default::default(),
-            output,
-        ),
-        _ => execute_search(
-            version,
-            uid,
-            &SearchRequest::from_json(body)?,
-            &Default::default(),
-            output,
-        )
-        .map(drop),
+        _ if body.starts_with(br#"{"queries""#) => {
+            execute_multi_search(version, &MultiSearchRequest::from_json(body)?, work, output)
+                .map(drop)
+        }
+        "fetch-deep" | "fetch-sorted" => {
+            fetch_documents(version, uid, &FetchRequest::from_json(body)?, work, output)
+        }
+        "facet-search" | "facet-search-q" => {
+            execute_facet_search(version, uid, &FacetSearchRequest::from_json(body)?, work, output)
+        }
+        _ => execute_search(version, uid, &SearchRequest::from_json(body)?, work, output).map(drop),
     }
+}
+
+/// Samples an index in proportion to its size. A tenant token's filter becomes the request's.
+fn generate_mix_request(
+    options: &Options,
+    sizes: &[u64],
+    number: u64,
+) -> (u64, &'static str, Value) {
+    let mut remainder = Random::from_key(&[number]).sample_below(sizes.iter().sum());
+    let mut index = 0;
+    while remainder >= sizes[index] {
+        remainder -= sizes[index];
+        index += 1;
+    }
+    let indexes = Vec::from_iter(0..sizes.len() as u64);
+    let request = options.catalog.generate_request(
+        options.mix,
+        (index as u64, sizes[index]),
+        &indexes,
+        number,
+    );
+    let mut body = request.build_body();
+    if let Some(channel) = request.get_hidden_channel() {
+        for query in body["queries"].as_array_mut().unwrap() {
+            query["filter"] = format!("channel != {channel}").into();
+        }
+    }
+    (index as u64, request.kind.into(), body)
 }
 
 fn time_deletions(engine: &TestEngine, uid: &str, filters: &[String]) {
@@ -274,34 +282,39 @@ fn main() {
         return time_deletions(&engine, &uid, &options.delete);
     }
 
+    let index_sizes =
+        Vec::from_iter((0..catalog.index_count).map(|index| catalog.compute_index_size(index)));
     let generate_request = |number| {
-        if options.worst_cases {
-            return generate_worst_case(catalog, size, number);
+        let (kind, body) = if options.worst_cases {
+            generate_worst_case(catalog, size, number)
         } else if !names.is_empty() {
-            return generate_name_search(&names, number);
-        }
-        let search = catalog.generate_search(0, size, number);
-        (search.kind.into(), search.to_request())
+            generate_name_search(&names, number)
+        } else {
+            return generate_mix_request(&options, &index_sizes, number);
+        };
+        (0, kind, body)
     };
     // Other requests of the same distribution warm the memory map first.
     let warmup_count = options.warmup.unwrap_or(options.searches / 4);
-    let is_selected = |kind: &str| options.kind.as_ref().is_none_or(|expected| expected == kind);
+    let is_selected = |kind: &str| {
+        options.kind.is_empty() || options.kind.iter().any(|expected| expected == kind)
+    };
     let skips_case: Vec<_> = (0..WORST_CASE_COUNT)
-        .map(|number| options.worst_cases && !is_selected(generate_request(number).0))
+        .map(|number| options.worst_cases && !is_selected(generate_request(number).1))
         .collect();
     let requests: Vec<_> = (0..)
         .filter(|number| !skips_case[(number % WORST_CASE_COUNT) as usize])
         .map(generate_request)
-        .filter(|(kind, _)| is_selected(kind))
+        .filter(|(_, kind, _)| is_selected(kind))
         .take(warmup_count + options.searches)
-        .map(|(kind, body)| (kind, body.to_string()))
+        .map(|(index, kind, body)| (Catalog::get_index_uid(index), kind, body.to_string()))
         .collect();
     let (mut output, mut response_hasher) = (Vec::new(), DefaultHasher::new());
     let mut samples: Vec<_> = (requests.iter())
-        .map(|(kind, body)| {
+        .map(|(uid, kind, body)| {
             output.clear();
             let start_time = get_thread_cpu_time();
-            execute_request(&version, &uid, kind, body.as_bytes(), &mut output).unwrap();
+            execute_request(&version, uid, kind, body.as_bytes(), &mut output).unwrap();
             let duration = get_thread_cpu_time() - start_time;
             // The last member is `processingTimeMs`.
             response_hasher.write(output.rsplitn(2, |&byte| byte == b':').last().unwrap());
@@ -327,6 +340,6 @@ fn main() {
     }
     println!("response checksum: {:016x}", response_hasher.finish());
     for (duration, _, body) in samples.iter().rev().take(options.slowest) {
-        println!("{duration:10.1?} {body:.200}");
+        println!("{duration:10.1?} {body:.600}");
     }
 }

@@ -7,15 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use lockstep_bench::workload::{Catalog, Change, IdSet, Update, UpdateSize};
+use lockstep_bench::workload::{Catalog, Change, Update};
 use lockstep_index::{Engine, EngineOptions, PayloadValidator};
 use lockstep_types::*;
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-const BULK_DOCUMENT_COUNT: u64 = 750_000;
 
 #[derive(Parser)]
 struct Arguments {
@@ -112,20 +110,9 @@ fn merge_and_print_size(engine: &Engine) -> Result<()> {
 
 fn load_catalog(engine: &Engine, catalog: &Catalog) -> Result<()> {
     for index in 0..catalog.index_count {
-        let mut settings = Catalog::build_settings();
-        settings["partNumberAttributes"] = serde_json::json!(["partNumber", "crossReferences"]);
-        apply_task(engine, create_settings_task(index, settings))?;
-        let index_size = catalog.compute_index_size(index);
-        for start in (0..index_size).step_by(BULK_DOCUMENT_COUNT as usize) {
-            let ids = IdSet::Range {
-                start,
-                stride: 1,
-                count: BULK_DOCUMENT_COUNT.min(index_size - start),
-            };
-            let task = create_task(
-                catalog,
-                &Update { number: 0, index, size: UpdateSize::Bulk, change: Change::Write, ids },
-            );
+        apply_task(engine, create_settings_task(index, catalog.build_settings()))?;
+        for update in catalog.generate_load(index) {
+            let task = create_task(catalog, &update);
             measure_step("load", || apply_task(engine, task.clone()))?;
         }
     }
@@ -176,7 +163,7 @@ fn main() -> Result<()> {
     };
     let mut small_updates = (tasks + 10..).map(|number| catalog.generate_update(0, number));
     for (label, task) in [
-        ("200,000 prices", create_bulk_task(1, Change::Price, 8_000_000)),
+        ("200,000 prices", create_bulk_task(1, Change::Price, 8_400_000)),
         ("300 MB of documents", create_bulk_task(2, Change::Write, 300_000_000)),
         ("price list", create_bulk_task(3, Change::Price, 300_000_000)),
         (

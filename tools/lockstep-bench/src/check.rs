@@ -6,17 +6,27 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use crate::model::Model;
-use crate::workload::{Part, QueryKind, Revision, SEARCH_LIMIT, Search};
+use crate::workload::*;
 
+/// The defaults of `pagination.maxTotalHits` and `faceting.maxValuesPerFacet`.
+pub const MAX_TOTAL_HITS: usize = 1000;
+pub const MAX_FACET_VALUES: usize = 100;
+
+/// The response to a search or a multi-search.
 #[derive(Debug, Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Answer<'a> {
-    #[serde(borrow)]
-    pub hits: Vec<Hit<'a>>,
+    #[serde(borrow, default)]
+    pub hits: Vec<&'a RawValue>,
     #[serde(borrow, default)]
     pub facet_distribution: BTreeMap<&'a str, BTreeMap<&'a str, u64>>,
+    pub total_hits: Option<usize>,
+    /// The answers to the queries of a multi-search.
+    #[serde(borrow, default)]
+    pub results: Vec<Answer<'a>>,
     /// Absent from other engines' answers, for which only the fields that never change are checked.
     pub last_applied_task_uid: Option<u64>,
     #[serde(default)]
@@ -25,69 +35,107 @@ pub struct Answer<'a> {
     pub degraded: bool,
 }
 
+impl Answer<'_> {
+    /// Pairs each search of `request` with its answer.
+    pub fn pair_searches<'a>(
+        &'a self,
+        request: &'a Request,
+    ) -> Result<impl Iterator<Item = (&'a Search, &'a Self)>> {
+        let answers =
+            if request.is_multi_search() { &self.results[..] } else { std::slice::from_ref(self) };
+        ensure!(answers.len() == request.searches.len(), "{} results", answers.len());
+        Ok(request.searches.iter().zip(answers))
+    }
+
+    pub fn parse_hits(&self) -> Result<Vec<Hit<'_>>> {
+        self.hits.iter().map(|hit| Ok(serde_json::from_str(hit.get())?)).collect()
+    }
+}
+
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Hit<'a> {
-    pub id: u64,
+    id: u64,
     part_number: &'a str,
+    #[serde(alias = "title")]
     name: &'a str,
     price: f64,
     stock: u64,
-    cross_references: Option<Vec<&'a str>>,
-    brand: Option<&'a str>,
-    category: Option<&'a str>,
     description: Option<&'a str>,
-    vehicles: Option<Vec<&'a str>>,
     #[serde(rename = "_formatted", borrow)]
     formatted: Option<FormattedHit<'a>>,
 }
 
 #[derive(Debug, Deserialize)]
 struct FormattedHit<'a> {
-    #[serde(borrow)]
+    #[serde(borrow, alias = "title")]
     name: Cow<'a, str>,
 }
 
 impl Hit<'_> {
+    pub fn get_id(&self) -> u64 {
+        decode_id(self.id)
+    }
+
     pub fn get_price_cents(&self) -> u64 {
         (self.price * 100.0).round() as u64
     }
 
-    fn equals_part(&self, part: &Part, search: &Search) -> bool {
-        let has_expected_details = if search.is_projected {
-            self.description.is_none() && self.vehicles.is_none()
+    /// `json` is the hit as it was received.
+    fn equals_part(&self, json: &str, part: &Part, schema: Schema, search: &Search) -> bool {
+        let has_expected_text = if search.is_projected {
+            self.description.is_none()
         } else {
-            self.cross_references.as_ref().is_some_and(|values| *values == part.cross_references)
-                && self.vehicles.as_ref().is_some_and(|values| *values == part.vehicles)
-                && (self.brand, self.category) == (Some(&part.brand), Some(part.category))
-                && self.description == Some(&part.description)
+            let mut expected = Vec::with_capacity(json.len());
+            part.write_text(schema, &mut expected);
+            json.find(',').is_some_and(|offset| json.as_bytes()[offset..].starts_with(&expected))
+        };
+        let [start_tag, end_tag] = match search.highlighting {
+            Highlighting::Storefront => STOREFRONT_TAGS,
+            _ => ["<em>", "</em>"],
         };
         let formatted_name =
-            self.formatted.as_ref().map(|hit| hit.name.replace("<em>", "").replace("</em>", ""));
-        has_expected_details
+            self.formatted.as_ref().map(|hit| hit.name.replace(start_tag, "").replace(end_tag, ""));
+        has_expected_text
             && (self.get_price_cents(), self.stock) == (part.price_cents, part.stock)
-            && formatted_name.as_ref() == search.is_highlighted.then_some(&part.name)
+            && formatted_name.as_ref()
+                == (search.highlighting != Highlighting::None).then_some(&part.name)
     }
 }
 
+/// Splits at separators, and between letters and digits.
 pub fn split_words(text: &str) -> impl Iterator<Item = &str> {
-    text.split([' ', '-', '.']).filter(|word| !word.is_empty())
+    text.split(|character: char| !character.is_alphanumeric()).flat_map(|word| {
+        let runs = word.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
+        runs.map(|run| str::from_utf8(run).expect("a digit is a whole character"))
+    })
 }
 
-/// A necessary condition for a match of `word`: at some word boundary, and ignoring separators, the
-/// part's text starts within two edits of it. Two edits is the typo limit of joined query words.
-pub fn may_match_word(part: &Part, word: &str) -> bool {
+/// A necessary condition for a match of one of `words`: at some word boundary, and ignoring
+/// separators, the document's text starts within two edits of it. Two edits is the typo limit.
+pub fn may_match_any_word(catalog: &Catalog, part: &Part, words: &[&str]) -> bool {
     let has_prefix = |candidate: &str| {
-        candidate.get(..word.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(word))
+        let starts_with =
+            |word: &&str| candidate.get(..word.len()).is_some_and(|s| s.eq_ignore_ascii_case(word));
+        words.iter().any(starts_with)
     };
     if part.get_searchable_values().flat_map(split_words).any(has_prefix) {
         return true;
     }
-    let word = word.to_ascii_lowercase();
-    part.get_searchable_values().any(|value| {
-        let joined = split_words(value).collect::<String>().to_ascii_lowercase();
+    let text = if catalog.profile == SettingsProfile::Default {
+        let mut json = Vec::new();
+        part.write_json(catalog.schema, &mut json);
+        String::from_utf8_lossy(&json).into_owned()
+    } else {
+        Vec::from_iter(part.get_searchable_values()).join(" ")
+    };
+    let text = text.to_ascii_lowercase().replace('é', "e");
+    let joined: String = split_words(&text).collect();
+    // Part numbers match without their leading zeros.
+    let spellings = words.iter().flat_map(|word| [word, word.trim_start_matches('0')]);
+    spellings.map(str::to_ascii_lowercase).any(|word| {
         let mut remainder = joined.as_str();
-        split_words(value).any(|candidate| {
+        split_words(&text).any(|candidate| {
             let start = remainder;
             remainder = &remainder[candidate.len()..];
             (word.len().saturating_sub(2)..=start.len().min(word.len() + 2))
@@ -98,41 +146,50 @@ pub fn may_match_word(part: &Part, word: &str) -> bool {
 
 pub fn check_answer(
     model: &Model,
-    search: &Search,
+    request: &Request,
     min_task_uid: Option<u64>,
     answer: &Answer,
 ) -> Result<()> {
-    let hits = &answer.hits;
-    ensure!(!answer.degraded, "the answer is degraded");
-    ensure!(hits.len() <= SEARCH_LIMIT, "{} hits exceed the limit", hits.len());
+    let task_uid = answer.last_applied_task_uid;
     ensure!(
-        answer.last_applied_task_uid >= min_task_uid,
-        "lastAppliedTaskUid {:?} is below minTaskUid {min_task_uid:?}",
-        answer.last_applied_task_uid
+        task_uid >= min_task_uid,
+        "lastAppliedTaskUid {task_uid:?} is below minTaskUid {min_task_uid:?}"
     );
+    answer.pair_searches(request)?.try_for_each(|(search, answer)| {
+        ensure!(!answer.degraded, "the answer is degraded");
+        check_hits(model, search, task_uid, answer)?;
+        check_counts(search, answer)
+    })
+}
+
+fn check_hits(model: &Model, search: &Search, uid: Option<u64>, answer: &Answer) -> Result<()> {
+    let hits = answer.parse_hits()?;
+    ensure!(hits.len() <= search.limit, "{} hits exceed the limit", hits.len());
+    let words = Vec::from_iter(split_words(&search.query));
+    let mut prices = Vec::from_iter(hits.iter().map(Hit::get_price_cents));
+    if search.price_sort == Some(Direction::Descending) {
+        prices.reverse();
+    }
     ensure!(
-        search.kind != QueryKind::Sort || hits.is_sorted_by_key(Hit::get_price_cents),
+        search.price_sort.is_none() || !words.is_empty() || prices.is_sorted(),
         "hits are not sorted by price"
     );
-    let matches_filter =
-        |part: &Part| search.filter.as_ref().is_none_or(|filter| filter.matches(part));
-    for (position, hit) in hits.iter().enumerate() {
-        let id = hit.id;
-        ensure!(hits[..position].iter().all(|other| other.id != id), "document {id} appears twice");
-        let part = match answer.last_applied_task_uid {
+    for (position, (hit, json)) in hits.iter().zip(&answer.hits).enumerate() {
+        let id = hit.get_id();
+        ensure!(hits[..position].iter().all(|other| other.id != hit.id), "part {id} appears twice");
+        let part = match uid {
             Some(uid) => {
                 let part = model
                     .get_part(search.index, id, uid)
-                    .with_context(|| format!("document {id} does not exist at task {uid}"))?;
+                    .with_context(|| format!("part {id} does not exist at task {uid}"))?;
                 ensure!(
-                    hit.equals_part(&part, search),
-                    "at task {uid}, expected {part:?}, received {hit:?}"
+                    hit.equals_part(json.get(), &part, model.catalog.schema, search),
+                    "at task {uid}, expected {part:?}, received {json}"
                 );
-                ensure!(matches_filter(&part), "document {id} does not match the filter");
-                let first_word = split_words(&search.query).next();
+                ensure!(search.filter.matches(&part), "part {id} does not match the filter");
                 ensure!(
-                    first_word.is_none_or(|word| may_match_word(&part, word)),
-                    "{part:?} does not match the first query word"
+                    words.is_empty() || may_match_any_word(&model.catalog, &part, &words),
+                    "{part:?} matches no query word"
                 );
                 part
             }
@@ -140,28 +197,37 @@ pub fn check_answer(
         };
         ensure!(
             hit.part_number == part.part_number && hit.name == part.name,
-            "expected {part:?}, received {hit:?}"
+            "expected {part:?}, received {json}"
         );
     }
-    if let (Some(id), Some(uid)) = (search.source_id, answer.last_applied_task_uid)
-        && hits.len() < SEARCH_LIMIT
-        && hits.iter().all(|hit| hit.id != id)
+    if let (Some(id), Some(uid)) = (search.source_id, uid)
+        && search.offset == 0
+        && hits.len() < search.limit
+        && hits.iter().all(|hit| hit.get_id() != id)
     {
         ensure!(
-            !model.get_part(search.index, id, uid).is_some_and(|part| matches_filter(&part)),
-            "matching document {id} is missing at task {uid}"
+            !model.get_part(search.index, id, uid).is_some_and(|part| search.filter.matches(&part)),
+            "matching part {id} is missing at task {uid}"
         );
     }
-    if search.kind == QueryKind::Facets {
-        for facet in ["brand", "category"] {
-            let count: u64 =
-                answer.facet_distribution.get(facet).map_or(0, |counts| counts.values().sum());
-            ensure!(
-                count.min(SEARCH_LIMIT as u64) == hits.len() as u64,
-                "facet {facet} counts {count} documents for {} hits",
-                hits.len()
-            );
-        }
+    Ok(())
+}
+
+/// Each document has one value of each facet, so a complete distribution adds up to the total.
+fn check_counts(search: &Search, answer: &Answer) -> Result<()> {
+    let count_page_hits = |total: usize| total.saturating_sub(search.offset).min(search.limit);
+    for facet in &search.facets {
+        let counts = answer.facet_distribution.get(facet);
+        let counts = counts.with_context(|| format!("facet {facet} is missing"))?;
+        let total = (counts.values().sum::<u64>() as usize).min(MAX_TOTAL_HITS);
+        ensure!(
+            counts.len() >= MAX_FACET_VALUES
+                || (count_page_hits(total) == answer.hits.len()
+                    && answer.total_hits.is_none_or(|total_hits| total_hits == total)),
+            "facet {facet} counts {total} documents for {} hits and totalHits {:?}",
+            answer.hits.len(),
+            answer.total_hits
+        );
     }
     Ok(())
 }

@@ -11,4 +11,5 @@ pub mod model;
 pub mod opensearch;
 pub mod report;
 pub mod target;
+pub mod tenants;
 pub mod workload;

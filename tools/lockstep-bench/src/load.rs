@@ -8,10 +8,8 @@ use reqwest::Method;
 
 use crate::opensearch;
 use crate::target::{Engine, Target, send_request};
-use crate::workload::{Catalog, Change, IdSet, Update, UpdateSize};
+use crate::workload::{Catalog, Change};
 
-/// About 300 MB of JSON.
-const DOCUMENTS_PER_TASK: u64 = 750_000;
 const CONCURRENT_TASK_COUNT: usize = 2;
 
 pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
@@ -28,18 +26,13 @@ pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
             )
             .await?;
         } else {
-            let settings = Catalog::build_settings().to_string().into();
+            let settings = catalog.build_settings().to_string().into();
             let receipt = target
                 .submit_task(0, Method::PATCH, &format!("/indexes/{uid}/settings"), &uid, settings)
                 .await?;
             target.wait_for_success(receipt.task_uid).await?;
         }
-        let size = catalog.compute_index_size(index);
-        updates.extend((0..size).step_by(DOCUMENTS_PER_TASK as usize).map(|start| {
-            let ids =
-                IdSet::Range { start, stride: 1, count: DOCUMENTS_PER_TASK.min(size - start) };
-            Update { number: 0, index, size: UpdateSize::Bulk, change: Change::Write, ids }
-        }));
+        updates.extend(catalog.generate_load(index));
     }
     let uploads = futures::stream::iter(updates).map(|update| async move {
         let bodies = target.encode_update(catalog, &update).await?;
@@ -72,7 +65,7 @@ pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
 pub async fn time_bulk_tasks(target: &Target, catalog: Catalog) -> Result<()> {
     let first_number = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     for (number, (change, size_bytes)) in
-        (first_number..).zip([(Change::Price, 8_000_000), (Change::Write, 300_000_000)].repeat(3))
+        (first_number..).zip([(Change::Price, 8_400_000), (Change::Write, 300_000_000)].repeat(3))
     {
         let update = catalog.generate_bulk_update(0, number, change, size_bytes);
         let bodies = target.encode_update(catalog, &update).await?;

@@ -12,7 +12,7 @@ use lockstep_bench::driver::{Driver, DriverOptions};
 use lockstep_bench::load::{load_catalog, time_bulk_tasks};
 use lockstep_bench::local_cluster::{LocalCluster, LocalClusterOptions};
 use lockstep_bench::target::{Target, TargetOptions};
-use lockstep_bench::workload::{Catalog, Revision};
+use lockstep_bench::workload::{Catalog, Mix, Revision};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
@@ -95,9 +95,11 @@ fn print_workload(catalog: Catalog, search_count: Option<u64>) -> Result<()> {
         match search_count {
             Some(_) => serde_json::to_writer(
                 &mut line,
-                &catalog.generate_search(0, size, number).to_request(),
+                &catalog.generate_request(Mix::All, (0, size), &[], number).build_body(),
             )?,
-            None => catalog.generate_part(0, number, Revision::default()).write_json(&mut line),
+            None => catalog
+                .generate_part(0, number, Revision::default())
+                .write_json(catalog.schema, &mut line),
         }
         line.push(b'\n');
         output.write_all(&line)?;
@@ -126,12 +128,16 @@ fn main() -> Result<()> {
             block_on(async {
                 let target = cluster.connect().await?;
                 load_catalog(&target, catalog).await?;
-                measure_capacity(&Driver::new(target, catalog, driver)?, &capacity, core_count)
-                    .await
+                measure_capacity(
+                    &Driver::new(target, catalog, driver).await?,
+                    &capacity,
+                    core_count,
+                )
+                .await
             })
         }
-        Command::Generate { settings: true, .. } => {
-            Ok(writeln!(std::io::stdout(), "{}", Catalog::build_settings())?)
+        Command::Generate { catalog, settings: true, .. } => {
+            Ok(writeln!(std::io::stdout(), "{}", catalog.build_settings())?)
         }
         Command::Generate { catalog, searches, .. } => print_workload(catalog, searches),
         Command::Load(remote) => {
@@ -143,7 +149,7 @@ fn main() -> Result<()> {
         }
         Command::Run { remote, driver, rate, seconds, timeline } => block_on(async {
             let node_count = remote.target.urls.len();
-            let driver = Driver::new(Target::new(remote.target), remote.catalog, driver)?;
+            let driver = Driver::new(Target::new(remote.target), remote.catalog, driver).await?;
             let report = driver.run_workload(rate.into(), Duration::from_secs(seconds)).await?;
             if let Some(path) = timeline {
                 std::fs::write(path, report.format_timeline(node_count)?)?;
@@ -160,9 +166,9 @@ fn main() -> Result<()> {
             );
             Ok(())
         }),
-        Command::Capacity { remote, driver, capacity, cores } => {
-            let driver = Driver::new(Target::new(remote.target), remote.catalog, driver)?;
-            block_on(measure_capacity(&driver, &capacity, cores))
-        }
+        Command::Capacity { remote, driver, capacity, cores } => block_on(async {
+            let driver = Driver::new(Target::new(remote.target), remote.catalog, driver).await?;
+            measure_capacity(&driver, &capacity, cores).await
+        }),
     }
 }

@@ -5,10 +5,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
-use crate::check::{Answer, Hit};
-use crate::workload::{
-    Catalog, Change, Filter, QueryKind, RETRIEVED_ATTRIBUTES, SEARCH_LIMIT, Search, Update,
-};
+use crate::check::{Answer, MAX_FACET_VALUES, MAX_TOTAL_HITS};
+use crate::workload::*;
 
 /// One shard, and one combined text field with indexed prefixes, so that a word is one term lookup.
 /// Each search runs on one thread, because the benchmark keeps every core busy.
@@ -21,7 +19,7 @@ pub fn build_index_definition() -> Value {
             "search.concurrent_segment_search.mode": "none",
             "analysis": {
                 "tokenizer": {"words": {"type": "char_group", "tokenize_on_chars": ["whitespace", "punctuation"]}},
-                "analyzer": {"words": {"tokenizer": "words", "filter": ["lowercase"]}},
+                "analyzer": {"words": {"tokenizer": "words", "filter": ["lowercase", "asciifolding"]}},
             },
         },
         "mappings": {"properties": {
@@ -29,6 +27,7 @@ pub fn build_index_definition() -> Value {
             "text": {"type": "text", "analyzer": "words", "index_prefixes": {"min_chars": 1, "max_chars": 5}},
             "partNumber": copied, "crossReferences": copied, "name": copied, "description": copied,
             "brand": facet, "category": facet,
+            "position": {"type": "keyword", "eager_global_ordinals": true},
             "vehicles": {"type": "keyword", "doc_values": false},
             "price": {"type": "scaled_float", "scaling_factor": 100},
             "stock": {"type": "integer"},
@@ -37,48 +36,53 @@ pub fn build_index_definition() -> Value {
 }
 
 /// Requires every word, and enables prefixes and typos only for the query kinds that need them.
-pub fn build_search_request(search: &Search) -> Value {
+/// Supports the reference schema only.
+pub fn build_search_request(request: &Request) -> Value {
+    let search = &request.searches[0];
     let mut text = json!({"text": {"query": search.query, "operator": "and"}});
-    let query = match search.kind {
-        QueryKind::Sort => json!({"match_all": {}}),
-        QueryKind::PartNumber | QueryKind::Prefix => json!({"match_bool_prefix": text}),
+    let query = match request.kind {
+        _ if search.query.is_empty() => json!({"match_all": {}}),
         QueryKind::VehicleFilter | QueryKind::Facets => json!({"match": text}),
         QueryKind::Typo => {
             text["text"]["fuzziness"] = "AUTO:5,9".into();
             text["text"]["prefix_length"] = 1.into();
             json!({"match": text})
         }
+        _ => json!({"match_bool_prefix": text}),
     };
-    let filters = match &search.filter {
-        None => vec![],
-        Some(Filter::Vehicle(vehicle)) => vec![json!({"term": {"vehicles": vehicle}})],
-        Some(Filter::InStock { category, brand, min_price }) => {
-            let mut filters = vec![
-                json!({"term": {"category": category}}),
-                json!({"range": {"stock": {"gt": 0}}}),
-                json!({"range": {"price": {"gte": min_price}}}),
-            ];
-            filters.extend(brand.iter().map(|brand| json!({"term": {"brand": brand}})));
-            filters
-        }
+    let filter = &search.filter;
+    let build_terms = |field: &str, values: &[&str]| {
+        (!values.is_empty()).then(|| json!({"terms": {field: values}}))
     };
-    let mut request = json!({"size": SEARCH_LIMIT, "track_total_hits": 1000, "query": {"bool": {"must": query, "filter": filters}}});
+    let conditions = [
+        filter.vehicle.map(|vehicle| json!({"term": {"vehicles": vehicle.get_id()}})),
+        build_terms("category", &filter.categories),
+        build_terms("brand", &filter.brands),
+        build_terms("position", &filter.positions),
+        filter
+            .price_range
+            .map(|(low, high)| json!({"range": {"price": {"gte": low, "lte": high}}})),
+        filter.is_in_stock.then(|| json!({"range": {"stock": {"gt": 0}}})),
+    ];
+    let conditions = Vec::from_iter(conditions.into_iter().flatten());
+    let mut body = json!({
+        "from": search.offset, "size": search.limit, "track_total_hits": MAX_TOTAL_HITS,
+        "query": {"bool": {"must": query, "filter": conditions}},
+    });
     if search.is_projected {
-        request["_source"] = json!(RETRIEVED_ATTRIBUTES);
+        body["_source"] = json!(RETRIEVED_ATTRIBUTES);
     }
-    if search.is_highlighted {
-        request["highlight"] = json!({"require_field_match": false, "fields": {"name": {}}});
+    if search.highlighting == Highlighting::Name {
+        body["highlight"] = json!({"require_field_match": false, "fields": {"name": {}}});
     }
-    let build_facet = |field| json!({"terms": {"field": field, "size": 100}});
-    match search.kind {
-        QueryKind::Facets => {
-            request["aggs"] =
-                json!({"brand": build_facet("brand"), "category": build_facet("category")})
-        }
-        QueryKind::Sort => request["sort"] = json!([{"price": "asc"}]),
-        _ => {}
+    for facet in &search.facets {
+        body["aggs"][facet] = json!({"terms": {"field": facet, "size": MAX_FACET_VALUES}});
     }
-    request
+    if let Some(direction) = search.price_sort {
+        let order = if direction == Direction::Ascending { "asc" } else { "desc" };
+        body["sort"] = json!([{"price": order}]);
+    }
+    body
 }
 
 /// Encodes `update` as `_bulk` bodies of about 10 MB.
@@ -119,7 +123,7 @@ pub fn parse_answer(body: &[u8]) -> Result<Answer<'_>> {
     #[derive(Deserialize)]
     struct SourceHit<'a> {
         #[serde(borrow, rename = "_source")]
-        source: Hit<'a>,
+        source: &'a serde_json::value::RawValue,
     }
     #[derive(Deserialize)]
     struct Aggregation<'a> {

@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use crate::check::Answer;
 use crate::opensearch;
-use crate::workload::{Catalog, Change, Search, Update};
+use crate::workload::{Catalog, Change, Request, Update};
 
 const SEARCH_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -111,11 +111,22 @@ impl Target {
     }
 
     pub fn build_request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
+        self.build_request_with_key(node, method, path, None)
+    }
+
+    /// `key` replaces the master key.
+    fn build_request_with_key(
+        &self,
+        node: usize,
+        method: Method,
+        path: &str,
+        key: Option<&str>,
+    ) -> RequestBuilder {
         let request = self
             .client
             .request(method, format!("{}{path}", self.options.urls[node]))
             .header("content-type", "application/json");
-        match &self.options.master_key {
+        match key.or(self.options.master_key.as_deref()) {
             Some(key) => request.bearer_auth(key),
             None => request,
         }
@@ -150,15 +161,17 @@ impl Target {
     pub async fn send_search(
         &self,
         number: u64,
-        search: &Search,
+        request: &Request,
         min_task_uid: Option<u64>,
+        tenant_token: Option<&str>,
     ) -> Result<Bytes> {
-        let index_uid = Catalog::get_index_uid(search.index);
+        let index_uid = Catalog::get_index_uid(request.searches[0].index);
         let (path, mut body) = match self.options.engine {
             Engine::Opensearch => {
-                (format!("/{index_uid}/_search"), opensearch::build_search_request(search))
+                (format!("/{index_uid}/_search"), opensearch::build_search_request(request))
             }
-            _ => (format!("/indexes/{index_uid}/search"), search.to_request()),
+            _ if request.is_multi_search() => ("/multi-search".to_owned(), request.build_body()),
+            _ => (format!("/indexes/{index_uid}/search"), request.build_body()),
         };
         if let Some(uid) = min_task_uid {
             body["minTaskUid"] = uid.into();
@@ -167,7 +180,7 @@ impl Target {
         let send_to = async |node: usize| {
             self.open_search_counts[node].fetch_add(1, Relaxed);
             let result = send_request(
-                self.build_request(node, Method::POST, &path)
+                self.build_request_with_key(node, Method::POST, &path, tenant_token)
                     .body(body.clone())
                     .timeout(SEARCH_ATTEMPT_TIMEOUT),
             )

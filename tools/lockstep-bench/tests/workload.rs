@@ -7,22 +7,15 @@ use lockstep_bench::check::check_answer;
 use lockstep_bench::model::Model;
 use lockstep_bench::workload::*;
 
-const CATALOG: Catalog = Catalog { seed: 7, document_count: 1000, index_count: 1 };
+const CATALOG: Catalog = Catalog::new(7, 1000, 1);
 
 fn build_update(number: u64, change: Change, ids: IdSet) -> Update {
     Update { number, index: 0, size: UpdateSize::Small, change, ids }
 }
 
-fn build_search(kind: QueryKind, query: &str, source_id: Option<u64>) -> Search {
-    Search {
-        kind,
-        index: 0,
-        query: query.into(),
-        filter: None,
-        is_highlighted: false,
-        is_projected: false,
-        source_id,
-    }
+fn build_request(search: Search) -> Request {
+    let searches = vec![Search { limit: PAGE_SIZE, ..search }];
+    Request { kind: QueryKind::Prefix, schema: Schema::Reference, searches }
 }
 
 fn encode_answer(parts: &[Part], task_uid: u64) -> String {
@@ -30,7 +23,7 @@ fn encode_answer(parts: &[Part], task_uid: u64) -> String {
         .iter()
         .map(|part| {
             let mut json = Vec::new();
-            part.write_json(&mut json);
+            part.write_json(Schema::Reference, &mut json);
             serde_json::from_slice(&json).unwrap()
         })
         .collect();
@@ -39,13 +32,18 @@ fn encode_answer(parts: &[Part], task_uid: u64) -> String {
 
 #[test]
 fn reference_catalog_has_the_documented_shape() {
-    let catalog = Catalog { seed: 1, document_count: 60_000_000, index_count: 40 };
+    let catalog = Catalog::new(1, 60_000_000, 40);
     assert!((11_000_000..13_000_000).contains(&catalog.compute_index_size(0)));
-    let update = catalog.generate_bulk_update(0, 1, Change::Write, 4_000_000);
-    assert!((3_800_000..4_200_000).contains(&catalog.encode_update(&update).len()));
+    for schema in [Schema::Reference, Schema::Fitment, Schema::Listings] {
+        let catalog = Catalog { schema, ..catalog };
+        let update = catalog.generate_bulk_update(0, 1, Change::Write, 4_000_000);
+        let size_bytes = catalog.encode_update(&update).len();
+        assert!((3_800_000..4_200_000).contains(&size_bytes), "{schema:?}: {size_bytes}");
+    }
+    assert_eq!(decode_id(encode_id(123_456)), 123_456);
     let searches: HashSet<_> = (0..50_000)
-        .map(|number| catalog.generate_search(0, 1_500_000, number))
-        .map(|search| (search.query, search.filter))
+        .map(|number| catalog.generate_request(Mix::All, (0, 1_500_000), &[], number))
+        .map(|request| (request.searches[0].query.clone(), request.searches[0].filter.clone()))
         .collect();
     assert!(searches.len() > 35_000, "{} distinct searches", searches.len());
 }
@@ -74,11 +72,12 @@ fn check_rejects_old_prices_deleted_parts_and_missing_or_unrelated_hits() {
     model.record_update(10, build_update(1, Change::Price, IdSet::List(vec![4])));
     model.record_update(11, build_update(2, Change::Delete, IdSet::List(vec![4])));
     let get_part = |id, task_uid| model.get_part(0, id, task_uid).unwrap();
-    let search = build_search(QueryKind::Prefix, &get_part(4, 9).brand, Some(4));
+    let query = get_part(4, 9).brand.to_owned();
+    let request = build_request(Search { query, source_id: Some(4), ..Search::default() });
     let is_accepted = |parts: &[Part], task_uid, min_task_uid| {
         check_answer(
             &model,
-            &search,
+            &request,
             min_task_uid,
             &serde_json::from_str(&encode_answer(parts, task_uid)).unwrap(),
         )
@@ -99,9 +98,10 @@ fn audit_rejects_a_sorted_answer_without_the_cheapest_part() {
     let model = Model::new(CATALOG);
     let mut parts: Vec<_> = (0..1000).filter_map(|id| model.get_part(0, id, 0)).collect();
     parts.sort_by_key(|part| part.price_cents);
-    let search = build_search(QueryKind::Sort, "", None);
+    let request =
+        build_request(Search { price_sort: Some(Direction::Ascending), ..Search::default() });
     let is_accepted = |parts: &[Part]| {
-        audit_answer(&model, &search, &serde_json::from_str(&encode_answer(parts, 0)).unwrap())
+        audit_answer(&model, &request, &serde_json::from_str(&encode_answer(parts, 0)).unwrap())
             .is_ok()
     };
     assert!(is_accepted(&parts[..20]));

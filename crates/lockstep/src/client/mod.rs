@@ -4,6 +4,7 @@ pub mod backup;
 pub mod cluster;
 pub mod import;
 mod status;
+pub mod tasks;
 
 use std::time::Duration;
 
@@ -44,9 +45,12 @@ pub struct Client {
 
 impl Client {
     pub fn new(options: ConnectionOptions) -> Result<Self> {
-        let key = options.master_key.load_key()?;
+        Self::with_key(options.urls, options.master_key.load_key()?)
+    }
+
+    pub fn with_key(urls: Vec<reqwest::Url>, key: Option<String>) -> Result<Self> {
         let http = reqwest::Client::builder().connect_timeout(Duration::from_secs(3)).build()?;
-        Ok(Self { http, urls: options.urls, key })
+        Ok(Self { http, urls, key })
     }
 
     /// Successive values of `attempt` select successive nodes.

@@ -53,7 +53,7 @@ impl Corpus {
         }
         for id in (0..catalog.document_count).take_while(|_| files.is_empty()) {
             let mut json = Vec::new();
-            catalog.generate_part(0, id, Revision::default()).write_json(&mut json);
+            catalog.generate_part(0, id, Revision::default()).write_json(catalog.schema, &mut json);
             rows.push(serde_json::from_slice(&json)?);
         }
         let mut seen = HashSet::new();

@@ -17,10 +17,13 @@ use crate::audit::audit_answer;
 use crate::model::Model;
 use crate::report::Report;
 use crate::target::{Engine, Target};
-use crate::workload::{Catalog, Random};
+use crate::tenants::create_tenant_tokens;
+use crate::workload::{Catalog, Mix, Random, Schema};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct DriverOptions {
+    #[arg(long, value_enum, default_value = "all")]
+    pub mix: Mix,
     #[arg(long, default_value_t = 400.0)]
     pub tasks_per_minute: f64,
     /// Size of each bulk task; 0 sends none. Each run alternates documents, then a price list.
@@ -57,6 +60,10 @@ pub struct Driver {
     catalog: Catalog,
     model: RwLock<Model>,
     indexes: Vec<OwnedIndex>,
+    /// The `index` of each of `indexes`.
+    index_numbers: Vec<u64>,
+    /// By the channel that each hides.
+    tenant_tokens: Vec<String>,
     last_update_number: AtomicU64,
     /// The newest acknowledged small task; 0 before the first.
     recent_task_uid: AtomicU64,
@@ -109,7 +116,11 @@ impl Run {
 }
 
 impl Driver {
-    pub fn new(target: Target, catalog: Catalog, options: DriverOptions) -> Result<Arc<Self>> {
+    pub async fn new(
+        target: Target,
+        catalog: Catalog,
+        options: DriverOptions,
+    ) -> Result<Arc<Self>> {
         let DriverOptions { driver_index, driver_count, .. } = options;
         ensure!(
             driver_index < driver_count && driver_count as u64 <= catalog.index_count,
@@ -136,7 +147,13 @@ impl Driver {
             None => Model::new(catalog),
         };
         let last_update_number = model.get_last_update_number().into();
+        let tenant_tokens = match catalog.schema {
+            Schema::Listings => create_tenant_tokens(&target).await?,
+            _ => Vec::new(),
+        };
         Ok(Arc::new(Self {
+            tenant_tokens,
+            index_numbers: indexes.iter().map(|index| index.index).collect(),
             target,
             options,
             catalog,
@@ -238,7 +255,7 @@ impl Driver {
             for exchange in results.deferred {
                 let result = exchange.check(&self.target, &model).and_then(|answer| {
                     if exchange.is_audited {
-                        audit_answer(&model, &exchange.search, &answer)
+                        audit_answer(&model, &exchange.request, &answer)
                     } else {
                         Ok(())
                     }
@@ -248,8 +265,8 @@ impl Driver {
                     Ok(()) => report.correct_count += 1,
                     Err(error) => report.wrong_answers.push(format!(
                         "wrong answer to {} in index {}: {error:#}",
-                        exchange.search.to_request(),
-                        exchange.search.index
+                        exchange.request.build_body(),
+                        exchange.request.searches[0].index
                     )),
                 }
             }

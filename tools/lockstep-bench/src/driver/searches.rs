@@ -16,14 +16,14 @@ use crate::check::{Answer, check_answer};
 use crate::model::Model;
 use crate::report::{ALL_SEARCHES, FAILURE_LATENCY, Report};
 use crate::target::{Engine, Target};
-use crate::workload::{Random, Search};
+use crate::workload::{Random, Request};
 
 const MAX_CONCURRENT_SEARCHES_PER_THREAD: usize = 128;
 /// A search that gets no connection within this time counts as failed.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Exchange {
-    pub search: Search,
+    pub request: Request,
     pub is_audited: bool,
     min_task_uid: Option<u64>,
     body: Bytes,
@@ -32,7 +32,7 @@ pub(super) struct Exchange {
 impl Exchange {
     pub fn check(&self, target: &Target, model: &Model) -> Result<Answer<'_>> {
         let answer = target.parse_answer(&self.body)?;
-        check_answer(model, &self.search, self.min_task_uid, &answer)?;
+        check_answer(model, &self.request, self.min_task_uid, &answer)?;
         Ok(answer)
     }
 }
@@ -88,7 +88,15 @@ impl SearchThread {
         let driver = &self.run.driver;
         let mut random = Random::from_key(&[number]);
         let index = driver.sample_index(&mut random);
-        let search = driver.catalog.generate_search(index.index, index.size, number);
+        let request = driver.catalog.generate_request(
+            driver.options.mix,
+            (index.index, index.size),
+            &driver.index_numbers,
+            number,
+        );
+        let tenant_token = request
+            .get_hidden_channel()
+            .map(|channel| driver.tenant_tokens[channel as usize].as_str());
         let has_min_task =
             self.target.options.engine == Engine::Lockstep && random.sample_percent(10);
         let min_task_uid = has_min_task.then(|| driver.recent_task_uid.load(Relaxed));
@@ -96,13 +104,13 @@ impl SearchThread {
             let permit =
                 tokio::time::timeout_at(scheduled_time + QUEUE_TIMEOUT, self.connections.acquire());
             let _permit = permit.await.context("every connection is in use")?;
-            self.target.send_search(number, &search, min_task_uid).await
+            self.target.send_search(number, &request, min_task_uid, tenant_token).await
         }
         .await;
         let latency = if response.is_ok() { scheduled_time.elapsed() } else { FAILURE_LATENCY };
 
         let ThreadResults { report, deferred } = &mut *self.results.borrow_mut();
-        for name in [ALL_SEARCHES, search.kind.into()] {
+        for name in [ALL_SEARCHES, request.kind.into()] {
             report.searches.entry(name).or_default().record(latency);
         }
         let second = report.seconds.entry((scheduled_time - self.run.start).as_secs()).or_default();
@@ -110,7 +118,7 @@ impl SearchThread {
         match response {
             Ok(body) => {
                 let exchange = Exchange {
-                    search,
+                    request,
                     is_audited: random.sample_fraction() < self.audit_probability,
                     min_task_uid,
                     body,

@@ -1,15 +1,16 @@
-//! The parts catalog: index sizes, settings and documents.
+//! The parts catalog: index sizes, settings and the generation of parts.
 
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::Random;
+use super::part::FIRST_YEAR;
 use super::vocabulary::*;
+use super::{Fit, Part, Random};
 
-const BRAND_COUNT: u64 = 800;
-const VEHICLE_MODEL_COUNT: u64 = 1000;
 const VOCABULARY_SIZE: u64 = 2_000_000;
 /// With 40 indexes, the largest holds a fifth of the documents.
 const INDEX_SIZE_EXPONENT: f64 = 0.9;
+pub const CHANNEL_COUNT: u64 = 8;
 /// `A` is a letter and `9` a digit.
 const PART_NUMBER_LAYOUTS: &[&str] = &[
     "AAA.9999-99",
@@ -22,7 +23,27 @@ const PART_NUMBER_LAYOUTS: &[&str] = &[
     "9A9 999 999 A",
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum Schema {
+    /// Parts of about 500 bytes, with a list of vehicle ids.
+    Reference,
+    /// The same parts with fitment objects, for element filters.
+    Fitment,
+    /// Listings of about 1 KB with long titles, a category hierarchy and fitment.
+    Listings,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum SettingsProfile {
+    /// Only filterable and sortable attributes.
+    Default,
+    /// Also `searchableAttributes`.
+    Searchable,
+    /// Also `partNumberAttributes`, which only Lockstep accepts.
+    PartNumbers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
 pub struct Catalog {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -31,6 +52,10 @@ pub struct Catalog {
     pub document_count: u64,
     #[arg(long = "indexes", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     pub index_count: u64,
+    #[arg(long, value_enum, default_value = "reference")]
+    pub schema: Schema,
+    #[arg(long, value_enum, default_value = "searchable")]
+    pub profile: SettingsProfile,
 }
 
 /// The numbers of the updates that last wrote a document's text and its price. 0 is the initial load.
@@ -40,23 +65,12 @@ pub struct Revision {
     pub price: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Part {
-    pub id: u64,
-    pub part_number: String,
-    pub cross_references: Vec<String>,
-    pub name: String,
-    pub brand: String,
-    pub category: &'static str,
-    pub description: String,
-    pub vehicles: Vec<String>,
-    pub price_cents: u64,
-    pub stock: u64,
-}
-
 impl Catalog {
-    pub const SEARCHABLE_ATTRIBUTES: [&str; 6] =
-        ["partNumber", "crossReferences", "name", "brand", "category", "description"];
+    /// The reference schema with `searchableAttributes`.
+    pub const fn new(seed: u64, document_count: u64, index_count: u64) -> Self {
+        let (schema, profile) = (Schema::Reference, SettingsProfile::Searchable);
+        Self { seed, document_count, index_count, schema, profile }
+    }
 
     pub fn get_index_uid(index: u64) -> String {
         format!("parts-{index:02}")
@@ -73,111 +87,143 @@ impl Catalog {
         ((self.compute_index_weight(index) * self.document_count as f64).round() as u64).max(1)
     }
 
-    /// Settings that Lockstep and Meilisearch both accept.
-    pub fn build_settings() -> Value {
-        json!({
-            "searchableAttributes": Self::SEARCHABLE_ATTRIBUTES,
-            "filterableAttributes": ["brand", "category", "vehicles", "price", "stock"],
-            "sortableAttributes": ["price"],
-        })
+    /// The approximate size of one document as JSON.
+    pub fn get_document_bytes(&self) -> u64 {
+        match self.schema {
+            Schema::Reference => 500,
+            Schema::Fitment => 640,
+            Schema::Listings => 1060,
+        }
     }
 
-    /// Returns `(price_cents, stock)`.
+    pub fn build_settings(&self) -> Value {
+        let mut filterable = vec!["brand", "category", "position", "price", "stock"];
+        filterable.extend(match self.schema {
+            Schema::Reference => &["vehicles"][..],
+            Schema::Fitment => &["fits"],
+            Schema::Listings => &["fits", "fitKeys", "categories", "channel"],
+        });
+        let mut settings =
+            json!({"filterableAttributes": filterable, "sortableAttributes": ["price"]});
+        if self.profile != SettingsProfile::Default {
+            let name = if self.schema == Schema::Listings { "title" } else { "name" };
+            settings["searchableAttributes"] =
+                json!(["partNumber", "crossReferences", name, "brand", "category", "description"]);
+        }
+        if self.profile == SettingsProfile::PartNumbers {
+            settings["partNumberAttributes"] = json!(["partNumber", "crossReferences"]);
+        }
+        settings
+    }
+
+    /// Returns an index into `PART_TYPES`.
+    fn generate_category(&self, index: u64, id: u64) -> usize {
+        let mut random = Random::from_key(&[self.seed, 5, index, id]);
+        let count = PART_TYPES.len() as u64;
+        let is_skewed = random.sample_percent(50);
+        (if is_skewed { random.sample_zipf(count) } else { random.sample_below(count) }) as usize
+    }
+
+    /// Returns `(price_cents, stock)`. A category's prices span a factor of 8.
     pub fn generate_price(&self, index: u64, id: u64, price_revision: u64) -> (u64, u64) {
+        let category = self.generate_category(index, id) as u64;
         let mut random = Random::from_key(&[self.seed, 1, index, id, price_revision]);
-        let magnitude = 200 << random.sample_below(9);
+        let exponent = Random::from_key(&[category]).sample_below(7) + random.sample_below(3);
+        let magnitude = 200 << exponent;
         let stock = if random.sample_percent(15) { 0 } else { 1 + random.sample_zipf(500) };
         (magnitude + random.sample_below(magnitude), stock)
     }
 
-    pub fn generate_part(&self, index: u64, id: u64, revision: Revision) -> Part {
-        let random = &mut Random::from_key(&[self.seed, 0, index, id]);
-        let category = if random.sample_percent(50) {
-            PART_TYPES[random.sample_zipf(PART_TYPES.len() as u64) as usize]
-        } else {
-            random.choose_item(&PART_TYPES)
-        };
-        let mut name = String::with_capacity(64);
-        for (percent, words) in
-            [(55, &POSITIONS[..]), (70, &QUALIFIERS), (100, &[category]), (40, &PACKAGES)]
-        {
-            if random.sample_percent(percent) {
-                name.push_str(random.choose_item(words));
-                name.push(' ');
-            }
-        }
-        name.pop();
-        name[..1].make_ascii_uppercase();
-        let mut brand = String::with_capacity(16);
-        push_synthetic_name(&mut brand, self.get_word_key(1, random.sample_zipf(BRAND_COUNT)));
-        let mut description = String::with_capacity(192);
-        for _ in 0..8 + random.sample_below(12) {
-            self.push_description_word(&mut description, random);
-            description.push(' ');
-        }
-        // Only the last word depends on the revision, so searches for the others always match.
-        self.push_description_word(
-            &mut description,
-            &mut Random::from_key(&[random.next_u64(), revision.text]),
-        );
+    /// Generates only what filters, facets and sorting read, and leaves the text empty.
+    pub fn generate_attributes(&self, index: u64, id: u64, revision: Revision) -> Part {
+        let random = &mut Random::from_key(&[self.seed, 6, index, id]);
+        let category = self.generate_category(index, id);
         let (price_cents, stock) = self.generate_price(index, id, revision.price);
         Part {
             id,
-            part_number: generate_part_number(random),
-            cross_references: (0..random.sample_below(4))
-                .map(|_| generate_part_number(random))
-                .collect(),
-            name,
-            brand,
-            category,
-            description,
-            vehicles: self.generate_vehicles(random),
+            brand: &BRANDS[random.sample_zipf(BRANDS.len() as u64) as usize],
+            category: PART_TYPES[category],
+            category_group: CATEGORY_GROUPS[category % CATEGORY_GROUPS.len()],
+            position: if random.sample_percent(55) {
+                random.choose_item(&POSITIONS)
+            } else {
+                "any"
+            },
+            channel: random.sample_below(CHANNEL_COUNT),
+            fits: generate_fits(random),
             price_cents,
             stock,
+            ..Part::default()
         }
     }
 
-    fn get_word_key(&self, list: u64, rank: u64) -> u64 {
-        self.seed.rotate_left(32) ^ (list << 28) ^ rank
+    pub fn generate_part(&self, index: u64, id: u64, revision: Revision) -> Part {
+        let mut part = self.generate_attributes(index, id, revision);
+        let random = &mut Random::from_key(&[self.seed, 0, index, id]);
+        part.part_number = generate_part_number(random);
+        part.cross_references =
+            (0..random.sample_below(4)).map(|_| generate_part_number(random)).collect();
+        part.name = generate_name(&part, random);
+        if self.schema == Schema::Listings {
+            let vehicles: Vec<_> = part.fits.iter().take(4).map(Fit::to_string).collect();
+            let Part { brand, part_number, name, .. } = &part;
+            part.name = format!("{brand} {part_number} {name} for {}", vehicles.join(", "));
+        }
+        part.description.reserve(320);
+        for _ in 0..17 + random.sample_below(18) {
+            self.push_description_word(&mut part.description, random);
+            part.description.push(' ');
+        }
+        // Only the last word depends on the revision, so searches for the others always match.
+        self.push_description_word(
+            &mut part.description,
+            &mut Random::from_key(&[random.next_u64(), revision.text]),
+        );
+        part
     }
 
+    /// One rare word in 16 has an accent, if it has an `e`.
     fn push_description_word(&self, output: &mut String, random: &mut Random) {
         let rank = random.sample_zipf(VOCABULARY_SIZE);
-        match COMMON_WORDS.get(rank as usize) {
-            Some(word) => output.push_str(word),
-            None => push_synthetic_word(
-                output,
-                self.get_word_key(0, rank),
-                if rank < 30_000 { 2 } else { 3 },
-            ),
+        if let Some(word) = COMMON_WORDS.get(rank as usize) {
+            return output.push_str(word);
+        }
+        let start = output.len();
+        let syllable_count = if rank < 30_000 { 2 } else { 3 };
+        push_synthetic_word(output, self.seed.rotate_left(32) ^ rank, syllable_count);
+        if rank.is_multiple_of(16)
+            && let Some(offset) = output[start..].find('e')
+        {
+            output.replace_range(start + offset..=start + offset, "é");
         }
     }
+}
 
-    /// Runs of consecutive model years. The count has a Pareto tail, up to 200.
-    fn generate_vehicles(&self, random: &mut Random) -> Vec<String> {
-        let count = if random.sample_percent(35) {
-            200 / (1 + random.sample_below(200))
-        } else {
-            1 + random.sample_below(3)
-        } as usize;
-        let mut vehicles = Vec::with_capacity(count);
-        while vehicles.len() < count {
-            let model = random.sample_zipf(VEHICLE_MODEL_COUNT);
-            let first_year = 1996 + random.sample_below(26);
-            for year in (first_year..first_year + 6).take(count - vehicles.len()) {
-                let mut vehicle = String::with_capacity(32);
-                vehicle.push_str(MAKES[model as usize % MAKES.len()]);
-                vehicle.push(' ');
-                push_synthetic_name(&mut vehicle, self.get_word_key(2, model));
-                vehicle.push(' ');
-                vehicle.push_str(itoa::Buffer::new().format(year));
-                if !vehicles.contains(&vehicle) {
-                    vehicles.push(vehicle);
-                }
-            }
-        }
-        vehicles
-    }
+fn generate_name(part: &Part, random: &mut Random) -> String {
+    let words = [
+        (part.position != "any").then_some(part.position),
+        random.sample_percent(70).then(|| random.choose_item(&QUALIFIERS)),
+        Some(part.category),
+        random.sample_percent(40).then(|| random.choose_item(&PACKAGES)),
+    ];
+    let mut name = Vec::from_iter(words.into_iter().flatten()).join(" ");
+    name[..1].make_ascii_uppercase();
+    name
+}
+
+/// The number of entries has a Pareto tail, up to 200.
+fn generate_fits(random: &mut Random) -> Vec<Fit> {
+    let count = if random.sample_percent(35) {
+        200 / (1 + random.sample_below(200))
+    } else {
+        1 + random.sample_below(2)
+    };
+    let generate_fit = |_| {
+        let model = random.sample_zipf(MODELS.len() as u64) as u32;
+        let year_from = FIRST_YEAR + random.sample_below(26) as u32;
+        Fit { model, year_from, year_to: year_from + random.sample_below(6) as u32 }
+    };
+    (0..count).map(generate_fit).collect()
 }
 
 pub(super) fn generate_part_number(random: &mut Random) -> String {
@@ -188,49 +234,4 @@ pub(super) fn generate_part_number(random: &mut Random) -> String {
         literal => char::from(literal),
     };
     layout.bytes().map(generate_character).collect()
-}
-
-fn push_all(output: &mut Vec<u8>, pieces: &[&str]) {
-    for piece in pieces {
-        output.extend_from_slice(piece.as_bytes());
-    }
-}
-
-fn push_strings(output: &mut Vec<u8>, values: &[String]) {
-    for (position, value) in values.iter().enumerate() {
-        push_all(output, &[if position == 0 { "\"" } else { ",\"" }, value, "\""]);
-    }
-}
-
-impl Part {
-    /// Appends the document as JSON. Generated text needs no escaping.
-    pub fn write_json(&self, output: &mut Vec<u8>) {
-        self.write_id(output);
-        push_all(output, &[r#","partNumber":""#, &self.part_number, r#"","crossReferences":["#]);
-        push_strings(output, &self.cross_references);
-        push_all(output, &[r#"],"name":""#, &self.name, r#"","brand":""#, &self.brand]);
-        push_all(output, &[r#"","category":""#, self.category]);
-        push_all(output, &[r#"","description":""#, &self.description, r#"","vehicles":["#]);
-        push_strings(output, &self.vehicles);
-        output.push(b']');
-        self.write_price(output);
-    }
-
-    pub(super) fn write_id(&self, output: &mut Vec<u8>) {
-        push_all(output, &[r#"{"id":"#, itoa::Buffer::new().format(self.id)]);
-    }
-
-    pub(super) fn write_price(&self, output: &mut Vec<u8>) {
-        let mut digits = itoa::Buffer::new();
-        push_all(output, &[r#","price":"#, digits.format(self.price_cents / 100), "."]);
-        push_all(output, &[&digits.format(100 + self.price_cents % 100)[1..]]);
-        push_all(output, &[r#","stock":"#, digits.format(self.stock), "}"]);
-    }
-
-    /// The values of the searchable attributes.
-    pub fn get_searchable_values(&self) -> impl Iterator<Item = &str> {
-        [&*self.name, &self.brand, self.category, &self.part_number, &self.description]
-            .into_iter()
-            .chain(self.cross_references.iter().map(String::as_str))
-    }
 }

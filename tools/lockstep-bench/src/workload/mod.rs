@@ -2,13 +2,19 @@
 //! and its number, so nothing is stored and any machine can regenerate any item.
 
 mod catalog;
+mod mixes;
+mod part;
 mod random;
-mod searches;
+mod search;
+mod storefront;
+mod text;
 mod updates;
 mod vocabulary;
 
-pub use catalog::{Catalog, Part, Revision};
+pub use catalog::{CHANNEL_COUNT, Catalog, Revision, Schema, SettingsProfile};
+pub use mixes::Mix;
+pub use part::{Fit, Part, Vehicle, decode_id, encode_id};
 pub use random::Random;
-pub(crate) use searches::insert_typo;
-pub use searches::{Filter, QueryKind, RETRIEVED_ATTRIBUTES, SEARCH_LIMIT, Search};
+pub use search::*;
+pub(crate) use text::insert_typo;
 pub use updates::{Change, IdSet, Update, UpdateSize};

@@ -1,11 +1,11 @@
 //! The update stream.
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Part, Random, Revision};
+use super::{Catalog, Part, Random, Revision, encode_id};
 
-const DOCUMENT_BYTES: u64 = 400;
-const PRICE_CHANGE_BYTES: u64 = 40;
+const PRICE_CHANGE_BYTES: u64 = 42;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -103,7 +103,7 @@ impl Catalog {
         let random = &mut Random::from_key(&[self.seed, 4, number]);
         let index_size = self.compute_index_size(index);
         let count = match change {
-            Change::Write => size_bytes.div_ceil(DOCUMENT_BYTES),
+            Change::Write => size_bytes.div_ceil(self.get_document_bytes()),
             Change::Price | Change::Delete => {
                 size_bytes.div_ceil(PRICE_CHANGE_BYTES).min(index_size)
             }
@@ -119,32 +119,46 @@ impl Catalog {
         }
     }
 
+    /// The tasks of the initial load of `index`, of about 300 MB each.
+    pub fn generate_load(&self, index: u64) -> impl Iterator<Item = Update> + use<> {
+        let (size, task_length) =
+            (self.compute_index_size(index), 300_000_000 / self.get_document_bytes());
+        (0..size).step_by(task_length as usize).map(move |start| {
+            let ids = IdSet::Range { start, stride: 1, count: task_length.min(size - start) };
+            Update { number: 0, index, size: UpdateSize::Bulk, change: Change::Write, ids }
+        })
+    }
+
     /// Appends the JSON value that `update` sends for `id`: a document, a price change or the id.
     pub fn write_update_row(&self, update: &Update, id: u64, output: &mut Vec<u8>) {
         let Update { index, number, .. } = *update;
         match update.change {
             Change::Write => self
                 .generate_part(index, id, Revision { text: number, price: number })
-                .write_json(output),
+                .write_json(self.schema, output),
             Change::Price => {
                 let (price_cents, stock) = self.generate_price(index, id, number);
                 let part = Part { id, price_cents, stock, ..Part::default() };
                 part.write_id(output);
                 part.write_price(output);
             }
-            Change::Delete => output.extend(itoa::Buffer::new().format(id).bytes()),
+            Change::Delete => output.extend(itoa::Buffer::new().format(encode_id(id)).bytes()),
         }
     }
 
     /// Encodes the rows of `update` as a JSON array.
     pub fn encode_update(&self, update: &Update) -> Vec<u8> {
-        let mut output = vec![b'['];
-        for id in update.ids.iter() {
-            if output.len() > 1 {
+        let encode_rows = |ids: &[u64]| {
+            let mut output = Vec::new();
+            for id in ids {
                 output.push(b',');
+                self.write_update_row(update, *id, &mut output);
             }
-            self.write_update_row(update, id, &mut output);
-        }
+            output
+        };
+        let ids = Vec::from_iter(update.ids.iter());
+        let mut output = ids.par_chunks(16_384).map(encode_rows).collect::<Vec<_>>().concat();
+        output[0] = b'[';
         output.push(b']');
         output
     }

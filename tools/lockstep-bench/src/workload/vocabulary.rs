@@ -1,5 +1,6 @@
 //! Word lists, and synthetic words for the long tail.
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use super::Random;
@@ -54,6 +55,24 @@ pub static MAKES: LazyLock<Vec<&str>> = LazyLock::new(|| {
         .collect()
 });
 
+pub static CATEGORY_GROUPS: [&str; 12] = [
+    "Brakes",
+    "Engine",
+    "Filters",
+    "Suspension",
+    "Ignition",
+    "Steering",
+    "Cooling",
+    "Exhaust",
+    "Electrical",
+    "Body",
+    "Drivetrain",
+    "Interior",
+];
+
+pub static BRANDS: LazyLock<Vec<String>> = LazyLock::new(|| generate_names(1, 800));
+pub static MODELS: LazyLock<Vec<String>> = LazyLock::new(|| generate_names(2, 4000));
+
 pub static COMMON_WORDS: LazyLock<Vec<&str>> = LazyLock::new(|| {
     "for,with,and,the,fits,replacement,quality,direct,original,design,includes,tested,durable,\
     resistant,mounting,installation,corrosion,warranty,precision,material,finish,seal,bolt,\
@@ -82,9 +101,14 @@ pub fn push_synthetic_word(output: &mut String, key: u64, syllable_count: u64) {
     }
 }
 
-/// Appends a capitalized two-syllable word.
-pub fn push_synthetic_name(output: &mut String, key: u64) {
-    let start = output.len();
-    push_synthetic_word(output, key, 2);
-    output[start..=start].make_ascii_uppercase();
+/// Returns `count` distinct capitalized words of two syllables.
+fn generate_names(list: u64, count: usize) -> Vec<String> {
+    let generate_name = |number: u64| {
+        let mut name = String::new();
+        push_synthetic_word(&mut name, (list << 28) ^ number, 2);
+        name[..1].make_ascii_uppercase();
+        name
+    };
+    let mut seen = HashSet::new();
+    (0..).map(generate_name).filter(|name| seen.insert(name.clone())).take(count).collect()
 }

@@ -1,22 +1,24 @@
 //! `lockstep dev`: a cluster of child processes on loopback, with a sample catalog.
 
+mod sample;
+
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use lockstep_bench::target::{Target, TargetOptions, fetch_json};
-use lockstep_bench::workload::{Catalog, Revision};
 use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::json;
 use tokio::process::Child;
 
+use crate::client::Client;
+use crate::client::tasks::{TaskRequest, TaskSubmitter};
 use crate::secret::MasterKeyOptions;
 use crate::serve::PEER_PORT_OFFSET;
 use crate::signal::listen_for_termination;
 
-const SAMPLE_CATALOG: Catalog = Catalog { seed: 1, document_count: 20_000, index_count: 1 };
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(60);
 const SAMPLE_INDEX_PATH: &str = "/indexes/parts";
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -117,14 +119,14 @@ pub async fn run_cluster(options: DevOptions) -> Result<()> {
     let mut nodes = (0..options.nodes)
         .map(|index| options.spawn_node(index, &directory, master_key.as_deref()))
         .collect::<Result<Vec<_>>>()?;
-    let urls = (0..options.nodes)
+    let urls: Vec<_> = (0..options.nodes)
         .map(|index| format!("http://{}", options.format_address(index)))
         .collect();
-    let target = Target::new(TargetOptions { urls, master_key, ..TargetOptions::default() });
+
     let result = tokio::select! {
         biased;
         () = termination => Ok(()),
-        result = supervise_nodes(&mut nodes, &target, !options.no_sample) => result,
+        result = supervise_nodes(&mut nodes, &urls, master_key, !options.no_sample) => result,
     };
     stop_nodes(nodes).await;
     result
@@ -142,14 +144,20 @@ async fn wait_for_exit(nodes: &mut Vec<NodeProcess>) -> NodeProcess {
 
 async fn supervise_nodes(
     nodes: &mut Vec<NodeProcess>,
-    target: &Target,
+    urls: &[String],
+    master_key: Option<String>,
     has_sample: bool,
 ) -> Result<()> {
+    let has_key = master_key.is_some();
+    let client = Client::with_key(
+        urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?,
+        master_key,
+    )?;
     tokio::select! {
         node = wait_for_exit(nodes) => bail!("node {} exited during startup", node.name),
-        result = prepare_cluster(target, has_sample) => result?,
+        result = prepare_cluster(&client, urls.len(), has_sample) => result?,
     }
-    print_instructions(nodes, &target.options, has_sample);
+    print_instructions(nodes, urls, has_key, has_sample);
     loop {
         let NodeProcess { name, restart_command, .. } = wait_for_exit(nodes).await;
         println!(
@@ -158,52 +166,42 @@ async fn supervise_nodes(
     }
 }
 
-async fn prepare_cluster(target: &Target, has_sample: bool) -> Result<()> {
-    for node in 0..target.options.urls.len() {
-        while !target.check_health(node).await {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+async fn prepare_cluster(client: &Client, node_count: usize, has_sample: bool) -> Result<()> {
+    for node in 0..node_count {
+        let check_health =
+            || Client::send_request(client.build_request(node, Method::GET, "/health/fresh"));
+        while check_health().await.is_err() {
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-    let status = fetch_json(target.build_request(0, Method::GET, "/cluster")).await?;
+    let status = client.call_route(Method::GET, "/cluster", None).await?;
     // A cluster that already has tasks keeps its data.
     if has_sample && status["lastRegisteredTaskUid"].is_null() {
-        load_sample(target).await.context("cannot load the sample catalog")?;
+        load_sample(client).await.context("cannot load the sample catalog")?;
     }
     Ok(())
 }
 
-async fn load_sample(target: &Target) -> Result<()> {
-    let mut settings = Catalog::build_settings();
-    settings["partNumberAttributes"] = json!(["partNumber", "crossReferences"]);
-    let mut documents = Vec::new();
-    for id in 0..SAMPLE_CATALOG.document_count {
-        documents.push(if id == 0 { b'[' } else { b',' });
-        SAMPLE_CATALOG.generate_part(0, id, Revision::default()).write_json(&mut documents);
-    }
-    documents.push(b']');
+async fn load_sample(client: &Client) -> Result<()> {
+    let submitter = TaskSubmitter::new(client, SAMPLE_TIMEOUT);
     for (method, resource, body) in [
-        (Method::PATCH, "settings", settings.to_string().into_bytes()),
-        (Method::POST, "documents", documents),
+        (Method::PATCH, "settings", sample::build_settings()),
+        (Method::POST, "documents", sample::generate_parts()),
     ] {
-        let (path, idempotency_key) =
-            (format!("{SAMPLE_INDEX_PATH}/{resource}"), format!("sample-{resource}"));
-        let receipt = target.submit_task(0, method, &path, &idempotency_key, body.into()).await?;
-        target.wait_for_success(receipt.task_uid).await?;
+        let request =
+            TaskRequest::from_json(method, format!("{SAMPLE_INDEX_PATH}/{resource}"), &body);
+        submitter.run_task(&request).await?;
     }
     Ok(())
 }
 
-fn print_instructions(nodes: &[NodeProcess], options: &TargetOptions, has_sample: bool) {
+fn print_instructions(nodes: &[NodeProcess], urls: &[String], has_key: bool, has_sample: bool) {
     println!("The cluster is ready.\n");
-    for (node, url) in nodes.iter().zip(&options.urls) {
+    for (node, url) in nodes.iter().zip(urls) {
         println!("  {}  {url}  pid {}", node.name, node.child.id().unwrap_or_default());
     }
-    let url = &options.urls[0];
-    let authorization = if options.master_key.is_some() {
-        r#" -H "Authorization: Bearer $MASTER_KEY""#
-    } else {
-        ""
-    };
+    let url = &urls[0];
+    let authorization = if has_key { r#" -H "Authorization: Bearer $MASTER_KEY""# } else { "" };
     let path = if has_sample {
         &format!("{SAMPLE_INDEX_PATH}/search?q=brake+pad&limit=3")
     } else {
