@@ -5,18 +5,21 @@
 //! docs/storage.md describes the design.
 
 mod cache;
+mod checkpoint;
 pub mod columns;
 mod document;
 mod engine;
 pub mod filter;
 pub mod limits;
 mod merge;
+mod ordinal_map;
 mod parallel;
 mod payload;
+mod priority;
+mod publisher;
 mod schema;
 mod segment;
 mod settings;
-mod storage;
 pub mod text;
 mod totals;
 mod update;
@@ -24,12 +27,15 @@ mod version;
 
 pub use document::*;
 pub use engine::{Engine, EngineOptions};
+use lockstep_storage as storage;
+pub use lockstep_storage::{FileStore, StorageLimits, catch_failures};
 pub use merge::MergePolicy;
+pub use ordinal_map::OrdinalMap;
 pub use payload::{
     CharsetDecoder, PayloadRow, PayloadValidator, RowOptions, convert_payload_to_ndjson,
     read_payload_rows, read_row_id,
 };
-pub use segment::SegmentView;
+pub use segment::{FloorTable, SegmentView};
 pub use settings::*;
 pub use version::{DocumentAddress, IndexStats, IndexView, Version};
 

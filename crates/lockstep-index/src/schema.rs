@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use crate::storage::{Section, create_corruption_error};
+use crate::storage::Section;
 use crate::text::{SynonymMap, Tokenizer, TokenizerOptions};
 use crate::{RankingRule, Settings, is_path_within};
 
@@ -25,7 +25,7 @@ impl Schema {
     }
 
     pub fn open(section: Arc<Section>) -> io::Result<Arc<Self>> {
-        let settings = serde_json::from_slice(&section.bytes).map_err(create_corruption_error)?;
+        let settings = serde_json::from_slice(&section.bytes)?;
         Ok(Self::derive(settings, section))
     }
 

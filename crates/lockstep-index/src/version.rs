@@ -6,9 +6,9 @@ use std::sync::Arc;
 use lockstep_types::{ApiError, AppliedPosition, Digest, ErrorCode, TaskUid, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
-use crate::merge::PendingMerge;
 use crate::schema::Schema;
-use crate::segment::{GroupId, hash_document_id};
+use crate::segment::{FloorTable, GroupId, IndexDictionary, SegmentBuilder, hash_document_id};
+use crate::storage::FileStore;
 use crate::text::{SynonymMap, Tokenizer};
 use crate::totals::Totals;
 use crate::{SegmentView, Settings, extract_document_id};
@@ -74,6 +74,40 @@ pub(crate) struct IndexMetadata {
     /// The document at position `n` of the next payload gets this sequence plus `n`.
     pub next_sequence: u64,
     pub totals: Totals,
+    /// The live documents that each group had when its last merge was planned, or when it began.
+    pub group_sizes: BTreeMap<GroupId, u64>,
+}
+
+/// A planned merge of the segments of one group.
+#[derive(Clone)]
+pub(crate) struct PendingMerge {
+    /// For a large merge, the segments as they were when it was planned. A small merge reads
+    /// their latest state instead, and its result stays useful if its group grows meanwhile.
+    pub pinned_inputs: Option<Vec<SegmentView>>,
+    /// The dictionary of the index when the merge was planned.
+    pub dictionary: IndexDictionary,
+    /// Whether each input only has its patches folded in, and keeps its ordinals and its text.
+    pub is_fold: bool,
+    /// How many large merges in a row this replica did not finish before a later plan replaced them.
+    pub superseded_count: u32,
+}
+
+impl PendingMerge {
+    pub fn is_large(&self) -> bool {
+        self.pinned_inputs.is_some()
+    }
+}
+
+impl<'a> SegmentBuilder<'a> {
+    pub fn new(files: &'a FileStore, index: &'a IndexView) -> Self {
+        Self {
+            files,
+            schema: &index.schema,
+            primary_key: index.primary_key().unwrap_or_default(),
+            dictionary: &index.dictionary,
+            is_cancelled: &|| false,
+        }
+    }
 }
 
 /// One index in one version.
@@ -82,7 +116,12 @@ pub struct IndexView {
     pub(crate) metadata: IndexMetadata,
     pub(crate) schema: Arc<Schema>,
     pub(crate) segments: Vec<SegmentView>,
+    pub(crate) floors: FloorTable,
+    pub(crate) dictionary: IndexDictionary,
     pub(crate) pending_merges: BTreeMap<GroupId, Arc<PendingMerge>>,
+    /// The folds that were planned while a full merge of their group was pending. Each runs on the
+    /// output of that merge, as it does on a replica that had finished it.
+    pub(crate) queued_folds: BTreeMap<GroupId, Arc<PendingMerge>>,
 }
 
 impl IndexView {
@@ -96,7 +135,10 @@ impl IndexView {
             },
             schema: Schema::new(Settings::default()),
             segments: Vec::new(),
+            floors: FloorTable::default(),
+            dictionary: IndexDictionary::default(),
             pending_merges: BTreeMap::new(),
+            queued_folds: BTreeMap::new(),
         }
     }
 
@@ -163,7 +205,7 @@ impl IndexView {
         let mut missing = Vec::from_iter(addresses.iter_mut().zip(id_hashes));
         for segment_index in (first_index..self.segments.len()).chain(0..first_index) {
             let segment = &self.segments[segment_index];
-            segment.documents.prefetch_candidates(missing.iter().map(|(_, hash)| **hash));
+            segment.documents.reader.prefetch_candidates(missing.iter().map(|(_, hash)| **hash));
             missing.retain_mut(|(address, hash)| {
                 let ordinal = segment.find_candidates(**hash).next();
                 **address = ordinal.map(|ordinal| DocumentAddress { segment_index, ordinal });
@@ -213,6 +255,10 @@ impl IndexView {
                 .find(|&ordinal| self.load_if_matching(id, segment, ordinal, document))?;
             Some(DocumentAddress { segment_index, ordinal })
         })
+    }
+
+    pub(crate) fn get_group_segments(&self, group: GroupId) -> Vec<SegmentView> {
+        self.segments.iter().filter(|segment| segment.metadata.group == group).cloned().collect()
     }
 
     /// Finds the state of `segment`, which is taken from another version, in this one.

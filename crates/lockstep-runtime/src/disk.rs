@@ -30,6 +30,8 @@ pub struct DiskSpace {
     pub available_bytes: u64,
 }
 
+pub type MutableBytes = Box<dyn std::ops::DerefMut<Target = [u8]> + Send + Sync>;
+
 /// An open file. It stays usable after a rename or a removal.
 pub trait DiskFile: Send + Sync + 'static {
     fn get_size(&self) -> io::Result<u64>;
@@ -51,6 +53,17 @@ pub trait DiskFile: Send + Sync + 'static {
 
     /// Maps the whole file. The caller must not modify or truncate it while the map is alive.
     fn map_bytes(&self) -> io::Result<SharedBytes>;
+
+    /// Like `map_bytes`, but a page fault reads no neighboring pages.
+    fn map_bytes_for_random_access(&self) -> io::Result<SharedBytes> {
+        self.map_bytes()
+    }
+
+    /// Allocates `byte_count` zeros in an empty file, and maps them for writing. What the file
+    /// contains afterward is undefined.
+    fn map_as_scratch(&self, byte_count: usize) -> io::Result<MutableBytes> {
+        Ok(Box::new(vec![0; byte_count]))
+    }
 }
 
 /// The file system of one node.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use allocator::CachingAllocator;
-pub use disk::{Disk, DiskFile, DiskSpace, OpenMode};
+pub use disk::{Disk, DiskFile, DiskSpace, MutableBytes, OpenMode};
 pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
 use lockstep_types::TimestampMicros;
 pub use network::{Lane, MAX_MESSAGE_BYTES, Network, NetworkError, RequestHandler};

@@ -34,7 +34,9 @@ fn time_update(
     for (&ordinal, document) in ordinals.iter().zip(&documents) {
         patch.add_document(ordinal as u32, &flattener.flatten(document));
     }
-    overlay.apply(patch, &std::env::temp_dir());
+    let directory = tempfile::tempdir().unwrap();
+    let files = lockstep_index::FileStore::open_system(directory.path()).unwrap();
+    overlay.apply(patch, &files);
     start_time.elapsed()
 }
 

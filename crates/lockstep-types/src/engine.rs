@@ -89,8 +89,8 @@ pub enum EngineError {
 /// or a live `Arc<Checkpoint>` returned by this trait refers to it.
 pub trait IndexEngine: Send + Sync + 'static {
     /// Verifies and publishes the committed checkpoint, or the empty state if none was committed.
-    /// Discards later batches. After `Corrupt` no version is published and the corrupt files are
-    /// deleted; intact files remain for a transfer to reuse.
+    /// Discards later batches. After an error no version is published, and every file remains, for
+    /// a retry or a transfer.
     fn load_committed_state(&self) -> Result<Option<AppliedPosition>, EngineError>;
 
     /// Caches the expensive work of a task that is about to be registered. Changes no state.
@@ -140,7 +140,8 @@ pub trait IndexEngine: Send + Sync + 'static {
     ) -> Result<Vec<u8>, EngineError>;
 
     /// Makes `checkpoint` the transfer target and deletes downloads that it does not name. Returns
-    /// each file that is not yet complete, with the byte count stored so far, even before a crash.
+    /// each file that is absent, damaged or unreadable, with the byte count downloaded so far, even
+    /// before a crash. A damaged file stays until its verified download replaces it.
     fn set_transfer_target(
         &self,
         checkpoint: &Checkpoint,
@@ -162,8 +163,13 @@ pub trait IndexEngine: Send + Sync + 'static {
     /// file that the transfer target does not name.
     fn withdraw_state(&self) -> Result<(), EngineError>;
 
-    /// Recomputes file checksums and the state digest of the published version from disk. After
-    /// `Corrupt`, the corrupt files count as absent.
+    /// Compares every file of the published version and the committed checkpoint with its checksum.
+    /// No error deletes a file or unpublishes the version.
+    fn verify_files(&self) -> Result<(), EngineError> {
+        self.scrub_state().map(drop)
+    }
+
+    /// Like `verify_files`, and also recomputes the state digest from the stored documents.
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError>;
 
     /// Postpones large merges, so that a transfer from this replica converges.

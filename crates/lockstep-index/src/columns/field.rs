@@ -287,7 +287,9 @@ mod tests {
             for ordinal in 0..document_count {
                 patch.add_document(ordinal, &flattener.flatten(r#"{"price":1}"#));
             }
-            overlay.apply(patch, &std::env::temp_dir());
+            let directory = tempfile::tempdir().unwrap();
+            let files = crate::FileStore::open_system(directory.path());
+            overlay.apply(patch, &files.unwrap());
         }
         let layers = overlay.layers["price"].iter().rev();
         let layers = layers.map(|layer| (&**layer, layer.columns.get("price"))).collect();

@@ -37,6 +37,7 @@ pub use field::{FieldView, list_column_paths};
 pub use number_spelling::{DecimalMark, NumberSpelling, parse_number_spelling};
 pub(crate) use overlay::CompactedLayers;
 pub use overlay::{ColumnOverlay, OverlayPatch};
+pub(crate) use rank_directory::RankDirectory;
 pub(crate) use select::{BATCH_SIZE, compact_ordinals, filter_bitmap};
 pub use sort::{SortBound, SortDirection, SortKey, TopSelection};
 pub use top::select_top_documents;

@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::path::Path;
 use std::sync::Arc;
 
 use croaring::Bitmap;
@@ -18,7 +17,7 @@ use super::encode::{Entry, encode_column};
 use super::rank_directory::RankDirectory;
 use super::{Column, Columns, ColumnsBuilder};
 use crate::parallel::map_in_parallel;
-use crate::storage::{SpilledFile, spill_bytes};
+use crate::storage::{FileStore, SpilledFile, spill_bytes};
 use crate::{FlatDocument, Settings};
 
 /// A layer is merged into the previous one unless that one is this many times larger. A higher
@@ -102,9 +101,9 @@ impl<'a> OverlayPatch<'a> {
 pub(crate) struct CompactedLayers(Vec<(String, Vec<Arc<Layer>>, Arc<Layer>)>);
 
 impl ColumnOverlay {
-    /// Large layers become unnamed files in `spill_directory`.
-    pub fn apply(&mut self, patch: OverlayPatch<'_>, spill_directory: &Path) {
-        let (mut patch_columns, file) = open_section(patch.builder.finish(), spill_directory);
+    /// Large layers become files.
+    pub fn apply(&mut self, patch: OverlayPatch<'_>, files: &FileStore) {
+        let (mut patch_columns, file) = open_section(patch.builder.finish(), files);
         for (name, ordinals) in patch.ordinals {
             let columns = patch_columns.extract_if(.., |path, _| get_top_level_name(path) == name);
             let layer =
@@ -115,7 +114,7 @@ impl ColumnOverlay {
             let merged_count = select_layers_to_merge(small_layers).len();
             if merged_count > 0 {
                 let inputs = layers.split_off(layers.len() - merged_count);
-                layers.push(Arc::new(merge_layers(&inputs, spill_directory)));
+                layers.push(Arc::new(merge_layers(&inputs, files)));
             }
         }
     }
@@ -144,9 +143,9 @@ impl ColumnOverlay {
     }
 
     /// Merges the layers that `apply` has left unmerged.
-    pub(crate) fn compact_layers(&self, spill_directory: &Path) -> CompactedLayers {
+    pub(crate) fn compact_layers(&self, files: &FileStore) -> CompactedLayers {
         let compact_field = |(name, inputs): (&String, &[Arc<Layer>])| {
-            let output = Arc::new(merge_layers(inputs, spill_directory));
+            let output = Arc::new(merge_layers(inputs, files));
             Ok::<_, Infallible>((name.clone(), inputs.to_vec(), output))
         };
         let Ok(fields) = map_in_parallel(self.iterate_compaction_inputs().collect(), compact_field);
@@ -190,13 +189,13 @@ pub(super) fn get_top_level_name(path: &str) -> &str {
 
 fn open_section(
     section: Vec<u8>,
-    spill_directory: &Path,
+    files: &FileStore,
 ) -> (BTreeMap<String, Column>, Option<Arc<SpilledFile>>) {
-    let (section, file) = spill_bytes(spill_directory, section);
+    let (section, file) = spill_bytes(files, section);
     (Columns::open(section).expect("the encoder wrote a valid directory").columns, file)
 }
 
-fn merge_layers(layers: &[Arc<Layer>], spill_directory: &Path) -> Layer {
+fn merge_layers(layers: &[Arc<Layer>], files: &FileStore) -> Layer {
     let mut documents = Bitmap::new();
     let mut inputs = Vec::with_capacity(layers.len());
     for layer in layers.iter().rev() {
@@ -230,7 +229,7 @@ fn merge_layers(layers: &[Arc<Layer>], spill_directory: &Path) -> Layer {
         entries.sort_by_key(|entry| entry.ordinal);
         encoded.push((path.as_str(), encode_column(&values, entries, document_count)));
     }
-    let (columns, file) = open_section(assemble_section(encoded), spill_directory);
+    let (columns, file) = open_section(assemble_section(encoded), files);
     let corrupt_files =
         layers.iter().flat_map(|layer| &layer.files).filter(|file| file.is_corrupt());
     Layer::new(documents, columns, corrupt_files.cloned().chain(file).collect())

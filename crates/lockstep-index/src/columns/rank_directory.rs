@@ -7,7 +7,7 @@
 /// The inverse of the false positive rate of the bits of a sparse set.
 const MIN_CELLS_PER_ORDINAL: u32 = 32;
 
-pub(super) struct RankDirectory {
+pub(crate) struct RankDirectory {
     cell_shift: u32,
     /// Ends with an empty word, which stands for all larger ordinals.
     occupied_cells: Vec<u64>,

@@ -1,57 +1,67 @@
-//! Background threads: merge workers and the collector of unused files.
+//! The background threads of an engine.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lockstep_types::EngineError;
 
-use super::maintenance::MIN_REFRESH_CHANGE_COUNT;
-use super::merge_job::MergeJob;
-use super::priority::{PoolThreads, create_nice_pool};
-use super::{Shared, catch_failures};
-use crate::merge::PendingMerge;
+use super::merge_worker::{MergeClass, MergeWorker};
+use super::preparer::MIN_REFRESH_CHANGE_COUNT;
+use super::{Components, maintenance};
+use crate::catch_failures;
 
-const MERGE_THREAD_COUNT: usize = 3;
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
-const FAILED_MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
+const MERGE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Longest wait of a large merge or an overlay merge for spare CPU time. Either becomes due when a
-/// bulk task is published, which is when searches cost most.
-pub(super) const SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(30);
+/// Large merges with less input have a worker of their own, and never wait for the largest ones.
+const MEDIUM_MERGE_BYTES: u64 = 128 << 20;
 
 /// Stops and joins the threads when it is dropped.
 pub(super) struct BackgroundThreads {
-    shared: Arc<Shared>,
+    components: Arc<Components>,
     /// The last one runs small merges.
     threads: Vec<JoinHandle<()>>,
 }
 
 impl BackgroundThreads {
-    pub fn start(shared: &Arc<Shared>) -> io::Result<Self> {
-        let mut background = Self { shared: shared.clone(), threads: Vec::new() };
-        background.spawn_loop("index-collect", |shared| {
-            shared.preparations.discard_expired();
-            if let Err(error) = shared.refresh_checkpoint() {
-                tracing::debug!(%error, "cannot refresh the checkpoint");
-            }
-            shared.delete_unused_files();
-            thread::park_timeout(POLL_INTERVAL * 5);
+    pub fn start(components: &Arc<Components>, merges_in_background: bool) -> io::Result<Self> {
+        let mut background = Self { components: components.clone(), threads: Vec::new() };
+        background.spawn_loop("index-collect", COLLECTION_INTERVAL, |components| {
+            components.preparer.cache.discard_expired();
+            let result = catch_failures(|| {
+                components.checkpointer.refresh_checkpoint()?;
+                maintenance::map_packed_sections(&components.publisher)
+            });
+            components.checkpointer.delete_unused_files();
+            result.map(|()| false)
         })?;
-        if shared.options.merges_in_background {
-            background
-                .spawn_maintenance_loop("index-compact", |shared| shared.compact_overlay(true))?;
-            background.spawn_maintenance_loop("index-refresh", |shared| {
-                shared.refresh_preparations(MIN_REFRESH_CHANGE_COUNT).map(|()| false)
+        if !merges_in_background {
+            return Ok(background);
+        }
+        background.spawn_loop("index-compact", MERGE_POLL_INTERVAL, |components| {
+            let (files, is_stopping) =
+                (components.files.with_headroom(), || components.merges.is_stopping());
+            catch_failures(|| {
+                maintenance::compact_layers(&files, &components.publisher, Some(&is_stopping))
+            })
+        })?;
+        background.spawn_loop("index-refresh", REFRESH_INTERVAL, |components| {
+            catch_failures(|| {
+                components.preparer.refresh_preparations(MIN_REFRESH_CHANGE_COUNT).map(|()| false)
+            })
+        })?;
+        let large_classes =
+            [MEDIUM_MERGE_BYTES..u64::MAX, MEDIUM_MERGE_BYTES..u64::MAX, 0..MEDIUM_MERGE_BYTES]
+                .map(|input_bytes| MergeClass::Large { input_bytes });
+        for class in large_classes.into_iter().chain([MergeClass::create_small()?]) {
+            let mut worker = MergeWorker::new(class);
+            background.spawn_loop("index-merge", MERGE_POLL_INTERVAL, move |components| {
+                worker.run_next_merge(&components.merges, &components.preparer.cache)
             })?;
-            let medium_bytes = shared.get_medium_merge_bytes();
-            for input_bytes in [medium_bytes..u64::MAX, medium_bytes..u64::MAX, 0..medium_bytes] {
-                background.spawn_merge_worker(Some(input_bytes))?;
-            }
-            background.spawn_merge_worker(None)?;
         }
         Ok(background)
     }
@@ -60,89 +70,37 @@ impl BackgroundThreads {
         self.threads.last().inspect(|handle| handle.thread().unpark());
     }
 
+    /// `step` returns whether it has more work at once, and otherwise repeats after `interval`.
     fn spawn_loop(
         &mut self,
-        name: &str,
-        mut step: impl FnMut(&Shared) + Send + 'static,
+        name: &'static str,
+        interval: Duration,
+        mut step: impl FnMut(&Components) -> Result<bool, EngineError> + Send + 'static,
     ) -> io::Result<()> {
-        let shared = self.shared.clone();
+        let components = self.components.clone();
         self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
-            while !shared.merges.is_stopping() {
-                step(&shared);
+            while !components.merges.is_stopping() {
+                match step(&components) {
+                    Ok(true) => {}
+                    Ok(false) => thread::park_timeout(interval),
+                    Err(_) if components.merges.is_stopping() => {}
+                    Err(error) => {
+                        tracing::warn!(%error, thread = name, "background work on the index failed");
+                        if let EngineError::Corrupt(cause) = error {
+                            *components.suspected_corruption.lock() = Some(cause);
+                        }
+                        thread::park_timeout(RETRY_INTERVAL);
+                    }
+                }
             }
         })?);
         Ok(())
-    }
-
-    /// `step` returns whether it has more work at once.
-    fn spawn_maintenance_loop(
-        &mut self,
-        name: &'static str,
-        step: fn(&Shared) -> io::Result<bool>,
-    ) -> io::Result<()> {
-        self.spawn_loop(name, move |shared| match catch_failures(|| step(shared)) {
-            Ok(true) => {}
-            Ok(false) => thread::park_timeout(MAINTENANCE_INTERVAL),
-            Err(error) => {
-                tracing::warn!(%error, name, "index maintenance failed");
-                thread::park_timeout(FAILED_MERGE_RETRY_INTERVAL);
-            }
-        })
-    }
-
-    /// The worker runs the large merges whose input size is in `large_input_bytes`, or else the
-    /// small merges. It takes the publish lock only at its own, normal priority.
-    fn spawn_merge_worker(&mut self, large_input_bytes: Option<Range<u64>>) -> io::Result<()> {
-        let mut retry_time = Instant::now();
-        // Small merges make searches cheaper, so a search overload must not starve them.
-        let small_merge_pool =
-            large_input_bytes.is_none().then(|| create_nice_pool("index-merge", 1)).transpose()?;
-        self.spawn_loop("index-merge", move |shared| {
-            let accepts = |merge: &PendingMerge, input_bytes| match &large_input_bytes {
-                _ if Instant::now() < retry_time => false,
-                Some(range) => {
-                    merge.is_large()
-                        && range.contains(&input_bytes)
-                        && !shared.is_merge_deferred(input_bytes)
-                }
-                None => !merge.is_large(),
-            };
-            let Some(job) = MergeJob::claim(shared, accepts) else {
-                return thread::park_timeout(POLL_INTERVAL);
-            };
-            let result = catch_failures(|| {
-                let background_pool;
-                let pool = match &small_merge_pool {
-                    Some(pool) => pool,
-                    None => {
-                        let threads = PoolThreads::wait_for_spare_time(
-                            MERGE_THREAD_COUNT,
-                            SPARE_TIME_TIMEOUT,
-                            || job.is_cancelled(),
-                        );
-                        background_pool = threads.create_pool("index-merge")?;
-                        &background_pool
-                    }
-                };
-                job.run(pool, &mut || job.wait_for_preparations())
-            });
-            let _guard = result.is_err().then(|| shared.publish_lock.lock());
-            if let Err(error) = result
-                && !job.is_cancelled()
-            {
-                tracing::warn!(%error, "a merge failed");
-                retry_time = Instant::now() + FAILED_MERGE_RETRY_INTERVAL;
-                if let EngineError::Corrupt(cause) = error {
-                    *shared.corruption.lock() = Some(cause);
-                }
-            }
-        })
     }
 }
 
 impl Drop for BackgroundThreads {
     fn drop(&mut self) {
-        self.shared.merges.stop();
+        self.components.merges.stop();
         for handle in self.threads.drain(..) {
             handle.thread().unpark();
             if handle.join().is_err() {

@@ -1,93 +1,99 @@
-//! Background work that keeps batches short: it merges the large layers of column overlays, and
-//! rebases the preparations that wait for their task.
+//! Background work on single segments. It changes their representation, and never an answer.
 
 use std::io;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use super::Shared;
-use super::background::SPARE_TIME_TIMEOUT;
-use super::priority::PoolThreads;
-use crate::update::Preparation;
-use crate::{IndexView, SegmentView, Version};
-
-/// A preparation is rebased once this many documents have changed.
-pub(super) const MIN_REFRESH_CHANGE_COUNT: usize = 1024;
+use super::preparer::Preparer;
+use crate::priority::PoolThreads;
+use crate::publisher::VersionPublisher;
+use crate::storage::{CancellationCheck, FileStore, SectionWriter};
+use crate::{SegmentView, Version};
 
 const COMPACTION_THREAD_COUNT: usize = 2;
 
-/// Longest wait for the searches that still read a replaced version.
-const READER_TIMEOUT: Duration = Duration::from_millis(100);
+/// Longest wait of a large merge or a compaction for spare CPU time. Either becomes due when a
+/// large payload is published, which is when searches cost most.
+pub(super) const SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Frees `version` on this thread. A search would take milliseconds to free segments and caches.
-pub(super) fn release_after_readers(version: Arc<Version>) {
-    let start = Instant::now();
-    while Arc::strong_count(&version) > 1 && start.elapsed() < READER_TIMEOUT {
-        std::thread::sleep(Duration::from_millis(1));
-    }
+/// Iterates over the segments of `version`, each with the uid of its index.
+fn iterate_segments(version: &Version) -> impl Iterator<Item = (&String, &SegmentView)> {
+    let indexes = version.indexes.iter();
+    indexes.flat_map(|(uid, index)| index.segments().iter().map(move |segment| (uid, segment)))
 }
 
-impl Shared {
-    /// Compacts the overlay of one segment. Returns `false` if none needs it.
-    pub(super) fn compact_overlay(&self, is_background: bool) -> io::Result<bool> {
-        let Some(segment) = self.find_overlay_to_compact() else { return Ok(false) };
-        let compact = || segment.overlay().compact_layers(&self.files.directory);
-        let layers = if is_background {
-            let is_stopping = || self.merges.is_stopping();
-            PoolThreads::wait_for_spare_time(
-                COMPACTION_THREAD_COUNT,
-                SPARE_TIME_TIMEOUT,
-                is_stopping,
-            )
-            .create_pool("index-compact")?
-            .install(compact)
-        } else {
-            compact()
+/// Merges the large patch and overlay layers of one segment. Returns `false` if none needs it.
+/// With `is_stopping`, it yields to searches.
+pub(super) fn compact_layers(
+    files: &FileStore,
+    publisher: &VersionPublisher,
+    is_stopping: Option<CancellationCheck>,
+) -> io::Result<bool> {
+    let find_segment = || {
+        let version = publisher.get_version()?;
+        // A pending large merge folds the layers in.
+        let is_due = |&(uid, segment): &(&String, &SegmentView)| {
+            (segment.overlay().needs_compaction() || segment.patches.needs_compaction())
+                && (version.indexes[uid].pending_merges.get(&segment.metadata.group))
+                    .is_none_or(|merge| !merge.is_large() || merge.superseded_count > 0)
         };
+        iterate_segments(&version).find(is_due).map(|(uid, segment)| (uid.clone(), segment.clone()))
+    };
+    let Some((uid, segment)) = find_segment() else { return Ok(false) };
+    let compact = || {
+        let writer = SectionWriter::new(files, is_stopping.unwrap_or(&|| false));
+        io::Result::Ok((
+            segment.patches.compact_layers(writer)?,
+            segment.overlay().compact_layers(files),
+        ))
+    };
+    let (patches, overlay) = match is_stopping {
+        Some(is_stopping) => PoolThreads::wait_for_spare_time(
+            COMPACTION_THREAD_COUNT,
+            SPARE_TIME_TIMEOUT,
+            is_stopping,
+        )
+        .create_pool("index-compact")?
+        .install(compact)?,
+        None => compact()?,
+    };
+    publisher.update_segment(&uid, &segment, |current, _| {
+        patches.inspect(|patches| current.patches.replace_layers(patches));
+        current.replace_overlay_layers(&overlay);
+        Ok(())
+    })?;
+    Ok(true)
+}
 
-        let guard = self.publish_lock.lock();
-        let previous = self.get_published_version()?;
-        let mut version = Version::clone(&previous);
-        for index in version.indexes.values_mut() {
-            let is_target = |current: &SegmentView| current.is_same_segment(&segment);
-            if let Some(position) = index.segments.iter().position(is_target) {
-                Arc::<IndexView>::make_mut(index).segments[position]
-                    .replace_overlay_layers(&layers);
-            }
-        }
-        self.version.store(Some(Arc::new(version)));
-        drop(guard);
-        if is_background {
-            release_after_readers(previous);
-        }
-        Ok(true)
+/// Frees the heap sections that a checkpoint has written to a pack, and the packs that it replaced.
+pub(super) fn map_packed_sections(publisher: &VersionPublisher) -> io::Result<()> {
+    let version = publisher.get_version().unwrap_or_default();
+    let relocated =
+        iterate_segments(&version).filter(|(_, segment)| segment.has_relocated_sections());
+    let relocated = Vec::from_iter(relocated.map(|(uid, segment)| (uid.clone(), segment.clone())));
+    drop(version);
+    for (uid, segment) in relocated {
+        publisher.update_segment(&uid, &segment, |current, _| current.map_relocated_sections())?;
     }
+    Ok(())
+}
 
-    fn find_overlay_to_compact(&self) -> Option<SegmentView> {
-        let version = self.version.load_full()?;
-        let mut segments = version.indexes.values().flat_map(|index| index.segments());
-        segments.find(|segment| segment.overlay().needs_compaction()).cloned()
-    }
+/// Lists the published segments whose column overlay has a corrupt file.
+pub(super) fn find_corrupt_overlays(version: &Version) -> Vec<(&String, &SegmentView)> {
+    iterate_segments(version).filter(|(_, segment)| segment.overlay().is_corrupt()).collect()
+}
 
-    /// Rebases each finished preparation whose index has had `min_change_count` changes since.
-    pub(super) fn refresh_preparations(&self, min_change_count: usize) -> io::Result<()> {
-        self.preparations.replace_preparations(|index_uid, preparation| {
-            self.refresh_preparation(index_uid, preparation, min_change_count)
-        })
-    }
-
-    /// Returns `None` if `preparation` is recent enough or cannot be rebased.
-    pub(super) fn refresh_preparation(
-        &self,
-        index_uid: &str,
-        preparation: &Preparation,
-        min_change_count: usize,
-    ) -> io::Result<Option<Preparation>> {
-        match self.version.load_full().and_then(|version| version.indexes.get(index_uid).cloned()) {
-            Some(index) if preparation.is_stale(&index, min_change_count) => {
-                self.nice_pool.install(|| preparation.refresh(&self.files, &index))
-            }
-            _ => Ok(None),
-        }
-    }
+/// Derives the overlay of `segment` from its patches again. Batches wait meanwhile.
+pub(super) fn rebuild_overlay(
+    files: &FileStore,
+    publisher: &VersionPublisher,
+    preparer: &Preparer,
+    (uid, segment): (&String, &SegmentView),
+) -> io::Result<()> {
+    tracing::error!(index = uid, "an overlay file is corrupt; rebuilding it");
+    publisher.update_segment(uid, segment, |current, index| {
+        current.rebuild_overlay(files, index.settings());
+        // A prepared task would publish the old layers again.
+        preparer.cache.clear();
+        Ok(())
+    })
 }

@@ -1,55 +1,36 @@
-//! The index engine of one replica: published versions, batch application and background work.
+//! The index engine of one replica: it applies batches, and wires the components around them.
 
 mod background;
-mod checkpoint;
 mod maintenance;
-mod manifest;
-mod merge_job;
+mod merge_worker;
 mod preparations;
-mod priority;
-mod scrub;
+mod preparer;
 
 use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
+use lockstep_runtime::Disk;
+use lockstep_runtime::system::SystemDisk;
 use lockstep_types::{
     AppliedPosition, BatchInput, BatchResult, Checkpoint, Digest, ENGINE_VERSION, EngineError,
-    IndexEngine, IndexFile, IndexOperation, TaskInput, VerifiedPayload,
+    IndexEngine, IndexFile, IndexOperation, MemoryBudget, TaskInput, VerifiedPayload,
 };
-use parking_lot::{Mutex, ReentrantMutex};
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 use self::background::BackgroundThreads;
-use self::checkpoint::Retention;
-use self::maintenance::MIN_REFRESH_CHANGE_COUNT;
-use self::merge_job::MergeControl;
-use self::preparations::PreparationCache;
-use self::priority::{PoolThreads, create_foreground_pool, create_nice_pool};
+use self::preparer::{MAX_SPARE_TIME_TIMEOUT, Preparer};
+use crate::checkpoint::{Checkpointer, Scrubber};
+use crate::merge::MergeScheduler;
+use crate::priority::{PoolThreads, create_foreground_pool};
+use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
-use crate::update::{
-    MIN_BULK_INPUT_BYTES, Preparation, TaskApplier, estimate_input_bytes, prepare_task,
-};
-use crate::{MergePolicy, Version};
+use crate::update::TaskApplier;
+use crate::{MergePolicy, StorageLimits, Version, catch_failures};
 
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
 const MIN_PARALLEL_PAYLOAD_BYTES: usize = 32 << 10;
-
-/// Preparations that read this much JSON run on a background pool.
-const MIN_BACKGROUND_INPUT_BYTES: u64 = 256 << 10;
-
-/// Beyond this many smaller preparations at once, spare CPU time evidently does not suffice.
-const MAX_BACKGROUND_MEDIUM_PREPARATIONS: usize = 4;
-
-/// A preparation waits this long for spare CPU time for each megabyte of input, up to a maximum.
-const SPARE_TIME_TIMEOUT_PER_MEGABYTE: Duration = Duration::from_millis(100);
-const MAX_SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Most rebases that a preparation runs to catch up with the tasks applied while it ran.
-const MAX_REFRESH_COUNT: usize = 4;
 
 /// Tunables of one engine. None affects answers, task outcomes or digests.
 #[derive(Clone, Debug)]
@@ -60,9 +41,9 @@ pub struct EngineOptions {
     /// If `false`, merges run only in `Engine::run_pending_merges`, and finished preparations are
     /// rebased only in `Engine::refresh_preparations`.
     pub merges_in_background: bool,
-    /// Two of the largest merges run at once only within this input size, because a merge needs
-    /// about as much heap as its input has bytes.
-    pub max_concurrent_merge_bytes: u64,
+    pub storage_limits: StorageLimits,
+    /// Merges wait for their share of it.
+    pub memory_budget: MemoryBudget,
     /// Limit on the bytes of files and documents that a scrub reads.
     pub scrub_bytes_per_second: u64,
 }
@@ -73,137 +54,151 @@ impl Default for EngineOptions {
             indexing_thread_count: 0,
             merge_policy: MergePolicy::default(),
             merges_in_background: true,
-            max_concurrent_merge_bytes: 1 << 30,
+            storage_limits: StorageLimits::default(),
+            memory_budget: MemoryBudget::default(),
             scrub_bytes_per_second: 1 << 30,
         }
     }
 }
 
-/// The state that the engine shares with its background threads.
-struct Shared {
-    options: EngineOptions,
+/// The parts of an engine that its background threads use too.
+struct Components {
     files: FileStore,
-    version: ArcSwapOption<Version>,
-    /// Held from reading the published version until its successor is published.
-    publish_lock: Mutex<()>,
-    /// Held while the committed checkpoint changes or files are packed.
-    checkpoint_lock: ReentrantMutex<()>,
-    retention: Mutex<Retention>,
-    preparations: PreparationCache,
-    /// Runs small preparations and all rebases, which must outpace the batches.
-    nice_pool: ThreadPool,
-    merges: MergeControl,
-    /// Corruption that a merge found in the published version. It fails every later batch.
-    corruption: Mutex<Option<String>>,
-}
-
-impl Shared {
-    fn get_published_version(&self) -> io::Result<Arc<Version>> {
-        self.version.load_full().ok_or_else(|| io::Error::other("no index version is published"))
-    }
-
-    /// Publishes a version that does not descend from the current one.
-    fn reset_version(&self, version: Option<Version>) {
-        let _guard = self.publish_lock.lock();
-        self.version.store(version.map(Arc::new));
-        *self.corruption.lock() = None;
-        self.preparations.clear();
-    }
+    publisher: Arc<VersionPublisher>,
+    checkpointer: Checkpointer,
+    preparer: Preparer,
+    merges: MergeScheduler,
+    /// A failed checksum in background work. It fails batches until a scrub passes or the state is
+    /// replaced.
+    suspected_corruption: Mutex<Option<String>>,
 }
 
 /// The production implementation of `IndexEngine`.
 pub struct Engine {
-    shared: Arc<Shared>,
+    options: EngineOptions,
+    components: Arc<Components>,
     foreground_pool: ThreadPool,
-    bulk_preparation_lock: Mutex<()>,
-    /// One is held by each preparation of a smaller payload that runs on a background pool.
-    medium_preparation_locks: [Mutex<()>; MAX_BACKGROUND_MEDIUM_PREPARATIONS],
     background: BackgroundThreads,
 }
 
 impl Engine {
     /// Opens or creates `directory`. No version is published until `load_committed_state`.
     pub fn open(directory: &Path, options: EngineOptions) -> Result<Self, EngineError> {
-        let thread_count = options.indexing_thread_count;
-        let shared = Arc::new(Shared {
-            options,
-            files: FileStore::open(directory)?,
-            version: ArcSwapOption::empty(),
-            publish_lock: Mutex::default(),
-            checkpoint_lock: ReentrantMutex::default(),
-            retention: Mutex::default(),
-            preparations: PreparationCache::default(),
-            nice_pool: create_nice_pool("index-prepare", thread_count)?,
-            merges: MergeControl::default(),
-            corruption: Mutex::default(),
+        Self::open_on_disk(Arc::new(SystemDisk), directory, options)
+    }
+
+    /// Like [`Self::open`], on any implementation of `Disk`.
+    pub fn open_on_disk(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        options: EngineOptions,
+    ) -> Result<Self, EngineError> {
+        let files = FileStore::open(disk, directory, options.storage_limits)?;
+        let publisher = Arc::<VersionPublisher>::default();
+        let components = Arc::new(Components {
+            checkpointer: Checkpointer::new(files.clone(), publisher.clone()),
+            preparer: Preparer::new(&files, publisher.clone(), options.indexing_thread_count)?,
+            merges: MergeScheduler::new(&files, publisher.clone(), options.memory_budget.clone()),
+            suspected_corruption: Mutex::default(),
+            files,
+            publisher,
         });
         Ok(Self {
-            foreground_pool: create_foreground_pool("index-apply", thread_count)?,
-            bulk_preparation_lock: Mutex::default(),
-            medium_preparation_locks: Default::default(),
-            background: BackgroundThreads::start(&shared)?,
-            shared,
+            foreground_pool: create_foreground_pool("index-apply", options.indexing_thread_count)?,
+            background: BackgroundThreads::start(&components, options.merges_in_background)?,
+            components,
+            options,
         })
     }
 
     /// The published version, or `None` if there is no complete one. Lock-free.
     pub fn get_version(&self) -> Option<Arc<Version>> {
-        self.shared.version.load_full()
+        self.components.publisher.get_version()
     }
 
     /// Returns once no merge is pending. For each merge that this call runs, `before_install` is
     /// called between its build and its installation, so that a test can interleave batches.
     pub fn run_pending_merges(&self, mut before_install: impl FnMut()) -> Result<(), EngineError> {
+        let Components { files, publisher, merges, .. } = &*self.components;
         catch_failures(|| {
-            self.shared.run_pending_merges(&self.foreground_pool, &mut before_install)?;
-            while self.shared.compact_overlay(false)? {}
+            merge_worker::run_pending_merges(merges, &self.foreground_pool, &mut before_install)?;
+            while maintenance::compact_layers(files, publisher, None)? {}
             Ok(())
         })
     }
 
     /// Rebases the finished preparations onto the published version, as a background thread does.
     pub fn refresh_preparations(&self) -> Result<(), EngineError> {
-        catch_failures(|| self.shared.refresh_preparations(0))
+        catch_failures(|| self.components.preparer.refresh_preparations(0))
     }
 
-    /// Catches up with the tasks that were applied while `preparation` was built.
-    fn catch_up_preparation(
+    /// Commits and publishes the version that `build` returns, which must have a position. It runs
+    /// on the indexing threads.
+    #[allow(dead_code)]
+    pub(crate) fn install_built_version(
         &self,
-        index_uid: &str,
-        mut preparation: Preparation,
-    ) -> io::Result<Preparation> {
-        for _ in 0..MAX_REFRESH_COUNT {
-            match self.shared.refresh_preparation(
-                index_uid,
-                &preparation,
-                MIN_REFRESH_CHANGE_COUNT,
-            )? {
-                Some(refreshed) => preparation = refreshed,
-                None => break,
-            }
+        build: impl FnOnce(&FileStore, &MergePolicy) -> io::Result<Version> + Send,
+    ) -> Result<(), EngineError> {
+        self.replace_state(|checkpointer| {
+            checkpointer.install_version(build(&self.components.files, &self.options.merge_policy)?)
+        })
+    }
+
+    /// Runs an operation that publishes a version which does not descend from the current one.
+    fn replace_state<T: Send>(
+        &self,
+        operation: impl FnOnce(&Checkpointer) -> io::Result<T> + Send,
+    ) -> Result<T, EngineError> {
+        let Components { checkpointer, preparer, suspected_corruption, .. } = &*self.components;
+        let result = catch_failures(|| self.foreground_pool.install(|| operation(checkpointer)));
+        preparer.cache.clear();
+        *suspected_corruption.lock() = None;
+        result
+    }
+
+    /// Verifies the files of the published version, then runs `verify_content` on it, and rebuilds
+    /// its corrupt overlays.
+    fn scrub_version(
+        &self,
+        verify_content: fn(&mut Scrubber, &Version) -> io::Result<()>,
+    ) -> io::Result<Option<AppliedPosition>> {
+        let Components { files, publisher, checkpointer, preparer, .. } = &*self.components;
+        let Some(version) = self.get_version() else { return Ok(None) };
+        let threads = PoolThreads::wait_for_spare_time(1, MAX_SPARE_TIME_TIMEOUT, || false);
+        let corrupt_overlays = threads.create_pool("index-scrub")?.install(|| {
+            let mut scrubber = Scrubber::new(self.options.scrub_bytes_per_second);
+            scrubber.verify_files(checkpointer, &version)?;
+            verify_content(&mut scrubber, &version)?;
+            io::Result::Ok(maintenance::find_corrupt_overlays(&version))
+        })?;
+        for segment in corrupt_overlays {
+            self.foreground_pool
+                .install(|| maintenance::rebuild_overlay(files, publisher, preparer, segment))?;
         }
-        Ok(preparation)
+        checkpointer.repair_checkpoint_file()?;
+        *self.components.suspected_corruption.lock() = None;
+        Ok(version.position)
     }
 
     fn apply_tasks(&self, batch: &BatchInput) -> io::Result<BatchResult> {
-        let Shared { files, options, preparations, .. } = &*self.shared;
+        let Components { files, publisher, preparer, .. } = &*self.components;
         let last_task = batch.tasks.last().ok_or_else(|| io::Error::other("the batch is empty"))?;
         if batch.engine_version > ENGINE_VERSION {
             let message =
                 format!("batch {} needs engine version {}", batch.uid, batch.engine_version);
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
-        let _guard = self.shared.publish_lock.lock();
-        let mut version = Version::clone(&*self.shared.get_published_version()?);
+        let update = publisher.begin_update()?;
+        let mut version = Version::clone(&update.base);
         if version.position.is_some_and(|position| position.batch_uid >= batch.uid) {
             return Err(io::Error::other(format!("batch {} is already applied", batch.uid)));
         }
         let mut outcomes = Vec::with_capacity(batch.tasks.len());
         for task in &batch.tasks {
-            let preparation = preparations.take_preparation(task);
+            let preparation = preparer.cache.take_preparation(task);
             let applier = TaskApplier {
                 files,
-                merge_policy: &options.merge_policy,
+                merge_policy: &self.options.merge_policy,
                 version: &mut version,
                 task,
                 preparation: preparation.as_deref(),
@@ -221,7 +216,7 @@ impl Engine {
         };
         version.position = Some(position);
         let has_pending_merges = version.has_pending_merges();
-        self.shared.version.store(Some(Arc::new(version)));
+        update.publish_version(version);
         if has_pending_merges {
             self.background.wake_small_merge_worker();
         }
@@ -231,10 +226,6 @@ impl Engine {
 
 fn get_payload_size(payload: &VerifiedPayload) -> usize {
     (*payload.bytes).as_ref().len()
-}
-
-fn compute_spare_time_timeout(input_bytes: u64) -> Duration {
-    SPARE_TIME_TIMEOUT_PER_MEGABYTE.mul_f64(input_bytes as f64 / 1e6).min(MAX_SPARE_TIME_TIMEOUT)
 }
 
 fn is_small_task(task: &TaskInput) -> bool {
@@ -248,27 +239,9 @@ fn is_small_task(task: &TaskInput) -> bool {
         && task.payload.as_ref().map_or(0, get_payload_size) < MIN_PARALLEL_PAYLOAD_BYTES
 }
 
-/// Classifies the errors and panics of `operation`.
-fn catch_failures<T>(operation: impl FnOnce() -> io::Result<T>) -> Result<T, EngineError> {
-    // Operations change shared state only by replacing immutable values.
-    match catch_unwind(AssertUnwindSafe(operation)) {
-        Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
-            Err(EngineError::Corrupt(error.to_string()))
-        }
-        Ok(result) => Ok(result?),
-        Err(panic) => {
-            let message = panic
-                .downcast_ref::<String>()
-                .map(String::as_str)
-                .or(panic.downcast_ref().copied());
-            Err(EngineError::Bug(message.unwrap_or("unknown cause").to_owned()))
-        }
-    }
-}
-
 impl IndexEngine for Engine {
     fn load_committed_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
-        catch_failures(|| self.shared.load_committed_state(&self.foreground_pool))
+        self.replace_state(Checkpointer::load_committed_state)
     }
 
     fn prepare_task(
@@ -276,61 +249,30 @@ impl IndexEngine for Engine {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
-        let Shared { files, options, preparations, nice_pool, .. } = &*self.shared;
-        let is_bulk_payload = get_payload_size(payload) as u64 >= MIN_BULK_INPUT_BYTES;
-        let queue_lock = is_bulk_payload.then_some(&self.bulk_preparation_lock);
-        let prepare = || match self.get_version() {
-            Some(version) => prepare_task(files, &version, operation, &payload.bytes),
-            None => Ok(None),
-        };
-        catch_failures(|| {
-            let input_bytes = self.get_version().map_or(0, |version| {
-                estimate_input_bytes(&version, operation, (*payload.bytes).as_ref())
-            });
-            preparations.prepare_once(operation, payload.hash, input_bytes, queue_lock, |reserve| {
-                let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)
-                    .contains(&input_bytes)
-                    .then(|| self.medium_preparation_locks.iter().find_map(Mutex::try_lock));
-                let preparation = if input_bytes < MIN_BACKGROUND_INPUT_BYTES
-                    || matches!(medium_guard, Some(None))
-                {
-                    nice_pool.install(prepare)?
-                } else {
-                    let timeout = compute_spare_time_timeout(input_bytes);
-                    reserve.run_job(
-                        "index-prepare",
-                        options.indexing_thread_count,
-                        timeout,
-                        prepare,
-                    )??
-                };
-                let catch_up = |(preparation, uid)| self.catch_up_preparation(uid, preparation);
-                preparation.zip(operation.index_uid()).map(catch_up).transpose()
-            })
-        })
+        catch_failures(|| self.components.preparer.prepare_task(operation, payload))
     }
 
     fn discard_preparation(&self, payload_hash: Digest) {
-        self.shared.preparations.discard_payload(payload_hash);
+        self.components.preparer.cache.discard_payload(payload_hash);
     }
 
     fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
-        if let Some(cause) = self.shared.corruption.lock().clone() {
+        if let Some(cause) = self.components.suspected_corruption.lock().clone() {
             return Err(EngineError::Corrupt(cause));
         }
         catch_failures(|| self.apply_tasks(batch))
     }
 
     fn create_checkpoint(&self) -> Result<Option<Arc<Checkpoint>>, EngineError> {
-        catch_failures(|| self.shared.create_checkpoint())
+        catch_failures(|| self.components.checkpointer.create_checkpoint())
     }
 
     fn commit_checkpoint(&self, checkpoint: &Arc<Checkpoint>) -> Result<(), EngineError> {
-        catch_failures(|| self.shared.commit_checkpoint(Some(checkpoint.clone())))
+        catch_failures(|| self.components.checkpointer.commit_checkpoint(Some(checkpoint.clone())))
     }
 
     fn get_committed_checkpoint(&self) -> Option<Arc<Checkpoint>> {
-        self.shared.retention.lock().committed.clone()
+        self.components.checkpointer.get_committed()
     }
 
     fn read_file_range(
@@ -339,15 +281,16 @@ impl IndexEngine for Engine {
         offset: u64,
         length: usize,
     ) -> Result<Vec<u8>, EngineError> {
-        catch_failures(|| self.shared.files.read_range(file, offset, length))
+        catch_failures(|| self.components.checkpointer.downloads.read_range(file, offset, length))
     }
 
     fn set_transfer_target(
         &self,
         checkpoint: &Checkpoint,
     ) -> Result<Vec<(IndexFile, u64)>, EngineError> {
+        let checkpointer = &self.components.checkpointer;
         catch_failures(|| {
-            self.foreground_pool.install(|| self.shared.set_transfer_target(checkpoint))
+            self.foreground_pool.install(|| checkpointer.set_transfer_target(checkpoint))
         })
     }
 
@@ -357,30 +300,28 @@ impl IndexEngine for Engine {
         offset: u64,
         bytes: &[u8],
     ) -> Result<(), EngineError> {
-        catch_failures(|| self.shared.files.append_to_download(file, offset, bytes))
+        catch_failures(|| self.components.checkpointer.downloads.append_bytes(file, offset, bytes))
     }
 
     fn install_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), EngineError> {
-        catch_failures(|| self.shared.install_checkpoint(checkpoint, &self.foreground_pool))
+        self.replace_state(|checkpointer| checkpointer.install_checkpoint(checkpoint))
     }
 
     fn withdraw_state(&self) -> Result<(), EngineError> {
-        self.shared.reset_version(None);
-        catch_failures(|| self.shared.commit_checkpoint(None))
+        self.components.publisher.reset_version(None);
+        self.components.preparer.cache.clear();
+        self.replace_state(|checkpointer| checkpointer.commit_checkpoint(None))
+    }
+
+    fn verify_files(&self) -> Result<(), EngineError> {
+        catch_failures(|| self.scrub_version(|_, _| Ok(())).map(drop))
     }
 
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
-        catch_failures(|| {
-            let threads = PoolThreads::wait_for_spare_time(1, MAX_SPARE_TIME_TIMEOUT, || false);
-            let pool = threads.create_pool("index-scrub")?;
-            let position = pool.install(|| self.shared.scrub_state())?;
-            let segments = pool.install(|| self.shared.find_corrupt_overlays());
-            self.foreground_pool.install(|| self.shared.rebuild_overlays(&segments))?;
-            Ok(position)
-        })
+        catch_failures(|| self.scrub_version(Scrubber::verify_documents))
     }
 
     fn set_large_merges_deferred(&self, deferred: bool) {
-        self.shared.merges.set_large_merges_deferred(deferred);
+        self.components.merges.set_large_merges_deferred(deferred);
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
-use super::priority::ReserveWorkers;
+use crate::priority::ReserveWorkers;
 use crate::update::{MIN_BULK_INPUT_BYTES, Preparation};
 
 /// A preparation that is neither applied nor discarded is dropped after this time.

@@ -1,152 +1,197 @@
-//! Rewrites segments as one, and carries over the changes that they received meanwhile.
+//! Builds and installs one claimed merge.
 
 use std::io;
+use std::sync::Arc;
+use std::time::Instant;
 
-use croaring::Bitmap;
+use super::output::{MergedSegment, partition_inputs};
+use super::policy::{MAX_SUPERSEDED_COUNT, pin_merge_inputs};
+use super::scheduler::MergeClaim;
+use crate::publisher::release_after_readers;
+use crate::segment::{GroupId, SegmentBuilder};
+use crate::storage::{CancellationCheck, create_corruption_error};
+use crate::version::PendingMerge;
+use crate::{IndexView, SegmentView, Version};
 
-use crate::segment::{
-    DocumentSource, MAX_SEGMENT_DOCUMENT_COUNT, Patch, ReadBuffers, SegmentBuilder,
-};
-use crate::text::TextMergeInput;
-use crate::{IndexView, SegmentView};
+/// A merge is installed once it lacks at most this many patches, or after this many attempts.
+const MAX_LOCKED_PATCH_COUNT: usize = 1024;
+const MAX_CATCH_UP_COUNT: usize = 8;
 
-/// The value of a deleted document in an ordinal map.
-const DELETED_ORDINAL: u32 = u32::MAX;
-
-/// Splits the segments of a group into runs that each fit one segment. Only the group of a task
-/// with millions of documents has more than one run.
-pub(crate) fn partition_inputs(
-    mut segments: &[SegmentView],
-) -> impl Iterator<Item = &[SegmentView]> {
-    std::iter::from_fn(move || {
-        let mut document_count = 0;
-        let fitting = segments.iter().take_while(|segment| {
-            document_count += segment.live_count();
-            document_count <= MAX_SEGMENT_DOCUMENT_COUNT
-        });
-        segments.split_off(..fitting.count()).filter(|run| !run.is_empty())
-    })
+pub(crate) struct MergeJob<'a> {
+    claim: MergeClaim<'a>,
+    start: Instant,
+    is_installed: bool,
 }
 
-/// The live documents of several segments.
-pub(crate) struct MergeSource<'a> {
-    inputs: &'a [SegmentView],
-    /// The input index and ordinal of each document, by ascending sequence.
-    addresses: Vec<(u32, u32)>,
-}
+/// The segments that replace the inputs of a merge.
+pub(crate) struct MergeOutputs(Vec<MergedSegment>);
 
-impl<'a> MergeSource<'a> {
-    pub fn new(inputs: &'a [SegmentView]) -> Self {
-        let mut addresses = Vec::new();
-        for (input, input_index) in inputs.iter().zip(0_u32..) {
-            addresses
-                .extend(input.live().to_vec().into_iter().map(|ordinal| (input_index, ordinal)));
+impl<'a> MergeJob<'a> {
+    pub fn start(claim: MergeClaim<'a>) -> Self {
+        if claim.merge.is_large() {
+            claim.scheduler.crashes.record_start();
         }
-        // The stable sort merges the ascending runs.
-        addresses.sort_by_key(|&(input_index, ordinal)| {
-            inputs[input_index as usize].get_sequence(ordinal)
-        });
-        Self { inputs, addresses }
+        Self { claim, start: Instant::now(), is_installed: false }
     }
 
-    fn locate_document(&self, ordinal: u32) -> (&SegmentView, u32) {
-        let (input_index, input_ordinal) = self.addresses[ordinal as usize];
-        (&self.inputs[input_index as usize], input_ordinal)
+    /// Finds the uid and state of the index in `version`, unless the merge has become obsolete.
+    fn find_index<'v>(&self, version: &'v Version) -> Option<(&'v String, &'v Arc<IndexView>)> {
+        let MergeClaim { merge, input, index_uid, .. } = &self.claim;
+        let has_epoch =
+            |(_, index): &(_, &Arc<IndexView>)| index.metadata.epoch == input.metadata.epoch;
+        let (uid, index) = (version.indexes.get_key_value(index_uid).filter(has_epoch))
+            .or_else(|| version.indexes.iter().find(has_epoch))?;
+        let current = index.pending_merges.get(&self.find_group(index)?)?;
+        let largest_input = input.segments.iter().max_by_key(|input| input.live_count())?;
+        // Without this exception, updates that arrive faster than a large merge runs would cancel
+        // every attempt, and garbage would grow without bound.
+        let is_overdue = merge.superseded_count >= MAX_SUPERSEDED_COUNT;
+        let is_valid = Arc::ptr_eq(current, merge)
+            || is_overdue && index.find_segment(largest_input).is_some()
+            || !merge.is_large() && !current.is_large();
+        is_valid.then_some((uid, index))
     }
-}
 
-impl DocumentSource for MergeSource<'_> {
-    fn document_count(&self) -> u32 {
-        self.addresses.len() as u32
-    }
-
-    fn get_sequence(&self, ordinal: u32) -> u64 {
-        let (input, input_ordinal) = self.locate_document(ordinal);
-        input.get_sequence(input_ordinal)
-    }
-
-    fn read_document<'a>(&'a self, ordinal: u32, buffers: &'a mut ReadBuffers) -> &'a str {
-        let (input, input_ordinal) = self.locate_document(ordinal);
-        input.load_document(input_ordinal, &mut buffers.stored);
-        &buffers.stored
-    }
-}
-
-/// A segment that is equivalent to `inputs`.
-pub(crate) struct MergedSegment {
-    inputs: Vec<SegmentView>,
-    /// For each input, the output ordinal of each of its documents.
-    ordinal_maps: Vec<Vec<u32>>,
-    pub output: SegmentView,
-}
-
-impl MergedSegment {
-    pub fn build(builder: SegmentBuilder, inputs: &[SegmentView]) -> io::Result<Self> {
-        let source = MergeSource::new(inputs);
-        let mut ordinal_maps: Vec<_> = inputs
+    /// The group that the inputs belong to now, unless they are all deleted or merged.
+    fn find_group(&self, index: &IndexView) -> Option<GroupId> {
+        self.claim
+            .input
+            .segments
             .iter()
-            .map(|input| vec![DELETED_ORDINAL; input.document_count() as usize])
-            .collect();
-        for (&(input_index, input_ordinal), ordinal) in source.addresses.iter().zip(0..) {
-            ordinal_maps[input_index as usize][input_ordinal as usize] = ordinal;
-        }
-        let text_inputs: Vec<_> = std::iter::zip(inputs, &ordinal_maps)
-            .map(|(input, ordinal_map)| TextMergeInput { reader: input.text(), ordinal_map })
-            .collect();
-        let merge_text = || builder.merge_text(&text_inputs, source.document_count());
-        let output = builder.build_segment_with(&source, merge_text)?;
-        Ok(Self { inputs: inputs.to_vec(), ordinal_maps, output })
+            .find_map(|input| Some(index.find_segment(input)?.metadata.group))
     }
 
-    /// Applies the deletes and patches that the inputs have received in `index`. An input that
-    /// `index` lacks is deleted or part of another merge, so the output drops its documents.
-    pub fn catch_up(&mut self, builder: SegmentBuilder, index: &IndexView) -> io::Result<()> {
-        let mut deleted = Bitmap::new();
-        let mut patches = Vec::new();
-        for (input, ordinal_map) in self.inputs.iter_mut().zip(&self.ordinal_maps) {
-            let mut deleted_inputs = input.live().clone();
-            match index.find_segment(input) {
-                Some(current) => {
-                    deleted_inputs.andnot_inplace(current.live());
-                    let new_patches =
-                        current.patches.list_patches_since(&input.patches).into_iter();
-                    patches.extend(
-                        new_patches
-                            .map(|patch| Patch {
-                                ordinal: ordinal_map[patch.ordinal as usize],
-                                ..patch
-                            })
-                            .filter(|patch| patch.ordinal != DELETED_ORDINAL),
-                    );
-                    *input = current.clone();
-                }
-                None => input.delete_documents(&deleted_inputs),
+    /// The current uid of the index, or `None` if the merge is cancelled.
+    pub fn find_index_uid(&self) -> Option<String> {
+        let scheduler = self.claim.scheduler;
+        let version = scheduler.publisher.get_version().filter(|_| !scheduler.is_stopping())?;
+        self.find_index(&version).map(|(uid, _)| uid.clone())
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.find_index_uid().is_none()
+    }
+
+    /// Whether a caller waits for all merges.
+    pub fn is_awaited(&self) -> bool {
+        self.claim.scheduler.drain_lock.is_locked()
+    }
+
+    /// Runs on the current rayon pool, and fails once the merge is cancelled or `is_abandoned`.
+    pub fn build_outputs(&self, is_abandoned: CancellationCheck) -> io::Result<MergeOutputs> {
+        let MergeClaim { scheduler, merge, input, .. } = &self.claim;
+        let files = &scheduler.files;
+        // The output would give corrupt input a valid checksum.
+        let mapped_files = input.segments.iter().flat_map(SegmentView::iterate_mapped_files);
+        let mut file_ids = std::collections::BTreeSet::from_iter(mapped_files.map(|file| file.id));
+        if merge.is_fold {
+            let text_files =
+                input.segments.iter().filter_map(|segment| segment.text.get_own_file());
+            for id in text_files {
+                file_ids.remove(&id);
             }
-            deleted.extend(deleted_inputs.iter().map(|ordinal| ordinal_map[ordinal as usize]));
         }
-        patches.sort_by_key(|patch| patch.ordinal);
-        self.output.delete_documents(&deleted);
-        self.output.add_patches(builder, &patches)
-    }
-
-    /// An upper bound on the patches that `catch_up` would apply.
-    pub fn estimate_missing_patches(&self, index: &IndexView) -> usize {
-        let estimate = |input: &SegmentView| {
-            Some(index.find_segment(input)?.patches.estimate_patches_since(&input.patches))
+        file_ids.into_iter().try_for_each(|id| files.verify_file(id, |_| {}))?;
+        if input.segments.iter().any(|segment| segment.overlay().is_corrupt()) {
+            return Err(create_corruption_error("an overlay file does not match its checksum"));
+        }
+        let is_cancelled = || is_abandoned() || self.is_cancelled();
+        let builder =
+            SegmentBuilder { is_cancelled: &is_cancelled, ..SegmentBuilder::new(files, input) };
+        let build_output = |inputs| {
+            let merged = MergedSegment::build(builder, inputs, merge.is_fold)?;
+            // Otherwise the next checkpoint would wait for these files.
+            merged.output.iterate_mapped_files().try_for_each(|file| files.sync_file(&file))?;
+            Ok(merged)
         };
-        self.inputs.iter().filter_map(estimate).sum()
+        let max_document_count = match scheduler.crashes.get_backoff_level() {
+            _ if merge.is_fold => 0,
+            level @ 1.. if merge.is_large() => (input.document_count() >> level) as u32,
+            _ => u32::MAX,
+        };
+        let runs = partition_inputs(
+            &input.segments,
+            max_document_count.min(files.limits.max_segment_document_count),
+        );
+        runs.map(build_output).collect::<io::Result<_>>().map(MergeOutputs)
     }
 
-    /// Replaces the inputs in `index`, with which the output has caught up.
-    pub fn install(&self, index: &mut IndexView) {
-        let is_input =
-            |segment: &SegmentView| self.inputs.iter().any(|input| input.is_same_segment(segment));
-        let Some(position) = index.segments.iter().position(is_input) else { return };
-        let mut output = self.output.clone();
-        for input in index.segments.extract_if(.., |segment| is_input(segment)) {
-            output.metadata.group = input.metadata.group;
-            output.metadata.garbage_weight += input.metadata.garbage_weight;
+    /// Publishes `outputs`, unless the merge has become obsolete.
+    pub fn install_outputs(&mut self, MergeOutputs(mut outputs): MergeOutputs) -> io::Result<()> {
+        let MergeClaim { scheduler, merge, input, .. } = &self.claim;
+        let builder = SegmentBuilder::new(&scheduler.files, input);
+        // Catching up without the lock leaves only the changes made meanwhile for the locked pass.
+        let mut catch_up_count = 0;
+        // The queued fold, and the outputs as of the task that planned it.
+        let mut fold: Option<(Arc<PendingMerge>, Vec<SegmentView>)> = None;
+        let (update, uid, index, group) = loop {
+            let update = scheduler.publisher.begin_update()?;
+            let Some((uid, index)) = self.find_index(&update.base) else { return Ok(()) };
+            let (uid, index) = (uid.clone(), index.clone());
+            let group = self.find_group(&index).expect("a valid merge has an input");
+            let is_current = Arc::ptr_eq(&index.pending_merges[&group], merge);
+            let queued = index.queued_folds.get(&group).filter(|_| is_current);
+            fold =
+                fold.filter(|(known, _)| queued.is_some_and(|queued| Arc::ptr_eq(known, queued)));
+            if let Some(queued) = queued.filter(|_| fold.is_none()) {
+                drop(update);
+                let pinned_inputs = queued.pinned_inputs.as_ref().expect("a fold is large");
+                outputs
+                    .iter_mut()
+                    .try_for_each(|output| output.catch_up(builder, pinned_inputs))?;
+                fold = Some((
+                    queued.clone(),
+                    outputs.iter().map(|merged| merged.output.clone()).collect(),
+                ));
+                continue;
+            }
+            let patch_count: usize =
+                outputs.iter().map(|output| output.estimate_missing_patches(&index)).sum();
+            if catch_up_count == MAX_CATCH_UP_COUNT
+                || catch_up_count > 0 && patch_count <= MAX_LOCKED_PATCH_COUNT
+            {
+                break (update, uid, index, group);
+            }
+            drop(update);
+            outputs.iter_mut().try_for_each(|output| output.catch_up(builder, &index.segments))?;
+            catch_up_count += 1;
+        };
+        let mut index = IndexView::clone(&index);
+        for output in &mut outputs {
+            output.catch_up(builder, &index.segments)?;
+            output.install(&mut index);
         }
-        index.segments.insert(position, output);
+        index.pending_merges.retain(|_, other| !Arc::ptr_eq(other, merge));
+        pin_merge_inputs(&mut index, group);
+        if let Some((fold, inputs)) = fold {
+            let fold = PendingMerge {
+                pinned_inputs: Some(inputs),
+                superseded_count: 0,
+                ..PendingMerge::clone(&fold)
+            };
+            index.pending_merges.insert(group, Arc::new(fold));
+        }
+        let previous = update.replace_index(&uid, index);
+        self.is_installed = true;
+        let (document_count, elapsed) = (input.document_count(), self.start.elapsed());
+        tracing::debug!(
+            index = uid,
+            document_count,
+            is_fold = merge.is_fold,
+            ?elapsed,
+            "merged segments"
+        );
+        if merge.is_large() {
+            release_after_readers(previous);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for MergeJob<'_> {
+    fn drop(&mut self) {
+        if self.claim.merge.is_large() {
+            self.claim.scheduler.crashes.record_end(self.is_installed);
+        }
     }
 }

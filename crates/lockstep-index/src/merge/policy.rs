@@ -8,8 +8,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::segment::{GroupId, MAX_SEGMENT_DOCUMENT_COUNT};
-use crate::{IndexView, SegmentView};
+use crate::segment::GroupId;
+use crate::version::PendingMerge;
+use crate::{IndexView, SegmentView, StorageLimits};
 
 /// Relative costs of a deleted document and of a patch, in space and search time.
 pub(crate) const DELETE_GARBAGE_WEIGHT: u64 = 3;
@@ -31,7 +32,8 @@ const EXCLUDED_TAIL_RATIO: u64 = 2 * SMALL_GROUP_SIZE_RATIO;
 /// Lowers `tail_document_count` for large documents, since every write rewrites the tail.
 const MAX_TAIL_BYTES: u64 = 2 << 20;
 
-const MAX_SUPERSEDED_COUNT: u32 = 3;
+/// A large merge completes although a later plan replaces it, if this many before it did not.
+pub(super) const MAX_SUPERSEDED_COUNT: u32 = 3;
 
 /// Merge thresholds. They never affect answers, but replicas share files only if theirs are equal.
 #[derive(Clone, Debug)]
@@ -50,42 +52,28 @@ impl Default for MergePolicy {
     }
 }
 
-/// A planned merge of the segments of one group.
-pub(crate) struct PendingMerge {
-    /// For a large merge, the segments as they were when it was planned. A small merge reads
-    /// their latest state instead, and its result stays useful if its group grows meanwhile.
-    pub pinned_inputs: Option<Vec<SegmentView>>,
-    /// How many large merges in a row this replica did not finish before a later plan replaced them.
-    pub superseded_count: u32,
-}
-
-impl PendingMerge {
-    pub fn is_large(&self) -> bool {
-        self.pinned_inputs.is_some()
-    }
-
-    /// Whether the merge completes even if a later plan replaces it. Without this, updates that
-    /// arrive faster than a large merge runs would cancel every attempt, and garbage would grow
-    /// without bound.
-    pub fn is_overdue(&self) -> bool {
-        self.superseded_count >= MAX_SUPERSEDED_COUNT
-    }
-}
-
 #[derive(Clone, Copy, Default)]
 struct GroupSize {
     live_count: u64,
+    deleted_count: u64,
     garbage_weight: u64,
 }
 
 /// Plans the merges that are due after a task.
-pub(crate) fn plan_merges(index: &mut IndexView, policy: &MergePolicy) {
+pub(crate) fn plan_merges(index: &mut IndexView, policy: &MergePolicy, limits: &StorageLimits) {
     remove_empty_segments(index);
+    index.dictionary.plan_training(&index.segments, index.metadata.totals.document_bytes, limits);
     let mut groups = BTreeMap::<GroupId, GroupSize>::new();
     for segment in &index.segments {
         let size = groups.entry(segment.metadata.group).or_default();
         size.live_count += u64::from(segment.live_count());
         size.garbage_weight += segment.metadata.garbage_weight;
+    }
+    let initial_sizes = &mut index.metadata.group_sizes;
+    initial_sizes.retain(|group, _| groups.contains_key(group));
+    for (&group, size) in &mut groups {
+        let initial_count = initial_sizes.entry(group).or_insert(size.live_count);
+        size.deleted_count = initial_count.saturating_sub(size.live_count);
     }
     let mut groups = Vec::from_iter(groups);
     groups.sort_by_key(|(_, size)| Reverse(size.live_count));
@@ -93,7 +81,7 @@ pub(crate) fn plan_merges(index: &mut IndexView, policy: &MergePolicy) {
     let document_bytes =
         (index.metadata.totals.document_bytes / index.document_count().max(1)).max(1);
     let max_count =
-        (policy.max_merge_bytes / document_bytes).min(MAX_SEGMENT_DOCUMENT_COUNT.into());
+        (policy.max_merge_bytes / document_bytes).min(limits.max_segment_document_count.into());
     let min_large_count = policy.large_merge_bytes / document_bytes;
     let tail_count = policy.tail_document_count.min(MAX_TAIL_BYTES / document_bytes);
     let mut smaller_count = index.document_count();
@@ -108,9 +96,14 @@ pub(crate) fn plan_merges(index: &mut IndexView, policy: &MergePolicy) {
             count @ ..MIN_LARGE_GROUP_COUNT => count <= smaller_count * SMALL_GROUP_SIZE_RATIO,
             count => count <= smaller_count * LARGE_GROUP_SIZE_RATIO,
         };
-        let has_garbage = size.garbage_weight * GARBAGE_RATIO
+        let has_garbage = (size.garbage_weight.max(size.deleted_count * DELETE_GARBAGE_WEIGHT))
+            * GARBAGE_RATIO
             >= size.live_count.max(tail_count / 4) * DELETE_GARBAGE_WEIGHT;
-        if (is_due || has_garbage) && size.live_count + smaller_count <= max_count {
+        let is_mostly_patched = size.live_count >= min_large_count.max(tail_count)
+            && size.deleted_count * GARBAGE_RATIO * 2 < size.live_count;
+        if has_garbage && is_mostly_patched && !is_due {
+            plan_fold(index, groups[position].0);
+        } else if (is_due || has_garbage) && size.live_count + smaller_count <= max_count {
             united_end = groups.len();
             if size.live_count >= min_large_count.max(tail_count) {
                 let max_tail_count = min_large_count.min(size.live_count / EXCLUDED_TAIL_RATIO);
@@ -134,38 +127,68 @@ fn count_tail_groups(groups: &[(GroupId, GroupSize)], max_count: u64) -> usize {
 }
 
 fn unite_groups(index: &mut IndexView, groups: &[(GroupId, GroupSize)], min_large_count: u64) {
-    let is_member = |group: GroupId| groups.iter().any(|(id, _)| *id == group);
-    let united_group = groups[0].0;
-    for segment in index.segments.iter_mut().filter(|segment| is_member(segment.metadata.group)) {
-        segment.metadata.group = united_group;
+    let live_count = groups.iter().map(|(_, size)| size.live_count).sum();
+    let members = Vec::from_iter(groups.iter().map(|(group, _)| *group));
+    index.metadata.group_sizes.retain(|group, _| !members.contains(group));
+    index.metadata.group_sizes.insert(members[0], live_count);
+    index.dictionary.age.merged_count += live_count;
+    replace_pending_merges(index, &members, live_count >= min_large_count, false);
+}
+
+fn plan_fold(index: &mut IndexView, group: GroupId) {
+    let Some(full_merge) = index.pending_merges.get(&group).filter(|merge| !merge.is_fold).cloned()
+    else {
+        return replace_pending_merges(index, &[group], true, true);
+    };
+    replace_pending_merges(index, &[group], true, full_merge.is_large());
+    if full_merge.is_large() {
+        index
+            .queued_folds
+            .extend(index.pending_merges.insert(group, full_merge).map(|fold| (group, fold)));
+    }
+}
+
+/// Moves the segments of all `groups` to the first, and plans their merge.
+fn replace_pending_merges(
+    index: &mut IndexView,
+    groups: &[GroupId],
+    is_large: bool,
+    is_fold: bool,
+) {
+    for segment in
+        index.segments.iter_mut().filter(|segment| groups.contains(&segment.metadata.group))
+    {
+        segment.metadata.group = groups[0];
         segment.metadata.garbage_weight = 0;
     }
-    let is_large = groups.iter().map(|(_, size)| size.live_count).sum::<u64>() >= min_large_count;
-    let pinned_inputs = is_large.then(|| index.get_group_segments(united_group));
-    let superseded = index.pending_merges.extract_if(.., |&group, _| is_member(group));
-    let superseded_count = superseded
-        .map(|(_, merge)| merge.superseded_count + u32::from(merge.is_large()))
-        .max()
-        .unwrap_or(0);
-    index
-        .pending_merges
-        .insert(united_group, Arc::new(PendingMerge { pinned_inputs, superseded_count }));
+    index.queued_folds.retain(|group, _| !groups.contains(group));
+    let superseded = index.pending_merges.extract_if(.., |group, _| groups.contains(group));
+    let superseded_counts =
+        superseded.map(|(_, merge)| merge.superseded_count + u32::from(merge.is_large()));
+    let merge = PendingMerge {
+        superseded_count: superseded_counts.max().unwrap_or(0),
+        pinned_inputs: is_large.then(|| index.get_group_segments(groups[0])),
+        dictionary: index.dictionary.clone(),
+        is_fold,
+    };
+    index.pending_merges.insert(groups[0], Arc::new(merge));
 }
 
 /// Makes a pending large merge of `group` read its current segments, after these were replaced.
 pub(crate) fn pin_merge_inputs(index: &mut IndexView, group: GroupId) {
+    index.queued_folds.remove(&group);
     if let Some(merge) = index.pending_merges.remove(&group) {
         let pinned_inputs = merge.pinned_inputs.as_ref().map(|_| index.get_group_segments(group));
-        index
-            .pending_merges
-            .insert(group, Arc::new(PendingMerge { pinned_inputs, superseded_count: 0 }));
+        let merge =
+            PendingMerge { pinned_inputs, superseded_count: 0, ..PendingMerge::clone(&merge) };
+        index.pending_merges.insert(group, Arc::new(merge));
     }
 }
 
 /// Drops segments without live documents. Their garbage weight stays in their group, where it
 /// also is on a replica that has already merged them.
 fn remove_empty_segments(index: &mut IndexView) {
-    let IndexView { segments, pending_merges, .. } = index;
+    let IndexView { segments, pending_merges, queued_folds, .. } = index;
     let removed: Vec<_> = segments.extract_if(.., |segment| segment.live_count() == 0).collect();
     for SegmentView { metadata, .. } in removed {
         if let Some(member) =
@@ -176,10 +199,5 @@ fn remove_empty_segments(index: &mut IndexView) {
     }
     pending_merges
         .retain(|&group, _| segments.iter().any(|segment| segment.metadata.group == group));
-}
-
-impl IndexView {
-    pub(crate) fn get_group_segments(&self, group: GroupId) -> Vec<SegmentView> {
-        self.segments.iter().filter(|segment| segment.metadata.group == group).cloned().collect()
-    }
+    queued_folds.retain(|group, _| pending_merges.contains_key(group));
 }

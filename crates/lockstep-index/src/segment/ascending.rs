@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::SectionWriter;
-use crate::text::prefetch_range;
+use lockstep_codec::encoding::prefetch_range;
 
 const BLOCK_LENGTH: usize = 64;
 
@@ -63,7 +63,7 @@ impl AscendingArray {
     pub fn get_value(&self, section: &[u8], index: usize) -> u64 {
         let distance = load_u64(section, self.distances_offset + index * self.distance_bytes);
         load_u64(section, self.bases_offset + index / BLOCK_LENGTH * 8)
-            + (distance & (u64::MAX >> (64 - 8 * self.distance_bytes)))
+            .wrapping_add(distance & (u64::MAX >> (64 - 8 * self.distance_bytes)))
     }
 
     /// Starts loading what [`Self::get_range`] reads.

@@ -1,30 +1,22 @@
-//! Builds the sections of a segment from documents.
+//! Builds a segment from documents, or merges it from other segments.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
-use super::{DocumentSource, DocumentStore, OpenSection, ReadBuffers, SegmentView};
-use crate::columns::{Columns, ColumnsBuilder};
-use crate::parallel::{map_in_parallel, run_both, split_range};
+use super::documents::DocumentStore;
+use super::sections::SectionFormat;
+use super::{DocumentSource, IndexDictionary, MergeSource, OpenSection, SegmentView};
+use crate::columns::Columns;
+use crate::parallel::run_both;
 use crate::schema::Schema;
 use crate::storage::{CancellationCheck, FileStore, SectionWriter};
-use crate::text::{TextBuilder, TextMergeInput, TextReader, TextRun, merge_text, write_text};
-use crate::{FlatValue, Flattener, IndexView};
+use crate::text::TextReader;
 
-/// Most documents in one segment.
-pub(crate) const MAX_SEGMENT_DOCUMENT_COUNT: u32 = 4_000_000;
+/// A typical ratio, from which a build selects the unused file to overwrite.
+const JSON_BYTES_PER_SECTION_BYTE: u64 = 4;
 
-/// JSON whose text index is built in memory at once, which takes about twice as many bytes.
-pub(crate) const MAX_TEXT_BUILD_BYTES: usize = 384 << 20;
-
-/// Bounds on the JSON that one thread tokenizes at a time. Its terms should fit in the L2 cache.
-const MIN_TEXT_CHUNK_BYTES: usize = 256 << 10;
-const MAX_TEXT_CHUNK_BYTES: usize = 2 << 20;
-
-/// Documents or patches whose column values one thread collects at a time.
-pub(super) const COLUMN_CHUNK_LENGTH: u32 = 1 << 16;
-pub(super) const COLUMN_CHUNKS_IN_MEMORY: usize = 16;
+/// An `OrdinalMap` has an entry for each input and each output document.
+const MAP_BYTES_PER_DOCUMENT: u64 = 8;
 
 /// Builds sections under the settings of one index.
 #[derive(Clone, Copy)]
@@ -32,140 +24,96 @@ pub(crate) struct SegmentBuilder<'a> {
     pub files: &'a FileStore,
     pub schema: &'a Schema,
     pub primary_key: &'a str,
+    pub dictionary: &'a IndexDictionary,
     pub is_cancelled: CancellationCheck<'a>,
 }
 
 impl<'a> SegmentBuilder<'a> {
-    pub fn new(files: &'a FileStore, index: &'a IndexView) -> Self {
-        Self {
-            files,
-            schema: &index.schema,
-            primary_key: index.primary_key().unwrap_or_default(),
-            is_cancelled: &|| false,
-        }
-    }
-
     pub fn create_writer(self) -> SectionWriter<'a> {
         SectionWriter::new(self.files, self.is_cancelled)
     }
 
-    pub fn build_segment(self, source: &impl DocumentSource) -> io::Result<SegmentView> {
-        self.build_segment_with(source, || self.build_text(source))
+    pub(super) fn write_section<Reader: SectionFormat>(
+        self,
+        expected_bytes: u64,
+        write: impl FnOnce(&mut SectionWriter) -> io::Result<()>,
+    ) -> io::Result<Arc<OpenSection<Reader>>> {
+        let mut writer = self.create_writer();
+        writer.set_expected_bytes(expected_bytes);
+        write(&mut writer)?;
+        OpenSection::open(writer.finish()?, Reader::FORMAT.current)
     }
 
-    /// Builds a segment whose text section comes from `build_text`.
-    pub fn build_segment_with(
+    pub fn build_section<Reader: SectionFormat>(
         self,
         source: &impl DocumentSource,
-        build_text: impl FnOnce() -> io::Result<Arc<OpenSection<TextReader>>> + Send,
-    ) -> io::Result<SegmentView> {
-        let build_documents =
-            || DocumentStore::build(self.create_writer(), source, self.primary_key);
-        let (columns, (documents, text)) =
-            run_both(|| self.build_columns(source), || run_both(build_documents, build_text));
-        Ok(SegmentView::new(Arc::new(documents?), text?, columns?))
+    ) -> io::Result<Arc<OpenSection<Reader>>> {
+        const SAMPLE_BYTES: usize = 1 << 30;
+        let json_bytes = SAMPLE_BYTES as u64 * u64::from(source.document_count())
+            / u64::from(source.estimate_document_count(SAMPLE_BYTES));
+        self.write_section(json_bytes / JSON_BYTES_PER_SECTION_BYTE, |writer| {
+            Reader::build(self, source, writer)
+        })
     }
 
     pub fn build_columns(
         self,
         source: &impl DocumentSource,
     ) -> io::Result<Arc<OpenSection<Columns>>> {
-        let mut writer = self.create_writer();
-        let read_chunk = |ordinals: Range<u32>| {
-            writer.check_cancellation()?;
-            let mut builder = ColumnsBuilder::new(&self.schema.settings);
-            let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
-            for ordinal in ordinals {
-                builder.add_document(&flattener.flatten(source.read_document(ordinal, buffers)));
-            }
-            io::Result::Ok(builder)
-        };
-        let mut builder = ColumnsBuilder::new(&self.schema.settings);
-        let ranges = split_range(0..source.document_count(), COLUMN_CHUNK_LENGTH);
-        for ranges in ranges.chunks(COLUMN_CHUNKS_IN_MEMORY) {
-            map_in_parallel(ranges.to_vec(), read_chunk)?
-                .into_iter()
-                .for_each(|chunk| builder.append(chunk));
-        }
-        writer.append_bytes(&builder.finish())?;
-        OpenSection::open(writer.finish()?, Columns::open)
+        self.build_section(source)
     }
 
     pub fn build_text(
         self,
         source: &impl DocumentSource,
     ) -> io::Result<Arc<OpenSection<TextReader>>> {
-        let document_count = source.document_count();
-        let part_length = source.estimate_document_count(MAX_TEXT_BUILD_BYTES);
-        // The margin keeps an imprecise estimate from splitting a source that its caller sized.
-        if document_count <= part_length + part_length / 4 {
-            return self.build_text_part(source, 0..document_count);
-        }
-        let mut parts = Vec::new();
-        for range in split_range(0..document_count, part_length) {
-            parts.push((self.build_text_part(source, range.clone())?, Vec::from_iter(range)));
-        }
-        let inputs = parts
-            .iter()
-            .map(|(part, ordinal_map)| TextMergeInput { reader: &part.reader, ordinal_map });
-        self.merge_text(&inputs.collect::<Vec<_>>(), document_count)
+        self.build_section(source)
     }
 
-    pub fn merge_text(
+    pub fn build_segment(self, source: &impl DocumentSource) -> io::Result<SegmentView> {
+        let (columns, (documents, text)) = run_both(
+            || self.build_section(source),
+            || run_both(|| self.build_section(source), || self.build_section(source)),
+        );
+        Ok(SegmentView::new(documents?, text?, columns?))
+    }
+
+    fn merge_section<Reader: SectionFormat>(
         self,
-        inputs: &[TextMergeInput],
-        document_count: u32,
-    ) -> io::Result<Arc<OpenSection<TextReader>>> {
-        let mut writer = self.create_writer();
-        merge_text(inputs, document_count, &mut writer)?;
-        OpenSection::open(writer.finish()?, TextReader::open)
+        source: &MergeSource,
+    ) -> io::Result<Arc<OpenSection<Reader>>> {
+        let estimate_bytes = |input: &SegmentView| {
+            Reader::get_section(input).section.bytes.len() as u64 * u64::from(input.live_count())
+                / u64::from(input.document_count().max(1))
+        };
+        let expected_bytes = source.inputs.iter().map(estimate_bytes).sum();
+        self.write_section(expected_bytes, |writer| Reader::merge(self, source, writer))
     }
 
-    fn build_text_part(
-        self,
-        source: &impl DocumentSource,
-        ordinals: Range<u32>,
-    ) -> io::Result<Arc<OpenSection<TextReader>>> {
-        let min_chunk_length = source.estimate_document_count(MIN_TEXT_CHUNK_BYTES);
-        let max_chunk_length =
-            min_chunk_length * (MAX_TEXT_CHUNK_BYTES / MIN_TEXT_CHUNK_BYTES) as u32;
-        let chunk_length = (ordinals.len() as u32 / 16).clamp(min_chunk_length, max_chunk_length);
-        let tokenize = |range| io::Result::Ok(self.tokenize_documents(source, range));
-        let runs = map_in_parallel(split_range(ordinals, chunk_length), tokenize)?;
-        let mut writer = self.create_writer();
-        write_text(&runs, &mut writer)?;
-        OpenSection::open(writer.finish()?, TextReader::open)
+    /// Merges one section after the other, which bounds the heap.
+    pub fn merge_segments(self, source: &MergeSource) -> io::Result<SegmentView> {
+        let (documents, text) = (self.merge_section(source)?, self.merge_section(source)?);
+        Ok(SegmentView::new(documents, text, self.merge_section(source)?))
     }
 
-    fn tokenize_documents(self, source: &impl DocumentSource, ordinals: Range<u32>) -> TextRun {
-        let settings = &self.schema.settings;
-        let mut builder = TextBuilder::new(&self.schema.tokenizer);
-        let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
-        // By path id. The inner option is `None` for a field that is not searchable.
-        let mut text_fields = Vec::new();
-        for ordinal in ordinals {
-            for field in flattener.flatten(source.read_document(ordinal, buffers)).iter() {
-                let text = match field.value {
-                    FlatValue::String(text) | FlatValue::Number(text) => text,
-                    FlatValue::Bool(true) => "true",
-                    FlatValue::Bool(false) => "false",
-                    FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => continue,
-                };
-                let (path, path_id) = (field.path, field.path_id as usize);
-                if text_fields.len() <= path_id {
-                    text_fields.resize(path_id + 1, None);
-                }
-                let register = || {
-                    let is_searchable = settings.is_searchable(path);
-                    is_searchable
-                        .then(|| builder.register_field(path, settings.is_part_number(path)))
-                };
-                if let Some(text_field) = *text_fields[path_id].get_or_insert_with(register) {
-                    builder.add_value(text_field, text);
-                }
-            }
-            builder.finish_document();
-        }
-        builder.finish()
+    /// Folds the patches of `segment` into its documents and columns. Patches change no text, so
+    /// keeping every ordinal saves the most expensive part of a merge.
+    pub fn fold_patches(self, source: &MergeSource) -> io::Result<SegmentView> {
+        let [input] = source.inputs else { panic!("a fold has one input") };
+        assert_eq!(source.document_count(), input.document_count(), "a fold keeps every ordinal");
+        let (documents, columns) = (self.merge_section(source)?, self.merge_section(source)?);
+        Ok(SegmentView {
+            live: input.live.clone(),
+            ..SegmentView::new(documents, input.text.clone(), columns)
+        })
     }
+}
+
+/// An estimate of the peak heap bytes of [`SegmentBuilder::merge_segments`] and its source.
+pub(crate) fn estimate_merge_heap(inputs: &[SegmentView], is_fold: bool) -> u64 {
+    let document_count: u64 = inputs.iter().map(|input| u64::from(input.document_count())).sum();
+    let section_bytes = DocumentStore::estimate_merge_heap(inputs)
+        .max(if is_fold { 0 } else { TextReader::estimate_merge_heap(inputs) })
+        .max(Columns::estimate_merge_heap(inputs));
+    document_count * MAP_BYTES_PER_DOCUMENT + section_bytes
 }

@@ -3,91 +3,53 @@
 
 mod ascending;
 mod builder;
-mod compression;
 mod delete_log;
+mod documents;
+mod floors;
+mod index_dictionary;
 mod keys;
-mod ordinal_set;
+mod live_set;
 mod patches;
+mod record;
+mod sections;
 mod source;
-mod store;
 
-use std::convert::Infallible;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-pub(crate) use builder::{MAX_SEGMENT_DOCUMENT_COUNT, MAX_TEXT_BUILD_BYTES, SegmentBuilder};
-use croaring::{Bitmap, Bitset, Portable};
+pub(crate) use builder::{SegmentBuilder, estimate_merge_heap};
+use croaring::{Bitmap, Bitset};
 use delete_log::DeleteLog;
 pub(crate) use delete_log::LiveSetId;
+pub use floors::FloorTable;
+pub(crate) use index_dictionary::{DictionaryAge, IndexDictionary};
 pub(crate) use keys::hash_document_id;
+pub(crate) use live_set::LiveSet;
 pub(crate) use patches::{Generation, Patch, PatchStack};
+pub(crate) use sections::{OpenSection, SectionFormat};
 use serde::{Deserialize, Serialize};
-pub(crate) use source::{DocumentSource, ReadBuffers};
-pub(crate) use store::DocumentStore;
+pub(crate) use source::{DocumentSource, MergeSource, ReadBuffers};
 
-use self::builder::{COLUMN_CHUNK_LENGTH, COLUMN_CHUNKS_IN_MEMORY};
-use self::patches::prefetch_patch_texts;
-use crate::columns::{ColumnOverlay, Columns, CompactedLayers, OverlayPatch};
-use crate::parallel::{map_in_parallel, run_both};
-use crate::storage::{FileStore, Section, StoredFile, create_corruption_error};
+use self::documents::DocumentStore;
+use self::sections::extend_overlay;
+use crate::Settings;
+use crate::columns::{ColumnOverlay, Columns, CompactedLayers};
+use crate::parallel::run_both;
+use crate::storage::{FileStore, Section, StoredFile};
 use crate::text::TextReader;
-use crate::{Blob, Flattener, Settings, apply_patch};
 
 /// Identifies a group of segments that the merge policy treats as one.
 pub(crate) type GroupId = u64;
 
-/// A section with its reader.
-pub(crate) struct OpenSection<Reader> {
-    pub section: Arc<Section>,
-    pub reader: Reader,
-}
+/// Identifies one numbering of documents in this process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SegmentId(u64);
 
-impl<Reader> OpenSection<Reader> {
-    pub fn open(
-        section: Arc<Section>,
-        open_reader: fn(Blob) -> io::Result<Reader>,
-    ) -> io::Result<Arc<Self>> {
-        Ok(Arc::new(Self { reader: open_reader(section.bytes.clone())?, section }))
-    }
-}
-
-/// The ordinals that are not deleted.
-pub(crate) struct LiveSet {
-    pub bitmap: Bitmap,
-    count: u32,
-    pub log: Arc<DeleteLog>,
-    /// Built by the first search that needs it.
-    bitset: OnceLock<Bitset>,
-    deleted: OnceLock<Bitmap>,
-    /// Serialized by the first checkpoint that needs it.
-    section: OnceLock<Arc<Section>>,
-}
-
-impl LiveSet {
-    pub fn new(bitmap: Bitmap) -> Arc<Self> {
-        Self::with_log(bitmap, DeleteLog::new(None))
-    }
-
-    fn with_log(bitmap: Bitmap, log: Arc<DeleteLog>) -> Arc<Self> {
-        Arc::new(Self {
-            log,
-            count: bitmap.cardinality() as u32,
-            bitmap,
-            bitset: OnceLock::new(),
-            deleted: OnceLock::new(),
-            section: OnceLock::new(),
-        })
-    }
-
-    pub fn open(section: Arc<Section>) -> io::Result<Arc<Self>> {
-        let bitmap = Bitmap::try_deserialize::<Portable>(&section.bytes);
-        let live = Self::new(bitmap.ok_or_else(|| create_corruption_error("invalid bitmap"))?);
-        live.section.get_or_init(|| section);
-        Ok(live)
-    }
-
-    pub fn get_section(&self) -> &Arc<Section> {
-        self.section.get_or_init(|| Section::from_heap(self.bitmap.serialize::<Portable>()))
+impl SegmentId {
+    pub fn generate() -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT_ID.fetch_add(1, Relaxed))
     }
 }
 
@@ -101,11 +63,14 @@ pub(crate) struct SegmentMetadata {
     pub garbage_weight: u64,
 }
 
-/// One segment in one version. Ordinals ascend with the sequence of a document's last full write.
+/// One segment in one version. Ordinals ascend with the documents' sequences.
+///
+/// Reading a document or patch verifies its checksum. A mismatch unwinds to `catch_failures`.
 #[derive(Clone)]
 pub struct SegmentView {
+    pub(crate) id: SegmentId,
     pub(crate) metadata: SegmentMetadata,
-    pub(crate) documents: Arc<DocumentStore>,
+    pub(crate) documents: Arc<OpenSection<DocumentStore>>,
     pub(crate) text: Arc<OpenSection<TextReader>>,
     pub(crate) columns: Arc<OpenSection<Columns>>,
     pub(crate) live: Arc<LiveSet>,
@@ -119,13 +84,14 @@ impl SegmentView {
     pub const PREFETCH_BATCH_LENGTH: usize = 32;
 
     pub(crate) fn new(
-        documents: Arc<DocumentStore>,
+        documents: Arc<OpenSection<DocumentStore>>,
         text: Arc<OpenSection<TextReader>>,
         columns: Arc<OpenSection<Columns>>,
     ) -> Self {
         Self {
+            id: SegmentId::generate(),
             metadata: SegmentMetadata::default(),
-            live: LiveSet::new(Bitmap::from_range(0..documents.document_count())),
+            live: LiveSet::new(Bitmap::from_range(0..documents.reader.document_count())),
             documents,
             text,
             columns,
@@ -136,7 +102,7 @@ impl SegmentView {
 
     /// The exclusive upper bound of ordinals, deleted documents included.
     pub fn document_count(&self) -> u32 {
-        self.documents.document_count()
+        self.documents.reader.document_count()
     }
 
     pub fn live(&self) -> &Bitmap {
@@ -169,26 +135,25 @@ impl SegmentView {
         &self.overlay
     }
 
-    /// The tie-break order of a document, unique within its index (I14).
+    /// The tie-break order of a document: unique within its index, and equal on every replica.
     #[inline]
     pub fn get_sequence(&self, ordinal: u32) -> u64 {
-        self.metadata.sequence_base + self.documents.get_sequence(ordinal)
+        self.metadata.sequence_base + self.documents.reader.get_sequence(ordinal)
     }
 
     /// Starts to load `documents` into the CPU cache, so that their cache misses overlap. Each
     /// loop reads the addresses that the previous one has prefetched.
     pub fn prefetch_documents<'a>(documents: impl Iterator<Item = (&'a Self, u32)> + Clone) {
         for (segment, ordinal) in documents.clone() {
-            segment.documents.prefetch_offsets(ordinal);
-            segment.patches.prefetch_buckets(ordinal);
+            segment.documents.reader.prefetch_offsets(ordinal);
         }
         for (segment, ordinal) in documents.clone() {
-            segment.documents.prefetch_document(ordinal);
-            segment.patches.prefetch_entries(ordinal);
+            segment.documents.reader.prefetch_document(ordinal);
+            segment.patches.prefetch_offsets(ordinal);
         }
         for (segment, ordinal) in documents {
             segment.patches.prefetch_patch(ordinal);
-            segment.documents.prefetch_tokens(ordinal);
+            segment.documents.reader.prefetch_tokens(ordinal);
         }
     }
 
@@ -205,27 +170,36 @@ impl SegmentView {
     /// Like `read_document`, for callers that own a `String`.
     pub(crate) fn load_document(&self, ordinal: u32, document: &mut String) {
         self.load_unpatched_document(ordinal, document);
-        if let Some(patch) = self.patches.find_patch(ordinal) {
-            apply_patch(document, patch, |_, _| {});
+        if let Some(patch) = self.patches.read_patch(ordinal) {
+            patch.apply_to(document);
         }
     }
 
     pub(crate) fn load_unpatched_document(&self, ordinal: u32, document: &mut String) {
-        let mut bytes = std::mem::take(document).into_bytes();
-        bytes.clear();
-        self.documents.append_document(ordinal, &mut bytes);
-        *document = String::from_utf8(bytes).expect("a stored document is UTF-8");
+        let store = &self.documents.reader;
+        store.decode_record(store.read_record(ordinal), document);
+    }
+
+    /// The versions that were last stored with a document or its patch.
+    pub fn get_versions(&self, ordinal: u32) -> &[u8] {
+        match self.patches.read_patch(ordinal) {
+            Some(patch) => patch.versions,
+            None => self.documents.reader.read_record(ordinal).versions,
+        }
     }
 
     /// The live ordinals whose id may have `id_hash`.
     #[inline]
     pub(crate) fn find_candidates(&self, id_hash: u64) -> impl Iterator<Item = u32> {
-        self.documents.find_candidates(id_hash).filter(|&ordinal| self.live().contains(ordinal))
+        self.documents
+            .reader
+            .find_candidates(id_hash)
+            .filter(|&ordinal| self.live().contains(ordinal))
     }
 
     /// Whether both views have the same ordinals. Their deletes and patches may differ.
     pub(crate) fn is_same_segment(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.documents.section, &other.documents.section)
+        self.id == other.id
     }
 
     pub(crate) fn delete_documents(&mut self, ordinals: &Bitmap) {
@@ -275,6 +249,20 @@ impl SegmentView {
         Arc::make_mut(&mut self.overlay).replace_layers(layers);
     }
 
+    /// Whether [`Self::map_relocated_sections`] would change something.
+    pub(crate) fn has_relocated_sections(&self) -> bool {
+        self.iterate_sections().any(|section| section.is_relocated())
+    }
+
+    /// Replaces the sections that a checkpoint has copied to a pack by maps of those copies.
+    pub(crate) fn map_relocated_sections(&mut self) -> io::Result<()> {
+        self.documents = self.documents.map_relocated()?;
+        self.text = self.text.map_relocated()?;
+        self.columns = self.columns.map_relocated()?;
+        self.patches.map_relocated_layers();
+        Ok(())
+    }
+
     /// Every section except that of the live set.
     fn iterate_sections(&self) -> impl Iterator<Item = &Arc<Section>> {
         [&self.documents.section, &self.text.section, &self.columns.section]
@@ -284,40 +272,10 @@ impl SegmentView {
 
     /// The files of the sections that are not on the heap.
     pub(crate) fn iterate_mapped_files(&self) -> impl Iterator<Item = Arc<StoredFile>> {
-        let sections = self.iterate_sections().filter(|section| section.is_mapped);
-        sections.filter_map(|section| Some(section.get_location()?.file))
+        self.iterate_sections().filter_map(|section| section.mapped_file.clone())
     }
 
     pub(crate) fn get_size_bytes(&self) -> u64 {
         self.iterate_sections().map(|section| section.bytes.len() as u64).sum()
-    }
-}
-
-fn extend_overlay(
-    overlay: &mut Arc<ColumnOverlay>,
-    files: &FileStore,
-    settings: &Settings,
-    patches: &[Patch],
-) {
-    let read_chunk = |patches: &[Patch]| {
-        let (mut chunk, mut flattener) = (OverlayPatch::new(settings), Flattener::new());
-        for patch in prefetch_patch_texts(patches) {
-            chunk.add_document(patch.ordinal, &flattener.flatten(patch.json));
-        }
-        Ok::<_, Infallible>(chunk)
-    };
-    let mut column_patch = None::<OverlayPatch>;
-    let chunk_length = COLUMN_CHUNK_LENGTH as usize;
-    for patches in patches.chunks(chunk_length * COLUMN_CHUNKS_IN_MEMORY) {
-        let Ok(chunks) = map_in_parallel(patches.chunks(chunk_length).collect(), read_chunk);
-        for chunk in chunks {
-            match &mut column_patch {
-                Some(column_patch) => column_patch.append(chunk),
-                None => column_patch = Some(chunk),
-            }
-        }
-    }
-    if let Some(column_patch) = column_patch {
-        Arc::make_mut(overlay).apply(column_patch, &files.directory);
     }
 }

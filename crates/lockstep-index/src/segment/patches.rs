@@ -11,22 +11,34 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
-use super::ordinal_set::OrdinalSet;
-use crate::storage::{Section, SectionWriter};
-use crate::text::prefetch_range;
+use super::record::{append_record, read_record};
+use crate::apply_patch;
+use crate::columns::RankDirectory;
+use crate::storage::{Section, SectionWriter, read_footer};
+use lockstep_codec::encoding::prefetch_range;
 
 /// A new layer absorbs the previous one unless that one is this many times larger.
 const LAYER_SIZE_RATIO: usize = 4;
 
-/// Layers of this size are never copied again, which bounds the cost of one update. The merge
-/// policy bounds their number.
+/// Layers of this size are not copied by an update, which bounds the cost of one update. They
+/// merge in the background.
 const MAX_ABSORBED_LAYER_LENGTH: usize = 1 << 16;
 
 /// The patch of one document.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Patch<'a> {
     pub ordinal: u32,
     pub json: &'a str,
+    /// Replaces the versions of the document.
+    pub versions: &'a [u8],
+}
+
+impl Patch<'_> {
+    /// Turns the JSON that a segment was built with into the current one.
+    #[inline]
+    pub fn apply_to(&self, document: &mut String) {
+        apply_patch(document, self.json, |_, _| {});
+    }
 }
 
 /// Iterates over `patches` and loads their texts ahead, which lie in the order of their payload.
@@ -50,13 +62,16 @@ struct Layout {
     offsets: AscendingArray,
     generations_offset: usize,
     newest_generation: Generation,
-    ordinals: OrdinalSet,
+    ordinals_offset: usize,
+    length: usize,
 }
 
 #[derive(Clone)]
 struct Layer {
     section: Arc<Section>,
     layout: Layout,
+    /// On the heap, because damage here would hide a patch without failing a checksum.
+    directory: Arc<RankDirectory>,
     /// The generation of the newest entries. A rebase raises it above their stored one.
     generation: Generation,
     /// Entries with at least this stored generation count as `generation`.
@@ -72,8 +87,13 @@ impl Layer {
         let mut offsets = Vec::with_capacity(max_length + 1);
         offsets.push(0);
         let [mut generations, mut ordinals] = [(); 2].map(|()| Vec::with_capacity(max_length));
-        for (Patch { ordinal, json }, generation) in entries {
-            offsets.push((writer.append_bytes(json.as_bytes())? + json.len()) as u64);
+        let mut record = Vec::new();
+        for (Patch { ordinal, json, versions }, generation) in entries {
+            record.clear();
+            append_record(&mut record, ordinal, versions, |output| {
+                output.extend_from_slice(json.as_bytes())
+            });
+            offsets.push((writer.append_bytes(&record)? + record.len()) as u64);
             generations.push(generation);
             ordinals.push(ordinal);
         }
@@ -81,21 +101,45 @@ impl Layer {
             offsets: AscendingArray::write(&mut writer, &offsets)?,
             newest_generation: generations.iter().copied().max().unwrap_or(0),
             generations_offset: append_u32_array(&mut writer, &generations)?,
-            ordinals: OrdinalSet::write(&mut writer, ordinals)?,
+            ordinals_offset: append_u32_array(&mut writer, &ordinals)?,
+            length: ordinals.len(),
         };
-        Self::open(writer.finish_with_footer(&layout)?)
+        writer.append_footer(&layout)?;
+        Ok(Self::new(writer.finish()?, layout, ordinals))
+    }
+
+    fn new(section: Arc<Section>, layout: Layout, ordinals: Vec<u32>) -> Self {
+        let (directory, generation) =
+            (Arc::new(RankDirectory::new(ordinals)), layout.newest_generation);
+        Self { section, layout, directory, generation, first_renumbered: generation }
     }
 
     fn open(section: Arc<Section>) -> io::Result<Self> {
-        let layout: Layout = section.read_footer()?;
-        let generation = layout.newest_generation;
-        Ok(Self { section, generation, first_renumbered: generation, layout })
+        let layout: Layout = read_footer(&section.bytes)?;
+        let load_ordinal = |index| load_u32_element(&section.bytes, layout.ordinals_offset, index);
+        let ordinals = (0..layout.length).map(load_ordinal).collect();
+        Ok(Self::new(section, layout, ordinals))
     }
 
-    fn get_json(&self, index: usize) -> &str {
+    #[inline]
+    fn read_patch(&self, index: usize, ordinal: u32) -> Patch<'_> {
         let bytes = &self.section.bytes;
-        str::from_utf8(&bytes[self.layout.offsets.get_range(bytes, index)])
-            .expect("a stored patch is UTF-8")
+        let record = read_record(bytes.get(self.layout.offsets.get_range(bytes, index)), ordinal);
+        Patch { ordinal, json: record.get_text(), versions: record.versions }
+    }
+
+    /// Iterates over the indexes and generations of the entries written after `generation`.
+    fn iterate_indexes_after(
+        &self,
+        generation: Generation,
+    ) -> impl Iterator<Item = (usize, Generation)> {
+        let length = if self.generation > generation { self.layout.length } else { 0 };
+        let stored =
+            self.section.bytes[self.layout.generations_offset..].as_chunks().0[..length].iter();
+        let renumber =
+            |stored| if stored >= self.first_renumbered { self.generation } else { stored };
+        let generations = stored.map(move |&bytes| renumber(u32::from_le_bytes(bytes)));
+        generations.enumerate().filter(move |&(_, entry_generation)| entry_generation > generation)
     }
 
     /// Iterates over the entries written after `generation`, by ascending ordinal.
@@ -103,19 +147,17 @@ impl Layer {
         &self,
         generation: Generation,
     ) -> impl Iterator<Item = (Patch<'_>, Generation)> {
-        let (bytes, layout) = (&self.section.bytes, &self.layout);
-        let length = if self.generation > generation { layout.ordinals.length } else { 0 };
-        (0..length).filter_map(move |index| {
-            let stored = load_u32_element(bytes, layout.generations_offset, index);
-            let entry_generation =
-                if stored >= self.first_renumbered { self.generation } else { stored };
-            let get_patch = || Patch {
-                ordinal: layout.ordinals.get_ordinal(bytes, index),
-                json: self.get_json(index),
-            };
-            (entry_generation > generation).then(|| (get_patch(), entry_generation))
+        self.iterate_indexes_after(generation).map(|(index, entry_generation)| {
+            let ordinal = load_u32_element(&self.section.bytes, self.layout.ordinals_offset, index);
+            (self.read_patch(index, ordinal), entry_generation)
         })
     }
+}
+
+/// Consecutive layers, and the one that is equivalent to them.
+pub(crate) struct CompactedPatches {
+    inputs: Vec<Layer>,
+    output: Layer,
 }
 
 /// Sorts `entries`, which are ascending runs from newest to oldest, and keeps the newest per ordinal.
@@ -167,55 +209,103 @@ impl PatchStack {
         }
     }
 
-    /// An upper bound on the length of `list_patches_since` that reads no large layer.
+    /// An upper bound on the length of `list_patches_since` that reads no patch.
     pub fn estimate_patches_since(&self, ancestor: &Self) -> usize {
         let generation = ancestor.get_generation();
-        let count_entries = |layer: &Layer| match layer.layout.ordinals.length {
-            length if length > MAX_ABSORBED_LAYER_LENGTH * 2 => length,
-            _ => layer.iterate_after(generation).count(),
-        };
-        self.layers.iter().filter(|layer| layer.generation > generation).map(count_entries).sum()
+        self.layers.iter().map(|layer| layer.iterate_indexes_after(generation).count()).sum()
     }
 
-    #[inline]
-    pub fn prefetch_buckets(&self, ordinal: u32) {
-        for layer in &self.layers {
-            layer.layout.ordinals.prefetch_bucket(&layer.section.bytes, ordinal);
+    /// The large layers that are due to merge: the longest run, up to the last large layer, whose
+    /// first is within `LAYER_SIZE_RATIO` of the others' sum.
+    fn select_layers_to_compact(&self) -> &[Layer] {
+        let is_large = |layer: &Layer| layer.layout.length >= MAX_ABSORBED_LAYER_LENGTH;
+        let layers =
+            &self.layers[..self.layers.iter().rposition(is_large).map_or(0, |index| index + 1)];
+        let mut newer_length: usize = layers.iter().map(|layer| layer.layout.length).sum();
+        let start = layers.iter().position(|layer| {
+            newer_length -= layer.layout.length;
+            layer.layout.length < newer_length * LAYER_SIZE_RATIO
+        });
+        &layers[start.unwrap_or(layers.len())..]
+    }
+
+    pub fn needs_compaction(&self) -> bool {
+        !self.select_layers_to_compact().is_empty()
+    }
+
+    /// Merges the layers that `add_patches` has left unmerged, if that is due.
+    pub fn compact_layers(
+        &self,
+        mut writer: SectionWriter,
+    ) -> io::Result<Option<CompactedPatches>> {
+        let inputs = self.select_layers_to_compact();
+        if inputs.is_empty() {
+            return Ok(None);
+        }
+        writer
+            .set_expected_bytes(inputs.iter().map(|layer| layer.section.bytes.len() as u64).sum());
+        let max_length = inputs.iter().map(|layer| layer.layout.length).sum();
+        let entries = (inputs.iter().rev().enumerate())
+            .map(|(age, layer)| {
+                layer.iterate_after(0).map(move |entry| ((entry.0.ordinal, age), entry))
+            })
+            .kmerge_by(|left, right| left.0 < right.0)
+            .map(|(_, entry)| entry)
+            .dedup_by(|left, right| left.0.ordinal == right.0.ordinal);
+        let output = Layer::build(writer, entries, max_length)?;
+        Ok(Some(CompactedPatches { inputs: inputs.to_vec(), output }))
+    }
+
+    /// Does nothing if the stack no longer has the inputs of `compacted`.
+    pub fn replace_layers(&mut self, CompactedPatches { inputs, output }: &CompactedPatches) {
+        let is_input = |(layer, input): (&Layer, &Layer)| {
+            Arc::ptr_eq(&layer.directory, &input.directory) && layer.generation == input.generation
+        };
+        let mut runs = self.layers.windows(inputs.len());
+        if let Some(start) = runs.position(|run| run.iter().zip(inputs).all(is_input)) {
+            self.layers.splice(start..start + inputs.len(), [output.clone()]);
         }
     }
 
-    /// Starts loading what [`Self::prefetch_patch`] reads after the buckets.
-    #[inline]
-    pub fn prefetch_entries(&self, ordinal: u32) {
-        for Layer { section, layout, .. } in &self.layers {
-            if let Some(index) = layout.ordinals.find_bucket_start(&section.bytes, ordinal) {
-                layout.ordinals.prefetch_ordinals(&section.bytes, index);
-                layout.offsets.prefetch_range(&section.bytes, index);
+    pub(super) fn map_relocated_layers(&mut self) {
+        for layer in &mut self.layers {
+            if let Some(section) = layer.section.map_relocated() {
+                layer.section = section;
             }
+        }
+    }
+
+    /// Starts loading what [`Self::prefetch_patch`] reads.
+    #[inline]
+    pub fn prefetch_offsets(&self, ordinal: u32) {
+        if let Some((Layer { section, layout, .. }, index)) = self.find_entry(ordinal) {
+            layout.offsets.prefetch_range(&section.bytes, index);
         }
     }
 
     #[inline]
     pub fn prefetch_patch(&self, ordinal: u32) {
         if let Some((Layer { section, layout, .. }, index)) = self.find_entry(ordinal) {
-            prefetch_range(
-                &section.bytes,
-                layout.offsets.get_value(&section.bytes, index) as usize,
-                32,
-            );
+            let offset = layout.offsets.get_value(&section.bytes, index);
+            prefetch_range(&section.bytes, offset as usize, 32);
         }
     }
 
     #[inline]
     fn find_entry(&self, ordinal: u32) -> Option<(&Layer, usize)> {
-        self.layers.iter().rev().find_map(|layer| {
-            Some((layer, layer.layout.ordinals.find_index(&layer.section.bytes, ordinal)?))
-        })
+        let mut layers = self.layers.iter().rev();
+        layers.find_map(|layer| Some((layer, layer.directory.find_rank(ordinal)? as usize)))
     }
 
     #[inline]
+    pub fn read_patch(&self, ordinal: u32) -> Option<Patch<'_>> {
+        self.find_entry(ordinal).map(|(layer, index)| layer.read_patch(index, ordinal))
+    }
+
+    /// The JSON of [`Self::read_patch`].
+    #[inline]
     pub fn find_patch(&self, ordinal: u32) -> Option<&str> {
-        self.find_entry(ordinal).map(|(layer, index)| layer.get_json(index))
+        self.read_patch(ordinal).map(|patch| patch.json)
     }
 
     /// Lists the current patches that `ancestor` lacks, by ascending ordinal.
@@ -229,7 +319,7 @@ impl PatchStack {
     pub fn add_patches(&mut self, writer: SectionWriter, patches: &[Patch]) -> io::Result<()> {
         let mut new_length = patches.len();
         let last_kept_index = self.layers.iter().rposition(|layer| {
-            let length = layer.layout.ordinals.length;
+            let length = layer.layout.length;
             let is_kept = length >= MAX_ABSORBED_LAYER_LENGTH.min(new_length * LAYER_SIZE_RATIO);
             new_length += length;
             is_kept

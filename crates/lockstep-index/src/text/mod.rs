@@ -44,7 +44,6 @@ pub use bitsets::{append_set_bits, contains_bit, flag_set_bits, intersect_bits, 
 pub use builder::{TextBuilder, TextField, TextRun, write_text};
 pub use cache::{ListUnion, TermDocuments};
 pub use document_set::DocumentSetBuilder;
-pub(crate) use encoding::prefetch_range;
 pub use merge::{TextMergeInput, merge_text};
 pub use occurrence::{Occurrence, PositionSet, Slot, radix_sort_by_key, sort_by_ordinal};
 pub use part_numbers::{

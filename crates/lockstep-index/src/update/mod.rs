@@ -235,7 +235,7 @@ impl TaskApplier<'_> {
         let count = split_error(change(&mut index))?
             .map_err(|error| if is_write { error } else { add_index_context(error, uid) })?;
         index.metadata.updated_at = self.task.enqueued_at;
-        plan_merges(&mut index, self.merge_policy);
+        plan_merges(&mut index, self.merge_policy, &self.files.limits);
         self.version.indexes.insert(uid.to_owned(), Arc::new(index));
         Ok(count)
     }

@@ -4,10 +4,10 @@
 use std::io;
 
 use super::TaskError;
-use crate::merge::{MergeSource, pin_merge_inputs};
+use crate::merge::pin_merge_inputs;
 use crate::parallel::map_in_parallel;
 use crate::schema::Schema;
-use crate::segment::{DocumentSource, LiveSet, ReadBuffers, SegmentBuilder};
+use crate::segment::{DocumentSource, LiveSet, MergeSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::{IndexView, SegmentView, SettingsPatch, iterate_fields};
 

@@ -39,7 +39,7 @@ impl SegmentChanges {
         self.patch_lengths.iter().map(move |&(ordinal, length)| {
             let json;
             (json, remaining_text) = remaining_text.split_at(length as usize);
-            Patch { ordinal, json }
+            Patch { ordinal, json, versions: &[] }
         })
     }
 }

@@ -15,9 +15,7 @@ use crate::limits::MAX_FIELD_COUNT;
 use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
 use crate::payload::{DocumentPayload, RecordConverter};
-use crate::segment::{
-    DocumentSource, MAX_SEGMENT_DOCUMENT_COUNT, MAX_TEXT_BUILD_BYTES, ReadBuffers, SegmentBuilder,
-};
+use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::totals::TotalsDelta;
 use crate::{IndexView, SegmentView, apply_patch, infer_primary_key};
@@ -26,7 +24,7 @@ use crate::{IndexView, SegmentView, apply_patch, infer_primary_key};
 const CHUNK_LENGTH: usize = 2048;
 
 /// Patches that a task adds to its segments at a time, which bounds its memory.
-const MAX_CONCURRENT_PATCH_COUNT: usize = 2 * MAX_SEGMENT_DOCUMENT_COUNT as usize;
+const MAX_CONCURRENT_PATCH_COUNT: usize = 8_000_000;
 
 pub(super) struct WriteRequest<'a> {
     pub payload: &'a SharedBytes,
@@ -146,8 +144,9 @@ pub(super) fn write_documents(
     for (mut documents, is_rewrite) in [(rewrites, true), (insertions, false)] {
         sort_by_unique_key(&mut documents, |document| document.sequence);
         let source = PayloadSource { index, payload, documents: &documents, is_rewrite };
-        let max_length =
-            source.estimate_document_count(MAX_TEXT_BUILD_BYTES).min(MAX_SEGMENT_DOCUMENT_COUNT);
+        let max_length = source
+            .estimate_document_count(files.limits.max_build_bytes)
+            .min(files.limits.max_segment_document_count);
         for documents in documents.chunks(max_length as usize) {
             let mut segment = builder.build_segment(&PayloadSource { documents, ..source })?;
             segment.metadata.group = index.metadata.next_sequence;

@@ -131,24 +131,21 @@ fn a_refresh_repeats_a_small_preparation_after_a_bulk_task() {
     assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
 }
 
-/// Overwrites the first 4 KiB of each unnamed file of `engine`, which hold its smallest values.
-#[cfg(target_os = "linux")]
+/// Overwrites the first 4 KiB of each file that is in no checkpoint, which hold its smallest values.
 fn corrupt_overlay_files(engine: &TestEngine) {
     use std::io::Write;
 
-    let directory = engine.directory.path().canonicalize().unwrap();
-    for entry in std::fs::read_dir("/proc/self/fd").unwrap().flatten() {
-        if let Ok(target) = std::fs::read_link(entry.path())
-            && target.starts_with(&directory)
-            && !target.exists()
+    let checkpoint = engine.commit_checkpoint();
+    for entry in std::fs::read_dir(engine.directory.path()).unwrap().flatten() {
+        if let Some(hash) = entry.file_name().to_string_lossy().strip_suffix(".index")
+            && checkpoint.files.iter().all(|file| file.hash.to_string() != hash)
+            && let Ok(mut file) = std::fs::File::options().write(true).open(entry.path())
         {
-            let mut file = std::fs::File::options().write(true).open(entry.path()).unwrap();
             file.write_all(&[0x80; 4096]).unwrap();
         }
     }
 }
 
-#[cfg(target_os = "linux")]
 #[test]
 fn the_scrub_rebuilds_a_corrupt_overlay_also_after_its_compaction() {
     const CHANGE_COUNT: u32 = 100_000;

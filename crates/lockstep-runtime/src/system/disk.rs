@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lockstep_types::SharedBytes;
 
 use crate::disk::get_parent_directory;
-use crate::{Disk, DiskFile, DiskSpace, OpenMode};
+use crate::{Disk, DiskFile, DiskSpace, MutableBytes, OpenMode};
 
 pub struct SystemDisk;
 
@@ -112,5 +112,20 @@ impl DiskFile for SystemFile {
         // SAFETY: the trait forbids callers to modify a mapped file, and the lock on the data
         // directory excludes other nodes.
         Ok(Arc::new(unsafe { memmap2::Mmap::map(&self.0)? }))
+    }
+
+    fn map_bytes_for_random_access(&self) -> io::Result<SharedBytes> {
+        // SAFETY: as in `map_bytes`.
+        let map = unsafe { memmap2::Mmap::map(&self.0)? };
+        map.advise(memmap2::Advice::Random)?;
+        Ok(Arc::new(map))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn map_as_scratch(&self, byte_count: usize) -> io::Result<MutableBytes> {
+        // A write to a hole would raise SIGBUS on a full disk.
+        rustix::fs::fallocate(&self.0, rustix::fs::FallocateFlags::empty(), 0, byte_count as u64)?;
+        // SAFETY: the caller has the only handle of the file.
+        Ok(Box::new(unsafe { memmap2::MmapMut::map_mut(&self.0)? }))
     }
 }

@@ -27,14 +27,31 @@ const CORES_PER_NICE_THREAD: usize = 4;
 
 /// The threads of a pool.
 #[derive(Clone, Copy)]
-pub(super) struct PoolThreads {
+pub(crate) struct PoolThreads {
     count: usize,
-    set_priority: fn() -> io::Result<()>,
+    priority: Priority,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Priority {
+    Normal,
+    Nice,
+    Idle,
 }
 
 impl PoolThreads {
-    fn new(count: usize, set_priority: fn() -> io::Result<()>) -> Self {
-        Self { count: resolve_thread_count(count), set_priority }
+    fn new(count: usize, priority: Priority) -> Self {
+        Self { count: resolve_thread_count(count), priority }
+    }
+
+    /// The threads of a job that must progress although the machine is saturated.
+    pub fn for_saturation(count: usize) -> Self {
+        let max_count = count_cores().div_ceil(CORES_PER_NICE_THREAD);
+        Self::new(resolve_thread_count(count).min(max_count), Priority::Nice)
+    }
+
+    pub fn is_idle_class(self) -> bool {
+        self.priority == Priority::Idle
     }
 
     /// Selects the threads of one job that must not delay searches. Waits for spare CPU time until
@@ -53,14 +70,13 @@ impl PoolThreads {
         stops_waiting: impl Fn() -> bool,
         mut probe: impl FnMut() -> bool,
     ) -> Self {
-        let (start, idle_threads) = (Instant::now(), Self::new(count, enter_idle_class));
+        let start = Instant::now();
         while !probe() {
             if start.elapsed() >= timeout || stops_waiting() {
-                let max_count = count_cores().div_ceil(CORES_PER_NICE_THREAD);
-                return Self::new(idle_threads.count.min(max_count), raise_nice_value);
+                return Self::for_saturation(count);
             }
         }
-        idle_threads
+        Self::new(count, Priority::Idle)
     }
 
     pub fn create_pool(self, name: &'static str) -> io::Result<ThreadPool> {
@@ -80,7 +96,7 @@ fn resolve_thread_count(thread_count: usize) -> usize {
 /// `reserve` receives as many further, unstarted workers as its second element says.
 fn build_pool(
     name: &'static str,
-    PoolThreads { count, set_priority }: PoolThreads,
+    PoolThreads { count, priority }: PoolThreads,
     reserve: Option<(&ReserveWorkers, usize)>,
 ) -> io::Result<ThreadPool> {
     let spawn_worker = |worker: ThreadBuilder| {
@@ -89,7 +105,12 @@ fn build_pool(
             return Ok(());
         }
         let run_worker = move || {
-            if let Err(error) = set_priority() {
+            let result = match priority {
+                Priority::Normal => Ok(()),
+                Priority::Nice => raise_nice_value(),
+                Priority::Idle => enter_idle_class(),
+            };
+            if let Err(error) = result {
                 tracing::debug!(%error, name, "cannot lower the thread priority");
             }
             worker.run();
@@ -103,22 +124,22 @@ fn build_pool(
         .map_err(io::Error::other)
 }
 
-pub(super) fn create_foreground_pool(
+pub(crate) fn create_foreground_pool(
     name: &'static str,
     thread_count: usize,
 ) -> io::Result<ThreadPool> {
-    PoolThreads::new(thread_count, || Ok(())).create_pool(name)
+    PoolThreads::new(thread_count, Priority::Normal).create_pool(name)
 }
 
 /// Creates a pool for short jobs, which yield to searches but must never starve.
-pub(super) fn create_nice_pool(name: &'static str, thread_count: usize) -> io::Result<ThreadPool> {
-    PoolThreads::new(thread_count, raise_nice_value).create_pool(name)
+pub(crate) fn create_nice_pool(name: &'static str, thread_count: usize) -> io::Result<ThreadPool> {
+    PoolThreads::new(thread_count, Priority::Nice).create_pool(name)
 }
 
 /// Workers of a background pool that are not started yet. They give the pool's job the priority
 /// of a thread that waits for it.
 #[derive(Default)]
-pub(super) struct ReserveWorkers {
+pub(crate) struct ReserveWorkers {
     workers: Mutex<Vec<ThreadBuilder>>,
     is_awaited: AtomicBool,
 }
@@ -155,7 +176,7 @@ impl ReserveWorkers {
 }
 
 /// Returns `false` no earlier than after `PROBE_TIMEOUT`.
-fn has_spare_cpu_time() -> bool {
+pub(crate) fn has_spare_cpu_time() -> bool {
     let (sender, receiver) = mpsc::channel();
     let (probe_sender, deadline) = (sender.clone(), Instant::now() + PROBE_TIMEOUT);
     let probe = thread::Builder::new().name("index-probe".to_owned()).spawn(move || {

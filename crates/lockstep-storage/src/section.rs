@@ -3,31 +3,31 @@
 //! A large section is a file of its own from the start. A small one lives on the heap, so that a
 //! small task makes no system call, until a checkpoint writes it to a *pack* file with others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::files::FileWriter;
-use super::{FileStore, StoredFile, create_corruption_error};
-use crate::Blob;
+use crate::writer::FileWriter;
+use crate::{FileStore, StoredFile};
 
-const MAX_HEAP_SECTION_BYTES: usize = 1 << 20;
+const CANCELLATION_CHECK_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
-pub(crate) struct SectionLocation {
+pub struct SectionLocation {
     pub file: Arc<StoredFile>,
     pub range: Range<usize>,
 }
 
-pub(crate) struct Section {
-    pub bytes: Blob,
-    /// Whether `bytes` are those of a file instead of the heap.
-    pub is_mapped: bool,
+pub struct Section {
+    pub bytes: Bytes,
+    /// The file that `bytes` are mapped from. A later pack can give the section another location.
+    pub mapped_file: Option<Arc<StoredFile>>,
     location: Mutex<Option<SectionLocation>>,
 }
 
@@ -35,14 +35,16 @@ impl Section {
     pub fn from_heap(bytes: Vec<u8>) -> Arc<Self> {
         Arc::new(Self {
             bytes: bytes.into_boxed_slice().into(),
-            is_mapped: false,
+            mapped_file: None,
             location: Mutex::new(None),
         })
     }
 
-    pub fn from_location(location: SectionLocation) -> Arc<Self> {
-        let bytes = location.file.bytes.slice(location.range.clone());
-        Arc::new(Self { bytes, is_mapped: true, location: Mutex::new(Some(location)) })
+    /// Returns `None` if the range exceeds the file.
+    pub fn from_location(location: SectionLocation) -> Option<Arc<Self>> {
+        let (bytes, mapped_file) =
+            (location.file.get_bytes(location.range.clone())?, Some(location.file.clone()));
+        Some(Arc::new(Self { bytes, mapped_file, location: Mutex::new(Some(location)) }))
     }
 
     /// `None` until the section is in a file.
@@ -50,29 +52,55 @@ impl Section {
         self.location.lock().clone()
     }
 
-    /// Reads the value that `SectionWriter::finish_with_footer` wrote.
-    pub fn read_footer<T: DeserializeOwned>(&self) -> io::Result<T> {
-        let footer = self.bytes.split_last_chunk().and_then(|(content, length)| {
-            content.get(content.len().checked_sub(u64::from_le_bytes(*length) as usize)?..)
-        });
-        postcard::from_bytes(footer.unwrap_or_default()).map_err(create_corruption_error)
+    /// Whether a pack has a copy of the section, which could replace it.
+    pub fn is_relocated(&self) -> bool {
+        let location = self.location.lock();
+        location.as_ref().map(|location| Arc::as_ptr(&location.file))
+            != self.mapped_file.as_ref().map(Arc::as_ptr)
+    }
+
+    /// Maps the copy of a relocated section.
+    pub fn map_relocated(&self) -> Option<Arc<Self>> {
+        Self::from_location(self.get_location().filter(|_| self.is_relocated())?)
     }
 }
 
-/// Returns `true` once the section being written is no longer needed.
-pub(crate) type CancellationCheck<'a> = &'a (dyn Fn() -> bool + Sync);
+/// Reads the value that [`SectionWriter::append_footer`] wrote.
+pub fn read_footer<T: DeserializeOwned>(section: &[u8]) -> io::Result<T> {
+    let footer = section.split_last_chunk().and_then(|(content, length)| {
+        content.get(content.len().checked_sub(u64::from_le_bytes(*length) as usize)?..)
+    });
+    postcard::from_bytes(footer.unwrap_or_default())
+        .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
 
-pub(crate) struct SectionWriter<'a> {
+/// Returns `true` once the section being written is no longer needed.
+pub type CancellationCheck<'a> = &'a (dyn Fn() -> bool + Sync);
+
+pub struct SectionWriter<'a> {
     store: &'a FileStore,
     is_cancelled: CancellationCheck<'a>,
     heap_bytes: Vec<u8>,
     file: Option<FileWriter<'a>>,
     length: usize,
+    expected_bytes: u64,
 }
 
 impl<'a> SectionWriter<'a> {
     pub fn new(store: &'a FileStore, is_cancelled: CancellationCheck<'a>) -> Self {
-        Self { store, is_cancelled, heap_bytes: Vec::new(), file: None, length: 0 }
+        Self {
+            store,
+            is_cancelled,
+            heap_bytes: Vec::new(),
+            file: None,
+            length: 0,
+            expected_bytes: 0,
+        }
+    }
+
+    /// An estimate of the section's size, which lets it overwrite an unused file.
+    pub fn set_expected_bytes(&mut self, expected_bytes: u64) {
+        self.expected_bytes = expected_bytes;
     }
 
     pub fn check_cancellation(&self) -> io::Result<()> {
@@ -87,11 +115,11 @@ impl<'a> SectionWriter<'a> {
     pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let offset = self.length;
         self.length += bytes.len();
-        if offset / MAX_HEAP_SECTION_BYTES != self.length / MAX_HEAP_SECTION_BYTES {
+        if offset / CANCELLATION_CHECK_BYTES != self.length / CANCELLATION_CHECK_BYTES {
             self.check_cancellation()?;
         }
-        if self.file.is_none() && self.length > MAX_HEAP_SECTION_BYTES {
-            let file = self.file.insert(self.store.create_writer()?);
+        if self.file.is_none() && self.length > self.store.limits.max_heap_section_bytes {
+            let file = self.file.insert(FileWriter::create(self.store, self.expected_bytes)?);
             file.append_bytes(&std::mem::take(&mut self.heap_bytes))?;
         }
         match &mut self.file {
@@ -103,16 +131,16 @@ impl<'a> SectionWriter<'a> {
 
     pub fn finish(self) -> io::Result<Arc<Section>> {
         let Some(file) = self.file else { return Ok(Section::from_heap(self.heap_bytes)) };
-        Ok(Section::from_location(SectionLocation { file: file.finish()?, range: 0..self.length }))
+        let location = SectionLocation { file: file.finish()?, range: 0..self.length };
+        Ok(Section::from_location(location).expect("the section is the whole file"))
     }
 
     /// Ends the section with `footer` and its 8-byte length. An 8-byte load at any earlier offset
     /// therefore stays inside the section.
-    pub fn finish_with_footer(mut self, footer: &impl Serialize) -> io::Result<Arc<Section>> {
+    pub fn append_footer(&mut self, footer: &impl Serialize) -> io::Result<()> {
         let bytes = postcard::to_stdvec(footer).map_err(io::Error::other)?;
         self.append_bytes(&bytes)?;
-        self.append_bytes(&(bytes.len() as u64).to_le_bytes())?;
-        self.finish()
+        self.append_bytes(&(bytes.len() as u64).to_le_bytes()).map(drop)
     }
 }
 
@@ -128,7 +156,7 @@ impl Write for SectionWriter<'_> {
 
 /// Gives every section a location. One new pack receives the sections that have none, and those
 /// of packs that are now mostly unused.
-pub(crate) fn pack_sections(store: &FileStore, sections: &[Arc<Section>]) -> io::Result<()> {
+pub fn pack_sections(store: &FileStore, sections: &[Arc<Section>]) -> io::Result<()> {
     let mut sections = sections.to_vec();
     let mut used_bytes = BTreeMap::new();
     for location in sections.iter().filter_map(|section| section.get_location()) {
@@ -141,7 +169,13 @@ pub(crate) fn pack_sections(store: &FileStore, sections: &[Arc<Section>]) -> io:
     if sections.is_empty() {
         return Ok(());
     }
-    let mut writer = store.create_writer()?;
+    // The new pack would give damaged bytes a valid checksum.
+    let source_files = sections.iter().filter_map(|section| Some(section.mapped_file.as_ref()?.id));
+    for id in BTreeSet::from_iter(source_files) {
+        store.verify_file(id, |_| {})?;
+    }
+    let size_bytes = sections.iter().map(|section| section.bytes.len() as u64).sum();
+    let mut writer = FileWriter::create(store, size_bytes)?;
     sections.iter().try_for_each(|section| writer.append_bytes(&section.bytes))?;
     let file = writer.finish()?;
     let mut offset = 0;

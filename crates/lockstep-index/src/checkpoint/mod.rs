@@ -1,0 +1,260 @@
+//! Checkpoints: creation, atomic commit, recovery, installation, and the retention of their files.
+
+mod manifest;
+mod scrub;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+
+use lockstep_types::{AppliedPosition, Checkpoint, IndexFile};
+use parking_lot::{Mutex, ReentrantMutex};
+pub(crate) use scrub::Scrubber;
+
+use self::manifest::{
+    decode_versioned, encode_manifest, encode_versioned, list_sections, open_version,
+};
+use crate::Version;
+use crate::parallel::map_in_parallel;
+use crate::publisher::VersionPublisher;
+use crate::storage::{
+    Downloads, FileStore, Section, StoredFile, create_corruption_error, pack_sections,
+};
+
+/// Holds the BLAKE3 hash of the rest of the file, the format version, and the committed checkpoint.
+const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+
+/// References to files other than those of versions.
+#[derive(Default)]
+struct Retention {
+    committed: Option<Arc<Checkpoint>>,
+    /// Every checkpoint that was returned to a caller.
+    issued: Vec<Weak<Checkpoint>>,
+    /// Checkpoints that a restart may load: one that failed to load, and those whose commit failed.
+    unconfirmed: Vec<Arc<Checkpoint>>,
+    transfer_target: Option<Checkpoint>,
+    /// `false` until a checkpoint is loaded or committed, or a transfer has a target and the files
+    /// of the stored checkpoint are known. Until then any file may be needed.
+    may_delete_files: bool,
+}
+
+impl Retention {
+    fn set_committed(&mut self, checkpoint: Option<Arc<Checkpoint>>) {
+        self.issued.extend(checkpoint.as_ref().map(Arc::downgrade));
+        self.committed = checkpoint;
+        self.unconfirmed.clear();
+        self.may_delete_files = true;
+    }
+}
+
+pub(crate) struct Checkpointer {
+    files: FileStore,
+    pub downloads: Downloads,
+    publisher: Arc<VersionPublisher>,
+    /// Held while the committed checkpoint changes or files are packed.
+    commit_lock: ReentrantMutex<()>,
+    retention: Mutex<Retention>,
+}
+
+impl Checkpointer {
+    pub fn new(files: FileStore, publisher: Arc<VersionPublisher>) -> Self {
+        let (downloads, commit_lock, retention) =
+            (Downloads::new(files.clone()), Default::default(), Mutex::default());
+        Self { files, downloads, publisher, commit_lock, retention }
+    }
+
+    fn get_checkpoint_path(&self) -> PathBuf {
+        self.files.directory().join(CHECKPOINT_FILE_NAME)
+    }
+
+    pub fn get_committed(&self) -> Option<Arc<Checkpoint>> {
+        self.retention.lock().committed.clone()
+    }
+
+    pub fn delete_unused_files(&self) {
+        let mut retention = self.retention.lock();
+        retention.issued.retain(|checkpoint| checkpoint.strong_count() > 0);
+        if !retention.may_delete_files {
+            return;
+        }
+        let issued: Vec<_> = retention.issued.iter().filter_map(Weak::upgrade).collect();
+        let checkpoints = issued.iter().chain(&retention.unconfirmed).map(Arc::as_ref);
+        let retained =
+            checkpoints.chain(&retention.transfer_target).flat_map(|checkpoint| &checkpoint.files);
+        let release_space =
+            self.files.detach_unused_files(&retained.map(|file| file.hash).collect());
+        drop(retention);
+        release_space();
+    }
+
+    /// Makes the files of `sections` durable, and lists them.
+    fn sync_files(&self, sections: &[Arc<Section>]) -> io::Result<Vec<IndexFile>> {
+        let mut file_ids = BTreeSet::new();
+        for location in sections.iter().filter_map(|section| section.get_location()) {
+            if file_ids.insert(location.file.id) {
+                self.files.sync_file(&location.file)?;
+            }
+        }
+        Ok(Vec::from_iter(file_ids))
+    }
+
+    pub fn create_checkpoint(&self) -> io::Result<Option<Arc<Checkpoint>>> {
+        let _guard = self.commit_lock.lock();
+        self.publisher.get_version().map_or(Ok(None), |version| self.write_version(&version))
+    }
+
+    fn write_version(&self, version: &Version) -> io::Result<Option<Arc<Checkpoint>>> {
+        let Some(position) = version.position else { return Ok(None) };
+        let sections = list_sections(version);
+        pack_sections(&self.files, &sections)?;
+        let files = self.sync_files(&sections)?;
+        let manifest = encode_manifest(version, &files);
+        let checkpoint = Arc::new(Checkpoint { position, files, manifest });
+        self.retention.lock().issued.push(Arc::downgrade(&checkpoint));
+        Ok(Some(checkpoint))
+    }
+
+    /// Commits a new checkpoint if merges have changed the files of the committed batch. Without
+    /// it, an idle replica would keep the inputs of its last merges on disk.
+    pub fn refresh_checkpoint(&self) -> io::Result<()> {
+        let Some(_guard) = self.commit_lock.try_lock() else { return Ok(()) };
+        let Some((committed, version)) = self.get_committed().zip(self.publisher.get_version())
+        else {
+            return Ok(());
+        };
+        let is_committed = |section: &Arc<Section>| {
+            section
+                .get_location()
+                .is_some_and(|location| committed.files.binary_search(&location.file.id).is_ok())
+        };
+        if version.position != Some(committed.position)
+            || list_sections(&version).iter().all(is_committed)
+        {
+            return Ok(());
+        }
+        self.commit_checkpoint(self.write_version(&version)?)
+    }
+
+    /// Durably replaces or drops the committed checkpoint.
+    pub fn commit_checkpoint(&self, checkpoint: Option<Arc<Checkpoint>>) -> io::Result<()> {
+        let _guard = self.commit_lock.lock();
+        let (disk, path) = (self.files.disk(), self.get_checkpoint_path());
+        if let Some(checkpoint) = &checkpoint {
+            let content = encode_versioned(checkpoint);
+            // The directory entries of the files must be durable before the checkpoint that names them.
+            disk.sync_directory(self.files.directory())?;
+            self.retention.lock().unconfirmed.push(checkpoint.clone());
+            disk.write_file_atomically(
+                &path,
+                &[blake3::hash(&content).as_bytes(), &content[..]].concat(),
+            )?;
+        } else {
+            disk.remove_file_if_present(&path)?;
+            disk.sync_directory(self.files.directory())?;
+        }
+
+        let mut retention = self.retention.lock();
+        let batch_uid = checkpoint.as_ref().map(|checkpoint| checkpoint.position.batch_uid);
+        let reached_target = retention
+            .transfer_target
+            .take_if(|target| Some(target.position.batch_uid) <= batch_uid);
+        retention.set_committed(checkpoint);
+        drop(retention);
+        self.delete_unused_files();
+        reached_target.map_or(Ok(()), |_| self.downloads.delete_downloads_except(&[]))
+    }
+
+    fn read_committed_checkpoint(&self) -> io::Result<Option<Checkpoint>> {
+        let bytes = match self.files.disk().read_file(&self.get_checkpoint_path()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        match bytes.split_first_chunk::<{ blake3::OUT_LEN }>() {
+            Some((hash, content)) if blake3::hash(content) == *hash => {
+                decode_versioned(content).map(Some)
+            }
+            _ => Err(create_corruption_error("the checkpoint file does not match its checksum")),
+        }
+    }
+
+    /// Compares the checkpoint file with its checksum, and writes it again if it differs.
+    pub fn repair_checkpoint_file(&self) -> io::Result<()> {
+        let _guard = self.commit_lock.lock();
+        let Some(committed) = self.get_committed() else { return Ok(()) };
+        match self.read_committed_checkpoint() {
+            Ok(Some(_)) => Ok(()),
+            result => {
+                tracing::error!(error = ?result.err(), "the checkpoint file is damaged; writing it again");
+                self.commit_checkpoint(Some(committed))
+            }
+        }
+    }
+
+    pub fn load_committed_state(&self) -> io::Result<Option<AppliedPosition>> {
+        let _guard = self.commit_lock.lock();
+        self.retention.lock().may_delete_files = false;
+        let result = self.read_committed_checkpoint().and_then(|checkpoint| {
+            let Some(checkpoint) = checkpoint.map(Arc::new) else { return Ok(Version::default()) };
+            self.retention.lock().unconfirmed = vec![checkpoint.clone()];
+            let files = map_in_parallel(checkpoint.files.clone(), |id| self.files.open_file(id))?;
+            let version = open_version(&self.files, &checkpoint, files)?;
+            // The process that renamed the checkpoint file may have ended before it synced that.
+            if let Err(error) = self.files.disk().sync_directory(self.files.directory()) {
+                tracing::warn!(%error, "cannot sync the index directory; deleting no file until a commit");
+                self.retention.lock().committed = Some(checkpoint);
+                return Ok(version);
+            }
+            self.retention.lock().set_committed(Some(checkpoint));
+            Ok(version)
+        });
+        if result.is_err() {
+            self.retention.lock().committed = None;
+        }
+        self.publisher.reset_version(result.as_ref().ok().cloned());
+        Ok(result?.position)
+    }
+
+    pub fn set_transfer_target(
+        &self,
+        checkpoint: &Checkpoint,
+    ) -> io::Result<Vec<(IndexFile, u64)>> {
+        let mut retention = self.retention.lock();
+        retention.transfer_target = Some(checkpoint.clone());
+        retention.may_delete_files |=
+            !retention.unconfirmed.is_empty() || self.publisher.get_version().is_some();
+        drop(retention);
+        self.downloads.delete_downloads_except(&checkpoint.files)?;
+        let find_missing_part =
+            |id| io::Result::Ok(self.downloads.resume_download(id)?.map(|offset| (id, offset)));
+        Ok(map_in_parallel(checkpoint.files.clone(), find_missing_part)?
+            .into_iter()
+            .flatten()
+            .collect())
+    }
+
+    pub fn install_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let open_file = |id| -> io::Result<Arc<StoredFile>> {
+            self.files.find_intact_file(id).map_or_else(|| self.files.open_file(id), Ok)
+        };
+        let files = map_in_parallel(checkpoint.files.clone(), open_file)?;
+        let version = open_version(&self.files, checkpoint, files)?;
+        self.sync_files(&list_sections(&version))?;
+        self.commit_and_publish(Arc::new(checkpoint.clone()), version)
+    }
+
+    /// Writes, commits and publishes a version that was not built by batches.
+    pub fn install_version(&self, version: Version) -> io::Result<()> {
+        let _guard = self.commit_lock.lock();
+        let checkpoint = self.write_version(&version)?.expect("the version has a position");
+        self.commit_and_publish(checkpoint, version)
+    }
+
+    fn commit_and_publish(&self, checkpoint: Arc<Checkpoint>, version: Version) -> io::Result<()> {
+        let _guard = self.commit_lock.lock();
+        self.commit_checkpoint(Some(checkpoint))?;
+        self.publisher.reset_version(Some(version));
+        self.delete_unused_files();
+        Ok(())
+    }
+}

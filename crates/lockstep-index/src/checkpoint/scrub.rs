@@ -1,0 +1,87 @@
+//! Verification of the published version against its checksums and its digest.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::{Duration, Instant};
+
+use super::Checkpointer;
+use super::manifest::list_sections;
+use crate::Version;
+use crate::storage::{create_corruption_error, is_corruption};
+use crate::totals::{Totals, TotalsDelta};
+
+/// Bytes read between two sleeps.
+const THROTTLE_STEP_BYTES: usize = 1 << 20;
+
+/// One pass over a version, at a limited rate.
+pub(crate) struct Scrubber {
+    bytes_per_second: f64,
+    step_start: Instant,
+    step_bytes: usize,
+}
+
+impl Scrubber {
+    pub fn new(bytes_per_second: u64) -> Self {
+        Self {
+            bytes_per_second: bytes_per_second.max(1) as f64,
+            step_start: Instant::now(),
+            step_bytes: 0,
+        }
+    }
+
+    fn throttle_reads(&mut self, byte_count: usize) {
+        self.step_bytes += byte_count;
+        if self.step_bytes >= THROTTLE_STEP_BYTES {
+            let step_duration =
+                Duration::from_secs_f64(self.step_bytes as f64 / self.bytes_per_second);
+            std::thread::sleep(step_duration.saturating_sub(self.step_start.elapsed()));
+            (self.step_start, self.step_bytes) = (Instant::now(), 0);
+        }
+    }
+
+    /// Verifies every file of `version` and of the committed checkpoint, also after one has failed.
+    pub fn verify_files(
+        &mut self,
+        checkpointer: &Checkpointer,
+        version: &Version,
+    ) -> io::Result<()> {
+        // Both bindings keep their files from being deleted.
+        let committed = checkpointer.get_committed();
+        let list_files = |section: &std::sync::Arc<crate::storage::Section>| {
+            section
+                .get_location()
+                .map(|location| location.file)
+                .into_iter()
+                .chain(section.mapped_file.clone())
+        };
+        let files = Vec::from_iter(list_sections(version).iter().flat_map(list_files));
+        let mut file_ids = BTreeSet::from_iter(files.iter().map(|file| file.id));
+        file_ids.extend(committed.iter().flat_map(|checkpoint| &checkpoint.files));
+        let verify_file =
+            |id| checkpointer.files.verify_file(id, |size| self.throttle_reads(size)).err();
+        file_ids.into_iter().filter_map(verify_file).max_by_key(is_corruption).map_or(Ok(()), Err)
+    }
+
+    /// Recomputes each index's part of the digest from its documents.
+    pub fn verify_documents(&mut self, version: &Version) -> io::Result<()> {
+        let buffer = &mut Vec::new();
+        for (uid, index) in &version.indexes {
+            let mut delta = TotalsDelta::default();
+            for segment in index.segments() {
+                for ordinal in segment.live().iter() {
+                    let document = segment.read_document(ordinal, buffer);
+                    delta.add_document(document);
+                    self.throttle_reads(document.len());
+                }
+            }
+            let mut totals = Totals::default();
+            totals.apply_delta(&delta);
+            if totals != index.metadata.totals {
+                return Err(create_corruption_error(format!(
+                    "the documents of index `{uid}` do not match its digest"
+                )));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! Runs merges on the threads and at the priority that suit their size.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lockstep_types::EngineError;
+use rayon::ThreadPool;
+
+use super::maintenance::SPARE_TIME_TIMEOUT;
+use super::preparations::PreparationCache;
+use crate::catch_failures;
+use crate::merge::{MergeJob, MergeOutputs, MergeScheduler};
+use crate::priority::{PoolThreads, create_nice_pool, has_spare_cpu_time};
+use crate::version::PendingMerge;
+
+const MERGE_THREAD_COUNT: usize = 3;
+
+/// The wait after a failed merge. It doubles while merges fail.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
+
+const STARVATION_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Longest delay of a finished large merge by the preparations that its installation would slow.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// A finished merge also waits for the preparations that begin within this time.
+const PREPARATION_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// The merges that a worker runs.
+pub(super) enum MergeClass {
+    /// They make searches cheaper, so they run on a pool that a search overload cannot starve.
+    Small(ThreadPool),
+    Large {
+        input_bytes: Range<u64>,
+    },
+}
+
+impl MergeClass {
+    pub fn create_small() -> io::Result<Self> {
+        create_nice_pool("index-merge", 1).map(Self::Small)
+    }
+}
+
+pub(super) struct MergeWorker {
+    class: MergeClass,
+    retry_time: Instant,
+    retry_interval: Duration,
+}
+
+impl MergeWorker {
+    pub fn new(class: MergeClass) -> Self {
+        Self { class, retry_time: Instant::now(), retry_interval: MIN_RETRY_INTERVAL }
+    }
+
+    /// Runs one merge, and returns whether there was one.
+    pub fn run_next_merge(
+        &mut self,
+        scheduler: &MergeScheduler,
+        preparations: &PreparationCache,
+    ) -> Result<bool, EngineError> {
+        let accepts = |merge: &PendingMerge, size_bytes| match &self.class {
+            _ if Instant::now() < self.retry_time => false,
+            MergeClass::Small(_) => !merge.is_large(),
+            MergeClass::Large { input_bytes } => {
+                merge.is_large()
+                    && input_bytes.contains(&size_bytes)
+                    && !scheduler.is_merge_deferred(size_bytes)
+            }
+        };
+        let Some(mut job) = scheduler.claim_merge(accepts).map(MergeJob::start) else {
+            return Ok(false);
+        };
+        let result = catch_failures(|| {
+            let outputs = match &self.class {
+                MergeClass::Small(pool) => pool.install(|| job.build_outputs(&|| false))?,
+                MergeClass::Large { .. } => {
+                    let outputs = build_in_spare_time(&job)?;
+                    wait_for_preparations(&job, preparations);
+                    outputs
+                }
+            };
+            job.install_outputs(outputs)
+        });
+        if result.is_err() && !job.is_cancelled() {
+            self.retry_time = Instant::now() + self.retry_interval;
+            self.retry_interval = MAX_RETRY_INTERVAL.min(self.retry_interval * 2);
+            return result.map(|()| true);
+        }
+        self.retry_interval = MIN_RETRY_INTERVAL;
+        Ok(true)
+    }
+}
+
+/// Builds on threads that get only spare CPU time. They cannot leave that class, so a merge that a
+/// lasting overload starves begins again on a few threads with a nice value.
+fn build_in_spare_time(job: &MergeJob) -> io::Result<MergeOutputs> {
+    let threads = PoolThreads::wait_for_spare_time(MERGE_THREAD_COUNT, SPARE_TIME_TIMEOUT, || {
+        job.is_cancelled()
+    });
+    if threads.is_idle_class() {
+        let (is_starved, pool) = (&AtomicBool::new(false), threads.create_pool("index-merge")?);
+        let result = thread::scope(|scope| {
+            let (_sender, receiver) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                let mut spare_time = Instant::now();
+                while receiver.recv_timeout(STARVATION_PROBE_INTERVAL)
+                    == Err(RecvTimeoutError::Timeout)
+                {
+                    if has_spare_cpu_time() {
+                        spare_time = Instant::now();
+                    } else if spare_time.elapsed() > SPARE_TIME_TIMEOUT {
+                        return is_starved.store(true, Relaxed);
+                    }
+                }
+            });
+            pool.install(|| job.build_outputs(&|| is_starved.load(Relaxed)))
+        });
+        if result.is_ok() || !is_starved.load(Relaxed) {
+            return result;
+        }
+        tracing::info!("a merge gets no spare CPU time; repeating it at a higher priority");
+    }
+    let pool = PoolThreads::for_saturation(MERGE_THREAD_COUNT).create_pool("index-merge")?;
+    pool.install(|| job.build_outputs(&|| false))
+}
+
+/// A merge moves documents, and a prepared write redoes the moved ones when it is applied.
+fn wait_for_preparations(job: &MergeJob, preparations: &PreparationCache) {
+    let start = Instant::now();
+    while start.elapsed() < PREPARATION_TIMEOUT
+        && !job.is_awaited()
+        && let Some(uid) = job.find_index_uid()
+        && preparations.has_preparation_since(&uid, start + PREPARATION_GRACE_PERIOD)
+    {
+        thread::sleep(PREPARATION_POLL_INTERVAL);
+    }
+}
+
+/// Runs merges on `pool` until none is pending.
+pub(super) fn run_pending_merges(
+    scheduler: &MergeScheduler,
+    pool: &ThreadPool,
+    before_install: &mut dyn FnMut(),
+) -> io::Result<()> {
+    let _guard = scheduler.drain_lock.lock();
+    while scheduler.has_pending_merges() {
+        let Some(mut job) = scheduler.claim_merge(|_, _| true).map(MergeJob::start) else {
+            thread::sleep(PREPARATION_POLL_INTERVAL);
+            continue;
+        };
+        let result = pool.install(|| job.build_outputs(&|| false)).and_then(|outputs| {
+            before_install();
+            job.install_outputs(outputs)
+        });
+        // A batch or a background worker may have made the merge obsolete during its build.
+        if !job.is_cancelled() {
+            result?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! Prepares tasks before they are registered, and rebases the preparations that wait for their task.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_types::{IndexOperation, VerifiedPayload};
+use parking_lot::Mutex;
+use rayon::ThreadPool;
+
+use super::preparations::PreparationCache;
+use crate::priority::create_nice_pool;
+use crate::publisher::VersionPublisher;
+use crate::storage::FileStore;
+use crate::update::{MIN_BULK_INPUT_BYTES, Preparation, estimate_input_bytes, prepare_task};
+
+/// A preparation is rebased once this many documents have changed.
+pub(super) const MIN_REFRESH_CHANGE_COUNT: usize = 1024;
+
+/// Preparations that read this much JSON run on a background pool.
+const MIN_BACKGROUND_INPUT_BYTES: u64 = 256 << 10;
+
+/// Beyond this many smaller preparations at once, spare CPU time evidently does not suffice.
+const MAX_BACKGROUND_MEDIUM_PREPARATIONS: usize = 4;
+
+/// A preparation waits this long for spare CPU time for each megabyte of input, up to a maximum.
+const SPARE_TIME_TIMEOUT_PER_MEGABYTE: Duration = Duration::from_millis(100);
+pub(super) const MAX_SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Most rebases that a preparation runs to catch up with the tasks applied while it ran.
+const MAX_REFRESH_COUNT: usize = 4;
+
+pub(super) struct Preparer {
+    pub cache: PreparationCache,
+    /// A preparation takes the disk space that its task needs, and fails if too little would remain.
+    files: FileStore,
+    publisher: Arc<VersionPublisher>,
+    thread_count: usize,
+    /// Runs small preparations and all rebases, which must outpace the batches.
+    nice_pool: ThreadPool,
+    bulk_preparation_lock: Mutex<()>,
+    /// One is held by each preparation of a smaller payload that runs on a background pool.
+    medium_preparation_locks: [Mutex<()>; MAX_BACKGROUND_MEDIUM_PREPARATIONS],
+}
+
+impl Preparer {
+    pub fn new(
+        files: &FileStore,
+        publisher: Arc<VersionPublisher>,
+        thread_count: usize,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            cache: PreparationCache::default(),
+            files: files.with_headroom(),
+            publisher,
+            thread_count,
+            nice_pool: create_nice_pool("index-prepare", thread_count)?,
+            bulk_preparation_lock: Mutex::default(),
+            medium_preparation_locks: Default::default(),
+        })
+    }
+
+    pub fn prepare_task(
+        &self,
+        operation: &IndexOperation,
+        payload: &VerifiedPayload,
+    ) -> io::Result<()> {
+        let Self { files, cache, nice_pool, .. } = self;
+        let is_bulk_payload = (*payload.bytes).as_ref().len() as u64 >= MIN_BULK_INPUT_BYTES;
+        let queue_lock = is_bulk_payload.then_some(&self.bulk_preparation_lock);
+        let prepare = || match self.publisher.get_version() {
+            Some(version) => prepare_task(files, &version, operation, &payload.bytes),
+            None => Ok(None),
+        };
+        let input_bytes = self.publisher.get_version().map_or(0, |version| {
+            estimate_input_bytes(&version, operation, (*payload.bytes).as_ref())
+        });
+        cache.prepare_once(operation, payload.hash, input_bytes, queue_lock, |reserve| {
+            let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)
+                .contains(&input_bytes)
+                .then(|| self.medium_preparation_locks.iter().find_map(Mutex::try_lock));
+            let preparation =
+                if input_bytes < MIN_BACKGROUND_INPUT_BYTES || matches!(medium_guard, Some(None)) {
+                    nice_pool.install(prepare)?
+                } else {
+                    let timeout = compute_spare_time_timeout(input_bytes);
+                    reserve.run_job("index-prepare", self.thread_count, timeout, prepare)??
+                };
+            let catch_up = |(preparation, uid)| self.catch_up_preparation(uid, preparation);
+            preparation.zip(operation.index_uid()).map(catch_up).transpose()
+        })
+    }
+
+    /// Catches up with the tasks that were applied while `preparation` was built.
+    fn catch_up_preparation(
+        &self,
+        index_uid: &str,
+        mut preparation: Preparation,
+    ) -> io::Result<Preparation> {
+        for _ in 0..MAX_REFRESH_COUNT {
+            match self.refresh_preparation(index_uid, &preparation, MIN_REFRESH_CHANGE_COUNT)? {
+                Some(refreshed) => preparation = refreshed,
+                None => break,
+            }
+        }
+        Ok(preparation)
+    }
+
+    /// Rebases each finished preparation whose index has had `min_change_count` changes since.
+    pub fn refresh_preparations(&self, min_change_count: usize) -> io::Result<()> {
+        self.cache.replace_preparations(|index_uid, preparation| {
+            self.refresh_preparation(index_uid, preparation, min_change_count)
+        })
+    }
+
+    /// Returns `None` if `preparation` is recent enough or cannot be rebased.
+    fn refresh_preparation(
+        &self,
+        index_uid: &str,
+        preparation: &Preparation,
+        min_change_count: usize,
+    ) -> io::Result<Option<Preparation>> {
+        match self
+            .publisher
+            .get_version()
+            .and_then(|version| version.indexes.get(index_uid).cloned())
+        {
+            Some(index) if preparation.is_stale(&index, min_change_count) => {
+                self.nice_pool.install(|| preparation.refresh(&self.files, &index))
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+fn compute_spare_time_timeout(input_bytes: u64) -> Duration {
+    SPARE_TIME_TIMEOUT_PER_MEGABYTE.mul_f64(input_bytes as f64 / 1e6).min(MAX_SPARE_TIME_TIMEOUT)
+}

@@ -1,0 +1,180 @@
+//! Decides when this replica runs each pending merge.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use lockstep_types::{MemoryBudget, MemoryReservation};
+use parking_lot::Mutex;
+
+use super::crash_counter::CrashCounter;
+use crate::publisher::VersionPublisher;
+use crate::segment::{GroupId, estimate_merge_heap};
+use crate::storage::FileStore;
+use crate::version::PendingMerge;
+use crate::{IndexView, SegmentView, Version};
+
+/// Deferral spares merges that rewrite less than the total size divided by this. They add little
+/// to a transfer, and without them searches would slow down while it lasts.
+const DEFERRED_MERGE_DIVISOR: u64 = 128;
+
+/// Large merges together reserve at most the memory budget divided by this, unless one runs alone.
+const MEMORY_SHARE_DIVISOR: u64 = 3;
+
+struct RunningMerge {
+    merge: Arc<PendingMerge>,
+    input_bytes: u64,
+    heap_bytes: u64,
+}
+
+pub(crate) struct MergeScheduler {
+    pub(super) files: FileStore,
+    pub(super) publisher: Arc<VersionPublisher>,
+    pub(super) crashes: CrashCounter,
+    /// Held by a caller that waits for all merges, which then do not wait for preparations.
+    pub drain_lock: Mutex<()>,
+    memory_budget: MemoryBudget,
+    running: Mutex<Vec<RunningMerge>>,
+    is_stopping: AtomicBool,
+    defers_large_merges: AtomicBool,
+}
+
+/// The exclusive right to run one pending merge, with the memory for it.
+pub(crate) struct MergeClaim<'a> {
+    pub(super) scheduler: &'a MergeScheduler,
+    pub(super) merge: Arc<PendingMerge>,
+    /// The index with only the input segments.
+    pub(super) input: IndexView,
+    /// The uid that the index had when the merge was claimed.
+    pub(super) index_uid: String,
+    _memory: MemoryReservation,
+}
+
+impl MergeScheduler {
+    pub fn new(
+        files: &FileStore,
+        publisher: Arc<VersionPublisher>,
+        memory_budget: MemoryBudget,
+    ) -> Self {
+        Self {
+            files: files.with_headroom(),
+            publisher,
+            crashes: CrashCounter::open(files.clone()),
+            drain_lock: Mutex::default(),
+            memory_budget,
+            running: Mutex::default(),
+            is_stopping: false.into(),
+            defers_large_merges: false.into(),
+        }
+    }
+
+    pub fn set_large_merges_deferred(&self, deferred: bool) {
+        self.defers_large_merges.store(deferred, Relaxed);
+    }
+
+    /// Cancels the running merges and all later ones.
+    pub fn stop(&self) {
+        self.is_stopping.store(true, Relaxed);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
+    }
+
+    pub fn has_pending_merges(&self) -> bool {
+        self.publisher.get_version().is_some_and(|version| version.has_pending_merges())
+    }
+
+    /// Whether a large merge of `input_bytes` should wait, for a transfer or after crashes.
+    pub fn is_merge_deferred(&self, input_bytes: u64) -> bool {
+        let is_significant = |version: Arc<Version>| {
+            let sizes = version.indexes.values().map(|index| index.get_stats().index_bytes);
+            input_bytes * DEFERRED_MERGE_DIVISOR >= sizes.sum()
+        };
+        self.crashes.is_delaying()
+            || self.defers_large_merges.load(Relaxed)
+                && self.publisher.get_version().is_some_and(is_significant)
+    }
+
+    /// Claims the smallest pending merge that `accepts`, given its input bytes, and that fits in
+    /// memory and on the disk.
+    pub fn claim_merge(
+        &self,
+        accepts: impl Fn(&PendingMerge, u64) -> bool,
+    ) -> Option<MergeClaim<'_>> {
+        let mut running = self.running.lock();
+        let version = self.publisher.get_version()?;
+        let mut candidates = Vec::new();
+        for (uid, index) in &version.indexes {
+            for (&group, merge) in &index.pending_merges {
+                // Two small merges could have a common input, so only one runs at a time.
+                let is_available = running.iter().all(|RunningMerge { merge: other, .. }| {
+                    !Arc::ptr_eq(merge, other) && (merge.is_large() || other.is_large())
+                });
+                let inputs = list_inputs(index, group, merge);
+                let input_bytes = inputs.iter().map(SegmentView::get_size_bytes).sum();
+                if is_available && accepts(merge, input_bytes) {
+                    candidates.push((input_bytes, uid, index, merge, inputs));
+                }
+            }
+        }
+        candidates.sort_by_key(|(input_bytes, ..)| *input_bytes);
+        candidates.into_iter().find_map(|(input_bytes, uid, index, merge, segments)| {
+            let heap_bytes = estimate_merge_heap(&segments, merge.is_fold);
+            let memory = match merge.is_large() {
+                true => self.reserve_resources(&running, input_bytes, heap_bytes)?,
+                false => self.memory_budget.force_reserve(heap_bytes),
+            };
+            running.push(RunningMerge { merge: merge.clone(), input_bytes, heap_bytes });
+            let (dictionary, pending_merges) = (merge.dictionary.clone(), Default::default());
+            let input = IndexView {
+                segments,
+                dictionary,
+                pending_merges,
+                queued_folds: Default::default(),
+                ..IndexView::clone(index)
+            };
+            Some(MergeClaim {
+                scheduler: self,
+                merge: merge.clone(),
+                input,
+                index_uid: uid.clone(),
+                _memory: memory,
+            })
+        })
+    }
+
+    fn reserve_resources(
+        &self,
+        running: &[RunningMerge],
+        input_bytes: u64,
+        heap_bytes: u64,
+    ) -> Option<MemoryReservation> {
+        let large = running.iter().filter(|other| other.merge.is_large());
+        let required_bytes =
+            large.clone().map(|other| other.input_bytes).sum::<u64>() + input_bytes * 9 / 8;
+        if self.files.get_available_bytes().is_ok_and(|bytes| bytes < required_bytes) {
+            return None;
+        }
+        // A merge that is much smaller than the share never waits for a long one.
+        let share_bytes = self.memory_budget.limit_bytes() / MEMORY_SHARE_DIVISOR;
+        let running_bytes: u64 =
+            large.map(|other| other.heap_bytes).filter(|&bytes| bytes >= share_bytes / 8).sum();
+        if heap_bytes >= share_bytes / 8
+            && running_bytes > 0
+            && running_bytes + heap_bytes > share_bytes
+        {
+            return None;
+        }
+        self.memory_budget.try_reserve(heap_bytes.min(share_bytes))
+    }
+}
+
+fn list_inputs(index: &IndexView, group: GroupId, merge: &PendingMerge) -> Vec<SegmentView> {
+    merge.pinned_inputs.clone().unwrap_or_else(|| index.get_group_segments(group))
+}
+
+impl Drop for MergeClaim<'_> {
+    fn drop(&mut self) {
+        self.scheduler.running.lock().retain(|other| !Arc::ptr_eq(&other.merge, &self.merge));
+    }
+}

@@ -1,0 +1,101 @@
+//! The one place where index versions are published.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwapOption;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{IndexView, SegmentView, Version};
+
+/// Longest wait for the searches that still read a replaced version.
+const READER_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct VersionPublisher {
+    version: ArcSwapOption<Version>,
+    /// Held from reading the published version until its successor is published.
+    update_lock: Mutex<()>,
+}
+
+/// The exclusive right to publish the successor of `base`.
+pub(crate) struct VersionUpdate<'a> {
+    pub base: Arc<Version>,
+    publisher: &'a VersionPublisher,
+    guard: MutexGuard<'a, ()>,
+}
+
+impl VersionPublisher {
+    /// The published version, or `None` if there is no complete one. Lock-free.
+    pub fn get_version(&self) -> Option<Arc<Version>> {
+        self.version.load_full()
+    }
+
+    /// A thread of low priority must not call this, because batches would wait for it.
+    pub fn begin_update(&self) -> io::Result<VersionUpdate<'_>> {
+        let guard = self.update_lock.lock();
+        let base =
+            self.get_version().ok_or_else(|| io::Error::other("no index version is published"))?;
+        Ok(VersionUpdate { base, publisher: self, guard })
+    }
+
+    /// Publishes a version that does not descend from the current one.
+    pub fn reset_version(&self, version: Option<Version>) {
+        let _guard = self.update_lock.lock();
+        self.version.store(version.map(Arc::new));
+    }
+
+    /// Changes the representation of `segment`, if the index `uid` still has it.
+    pub fn update_segment(
+        &self,
+        uid: &str,
+        segment: &SegmentView,
+        update: impl FnOnce(&mut SegmentView, &IndexView) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let version_update = self.begin_update()?;
+        let Some(base) = version_update.base.indexes.get(uid) else { return Ok(()) };
+        let mut index = IndexView::clone(base);
+        if let Some(current) =
+            index.segments.iter_mut().find(|other| other.is_same_segment(segment))
+        {
+            update(current, base)?;
+            release_after_readers(version_update.replace_index(uid, index));
+        }
+        Ok(())
+    }
+}
+
+impl VersionUpdate<'_> {
+    /// Returns the replaced version.
+    pub fn publish_version(self, version: Version) -> Arc<Version> {
+        let get_batch_uid = |version: &Version| version.position.map(|position| position.batch_uid);
+        assert!(
+            get_batch_uid(&version) >= get_batch_uid(&self.base),
+            "a successor cannot be older"
+        );
+        self.publisher.version.store(Some(Arc::new(version)));
+        drop(self.guard);
+        self.base
+    }
+
+    /// Publishes another layout of the same documents. Returns the replaced version.
+    pub fn replace_index(self, uid: &str, index: IndexView) -> Arc<Version> {
+        assert_eq!(
+            index.document_count(),
+            self.base.indexes[uid].document_count(),
+            "background work changed the documents of index `{uid}`"
+        );
+        let mut version = Version::clone(&self.base);
+        version.indexes.insert(uid.to_owned(), Arc::new(index));
+        self.publish_version(version)
+    }
+}
+
+/// Frees `version` on this thread. A search would take milliseconds to free segments and caches.
+pub(crate) fn release_after_readers(version: Arc<Version>) {
+    let start = Instant::now();
+    while Arc::strong_count(&version) > 1 && start.elapsed() < READER_TIMEOUT {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}

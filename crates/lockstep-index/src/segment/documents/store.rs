@@ -1,0 +1,207 @@
+//! The layout of the document section: records, their offsets, sequences, the table of ids, the
+//! dictionary and a footer.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Dictionary;
+use crate::Blob;
+use crate::segment::ascending::AscendingArray;
+use crate::segment::keys::{KeyEntry, KeyTable};
+use crate::segment::record::{Record, append_record, copy_record, read_record};
+use crate::storage::{SectionWriter, read_footer};
+use lockstep_codec::encoding::prefetch_range;
+
+/// The processor detects the sequential read of a longer document by itself.
+const MAX_PREFETCHED_BYTES: usize = 512;
+
+/// The checksum and the length of a record without versions.
+const RECORD_HEADER_BYTES: usize = 5;
+
+#[derive(Serialize, Deserialize)]
+struct Layout {
+    document_count: u32,
+    offsets: AscendingArray,
+    sequences: AscendingArray,
+    keys: KeyTable,
+    dictionary: Option<Range<usize>>,
+}
+
+pub(crate) struct DocumentStore {
+    bytes: Blob,
+    layout: Layout,
+    dictionary: Option<Arc<Dictionary>>,
+}
+
+impl DocumentStore {
+    pub fn open(bytes: Blob) -> io::Result<Self> {
+        let layout: Layout = read_footer(&bytes)?;
+        let dictionary = layout.dictionary.clone().map(|range| Dictionary::open(&bytes[range]));
+        Ok(Self { bytes, layout, dictionary })
+    }
+
+    pub fn document_count(&self) -> u32 {
+        self.layout.document_count
+    }
+
+    #[inline]
+    pub fn get_sequence(&self, ordinal: u32) -> u64 {
+        self.layout.sequences.get_value(&self.bytes, ordinal as usize)
+    }
+
+    #[inline]
+    pub fn find_candidates(&self, id_hash: u64) -> impl Iterator<Item = u32> {
+        self.layout.keys.find_candidates(&self.bytes, id_hash)
+    }
+
+    pub(in crate::segment) fn iterate_keys(&self) -> impl Iterator<Item = KeyEntry> {
+        self.layout.keys.iterate_entries(&self.bytes)
+    }
+
+    pub fn prefetch_candidates(&self, id_hashes: impl Iterator<Item = u64> + Clone) {
+        self.layout.keys.prefetch_buckets(&self.bytes, id_hashes);
+    }
+
+    #[inline]
+    pub fn prefetch_offsets(&self, ordinal: u32) {
+        self.layout.offsets.prefetch_range(&self.bytes, ordinal as usize);
+    }
+
+    #[inline]
+    pub fn prefetch_document(&self, ordinal: u32) {
+        let range = self.layout.offsets.get_range(&self.bytes, ordinal as usize);
+        prefetch_range(&self.bytes, range.start, range.len().min(MAX_PREFETCHED_BYTES));
+    }
+
+    #[inline]
+    pub fn prefetch_tokens(&self, ordinal: u32) {
+        if let Some(dictionary) = &self.dictionary
+            && let Some(record) = self.locate_record(ordinal)
+            && let Some(([.., versions_length], rest)) =
+                record.split_first_chunk::<RECORD_HEADER_BYTES>()
+            && let Some(codes) = rest.get(usize::from(*versions_length)..)
+        {
+            dictionary.prefetch_tokens(&codes[..codes.len().min(MAX_PREFETCHED_BYTES)]);
+        }
+    }
+
+    #[inline]
+    fn locate_record(&self, ordinal: u32) -> Option<&[u8]> {
+        assert!(ordinal < self.document_count(), "ordinal {ordinal} is outside the segment");
+        self.bytes.get(self.layout.offsets.get_range(&self.bytes, ordinal as usize))
+    }
+
+    #[inline]
+    pub(in crate::segment) fn read_record(&self, ordinal: u32) -> Record<'_> {
+        read_record(self.locate_record(ordinal), ordinal)
+    }
+
+    /// Replaces the content of `document` by the JSON of a record of this store.
+    #[inline]
+    pub(in crate::segment) fn decode_record(&self, record: Record, document: &mut String) {
+        let mut bytes = std::mem::take(document).into_bytes();
+        bytes.clear();
+        match &self.dictionary {
+            Some(dictionary) => dictionary.decompress_text(record.body, &mut bytes),
+            None => bytes.extend_from_slice(record.body),
+        }
+        *document = String::from_utf8(bytes).expect("a verified document is UTF-8");
+    }
+}
+
+/// The records of consecutive documents.
+pub(in crate::segment) struct RecordChunk<'a> {
+    dictionary: Option<&'a Arc<Dictionary>>,
+    next_ordinal: u32,
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl<'a> RecordChunk<'a> {
+    pub fn new(dictionary: Option<&'a Arc<Dictionary>>, first_ordinal: u32) -> Self {
+        Self { dictionary, next_ordinal: first_ordinal, bytes: Vec::new(), ends: Vec::new() }
+    }
+
+    /// Whether the records of `store` are compressed like those of this chunk.
+    pub fn can_copy_from(&self, store: &DocumentStore) -> bool {
+        self.dictionary.map(Arc::as_ptr) == store.dictionary.as_ref().map(Arc::as_ptr)
+    }
+
+    pub fn copy_document(&mut self, store: &DocumentStore, ordinal: u32) {
+        debug_assert!(self.can_copy_from(store));
+        copy_record(store.locate_record(ordinal), ordinal, self.next_ordinal, &mut self.bytes);
+        self.finish_record();
+    }
+
+    /// `similar` is the record body and the JSON of a document with the same compression.
+    pub fn add_document(
+        &mut self,
+        document: &str,
+        versions: &[u8],
+        similar: Option<(&[u8], &[u8])>,
+    ) {
+        let text = document.as_bytes();
+        append_record(&mut self.bytes, self.next_ordinal, versions, |output| {
+            match (self.dictionary, similar) {
+                (Some(dictionary), Some(similar)) => {
+                    dictionary.recompress_text(similar, text, output)
+                }
+                (Some(dictionary), None) => dictionary.compress_text(text, output),
+                (None, _) => output.extend_from_slice(text),
+            }
+        });
+        self.finish_record();
+    }
+
+    fn finish_record(&mut self) {
+        self.ends.push(self.bytes.len());
+        self.next_ordinal += 1;
+    }
+}
+
+/// Writes a document section: first its chunks, in order, and then its tables.
+pub(in crate::segment) struct DocumentWriter<'a, 'store> {
+    writer: &'a mut SectionWriter<'store>,
+    offsets: Vec<u64>,
+}
+
+impl<'a, 'store> DocumentWriter<'a, 'store> {
+    pub fn new(writer: &'a mut SectionWriter<'store>, document_count: u32) -> Self {
+        let mut offsets = Vec::with_capacity(document_count as usize + 1);
+        offsets.push(0);
+        Self { writer, offsets }
+    }
+
+    pub fn append_chunk(&mut self, chunk: &RecordChunk) -> io::Result<()> {
+        let start = self.writer.append_bytes(&chunk.bytes)?;
+        self.offsets.extend(chunk.ends.iter().map(|end| (start + end) as u64));
+        Ok(())
+    }
+
+    /// `list_keys` returns sorted entries. It runs once the other tables are freed.
+    pub fn finish(
+        self,
+        dictionary: Option<&Arc<Dictionary>>,
+        get_sequence: impl Fn(u32) -> u64,
+        list_keys: impl FnOnce() -> Vec<KeyEntry>,
+    ) -> io::Result<()> {
+        let Self { writer, offsets: mut values } = self;
+        let document_count = values.len() as u32 - 1;
+        let offsets = AscendingArray::write(writer, &values)?;
+        values.clear();
+        values.extend((0..document_count).map(get_sequence));
+        assert!(values.is_sorted(), "the sequences of a segment must ascend");
+        let sequences = AscendingArray::write(writer, &values)?;
+        drop(values);
+        let keys = KeyTable::write(writer, &list_keys())?;
+        let append_dictionary = |dictionary: &Arc<Dictionary>| {
+            let bytes = dictionary.serialize();
+            writer.append_bytes(&bytes).map(|start| start..start + bytes.len())
+        };
+        let dictionary = dictionary.map(append_dictionary).transpose()?;
+        writer.append_footer(&Layout { document_count, offsets, sequences, keys, dictionary })
+    }
+}

@@ -1,0 +1,170 @@
+//! Builds and merges document sections.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use lockstep_types::versions::{DOCUMENT_SECTION, Format};
+
+use super::{OpenSection, SectionFormat};
+use crate::parallel::{map_in_parallel, sort_by_unique_key, split_range};
+use crate::segment::documents::{Dictionary, DocumentStore, DocumentWriter, RecordChunk};
+use crate::segment::keys::{KeyEntry, hash_document_id};
+use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
+use crate::storage::SectionWriter;
+use crate::{Blob, OrdinalMap, extract_document_id};
+
+/// The dictionary is trained on at most this many bytes, and one in this many documents.
+const MAX_SAMPLE_BYTES: usize = 12 << 20;
+const MIN_SAMPLE_STRIDE: u32 = 31;
+
+/// JSON that one thread encodes at a time.
+const CHUNK_BYTES: usize = 512 << 10;
+
+/// Chunks held in memory before they are written.
+const CHUNKS_PER_WRITE: usize = 64;
+
+/// The entries of the table of ids, and the buffer that sorts them.
+const MERGE_HEAP_BYTES_PER_DOCUMENT: u64 = 12;
+
+impl SectionFormat for DocumentStore {
+    const KIND: &'static str = "documents";
+    const FORMAT: Format = DOCUMENT_SECTION;
+
+    fn build(
+        builder: SegmentBuilder,
+        source: &impl DocumentSource,
+        writer: &mut SectionWriter,
+    ) -> io::Result<()> {
+        let dictionary = builder.dictionary.select_dictionary(source, &builder.files.limits);
+        let encode_chunk = |ordinals: Range<u32>| {
+            let mut chunk = RecordChunk::new(dictionary.as_ref(), ordinals.start);
+            let (buffers, mut versions) = (&mut ReadBuffers::default(), Vec::new());
+            let mut keys = Vec::with_capacity(ordinals.len());
+            for ordinal in ordinals {
+                versions.clear();
+                source.append_versions(ordinal, buffers, &mut versions);
+                let document = source.read_document(ordinal, buffers);
+                let id = extract_document_id(document, builder.primary_key)
+                    .expect("the id was validated when it was written");
+                keys.push(KeyEntry::new(hash_document_id(id), ordinal));
+                chunk.add_document(document, &versions, None);
+            }
+            io::Result::Ok((chunk, keys))
+        };
+        let mut writer = DocumentWriter::new(writer, source.document_count());
+        let mut keys = Vec::with_capacity(source.document_count() as usize);
+        for ranges in split_into_chunks(source).chunks(CHUNKS_PER_WRITE) {
+            for (chunk, chunk_keys) in map_in_parallel(ranges.to_vec(), encode_chunk)? {
+                writer.append_chunk(&chunk)?;
+                keys.extend(chunk_keys);
+            }
+        }
+        sort_by_unique_key(&mut keys, |&entry| entry);
+        writer.finish(dictionary.as_ref(), |ordinal| source.get_sequence(ordinal), || keys)
+    }
+
+    fn merge(
+        builder: SegmentBuilder,
+        source: &MergeSource,
+        writer: &mut SectionWriter,
+    ) -> io::Result<()> {
+        let dictionary = builder.dictionary.select_dictionary(source, &builder.files.limits);
+        let merge_chunk = |ordinals: Range<u32>| {
+            let mut chunk = RecordChunk::new(dictionary.as_ref(), ordinals.start);
+            let mut buffers = Default::default();
+            for ordinal in ordinals {
+                let (input, input_ordinal) = source.locate_document(ordinal);
+                merge_document(input, input_ordinal, &mut chunk, &mut buffers);
+            }
+            io::Result::Ok(chunk)
+        };
+        let mut writer = DocumentWriter::new(writer, source.document_count());
+        for ranges in split_into_chunks(source).chunks(CHUNKS_PER_WRITE) {
+            let chunks = map_in_parallel(ranges.to_vec(), merge_chunk)?;
+            chunks.iter().try_for_each(|chunk| writer.append_chunk(chunk))?;
+        }
+        writer.finish(
+            dictionary.as_ref(),
+            |ordinal| source.get_sequence(ordinal),
+            || merge_keys(source),
+        )
+    }
+
+    fn estimate_merge_heap(inputs: &[SegmentView]) -> u64 {
+        let document_count: u64 = inputs.iter().map(|input| u64::from(input.live_count())).sum();
+        let size_bytes: u64 = inputs.iter().map(SegmentView::get_size_bytes).sum();
+        document_count * MERGE_HEAP_BYTES_PER_DOCUMENT
+            + size_bytes.min((CHUNK_BYTES * CHUNKS_PER_WRITE) as u64)
+    }
+
+    fn open(bytes: Blob) -> io::Result<Self> {
+        Self::open(bytes)
+    }
+
+    fn get_section(segment: &SegmentView) -> &OpenSection<Self> {
+        &segment.documents
+    }
+}
+
+fn split_into_chunks(source: &impl DocumentSource) -> Vec<Range<u32>> {
+    split_range(0..source.document_count(), source.estimate_document_count(CHUNK_BYTES))
+}
+
+/// Copies the record of a document, unless it has a patch or another dictionary.
+fn merge_document(
+    input: &SegmentView,
+    ordinal: u32,
+    chunk: &mut RecordChunk,
+    [stored, patched]: &mut [String; 2],
+) {
+    let store = &input.documents.reader;
+    let (patch, can_copy) = (input.patches.read_patch(ordinal), chunk.can_copy_from(store));
+    // Replicas can differ in the patches of deleted documents.
+    let patch = patch.filter(|_| input.live().contains(ordinal));
+    if patch.is_none() && can_copy {
+        return chunk.copy_document(store, ordinal);
+    }
+    let record = store.read_record(ordinal);
+    store.decode_record(record, stored);
+    let Some(patch) = patch else { return chunk.add_document(stored, record.versions, None) };
+    stored.clone_into(patched);
+    patch.apply_to(patched);
+    chunk.add_document(
+        patched,
+        patch.versions,
+        can_copy.then_some((record.body, stored.as_bytes())),
+    );
+}
+
+fn merge_keys(source: &MergeSource) -> Vec<KeyEntry> {
+    let mut keys = Vec::with_capacity(source.document_count() as usize);
+    for (input_index, input) in source.inputs.iter().enumerate() {
+        let map = source.map.get_input_map(input_index);
+        input.documents.reader.iterate_keys().for_each(|entry| {
+            match map[entry.ordinal() as usize] {
+                OrdinalMap::DELETED => {}
+                ordinal => keys.push(entry.with_ordinal(ordinal)),
+            }
+        });
+    }
+    // The stable sort merges the ascending runs.
+    keys.sort();
+    keys
+}
+
+pub(in crate::segment) fn train_dictionary(source: &impl DocumentSource) -> Arc<Dictionary> {
+    let document_count = source.document_count();
+    let stride =
+        (document_count / source.estimate_document_count(MAX_SAMPLE_BYTES)).max(MIN_SAMPLE_STRIDE);
+    let buffers = &mut ReadBuffers::default();
+    let mut remaining_bytes = MAX_SAMPLE_BYTES;
+    let read_sample = |ordinal| {
+        let document = source.read_document(ordinal, buffers).as_bytes();
+        let length = document.len().min(remaining_bytes);
+        remaining_bytes -= length;
+        (length > 0).then(|| document[..length].to_vec())
+    };
+    let ordinals = (0..document_count).step_by(stride as usize);
+    Dictionary::train(&Vec::from_iter(ordinals.map_while(read_sample)))
+}

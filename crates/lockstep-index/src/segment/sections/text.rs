@@ -1,0 +1,120 @@
+//! Builds and merges text sections.
+
+use std::io;
+use std::ops::Range;
+
+use lockstep_types::versions::{Format, TEXT_SECTION};
+
+use super::{OpenSection, SectionFormat};
+use crate::parallel::{map_in_parallel, split_range};
+use crate::schema::Schema;
+use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
+use crate::storage::SectionWriter;
+use crate::text::{TextBuilder, TextMergeInput, TextReader, TextRun, merge_text, write_text};
+use crate::{Blob, FlatValue, Flattener};
+
+/// Bounds on the JSON that one thread tokenizes at a time. Its terms should fit in the L2 cache.
+const MIN_TEXT_CHUNK_BYTES: usize = 256 << 10;
+const MAX_TEXT_CHUNK_BYTES: usize = 2 << 20;
+
+impl SectionFormat for TextReader {
+    const KIND: &'static str = "text";
+    const FORMAT: Format = TEXT_SECTION;
+
+    fn build(
+        builder: SegmentBuilder,
+        source: &impl DocumentSource,
+        writer: &mut SectionWriter,
+    ) -> io::Result<()> {
+        let document_count = source.document_count();
+        let part_length = source.estimate_document_count(builder.files.limits.max_build_bytes);
+        // The margin keeps an imprecise estimate from splitting a source that its caller sized.
+        if document_count <= part_length + part_length / 4 {
+            return write_part(builder.schema, source, 0..document_count, writer);
+        }
+        let mut parts = Vec::new();
+        for range in split_range(0..document_count, part_length) {
+            let part = builder.write_section::<Self>(0, |writer| {
+                write_part(builder.schema, source, range.clone(), writer)
+            })?;
+            parts.push((part, Vec::from_iter(range)));
+        }
+        let inputs = parts
+            .iter()
+            .map(|(part, ordinal_map)| TextMergeInput { reader: &part.reader, ordinal_map });
+        merge_text(&Vec::from_iter(inputs), document_count, writer)
+    }
+
+    fn merge(
+        _: SegmentBuilder,
+        source: &MergeSource,
+        writer: &mut SectionWriter,
+    ) -> io::Result<()> {
+        let inputs = source.inputs.iter().enumerate().map(|(index, input)| TextMergeInput {
+            reader: input.text(),
+            ordinal_map: source.map.get_input_map(index),
+        });
+        merge_text(&Vec::from_iter(inputs), source.document_count(), writer)
+    }
+
+    fn estimate_merge_heap(inputs: &[SegmentView]) -> u64 {
+        inputs.iter().map(|input| input.text.section.bytes.len() as u64).sum()
+    }
+
+    fn open(bytes: Blob) -> io::Result<Self> {
+        Self::open(bytes)
+    }
+
+    fn get_section(segment: &SegmentView) -> &OpenSection<Self> {
+        &segment.text
+    }
+}
+
+fn write_part(
+    schema: &Schema,
+    source: &impl DocumentSource,
+    ordinals: Range<u32>,
+    writer: &mut SectionWriter,
+) -> io::Result<()> {
+    let min_chunk_length = source.estimate_document_count(MIN_TEXT_CHUNK_BYTES);
+    let max_chunk_length = min_chunk_length * (MAX_TEXT_CHUNK_BYTES / MIN_TEXT_CHUNK_BYTES) as u32;
+    let chunk_length = (ordinals.len() as u32 / 16).clamp(min_chunk_length, max_chunk_length);
+    let tokenize = |range| io::Result::Ok(tokenize_documents(schema, source, range));
+    let runs = map_in_parallel(split_range(ordinals, chunk_length), tokenize)?;
+    write_text(&runs, writer)
+}
+
+fn tokenize_documents(
+    schema: &Schema,
+    source: &impl DocumentSource,
+    ordinals: Range<u32>,
+) -> TextRun {
+    let settings = &schema.settings;
+    let mut builder = TextBuilder::new(&schema.tokenizer);
+    let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
+    // By path id. The inner option is `None` for a field that is not searchable.
+    let mut text_fields = Vec::new();
+    for ordinal in ordinals {
+        for field in flattener.flatten(source.read_document(ordinal, buffers)).iter() {
+            let text = match field.value {
+                FlatValue::String(text) | FlatValue::Number(text) => text,
+                FlatValue::Bool(true) => "true",
+                FlatValue::Bool(false) => "false",
+                FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => continue,
+            };
+            let (path, path_id) = (field.path, field.path_id as usize);
+            if text_fields.len() <= path_id {
+                text_fields.resize(path_id + 1, None);
+            }
+            let register = || {
+                let is_searchable = settings.is_searchable(path);
+                is_searchable.then(|| builder.register_field(path, settings.is_part_number(path)))
+            };
+            if let Some(text_field) = *text_fields[path_id].get_or_insert_with(register) {
+                builder.add_value(text_field, text);
+            }
+        }
+        builder.finish_document();
+    }
+    builder.finish()
+}

@@ -1,0 +1,401 @@
+//! The directory of index files: verification, durability and removal.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use lockstep_runtime::{Disk, DiskFile, OpenMode};
+use lockstep_types::{Digest, IndexFile, SharedBytes};
+use parking_lot::Mutex;
+
+use crate::create_corruption_error;
+use crate::spare::{MIN_SPARE_BYTES, SpareFiles};
+
+const FILE_EXTENSION: &str = "index";
+const TEMPORARY_EXTENSION: &str = "tmp";
+const READ_BUFFER_BYTES: u64 = 256 << 10;
+
+/// Files are written in aligned blocks of one huge page, so that the kernel can cache and map them
+/// as huge pages. Searches then take fewer TLB misses.
+pub(crate) const WRITE_BLOCK_BYTES: usize = 2 << 20;
+
+/// Work that can fail leaves this share of the disk free, up to a maximum.
+const HEADROOM_DIVISOR: u64 = 50;
+const MAX_HEADROOM_BYTES: u64 = 512 << 20;
+
+/// Spare files take at most this share of the used files, and leave this share of the disk free.
+const SPARE_DIVISOR: u64 = 2;
+const FREE_SPACE_DIVISOR: u64 = 10;
+
+/// Size thresholds, which tests shrink. They never affect answers, but replicas share files only
+/// if theirs are equal.
+#[derive(Clone, Copy, Debug)]
+pub struct StorageLimits {
+    /// A larger section is a file of its own.
+    pub max_heap_section_bytes: usize,
+    /// Most documents in one segment.
+    pub max_segment_document_count: u32,
+    /// JSON in the largest segment that a task builds, which takes about twice as much heap. A
+    /// larger payload becomes several segments.
+    pub max_build_bytes: usize,
+    /// Segments with less JSON are short-lived, and are not compressed.
+    pub min_compressed_bytes: usize,
+}
+
+impl Default for StorageLimits {
+    fn default() -> Self {
+        Self {
+            max_heap_section_bytes: 1 << 20,
+            max_segment_document_count: 4_000_000,
+            max_build_bytes: 384 << 20,
+            min_compressed_bytes: 1 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Durability {
+    Unsynced,
+    /// The kernel may have marked pages as clean that it could not write, so another fsync alone
+    /// would prove nothing.
+    SyncFailed,
+    Synced,
+}
+
+/// A complete, verified and memory-mapped file. It stays while this value or its bytes are shared.
+pub struct StoredFile {
+    pub id: IndexFile,
+    map: SharedBytes,
+    durability: Mutex<Durability>,
+    /// Whether the last verification found other content.
+    is_damaged: AtomicBool,
+}
+
+impl StoredFile {
+    /// Returns `None` if `range` exceeds the file.
+    pub fn get_bytes(&self, range: Range<usize>) -> Option<Bytes> {
+        struct Owner(SharedBytes);
+        impl AsRef<[u8]> for Owner {
+            fn as_ref(&self) -> &[u8] {
+                (*self.0).as_ref()
+            }
+        }
+        let bytes = Bytes::from_owner(Owner(self.map.clone()));
+        bytes.get(range.clone()).is_some().then(|| bytes.slice(range))
+    }
+
+    fn is_unused(self: &Arc<Self>) -> bool {
+        Arc::strong_count(self) == 1 && Arc::strong_count(&self.map) == 1
+    }
+}
+
+struct Directory {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    /// Every complete file. `None` marks one from an earlier process that is not yet verified.
+    files: Mutex<BTreeMap<Digest, Option<Arc<StoredFile>>>>,
+    spares: Mutex<SpareFiles>,
+    next_temporary_number: AtomicU64,
+}
+
+/// Clones share one directory.
+#[derive(Clone)]
+pub struct FileStore {
+    directory: Arc<Directory>,
+    pub limits: StorageLimits,
+    keeps_headroom: bool,
+}
+
+impl FileStore {
+    pub fn open(disk: Arc<dyn Disk>, path: &Path, limits: StorageLimits) -> io::Result<Self> {
+        disk.create_directory(path)?;
+        let (mut files, mut spares, mut next_number) = (BTreeMap::new(), SpareFiles::default(), 0);
+        for name in disk.list_directory(path)? {
+            let file_path = path.join(&name);
+            if let Some(hash) = parse_file_name(&name, FILE_EXTENSION) {
+                files.insert(hash, None);
+            } else if let Some((stem, TEMPORARY_EXTENSION)) = name.rsplit_once('.') {
+                let size_bytes = disk.open_file(&file_path, OpenMode::Read)?.get_size()?;
+                match stem.parse::<u64>() {
+                    Ok(number) if size_bytes >= MIN_SPARE_BYTES => {
+                        next_number = next_number.max(number + 1);
+                        spares.add_file(file_path, size_bytes);
+                    }
+                    _ => disk.remove_file(&file_path)?,
+                }
+            }
+        }
+        let directory = Directory {
+            disk,
+            path: path.to_owned(),
+            files: Mutex::new(files),
+            spares: Mutex::new(spares),
+            next_temporary_number: AtomicU64::new(next_number),
+        };
+        Ok(Self { directory: Arc::new(directory), limits, keeps_headroom: false })
+    }
+
+    /// Opens a directory of the operating system, with the default limits.
+    pub fn open_system(path: &Path) -> io::Result<Self> {
+        Self::open(Arc::new(lockstep_runtime::system::SystemDisk), path, StorageLimits::default())
+    }
+
+    /// A handle for work that can be refused or repeated. Its writes fail with `StorageFull` while
+    /// there is still space for the log, batches and checkpoints.
+    pub fn with_headroom(&self) -> Self {
+        Self { keeps_headroom: true, ..self.clone() }
+    }
+
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.directory.disk
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory.path
+    }
+
+    pub fn get_path(&self, hash: Digest) -> PathBuf {
+        self.directory().join(format!("{hash}.{FILE_EXTENSION}"))
+    }
+
+    pub(crate) fn generate_temporary_path(&self) -> PathBuf {
+        let number = self.directory.next_temporary_number.fetch_add(1, Relaxed);
+        self.directory().join(format!("{number}.{TEMPORARY_EXTENSION}"))
+    }
+
+    /// The path of a spare file for about `expected_bytes`, or else an unused path.
+    pub(crate) fn select_temporary_path(&self, expected_bytes: u64) -> PathBuf {
+        let spare = self.directory.spares.lock().take_best_fit(expected_bytes);
+        spare.unwrap_or_else(|| self.generate_temporary_path())
+    }
+
+    /// Keeps a file with a temporary name as a spare, or removes it.
+    pub(crate) fn release_temporary_file(&self, path: PathBuf, size_bytes: u64) {
+        if size_bytes >= MIN_SPARE_BYTES {
+            self.directory.spares.lock().add_file(path, size_bytes);
+        } else {
+            self.remove_unused_path(&path);
+        }
+    }
+
+    fn remove_unused_path(&self, path: &Path) {
+        if let Err(error) = self.disk().remove_file_if_present(path) {
+            tracing::warn!(?path, %error, "cannot delete an unused index file");
+        }
+    }
+
+    /// Maps the verified file at `source_path` and moves it into the store, unless that has it intact.
+    /// Also returns whether it was moved.
+    pub(crate) fn register_file(
+        &self,
+        id: IndexFile,
+        source_path: &Path,
+    ) -> io::Result<(Arc<StoredFile>, bool)> {
+        let map =
+            self.disk().open_file(source_path, OpenMode::Read)?.map_bytes_for_random_access()?;
+        populate_page_tables((*map).as_ref());
+        let mut files = self.directory.files.lock();
+        if let Some(Some(file)) = files.get(&id.hash)
+            && !file.is_damaged.load(Relaxed)
+        {
+            return Ok((file.clone(), false));
+        }
+        let (path, mut durability) = (self.get_path(id.hash), Durability::Unsynced);
+        if source_path != path {
+            // A checkpoint may name the file that this one replaces.
+            if files.contains_key(&id.hash) {
+                self.disk().open_file(source_path, OpenMode::Read)?.sync_data()?;
+                durability = Durability::Synced;
+            }
+            self.disk().rename_file(source_path, &path)?;
+        }
+        let file =
+            StoredFile { id, map, durability: Mutex::new(durability), is_damaged: false.into() };
+        let file = Arc::new(file);
+        files.insert(id.hash, Some(file.clone()));
+        Ok((file, true))
+    }
+
+    /// The file `id`, if it is mapped and passed its last verification.
+    pub fn find_intact_file(&self, id: IndexFile) -> Option<Arc<StoredFile>> {
+        let file = self.directory.files.lock().get(&id.hash)?.clone();
+        file.filter(|file| !file.is_damaged.load(Relaxed))
+    }
+
+    /// Verifies and maps a file.
+    pub fn open_file(&self, id: IndexFile) -> io::Result<Arc<StoredFile>> {
+        self.verify_file(id, |_| {})?;
+        let register = || Ok(self.register_file(id, &self.get_path(id.hash))?.0);
+        self.find_intact_file(id).map_or_else(register, Ok)
+    }
+
+    /// Compares a file with its hash, and calls `on_read` with the size of each read. A missing or
+    /// different file is corruption.
+    pub fn verify_file(&self, id: IndexFile, mut on_read: impl FnMut(usize)) -> io::Result<()> {
+        // A verified copy may replace the file meanwhile, and must not take over the result.
+        let registered = self.directory.files.lock().get(&id.hash).cloned().flatten();
+        let problem = match self.disk().open_file(&self.get_path(id.hash), OpenMode::Read) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Some("is missing"),
+            handle => {
+                let hasher = hash_content(&*handle?, |_, bytes| {
+                    on_read(bytes.len());
+                    Ok(())
+                })?;
+                (finish_file_id(&hasher) != id).then_some("does not match its checksum")
+            }
+        };
+        registered.inspect(|file| file.is_damaged.store(problem.is_some(), Relaxed));
+        problem.map_or(Ok(()), |problem| {
+            Err(create_corruption_error(format!("file {} {problem}", id.hash)))
+        })
+    }
+
+    /// Lets a new copy replace the file `id`, which could not be read.
+    pub(crate) fn allow_replacement(&self, id: IndexFile) {
+        self.find_intact_file(id).inspect(|file| file.is_damaged.store(true, Relaxed));
+    }
+
+    /// Makes the content of `file` durable. Its directory entry needs `Disk::sync_directory`.
+    pub fn sync_file(&self, file: &StoredFile) -> io::Result<()> {
+        let create_error =
+            || create_corruption_error(format!("file {} failed verification", file.id.hash));
+        let path = self.get_path(file.id.hash);
+        if file.is_damaged.load(Relaxed) {
+            self.verify_file(file.id, |_| {})?;
+        }
+        let mut durability = file.durability.lock();
+        if *durability == Durability::SyncFailed {
+            // Writing the same bytes in place marks the pages as dirty again.
+            let handle = self.disk().open_file(&path, OpenMode::OpenOrCreate)?;
+            let hasher =
+                hash_content(&*handle, |offset, bytes| handle.write_all_at(offset, bytes))?;
+            if finish_file_id(&hasher) != file.id {
+                file.is_damaged.store(true, Relaxed);
+                return Err(create_error());
+            }
+        }
+        if *durability != Durability::Synced {
+            let handle = self.disk().open_file(&path, OpenMode::Read)?;
+            *durability = Durability::SyncFailed;
+            write_back_in_steps(&*handle, 0..file.id.size_bytes)?;
+            handle.sync_data()?;
+            *durability = Durability::Synced;
+        }
+        Ok(())
+    }
+
+    /// Takes the files that are neither in use nor in `retained` out of the store. The returned
+    /// function releases their space, which can take long and needs no lock.
+    pub fn detach_unused_files(&self, retained: &BTreeSet<Digest>) -> impl FnOnce() + use<> {
+        let mut files = self.directory.files.lock();
+        let unused = files.extract_if(.., |hash, file| {
+            !retained.contains(hash) && file.as_ref().is_none_or(StoredFile::is_unused)
+        });
+        let rename = |(hash, file): (Digest, Option<Arc<StoredFile>>)| {
+            let path = self.generate_temporary_path();
+            match self.disk().rename_file(&self.get_path(hash), &path) {
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    // A rename can need space, and a removal does not.
+                    self.remove_unused_path(&self.get_path(hash));
+                    None
+                }
+                result => result.ok().map(|()| (path, file)),
+            }
+        };
+        let (store, unused) = (self.clone(), Vec::from_iter(unused.filter_map(rename)));
+        let used_bytes: u64 = files.values().flatten().map(|file| file.id.size_bytes).sum();
+        move || {
+            for (path, file) in unused {
+                let intact = file.filter(|file| !file.is_damaged.load(Relaxed));
+                store.release_temporary_file(path, intact.map_or(0, |file| file.id.size_bytes));
+            }
+            let missing_bytes = store.disk().get_space(store.directory()).map_or(0, |space| {
+                (space.total_bytes / FREE_SPACE_DIVISOR).saturating_sub(space.available_bytes)
+            });
+            store.free_spare_files(missing_bytes, used_bytes / SPARE_DIVISOR);
+        }
+    }
+
+    /// Frees `min_freed_bytes` if possible, and keeps at most `max_kept_bytes`.
+    fn free_spare_files(&self, min_freed_bytes: u64, max_kept_bytes: u64) {
+        let mut spares = self.directory.spares.lock();
+        let max_bytes =
+            spares.get_total_bytes().saturating_sub(min_freed_bytes).min(max_kept_bytes);
+        let excess = spares.take_excess(max_bytes);
+        drop(spares);
+        excess.iter().for_each(|path| self.remove_unused_path(path));
+    }
+
+    /// The free bytes that this handle may allocate.
+    fn get_allocatable_bytes(&self) -> io::Result<u64> {
+        let space = self.disk().get_space(self.directory())?;
+        let headroom_bytes = (space.total_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
+        Ok(space.available_bytes.saturating_sub(headroom_bytes * u64::from(self.keeps_headroom)))
+    }
+
+    /// The bytes that this handle can write, those of spare files included.
+    pub fn get_available_bytes(&self) -> io::Result<u64> {
+        Ok(self.get_allocatable_bytes()? + self.directory.spares.lock().get_total_bytes())
+    }
+
+    /// Frees spare files until a file can grow by `size_bytes`.
+    pub(crate) fn ensure_space(&self, size_bytes: u64) -> io::Result<()> {
+        let missing_bytes = size_bytes.saturating_sub(self.get_allocatable_bytes()?);
+        if missing_bytes > 0 {
+            self.free_spare_files(missing_bytes, u64::MAX);
+            if self.keeps_headroom && self.get_allocatable_bytes()? < size_bytes {
+                return Err(io::Error::new(
+                    ErrorKind::StorageFull,
+                    "the index has no disk space left",
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn finish_file_id(hasher: &blake3::Hasher) -> IndexFile {
+    IndexFile { hash: Digest(hasher.finalize().into()), size_bytes: hasher.count() }
+}
+
+/// Reads with system calls, which return an I/O error where a map would raise `SIGBUS`. `on_read`
+/// receives each offset and its bytes.
+pub(crate) fn hash_content(
+    file: &dyn DiskFile,
+    mut on_read: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<blake3::Hasher> {
+    let (size_bytes, mut hasher) = (file.get_size()?, blake3::Hasher::new());
+    let mut buffer = vec![0; size_bytes.min(READ_BUFFER_BYTES) as usize];
+    for offset in (0..size_bytes).step_by(READ_BUFFER_BYTES as usize) {
+        let bytes = &mut buffer[..(size_bytes - offset).min(READ_BUFFER_BYTES) as usize];
+        file.read_exact_at(offset, bytes)?;
+        hasher.update(bytes);
+        on_read(offset, bytes)?;
+    }
+    Ok(hasher)
+}
+
+pub(crate) fn parse_file_name(name: &str, extension: &str) -> Option<Digest> {
+    let stem = name.strip_suffix(extension)?.strip_suffix('.')?;
+    Some(Digest(blake3::Hash::from_hex(stem).ok()?.into()))
+}
+
+/// Takes the page faults of a new map, so that searches do not. Short steps keep other threads
+/// from waiting for the address space lock.
+fn populate_page_tables(map: &[u8]) {
+    const FAULT_AROUND_BYTES: usize = 64 << 10;
+    for byte in map.iter().step_by(FAULT_AROUND_BYTES) {
+        std::hint::black_box(*byte);
+    }
+}
+
+/// One fsync of a large file would fill the device queue, and the fsyncs of the Raft log would
+/// wait behind it.
+pub(crate) fn write_back_in_steps(file: &dyn DiskFile, range: Range<u64>) -> io::Result<()> {
+    let mut offsets = range.step_by(WRITE_BLOCK_BYTES);
+    offsets.try_for_each(|offset| file.write_back_range(offset, WRITE_BLOCK_BYTES as u64))
+}
