@@ -121,6 +121,10 @@ impl Node {
         &self.consensus
     }
 
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
     pub fn runtime(&self) -> &Runtime {
         &self.runtime
     }

@@ -12,12 +12,13 @@ use http_body_util::BodyExt;
 use hyper::HeaderMap;
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_ENCODING, CONTENT_TYPE};
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, MemoryReservation};
 use serde::Deserialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::io::{ReaderStream, StreamReader};
 
 use crate::Api;
+use crate::admission::{Resource, Usage, UsageGuard, get_key_share};
+use crate::auth::Credential;
 use crate::config::{MAX_REQUEST_BODY_BYTES, MAX_SMALL_BODY_BYTES, MIN_UPLOAD_BYTES_PER_SECOND};
 use crate::parameters::format_names;
 use crate::response::{ApiResult, api_error};
@@ -25,6 +26,10 @@ use crate::response::{ApiResult, api_error};
 pub(crate) const JSON_CONTENT_TYPE: &str = "application/json";
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const DECOMPRESSED_CHUNK_BYTES: usize = 128 << 10;
+/// The chunks of one large body that can be in memory between the socket and the payload store.
+const STREAM_BUFFER_BYTES: u64 = 2 << 20;
+/// Enough for `null` or `{}` with whitespace.
+const MAX_EMPTY_BODY_BYTES: u64 = 64;
 
 /// Returns the entry of `accepted_types` that the `Content-Type` header names.
 pub(crate) fn match_content_type(
@@ -69,20 +74,24 @@ pub(crate) fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> ApiResult<T
 
 /// Reads a decompressed request body in chunks.
 pub(crate) struct BodyReader {
+    /// `None` for a body that another node has received and checked.
+    api: Option<Arc<Api>>,
     chunks: BoxStream<'static, io::Result<Bytes>>,
     /// The `Content-Length`, or 0 for a chunked body.
     declared_bytes: u64,
     received_bytes: u64,
     /// Time spent waiting for the client, which excludes backpressure from the cluster.
     wait_duration: Duration,
-    client_timeout: Duration,
-    upload_permits: Arc<Semaphore>,
-    upload_permit: Option<OwnedSemaphorePermit>,
+    credential: Credential,
+    /// What a large body counts as. Reads and writes have separate limits.
+    resource: Resource,
+    usage_guards: Vec<UsageGuard>,
+    reservations: Vec<MemoryReservation>,
     is_finished: bool,
 }
 
 impl BodyReader {
-    pub(crate) fn from_connection(api: &Api, headers: &HeaderMap, body: Incoming) -> Self {
+    pub(crate) fn from_connection(api: Arc<Api>, headers: &HeaderMap, body: Incoming) -> Self {
         let declared_bytes = body.size_hint().lower();
         let is_finished = body.is_end_stream();
         let chunks = body.into_data_stream().map_err(io::Error::other).boxed();
@@ -92,22 +101,24 @@ impl BodyReader {
             }
             _ => chunks,
         };
-        Self { declared_bytes, is_finished, ..Self::from_chunks(api, chunks) }
+        Self { api: Some(api), declared_bytes, is_finished, ..Self::from_chunks(chunks) }
     }
 
-    pub(crate) fn from_bytes(api: &Api, bytes: Bytes) -> Self {
-        Self::from_chunks(api, futures::stream::iter([Ok(bytes)]).boxed())
+    pub(crate) fn from_bytes(bytes: Bytes) -> Self {
+        Self::from_chunks(futures::stream::iter([Ok(bytes)]).boxed())
     }
 
-    fn from_chunks(api: &Api, chunks: BoxStream<'static, io::Result<Bytes>>) -> Self {
+    fn from_chunks(chunks: BoxStream<'static, io::Result<Bytes>>) -> Self {
         Self {
+            api: None,
             chunks,
             declared_bytes: 0,
             received_bytes: 0,
             wait_duration: Duration::ZERO,
-            client_timeout: api.config.client_timeout,
-            upload_permits: api.upload_permits.clone(),
-            upload_permit: None,
+            credential: Credential::default(),
+            resource: Resource::ReadBody,
+            usage_guards: Vec::new(),
+            reservations: Vec::new(),
             is_finished: false,
         }
     }
@@ -123,6 +134,11 @@ impl BodyReader {
         self.chunks = chunks.map_ok(move |(chunk, is_last)| convert(chunk, is_last)).boxed();
     }
 
+    /// Reading fails once `credential` is revoked, and a large body counts toward its key's share.
+    pub(crate) fn set_sender(&mut self, credential: Credential, resource: Resource) {
+        (self.credential, self.resource) = (credential, resource);
+    }
+
     pub(crate) fn declared_bytes(&self) -> u64 {
         self.declared_bytes
     }
@@ -135,13 +151,7 @@ impl BodyReader {
     /// Returns the next chunk of a body that must hold 1 to `max_bytes` bytes.
     pub(crate) async fn read_chunk(&mut self, max_bytes: u64) -> ApiResult<Option<Bytes>> {
         self.check_limits(self.declared_bytes, max_bytes)?;
-        let rate_allowance = Duration::from_secs(self.received_bytes / MIN_UPLOAD_BYTES_PER_SECOND);
-        let timeout =
-            self.client_timeout.saturating_sub(self.wait_duration.saturating_sub(rate_allowance));
-        let start_time = tokio::time::Instant::now();
-        let result = tokio::time::timeout_at(start_time + timeout, self.chunks.try_next()).await;
-        self.wait_duration += start_time.elapsed();
-        let chunk = result.map_err(|_| self.build_timeout_error())?.map_err(convert_read_error)?;
+        let chunk = self.receive_chunk().await?;
         self.is_finished = chunk.is_none();
         self.received_bytes += chunk.as_ref().map_or(0, Bytes::len) as u64;
         if self.is_finished && self.received_bytes == 0 {
@@ -151,10 +161,46 @@ impl BodyReader {
         Ok(chunk)
     }
 
+    async fn receive_chunk(&mut self) -> ApiResult<Option<Bytes>> {
+        let Some(api) = &self.api else {
+            return self.chunks.try_next().await.map_err(convert_read_error);
+        };
+        let client_timeout = api.config.client_timeout;
+        let rate_allowance = Duration::from_secs(self.received_bytes / MIN_UPLOAD_BYTES_PER_SECOND);
+        let timeout =
+            client_timeout.saturating_sub(self.wait_duration.saturating_sub(rate_allowance));
+        let start_time = tokio::time::Instant::now();
+        let result = tokio::time::timeout_at(start_time + timeout, self.chunks.try_next()).await;
+        self.wait_duration += start_time.elapsed();
+        api.authenticator.check_validity(&self.credential)?;
+        result.map_err(|_| build_timeout_error(client_timeout))?.map_err(convert_read_error)
+    }
+
+    /// Accepts only the bodies that SDKs send to a route that takes none: nothing, `null` and `{}`.
+    pub(crate) async fn expect_empty(&mut self) -> ApiResult<()> {
+        let is_empty = |text: &[u8]| {
+            let text: Vec<_> = text.iter().copied().filter(|it| !it.is_ascii_whitespace()).collect();
+            matches!(&text[..], b"" | b"null" | b"{}")
+        };
+        match self.read_json_text(MAX_EMPTY_BODY_BYTES).await {
+            Ok(text) if is_empty(&text) => Ok(()),
+            Err(error) if error.code == ErrorCode::MissingPayload => Ok(()),
+            Err(error) if error.code != ErrorCode::PayloadTooLarge => Err(error),
+            _ => Err(api_error!(
+                ErrorCode::BadRequest,
+                "This route takes no request body. To select documents, use `POST` with \
+                 `/documents/delete-batch`, `/documents/delete`, `/documents/fetch` or `/search`."
+            )),
+        }
+    }
+
     /// Reads a whole JSON body, without its byte order mark.
     pub(crate) async fn read_json_text(&mut self, max_bytes: u64) -> ApiResult<Bytes> {
         let mut buffer = Vec::new();
         while let Some(chunk) = self.read_chunk(max_bytes).await? {
+            if self.received_bytes > STREAM_BUFFER_BYTES {
+                self.reserve_memory(chunk.len() as u64)?;
+            }
             buffer.extend_from_slice(&chunk);
         }
         let start = if buffer.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
@@ -174,27 +220,53 @@ impl BodyReader {
                 humansize::format_size(max_bytes, humansize::BINARY)
             ));
         }
-        if size_bytes > MAX_SMALL_BODY_BYTES && self.upload_permit.is_none() {
-            let permit = self.upload_permits.clone().try_acquire_owned().map_err(|_| {
-                api_error!(
-                    ErrorCode::TooManyRequests,
-                    "This node has reached `--max-concurrent-uploads`, its limit of concurrent \
-                     requests with a body above {MAX_SMALL_BODY_BYTES} bytes."
-                )
-            })?;
-            self.upload_permit = Some(permit);
+        if size_bytes > MAX_SMALL_BODY_BYTES && self.usage_guards.is_empty() {
+            self.admit_large_body()?;
         }
         Ok(())
     }
 
-    fn build_timeout_error(&self) -> ApiError {
-        api_error!(
-            ErrorCode::RequestTimeout,
-            "The request body stalled for {} ms or arrived at less than \
-             {MIN_UPLOAD_BYTES_PER_SECOND} bytes per second.",
-            self.client_timeout.as_millis()
-        )
+    fn admit_large_body(&mut self) -> ApiResult<()> {
+        let Some(api) = &self.api else { return Ok(()) };
+        let limit = api.config.max_concurrent_uploads;
+        let key_limit = (self.credential.get_key_usage())
+            .map(|usage| (usage, get_key_share(limit), "This API key has reached its share of"));
+        let node_limit = (&api.usage, limit, "This node has reached");
+        let acquire = |(usage, limit, cause): (&Arc<Usage>, _, _)| {
+            usage.try_acquire(self.resource, limit).ok_or_else(|| {
+                api_error!(
+                    ErrorCode::TooManyRequests,
+                    "{cause} `--max-concurrent-uploads`: {limit} concurrent requests with a body \
+                     above {MAX_SMALL_BODY_BYTES} bytes."
+                )
+            })
+        };
+        self.usage_guards =
+            key_limit.into_iter().chain([node_limit]).map(acquire).collect::<ApiResult<_>>()?;
+        // The limit above bounds these buffers, so a merge or a preparation refuses no price list.
+        self.reservations.push(api.config.memory_budget.force_reserve(STREAM_BUFFER_BYTES));
+        Ok(())
     }
+
+    fn reserve_memory(&mut self, size_bytes: u64) -> ApiResult<()> {
+        let Some(api) = &self.api else { return Ok(()) };
+        self.reservations.push(api.config.memory_budget.try_reserve(size_bytes).ok_or_else(|| {
+            api_error!(
+                ErrorCode::TooManyRequests,
+                "The request body exceeds what is left of this node's `--memory-budget-bytes`."
+            )
+        })?);
+        Ok(())
+    }
+}
+
+fn build_timeout_error(client_timeout: Duration) -> ApiError {
+    api_error!(
+        ErrorCode::RequestTimeout,
+        "The request body stalled for {} ms or arrived at less than \
+         {MIN_UPLOAD_BYTES_PER_SECOND} bytes per second.",
+        client_timeout.as_millis()
+    )
 }
 
 fn convert_read_error(error: io::Error) -> ApiError {

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use lockstep_types::MemoryBudget;
+
 /// Limit of the request line and headers.
 pub const MAX_HEADER_BYTES: usize = 128 << 10;
 /// Limit of a JSON body that is not stored as a payload, such as a search.
@@ -21,6 +23,8 @@ pub const MAX_SMALL_BODY_BYTES: u64 = 64 << 10;
 pub const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 8 << 10;
 /// Limit of `minTaskTimeoutMs`.
 pub const MAX_MIN_TASK_TIMEOUT_MS: u64 = 60_000;
+/// Connections above [`HttpConfig::max_connections`] that stay open to receive their refusal.
+pub const MAX_REFUSED_CONNECTION_COUNT: usize = 64;
 
 /// PEM files for HTTPS.
 #[derive(Clone, Debug)]
@@ -34,6 +38,9 @@ pub struct TlsFiles {
 pub struct HttpConfig {
     /// `None` disables authentication.
     pub master_key: Option<String>,
+    /// Accepted beside `master_key` during a rotation, with the key values that derive from it.
+    pub previous_master_key: Option<String>,
+    pub memory_budget: MemoryBudget,
     pub tls: Option<TlsFiles>,
     /// Limit of a document payload after decompression.
     pub max_payload_bytes: u64,
@@ -52,11 +59,13 @@ impl Default for HttpConfig {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             master_key: None,
+            previous_master_key: None,
+            memory_budget: MemoryBudget::default(),
             tls: None,
             max_payload_bytes: 1 << 30,
             max_concurrent_uploads: 64,
             // More than one per core, so that fast searches run beside slow ones.
-            max_concurrent_searches: 2 * core_count,
+            max_concurrent_searches: (2 * core_count).max(4),
             max_waiting_searches: (32 * core_count).max(128),
             max_connections: 20_000,
             client_timeout: Duration::from_secs(30),

@@ -1,6 +1,7 @@
 //! The steps that every request passes: CORS, routing, authorization, validation and logging.
 
 use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -11,17 +12,22 @@ use hyper::{Method, StatusCode};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::Api;
-use crate::auth::Access;
+use crate::admission::{Resource, SearchPermit, UsageGuard, get_key_share};
+use crate::auth::{Access, Action, Credential, redact_error, redact_tasks};
+use crate::compression::{Encoding, compress_response};
+use crate::connections::{BusyGuard, ConnectionState};
 use crate::body::{BodyReader, JSON_CONTENT_TYPE, match_content_type};
 use crate::parameters::{Fields, Query, validate_index_uid};
 use crate::read::serve_read;
 use crate::response::{
-    ApiResult, Response, api_error, build_empty_response, build_error_response, build_response,
+    ApiResult, Response, api_error, build_empty_response, build_error_response, build_response, serialize_json,
 };
 use crate::routing::{Handler, Route, RouteMatch, match_route};
 
 /// How long a node without a read lease waits for current API keys before it uses its own.
 const KEY_BARRIER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long the first health checks wait for the comparison of master keys.
+const COMPARISON_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(crate) struct Request {
     pub route: &'static Route,
@@ -35,6 +41,14 @@ pub(crate) struct Request {
     pub query: Query,
     /// The budget of a read. It is canceled if the client disconnects.
     pub work: WorkContext,
+    /// Set by [`Self::authorize`].
+    pub credential: Credential,
+    /// `None` for a read that another node has forwarded.
+    connection: Option<Arc<ConnectionState>>,
+    has_passed_key_barrier: bool,
+    has_exclusions: bool,
+    busy_guard: Option<BusyGuard>,
+    usage_guard: Option<UsageGuard>,
 }
 
 impl Request {
@@ -47,7 +61,7 @@ impl Request {
             index_uid,
             resource_id,
             query: Query::default(),
-            work: WorkContext::default(),
+            work: WorkContext::default(), credential: Credential::default(), connection: None, has_passed_key_barrier: false, has_exclusions: false, busy_guard: None, usage_guard: None,
         }
     }
 
@@ -55,9 +69,53 @@ impl Request {
         Some(self.index_uid.as_str()).filter(|index_uid| !index_uid.is_empty())
     }
 
-    pub(crate) fn authorize(&self, api: &Api) -> ApiResult<Access> {
+    /// Checks the credential, and counts the request toward its key's share of the connections.
+    pub(crate) fn authorize(&mut self, api: &Api) -> ApiResult<Access> {
         let Some(action) = self.route.action else { return Ok(Access::default()) };
-        api.authenticator.authorize(&self.head.headers, action, self.get_path_index_uid())
+        let (headers, index_uid) = (&self.head.headers, self.get_path_index_uid());
+        let access =
+            api.authenticator.authorize(headers, action, index_uid, self.has_passed_key_barrier)?;
+        if let Some(usage) = access.credential.get_key_usage() {
+            let limit = get_key_share(api.config.max_connections);
+            self.usage_guard = Some(usage.try_acquire(Resource::Request, limit).ok_or_else(|| {
+                api_error!(
+                    ErrorCode::TooManyRequests,
+                    "This API key has {limit} open requests, its share of `--max-connections`."
+                )
+            })?);
+        }
+        if self.busy_guard.is_none() {
+            self.busy_guard = self.connection.as_ref().map(ConnectionState::mark_busy);
+        }
+        let resource = if self.route.registers_task { Resource::Upload } else { Resource::ReadBody };
+        self.body.set_sender(access.credential.clone(), resource);
+        self.credential = access.credential.clone();
+        self.has_exclusions = access.has_exclusions();
+        Ok(access)
+    }
+
+    /// Refuses a read that the search queue would refuse.
+    pub(crate) fn check_search_capacity(&self, api: &Api) -> ApiResult<()> {
+        api.search_admission.check_capacity(self.credential.get_sender())
+    }
+
+    /// Waits until the read may execute. While the permit is held, a disconnection cancels `work`.
+    /// `has_waited` tells that the read was blocked on its `minTaskUid`.
+    pub(crate) fn acquire_search_permit<'a>(
+        &'a self,
+        api: &'a Api,
+        has_waited: bool,
+    ) -> impl Future<Output = ApiResult<SearchPermit<'a>>> + Send {
+        let (credential, connection, work) = (&self.credential, &self.connection, &self.work);
+        async move {
+            let sender = credential.get_sender();
+            let mut permit = api.search_admission.acquire_permit(sender, has_waited).await?;
+            api.authenticator.check_validity(credential)?;
+            if let Some(connection) = connection {
+                permit.cancel_on_disconnect(connection.socket, work);
+            }
+            Ok(permit)
+        }
     }
 
     /// Checks the index uid, the content type and the query parameter names against the route.
@@ -79,19 +137,32 @@ impl Request {
     }
 }
 
-pub(crate) async fn handle_request(api: &Api, request: hyper::Request<Incoming>) -> Response {
-    let (head, body) = request.into_parts();
-    let body = BodyReader::from_connection(api, &head.headers, body);
+pub(crate) async fn handle_request(
+    api: &Arc<Api>,
+    connection: &Arc<ConnectionState>,
+    request: hyper::Request<Incoming>,
+) -> Response {
+    let (mut head, body) = request.into_parts();
+    let body = BodyReader::from_connection(api.clone(), &head.headers, body);
     let mut is_body_finished = body.is_finished();
+    let encoding = Encoding::negotiate(&head.headers);
+    // HAProxy checks health with `OPTIONS` by default.
+    if head.method == Method::OPTIONS
+        && is_health_path(head.uri.path())
+        && !head.headers.contains_key(header::ACCESS_CONTROL_REQUEST_METHOD)
+    {
+        head.method = Method::GET;
+    }
     let mut response = if head.method == Method::OPTIONS {
         build_preflight_response(&head)
     } else {
         match match_route(&head.method, head.uri.path()) {
             Ok(matched) => {
                 let mut request = Request::new(matched, head, body);
+                request.connection = Some(connection.clone());
                 let response = serve_and_record(api, &mut request).await;
                 is_body_finished = request.body.is_finished();
-                response
+                compress_response(api, encoding, response).await
             }
             Err(status) => build_empty_response(status),
         }
@@ -103,6 +174,10 @@ pub(crate) async fn handle_request(api: &Api, request: hyper::Request<Incoming>)
         headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     response
+}
+
+fn is_health_path(path: &str) -> bool {
+    path.starts_with("/health")
 }
 
 fn build_preflight_response(head: &Parts) -> Response {
@@ -121,7 +196,7 @@ fn build_preflight_response(head: &Parts) -> Response {
 /// Runs the handler, then records the request in the metrics and the log.
 pub(crate) async fn serve_and_record(api: &Api, request: &mut Request) -> Response {
     let start_time = Instant::now();
-    let response = AssertUnwindSafe(run_handler(api, request))
+    let mut response = AssertUnwindSafe(run_handler(api, request))
         .catch_unwind()
         .await
         .unwrap_or_else(|_| {
@@ -131,6 +206,9 @@ pub(crate) async fn serve_and_record(api: &Api, request: &mut Request) -> Respon
             ))
         })
         .unwrap_or_else(build_error_response);
+    if request.has_exclusions {
+        redact_response(request.route, &mut response);
+    }
     let duration = start_time.elapsed();
     let error = response.extensions().get::<ApiError>();
     let status = response.status().as_u16();
@@ -147,17 +225,68 @@ pub(crate) async fn serve_and_record(api: &Api, request: &mut Request) -> Respon
     response
 }
 
+fn redact_response(route: &Route, response: &mut Response) {
+    if let Some(error) = response.extensions().get::<ApiError>() {
+        if let Some(error) = redact_error(error) {
+            *response.body_mut() = build_error_response(error).into_body();
+        }
+    } else if route.action == Some(Action::TasksGet) {
+        let mut json = serde_json::from_slice(response.body()).unwrap_or_default();
+        redact_tasks(&mut json);
+        *response.body_mut() = serialize_json(&json).into();
+    }
+}
+
+/// Fails on a node whose master key differs from its peers'. Until it has compared them, a node
+/// without a master key accepts nothing that could reach the log.
+async fn check_master_key(api: &Api, route: &Route) -> ApiResult<()> {
+    let authenticator = &api.authenticator;
+    match route.handler {
+        Handler::Read(_) => {}
+        _ if is_health_path(&route.path) => {
+            if api.node.replica().leases.is_fresh() {
+                authenticator.wait_for_comparison(COMPARISON_TIMEOUT).boxed().await;
+            }
+        }
+        _ if route.action.is_none() => return Ok(()),
+        _ if route.method == Method::GET || api.config.master_key.is_some() => {}
+        _ => {
+            if !authenticator.wait_for_comparison(api.node.config().write_timeout).boxed().await {
+                return Err(api_error!(
+                    ErrorCode::NoQuorum,
+                    "This node has not reached any other voter since it started."
+                ));
+            }
+        }
+    }
+    authenticator.check_master_key()
+}
+
 async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
-    match request.route.handler {
-        Handler::Read(parse) => serve_read(api, request, parse).await,
+    let route = request.route;
+    check_master_key(api, route).await?;
+    let has_unexpected_body =
+        route.content_types.is_empty() && route.action.is_some() && !request.body.is_finished();
+    match route.handler {
+        Handler::Read(parse) => {
+            if has_unexpected_body {
+                request.body.expect_empty().boxed().await?;
+            }
+            serve_read(api, request, parse).await
+        }
         Handler::Async(handle) => {
-            if !api.node.replica().leases.is_fresh()
+            if route.action.is_some()
+                && !api.node.replica().leases.is_fresh()
                 && api.authenticator.uses_replicated_key(&request.head.headers)
             {
-                let _ = tokio::time::timeout(KEY_BARRIER_TIMEOUT, api.pass_read_barrier()).await;
+                let barrier = tokio::time::timeout(KEY_BARRIER_TIMEOUT, api.pass_read_barrier());
+                request.has_passed_key_barrier = barrier.boxed().await == Ok(true);
             }
             let access = request.authorize(api)?;
             request.validate_head()?;
+            if has_unexpected_body {
+                request.body.expect_empty().boxed().await?;
+            }
             handle(api, request, &access).await
         }
         Handler::Constant(json) => {

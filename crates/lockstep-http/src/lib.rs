@@ -6,7 +6,9 @@
 mod admission;
 mod auth;
 mod body;
+mod compression;
 pub mod config;
+mod connections;
 mod console;
 mod dispatch;
 mod executor;
@@ -28,12 +30,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use lockstep_cluster::Node;
 use lockstep_index::Engine;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 
 pub use config::{HttpConfig, TlsFiles};
 pub use executor::Executor;
 pub use openapi::build_openapi_document;
-pub use server::Server;
+pub use server::{Server, TlsAcceptor};
 
 /// The state that all requests share.
 pub struct Api {
@@ -44,7 +45,9 @@ pub struct Api {
     authenticator: auth::Authenticator,
     executor: Executor,
     search_admission: admission::SearchAdmission,
-    upload_permits: Arc<Semaphore>,
+    /// What all keys together are using.
+    usage: Arc<admission::Usage>,
+    connections: connections::ConnectionTable,
     metrics: metrics::Metrics,
     is_shutting_down: AtomicBool,
 }
@@ -59,10 +62,11 @@ impl Api {
         cluster_runtime: Handle,
     ) -> io::Result<Arc<Self>> {
         let api = Arc::new(Self {
-            authenticator: auth::Authenticator::new(config.master_key.clone(), node.clone()),
+            authenticator: auth::Authenticator::start(&config, node.clone(), &cluster_runtime),
             executor,
-            search_admission: admission::SearchAdmission::new(&config),
-            upload_permits: Arc::new(Semaphore::new(config.max_concurrent_uploads)),
+            search_admission: admission::SearchAdmission::start(&config)?,
+            usage: Arc::default(),
+            connections: Default::default(),
             metrics: metrics::Metrics::new(),
             is_shutting_down: AtomicBool::new(false),
             config,

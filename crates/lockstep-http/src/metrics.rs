@@ -15,6 +15,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
 use crate::Api;
+use crate::admission::Resource;
 use crate::auth::Access;
 use crate::dispatch::Request;
 use crate::response::{ApiResult, build_response};
@@ -34,7 +35,6 @@ pub(crate) struct Metrics {
     request_durations: Family<RequestLabels, Histogram>,
     errors: Family<[(&'static str, &'static str); 1], Counter>,
     pub stale_reads: Counter,
-    pub open_connections: Gauge,
 }
 
 impl Metrics {
@@ -45,7 +45,6 @@ impl Metrics {
             }),
             errors: Family::default(),
             stale_reads: Counter::default(),
-            open_connections: Gauge::default(),
         }
     }
 
@@ -79,12 +78,13 @@ pub(crate) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiRe
 
 #[rustfmt::skip]
 fn register_http_metrics(registry: &mut Registry, api: &Api) {
-    let Metrics { request_durations, errors, stale_reads, open_connections } = &api.metrics;
+    let Metrics { request_durations, errors, stale_reads } = &api.metrics;
     let waiting_count = api.search_admission.count_waiting_searches() as i64;
-    let upload_count = api.config.max_concurrent_uploads - api.upload_permits.available_permits();
+    let upload_count = api.usage.get_count(Resource::Upload);
+    let connection_count = ConstGauge::new(api.connections.count_connections() as i64);
     registry.register("http_request_duration_seconds", "Request latency", request_durations.clone());
     registry.register("http_errors", "Error responses by code", errors.clone());
-    registry.register("http_connections", "Open client connections", open_connections.clone());
+    registry.register("http_connections", "Open client connections", connection_count);
     registry.register("stale_reads", "Index reads answered as stale", stale_reads.clone());
     registry.register("waiting_searches", "Searches in the queue", ConstGauge::new(waiting_count));
     registry.register("uploads", "Large uploads in progress", ConstGauge::new(upload_count as i64));

@@ -118,7 +118,7 @@ async fn parse_read(
         [] => Bytes::new(),
         _ => request.body.read_json_text(MAX_REQUEST_BODY_BYTES).await?,
     };
-    api.search_admission.check_capacity().await?;
+    request.check_search_capacity(api)?;
     let plan = parse(request, &body)?;
     Ok((body, resolve_min_task(request, &plan)?, plan.execute))
 }
@@ -169,11 +169,13 @@ async fn read_locally(
     execute: ReadExecutor,
 ) -> ApiResult {
     let replica = api.node.replica();
+    let applied_uid = || api.engine.get_version().and_then(|version| get_last_task_uid(&version));
+    let has_waited = min_task.as_ref().is_some_and(|min_task| applied_uid() < Some(min_task.uid));
     let wait_result = match &min_task {
         Some(min_task) => replica.reads.wait_for_task(min_task.uid, min_task.timeout).await,
         None => Ok(()),
     };
-    let permit = api.search_admission.acquire_permit().await?;
+    let permit = request.acquire_search_permit(api, has_waited).await?;
     let Some((freshness, version)) = api.engine.get_version().and_then(|version| {
         Some((replica.leases.get_freshness(version.position.as_ref())?, version))
     }) else {
@@ -290,7 +292,7 @@ async fn serve_forwarded_read(api: &Api, message: &[u8]) -> Option<Bytes> {
     head.headers = decode_headers(forwarded.headers)?;
     head.headers.insert(&READ_HEADER, HeaderValue::from_static("local"));
     let matched = match_route(&head.method, head.uri.path()).ok()?;
-    let mut request = Request::new(matched, head, BodyReader::from_bytes(api, forwarded.body));
+    let mut request = Request::new(matched, head, BodyReader::from_bytes(forwarded.body));
     let (head, body) = serve_and_record(api, &mut request).await.into_parts();
     let response = ForwardedResponse {
         status: head.status.as_u16(),

@@ -44,6 +44,8 @@ fn add_environment_variables(command: clap::Command) -> clap::Command {
 }
 
 fn main() -> ExitCode {
+    // Data directories, backups and rejected rows hold documents, which other users must not read.
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     let matches = add_environment_variables(Command::command()).get_matches();
     let result = match Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()) {
         Command::Serve(options) => serve::run_node(*options),

@@ -36,6 +36,23 @@ impl MasterKeyOptions {
 }
 
 #[derive(clap::Args)]
+pub struct PreviousMasterKeyOptions {
+    /// Key that is accepted beside the master key during a rotation, with its API key values
+    #[arg(long, value_name = "KEY", allow_hyphen_values = true)]
+    previous_master_key: Option<String>,
+    /// File that holds the previous master key
+    #[arg(long, value_name = "FILE", conflicts_with = "previous_master_key")]
+    previous_master_key_file: Option<PathBuf>,
+}
+
+impl PreviousMasterKeyOptions {
+    pub fn load_key(&self) -> Result<Option<String>> {
+        let file = self.previous_master_key_file.as_deref();
+        load_secret("previous-master-key", self.previous_master_key.as_deref(), file)
+    }
+}
+
+#[derive(clap::Args)]
 pub struct ClusterSecretOptions {
     /// Secret with which peers authenticate each other and encrypt. Must be equal on all nodes
     #[arg(long, value_name = "SECRET", allow_hyphen_values = true)]

@@ -104,6 +104,12 @@ impl Action {
         self as u8 >= Self::MetricsGet as u8
     }
 
+    /// Whether a key with `excludeAttributes` may perform the action. The others could reveal an
+    /// excluded value, for example through a new key, a backup or `versionAttribute`.
+    pub(crate) fn respects_exclusions(self) -> bool {
+        self == Self::Version || !(self.is_global() || self == Self::SettingsUpdate)
+    }
+
     fn is_granted_by(self, pattern: &str) -> bool {
         match (pattern, self) {
             // Reading keys reveals their values, which would grant every action.

@@ -1,109 +1,67 @@
 //! Authentication with the master key, API keys and tenant tokens.
 
+mod access;
 mod action;
 mod keyring;
+mod master_keys;
+mod redaction;
 mod tenant_token;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use arc_swap::{ArcSwap, Guard};
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
 use lockstep_cluster::Node;
-use lockstep_search::{ExcludedAttributes, Restrictions};
-use lockstep_tasks::matches_index_pattern;
 use lockstep_types::{ApiError, ErrorCode};
-use parking_lot::Mutex;
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
 
-pub(crate) use action::{Action, grants_index_action, is_valid_action_pattern};
-use keyring::Keyring;
-pub(crate) use keyring::{DerivedKey, derive_key_value};
-use tenant_token::{SearchRules, verify_tenant_token};
-
-use crate::parameters::validate_index_uid;
+pub(crate) use self::access::{Access, Credential};
+pub(crate) use self::action::{Action, grants_index_action, is_valid_action_pattern};
+use self::keyring::Keyring;
+pub(crate) use self::keyring::derive_key_value;
+use self::master_keys::Agreement;
+pub(crate) use self::redaction::{redact_error, redact_tasks};
+use self::tenant_token::TenantToken;
+use crate::HttpConfig;
 use crate::response::{ApiResult, api_error};
 use crate::timestamp::get_current_timestamp;
+
+const KEY_VALUE_LENGTH: usize = 64;
 
 fn build_invalid_key_error() -> ApiError {
     api_error!(ErrorCode::InvalidApiKey, "The provided API key is invalid.")
 }
 
-/// What the sender of a request may do. The default is unrestricted.
-#[derive(Default)]
-pub(crate) struct Access {
-    key: Option<Arc<DerivedKey>>,
-    search_rules: Option<SearchRules>,
-}
-
-impl Access {
-    /// Returns the key's index patterns, or `None` if it covers all indexes.
-    pub(crate) fn get_index_scope(&self) -> Option<&[String]> {
-        let patterns = &self.key.as_ref()?.definition.indexes;
-        patterns.iter().all(|pattern| pattern != "*").then_some(patterns)
-    }
-
-    pub(crate) fn allows_action(&self, action: Action) -> bool {
-        self.key.as_ref().is_none_or(|key| key.actions.contains(action))
-            && !(action.is_global() && self.get_index_scope().is_some())
-    }
-
-    pub(crate) fn allows_index(&self, index_uid: &str) -> bool {
-        let matches = |pattern: &String| matches_index_pattern(pattern, index_uid);
-        self.get_index_scope().is_none_or(|patterns| patterns.iter().any(matches))
-            && self.search_rules.as_ref().is_none_or(|rules| rules.allows_index(index_uid))
-    }
-
-    /// Validates and authorizes an index uid from a request body.
-    pub(crate) fn check_body_index_uid(&self, index_uid: &str) -> ApiResult<()> {
-        validate_index_uid(index_uid)?;
-        self.check_index(index_uid)
-    }
-
-    fn check_index(&self, index_uid: &str) -> ApiResult<()> {
-        if self.allows_index(index_uid) {
-            return Ok(());
-        }
-        let credential = if self.search_rules.is_some() { "tenant token" } else { "API key" };
-        Err(api_error!(
-            ErrorCode::InvalidApiKey,
-            "The provided {credential} cannot access the index `{index_uid}`."
-        ))
-    }
-
-    /// Returns the attributes that the key excludes in all indexes.
-    pub(crate) fn get_excluded_attributes(&self) -> ExcludedAttributes {
-        ExcludedAttributes::default()
-    }
-
-    /// Returns what a search of `index_uid` may read.
-    pub(crate) fn get_restrictions(&self, index_uid: &str) -> ApiResult<Restrictions> {
-        let filter = self.search_rules.as_ref().and_then(|rules| rules.get_filter(index_uid));
-        Restrictions::new(filter, self.get_excluded_attributes())
-    }
-}
-
 pub(crate) struct Authenticator {
-    master_key: Option<String>,
+    /// The master key, then the previous one. Empty if authentication is disabled.
+    master_keys: Vec<String>,
     /// `blake3::Hash` compares in constant time.
-    master_key_hash: Option<blake3::Hash>,
+    master_key_hashes: Vec<blake3::Hash>,
+    agreement: watch::Receiver<Agreement>,
     node: Arc<Node>,
-    keyring: ArcSwap<Keyring>,
-    rebuild_lock: Mutex<()>,
+    keyring: RwLock<Keyring>,
 }
 
 impl Authenticator {
-    pub(crate) fn new(master_key: Option<String>, node: Arc<Node>) -> Self {
-        Self {
-            master_key_hash: master_key.as_ref().map(|key| blake3::hash(key.as_bytes())),
-            master_key,
+    pub(crate) fn start(config: &HttpConfig, node: Arc<Node>, cluster_runtime: &Handle) -> Self {
+        let master_keys: Vec<_> =
+            config.master_key.iter().chain(&config.previous_master_key).cloned().collect();
+        let authenticator = Self {
+            master_key_hashes: master_keys.iter().map(|key| blake3::hash(key.as_bytes())).collect(),
+            agreement: master_keys::start_comparison(&master_keys, &node, cluster_runtime),
+            master_keys,
             node,
-            keyring: ArcSwap::default(),
-            rebuild_lock: Mutex::new(()),
-        }
+            keyring: RwLock::default(),
+        };
+        drop(authenticator.load_keyring());
+        authenticator
     }
 
     pub(crate) fn get_master_key(&self) -> ApiResult<&str> {
-        self.master_key.as_deref().ok_or_else(|| {
+        self.master_keys.first().map(String::as_str).ok_or_else(|| {
             api_error!(
                 ErrorCode::MissingMasterKey,
                 "This node is running without a master key. API keys require `--master-key`."
@@ -111,43 +69,58 @@ impl Authenticator {
         })
     }
 
+    /// Fails if the voters have another master key.
+    pub(crate) fn check_master_key(&self) -> ApiResult<()> {
+        if *self.agreement.borrow() != Agreement::Mismatch {
+            return Ok(());
+        }
+        let cause = if self.master_keys.is_empty() { "no" } else { "another" };
+        Err(api_error!(
+            ErrorCode::ReplicaUnavailable,
+            "This node has {cause} `--master-key`, unlike its peers. Restart it with their key."
+        ))
+    }
+
+    /// Returns whether this node has compared its master key with a voter's.
+    pub(crate) async fn wait_for_comparison(&self, timeout: Duration) -> bool {
+        let mut agreement = self.agreement.clone();
+        let comparison = agreement.wait_for(|agreement| *agreement != Agreement::Unknown);
+        matches!(tokio::time::timeout(timeout, comparison).await, Ok(Ok(_)))
+    }
+
     /// Returns the keys of the local task state.
-    pub(crate) fn load_keyring(&self) -> ApiResult<Guard<Arc<Keyring>>> {
-        let keyring = self.keyring.load();
+    pub(crate) fn load_keyring(&self) -> RwLockReadGuard<'_, Keyring> {
+        let keyring = self.keyring.read();
         if keyring.revision == self.node.get_api_key_revision() {
-            return Ok(keyring);
+            return keyring;
         }
-        let _guard = self.rebuild_lock.lock();
-        let keyring = self.keyring.load();
-        if keyring.revision != self.node.get_api_key_revision() {
-            let (revision, definitions) = self.node.read_state(|state| {
-                (state.api_key_revision(), state.api_keys().cloned().collect())
-            });
-            self.keyring.store(Arc::new(keyring.build_revision(
-                self.get_master_key()?,
-                revision,
-                definitions,
-            )));
-        }
-        Ok(self.keyring.load())
+        drop(keyring);
+        let mut keyring = self.keyring.write();
+        let changes = self.node.read_state(|state| keyring.find_changes(state));
+        keyring.apply_changes(&self.master_keys, changes);
+        RwLockWriteGuard::downgrade(keyring)
     }
 
     /// Whether the result of [`Self::authorize`] depends on the replicated keys.
     pub(crate) fn uses_replicated_key(&self, headers: &HeaderMap) -> bool {
-        self.master_key_hash.is_some_and(|master_key_hash| {
-            get_bearer_token(headers)
-                .is_some_and(|token| blake3::hash(token.as_bytes()) != master_key_hash)
-        })
+        !self.master_keys.is_empty()
+            && get_bearer_token(headers).is_some_and(|token| {
+                !self.master_key_hashes.contains(&blake3::hash(token.as_bytes()))
+            })
     }
 
     /// Checks that the request's credential allows `action`, on `index_uid` if the path names one.
+    /// `has_passed_barrier` tells that the keys are current although the node holds no lease.
     pub(crate) fn authorize(
         &self,
         headers: &HeaderMap,
         action: Action,
         index_uid: Option<&str>,
+        has_passed_barrier: bool,
     ) -> ApiResult<Access> {
-        let Some(master_key_hash) = self.master_key_hash else { return Ok(Access::default()) };
+        if self.master_keys.is_empty() {
+            return Ok(Access::default());
+        }
         let token = get_bearer_token(headers).ok_or_else(|| {
             api_error!(
                 ErrorCode::MissingAuthorizationHeader,
@@ -155,26 +128,73 @@ impl Authenticator {
             )
         })?;
         let token_hash = blake3::hash(token.as_bytes());
-        if token_hash == master_key_hash {
+        if self.master_key_hashes.contains(&token_hash) {
             return Ok(Access::default());
         }
-        let keyring = self.load_keyring()?;
-        let now = get_current_timestamp();
-        let (key, search_rules) = match keyring.find_by_value_hash(&token_hash) {
-            Some(key) => (key.clone(), None),
-            None if action == Action::Search => {
-                verify_tenant_token(token, &keyring, now).map(|(key, rules)| (key, Some(rules)))?
-            }
-            None => return Err(build_invalid_key_error()),
+        let access = if token.len() == KEY_VALUE_LENGTH && !token.contains('.') {
+            self.find_key_access(&token_hash)
+        } else if action == Action::Search {
+            self.find_token_access(token, &token_hash)?
+        } else {
+            return Err(build_invalid_key_error());
         };
-        let is_expired = key.definition.expires_at.is_some_and(|expires_at| now >= expires_at);
-        let access = Access { key: Some(key), search_rules };
-        if is_expired || !access.allows_action(action) {
+        let access = access.ok_or_else(|| self.build_unknown_key_error(has_passed_barrier))?;
+        if is_expired(&access.credential) || !access.allows_action(action) {
             return Err(build_invalid_key_error());
         }
         index_uid.map_or(Ok(()), |index_uid| access.check_index(index_uid))?;
         Ok(access)
     }
+
+    fn find_key_access(&self, value_hash: &blake3::Hash) -> Option<Access> {
+        let keyring = self.load_keyring();
+        let key = keyring.find_by_value_hash(value_hash)?.clone();
+        let (expires_at, revision) = (key.definition.expires_at, keyring.revision);
+        let credential = Credential { key: Some(key), token_hash: None, expires_at, revision };
+        Some(Access { credential, search_rules: None })
+    }
+
+    fn find_token_access(&self, text: &str, hash: &blake3::Hash) -> ApiResult<Option<Access>> {
+        let token = TenantToken::decode(text)?;
+        let keyring = self.load_keyring();
+        let Some(key) = keyring.find_by_uid(&token.get_key_uid()).cloned() else { return Ok(None) };
+        let revision = keyring.revision;
+        drop(keyring);
+        let (search_rules, token_expiry) = token.verify(&key.values, get_current_timestamp())?;
+        let credential = Credential {
+            token_hash: hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes),
+            expires_at: key.definition.expires_at.into_iter().chain(token_expiry).min(),
+            key: Some(key),
+            revision,
+        };
+        Ok(Some(Access { credential, search_rules: Some(search_rules) }))
+    }
+
+    /// Clients retry a 503 on another node, but discard a key that gets 403.
+    fn build_unknown_key_error(&self, has_passed_barrier: bool) -> ApiError {
+        if (has_passed_barrier || self.node.replica().leases.is_fresh())
+            && *self.agreement.borrow() == Agreement::Agreed
+        {
+            return build_invalid_key_error();
+        }
+        api_error!(
+            ErrorCode::ReplicaUnavailable,
+            "This node does not know the API key, and cannot confirm that its keys are current."
+        )
+    }
+
+    /// Fails if `credential` has expired or been revoked since it was authorized.
+    pub(crate) fn check_validity(&self, credential: &Credential) -> ApiResult<()> {
+        let Some(key) = &credential.key else { return Ok(()) };
+        let is_revoked = credential.revision != self.node.get_api_key_revision()
+            && (self.load_keyring().find_by_uid(&key.definition.uid))
+                .is_none_or(|current| current.definition.created_at != key.definition.created_at);
+        if is_revoked || is_expired(credential) { Err(build_invalid_key_error()) } else { Ok(()) }
+    }
+}
+
+fn is_expired(credential: &Credential) -> bool {
+    credential.expires_at.is_some_and(|expires_at| get_current_timestamp() >= expires_at)
 }
 
 fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {

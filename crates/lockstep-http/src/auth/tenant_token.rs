@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use lockstep_search::ExcludedAttributes;
 use lockstep_tasks::matches_index_pattern;
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 use ring::hmac;
@@ -13,7 +14,6 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::build_invalid_key_error;
-use super::keyring::{DerivedKey, Keyring};
 use crate::response::{ApiResult, api_error};
 
 #[derive(Deserialize)]
@@ -32,15 +32,17 @@ struct Claims {
 
 /// Unknown fields are refused: a misspelled `filter` would expose every document.
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub(super) struct SearchRule {
-    filter: Option<Value>,
+    pub filter: Option<Value>,
+    pub exclude_attributes: Option<Arc<[String]>>,
 }
 
 #[derive(Deserialize)]
 #[serde(
     untagged,
-    expecting = "`searchRules` must list index patterns or map them to `{\"filter\": ...}`"
+    expecting = "`searchRules` must list index patterns or map them to objects with \
+                 `filter` and `excludeAttributes`"
 )]
 pub(super) enum SearchRules {
     Patterns(Vec<String>),
@@ -56,14 +58,26 @@ impl SearchRules {
         }
     }
 
-    /// Returns the filter of the most specific rule: an exact name, or else the longest prefix.
-    pub(super) fn get_filter(&self, index_uid: &str) -> Option<&Value> {
+    /// Returns the most specific rule: an exact name, or else the longest prefix.
+    pub(super) fn find_rule(&self, index_uid: &str) -> Option<&SearchRule> {
         let Self::RulesByPattern(rules) = self else { return None };
         let (_, rule) = rules
             .iter()
             .filter(|(pattern, _)| matches_index_pattern(pattern, index_uid))
             .max_by_key(|(pattern, _)| (!pattern.ends_with('*'), pattern.len()))?;
-        rule.as_ref()?.filter.as_ref()
+        rule.as_ref()
+    }
+
+    pub(super) fn has_exclusions(&self) -> bool {
+        self.iterate_exclusions().next().is_some()
+    }
+
+    fn iterate_exclusions(&self) -> impl Iterator<Item = &[String]> {
+        let rules = match self {
+            Self::Patterns(_) => None,
+            Self::RulesByPattern(rules) => Some(rules.values().flatten()),
+        };
+        rules.into_iter().flatten().filter_map(|rule| rule.exclude_attributes.as_deref())
     }
 }
 
@@ -79,40 +93,62 @@ fn decode_segment<T: DeserializeOwned>(segment: &str) -> ApiResult<T> {
     serde_json::from_slice(&decode_base64(segment)?).map_err(build_decode_error)
 }
 
-/// Checks the signature and validity period of `token`. Returns its signing key and its rules.
-pub(super) fn verify_tenant_token(
-    token: &str,
-    keyring: &Keyring,
-    now: TimestampMicros,
-) -> ApiResult<(Arc<DerivedKey>, SearchRules)> {
-    let (message, signature) = token.rsplit_once('.').ok_or_else(build_invalid_key_error)?;
-    let (header, claims) = message.split_once('.').ok_or_else(build_invalid_key_error)?;
-    let algorithm = match decode_segment::<Header>(header)?.alg.as_str() {
-        "HS256" => hmac::HMAC_SHA256,
-        "HS384" => hmac::HMAC_SHA384,
-        "HS512" => hmac::HMAC_SHA512,
-        _ => return Err(build_decode_error("`alg` must be `HS256`, `HS384` or `HS512`")),
-    };
-    let claims: Claims = decode_segment(claims)?;
-    let key = keyring
-        .find_by_uid(&claims.api_key_uid.to_ascii_lowercase())
-        .ok_or_else(build_invalid_key_error)?;
-    let signing_key = hmac::Key::new(algorithm, key.value.as_bytes());
-    hmac::verify(&signing_key, message.as_bytes(), &decode_base64(signature)?)
-        .map_err(|_| build_decode_error("InvalidSignature"))?;
+/// A decoded token whose signature has not been checked.
+pub(super) struct TenantToken<'a> {
+    message: &'a str,
+    signature: Vec<u8>,
+    algorithm: hmac::Algorithm,
+    claims: Claims,
+}
 
-    let now_seconds = (now / 1_000_000) as f64;
-    if let Some(expiry) = claims.exp.filter(|expiry| now_seconds > *expiry) {
-        return Err(api_error!(
-            ErrorCode::InvalidApiKey,
-            "Tenant token expired. Was valid up to `{expiry}` and we're now `{now_seconds}`."
-        ));
+impl<'a> TenantToken<'a> {
+    pub(super) fn decode(text: &'a str) -> ApiResult<Self> {
+        let (message, signature) = text.rsplit_once('.').ok_or_else(build_invalid_key_error)?;
+        let (header, claims) = message.split_once('.').ok_or_else(build_invalid_key_error)?;
+        let algorithm = match decode_segment::<Header>(header)?.alg.as_str() {
+            "HS256" => hmac::HMAC_SHA256,
+            "HS384" => hmac::HMAC_SHA384,
+            "HS512" => hmac::HMAC_SHA512,
+            _ => return Err(build_decode_error("`alg` must be `HS256`, `HS384` or `HS512`")),
+        };
+        let claims = decode_segment(claims)?;
+        Ok(Self { message, signature: decode_base64(signature)?, algorithm, claims })
     }
-    if let Some(start) = claims.nbf.filter(|start| now_seconds < *start) {
-        return Err(api_error!(
-            ErrorCode::InvalidApiKey,
-            "Tenant token is not valid before `{start}`."
-        ));
+
+    pub(super) fn get_key_uid(&self) -> String {
+        self.claims.api_key_uid.to_ascii_lowercase()
     }
-    Ok((key.clone(), claims.search_rules))
+
+    /// Checks that one of `key_values` signed the token, and that it is valid at `now`. Returns its
+    /// rules and its expiry.
+    pub(super) fn verify(
+        self,
+        key_values: &[String],
+        now: TimestampMicros,
+    ) -> ApiResult<(SearchRules, Option<TimestampMicros>)> {
+        let is_signer = |value: &String| {
+            let signing_key = hmac::Key::new(self.algorithm, value.as_bytes());
+            hmac::verify(&signing_key, self.message.as_bytes(), &self.signature).is_ok()
+        };
+        if !key_values.iter().any(is_signer) {
+            return Err(build_decode_error("InvalidSignature"));
+        }
+        let Claims { search_rules, exp, nbf, .. } = self.claims;
+        let now_seconds = (now / 1_000_000) as f64;
+        if let Some(expiry) = exp.filter(|expiry| now_seconds > *expiry) {
+            return Err(api_error!(
+                ErrorCode::InvalidApiKey,
+                "Tenant token expired. Was valid up to `{expiry}` and we're now `{now_seconds}`."
+            ));
+        }
+        if let Some(start) = nbf.filter(|start| now_seconds < *start) {
+            return Err(api_error!(
+                ErrorCode::InvalidApiKey,
+                "Tenant token is not valid before `{start}`."
+            ));
+        }
+        (search_rules.iterate_exclusions().try_for_each(ExcludedAttributes::validate_patterns))
+            .map_err(|cause| build_decode_error(format!("in `excludeAttributes`: {cause}")))?;
+        Ok((search_rules, exp.map(|expiry| ((expiry + 1.0) * 1e6) as TimestampMicros)))
+    }
 }

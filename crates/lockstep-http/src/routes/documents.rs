@@ -154,7 +154,7 @@ pub(super) async fn delete_by_ids(api: &Api, request: &mut Request, _: &Access) 
     submit_id_list(api, request, ids_json).await
 }
 
-pub(super) async fn delete_by_filter(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+pub(super) async fn delete_by_filter(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let mut fields = request.read_fields().await?;
     let FilterDeletion { filter } = FilterDeletion {
         filter: fields.take_required(
@@ -163,7 +163,8 @@ pub(super) async fn delete_by_filter(api: &Api, request: &mut Request, _: &Acces
             ErrorCode::MissingDocumentFilter,
         )?,
     };
-    parse_deletion_filter(&filter)?;
+    let parsed_filter = parse_deletion_filter(&filter)?;
+    access.get_excluded_attributes().check_filter(&parsed_filter, ErrorCode::InvalidDocumentFilter)?;
     let filter_json = filter.to_string();
     let operation = IndexOperation::DeleteDocumentsByFilter {
         index_uid: request.index_uid.clone(),

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use hyper::StatusCode;
+use lockstep_search::ExcludedAttributes;
 use lockstep_tasks::{ApiKey, ApiKeyChange};
 use lockstep_types::{ErrorCode, TimestampMicros};
 use schemars::JsonSchema;
@@ -11,7 +12,7 @@ use uuid::Uuid;
 
 use super::tasks::respond_after_barrier;
 use crate::Api;
-use crate::auth::{Access, derive_key_value, grants_index_action, is_valid_action_pattern};
+use crate::auth::{Access, Action, derive_key_value, grants_index_action, is_valid_action_pattern};
 use crate::body::parse_json;
 use crate::config::MAX_KEY_BODY_BYTES;
 use crate::dispatch::Request;
@@ -39,6 +40,7 @@ const IMMUTABLE_FIELDS: &[(&str, ErrorCode)] = &[
     ("key", ErrorCode::ImmutableApiKeyKey),
     ("actions", ErrorCode::ImmutableApiKeyActions),
     ("indexes", ErrorCode::ImmutableApiKeyIndexes),
+    ("excludeAttributes", ErrorCode::ImmutableApiKeyExcludeAttributes),
     ("expiresAt", ErrorCode::ImmutableApiKeyExpiresAt),
     ("createdAt", ErrorCode::ImmutableApiKeyCreatedAt),
     ("updatedAt", ErrorCode::ImmutableApiKeyUpdatedAt),
@@ -49,11 +51,13 @@ const IMMUTABLE_FIELDS: &[(&str, ErrorCode)] = &[
 pub(super) struct KeyObject {
     name: Option<String>,
     description: Option<String>,
-    /// The bearer token.
+    /// The bearer token. Empty in the response to an update by a key without `keys.get`.
     key: String,
     uid: String,
     actions: Vec<String>,
     indexes: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty", default)]
+    exclude_attributes: Vec<String>,
     expires_at: Option<DateTimeText>,
     created_at: DateTimeText,
     updated_at: DateTimeText,
@@ -68,6 +72,8 @@ pub(super) struct KeyCreation {
     actions: Vec<String>,
     /// Index uids, each with an optional trailing `*`.
     indexes: Vec<String>,
+    /// Patterns of attributes that the holder cannot read. A leading `!` includes again.
+    exclude_attributes: Option<Vec<String>>,
     /// An RFC 3339 date or date-time, or `null` for a key that does not expire.
     #[schemars(required, extend("type" = ["string", "null"]))]
     expires_at: Option<String>,
@@ -89,23 +95,23 @@ fn render_key(master_key: &str, key: &ApiKey) -> KeyObject {
         uid: key.uid.clone(),
         actions: key.actions.clone(),
         indexes: key.indexes.clone(),
+        exclude_attributes: key.exclude_attributes.clone(),
         expires_at: key.expires_at.map(format_expiry),
         created_at: format_timestamp(key.created_at),
         updated_at: format_timestamp(key.updated_at),
     }
 }
 
-/// Commits `change`, and answers with the resulting key if there is one.
-async fn commit_change(api: &Api, change: ApiKeyChange, status: StatusCode) -> ApiResult {
+/// Commits `change`, unless the sender's key is revoked first. Returns the resulting key.
+async fn commit_change(api: &Api, access: &Access, change: ApiKeyChange) -> ApiResult<Option<KeyObject>> {
     let master_key = api.authenticator.get_master_key()?;
-    let key = api.call_node(|node| async move { node.update_api_key(change, None).await }).await?;
-    Ok(key.map_or(build_empty_response(status), |key| {
-        build_json_response(status, &render_key(master_key, &key))
-    }))
+    let sender_uid = access.credential.get_key_uid().map(str::to_owned);
+    let key = api.call_node(|node| async move { node.update_api_key(change, sender_uid).await }).await?;
+    Ok(key.map(|key| render_key(master_key, &key)))
 }
 
 /// Creates the default keys on first use. Until keys are listed, no client can know their values.
-async fn ensure_default_keys(api: &Api) -> ApiResult<()> {
+async fn ensure_default_keys(api: &Api, access: &Access) -> ApiResult<()> {
     if !api.node.read_state(|state| state.has_created_default_keys()) {
         let keys = DEFAULT_KEYS.map(|(name, description, actions)| ApiKey {
             uid: Uuid::new_v4().to_string(),
@@ -115,14 +121,14 @@ async fn ensure_default_keys(api: &Api) -> ApiResult<()> {
             indexes: vec!["*".to_owned()],
             ..ApiKey::default()
         });
-        commit_change(api, ApiKeyChange::CreateDefaults(keys.into()), StatusCode::OK).await?;
+        commit_change(api, access, ApiKeyChange::CreateDefaults(keys.into())).await?;
     }
     Ok(())
 }
 
 fn find_key(api: &Api, uid_or_value: &str) -> ApiResult<ApiKey> {
     api.authenticator.get_master_key()?;
-    let keyring = api.authenticator.load_keyring()?;
+    let keyring = api.authenticator.load_keyring();
     let key = match Uuid::parse_str(uid_or_value) {
         Ok(uid) => keyring.find_by_uid(&uid.to_string()),
         Err(_) => keyring.find_by_value_hash(&blake3::hash(uid_or_value.as_bytes())),
@@ -137,19 +143,18 @@ async fn resolve_key_uid(api: &Api, uid_or_value: &str) -> ApiResult<String> {
     Ok(find_key(api, uid_or_value)?.uid)
 }
 
-pub(super) async fn list_keys(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+pub(super) async fn list_keys(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let master_key = api.authenticator.get_master_key()?;
     let pagination = Pagination::parse(
         &request.query,
         ErrorCode::InvalidApiKeyOffset,
         ErrorCode::InvalidApiKeyLimit,
     )?;
-    ensure_default_keys(api).await?;
+    ensure_default_keys(api, access).await?;
     respond_after_barrier(api, || {
-        let keyring = api.authenticator.load_keyring()?;
-        let mut keys: Vec<_> = keyring.keys().map(|key| &key.definition).collect();
-        keys.sort_by_key(|key| Reverse(key.created_at));
-        Ok(pagination.render_page(&keys, |key| render_key(master_key, key)))
+        let mut keys: Vec<_> = api.authenticator.load_keyring().keys().cloned().collect();
+        keys.sort_by_key(|key| Reverse(key.definition.created_at));
+        Ok(pagination.render_page(&keys, |key| render_key(master_key, &key.definition)))
     })
     .await
 }
@@ -198,10 +203,10 @@ fn validate_permissions(actions: &[String], indexes: &[String]) -> ApiResult<()>
     Ok(())
 }
 
-pub(super) async fn create_key(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+pub(super) async fn create_key(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let body = parse_json(&request.body.read_json_text(MAX_KEY_BODY_BYTES).await?)?;
     let mut fields = Fields::parse(body, &request.route.request_schema)?;
-    let KeyCreation { description, name, uid, actions, indexes, expires_at } = KeyCreation {
+    let KeyCreation { description, name, uid, actions, indexes, exclude_attributes, expires_at } = KeyCreation {
         uid: fields.take_optional("uid", ErrorCode::InvalidApiKeyUid)?,
         name: fields.take_optional("name", ErrorCode::InvalidApiKeyName)?,
         description: fields.take_optional("description", ErrorCode::InvalidApiKeyDescription)?,
@@ -215,6 +220,7 @@ pub(super) async fn create_key(api: &Api, request: &mut Request, _: &Access) -> 
             ErrorCode::InvalidApiKeyIndexes,
             ErrorCode::MissingApiKeyIndexes,
         )?,
+        exclude_attributes: fields.take_optional("excludeAttributes", ErrorCode::InvalidApiKeyExcludeAttributes)?,
         expires_at: fields.take_required(
             "expiresAt",
             ErrorCode::InvalidApiKeyExpiresAt,
@@ -222,14 +228,20 @@ pub(super) async fn create_key(api: &Api, request: &mut Request, _: &Access) -> 
         )?,
     };
     validate_permissions(&actions, &indexes)?;
+    let exclude_attributes = exclude_attributes.unwrap_or_default();
+    ExcludedAttributes::validate_patterns(&exclude_attributes).map_err(|cause| {
+        let code = ErrorCode::InvalidApiKeyExcludeAttributes;
+        api_error!(code, "Invalid value at `.excludeAttributes`: {cause}.")
+    })?;
     let uid = uid.unwrap_or_else(Uuid::new_v4).to_string();
     let expires_at = expires_at.map(parse_expiry).transpose()?;
-    let key = ApiKey { uid, name, description, actions, indexes, expires_at, ..ApiKey::default() };
-    ensure_default_keys(api).await?;
-    commit_change(api, ApiKeyChange::Create(Box::new(key)), StatusCode::CREATED).await
+    let key = ApiKey { uid, name, description, actions, indexes, exclude_attributes, expires_at, ..ApiKey::default() };
+    ensure_default_keys(api, access).await?;
+    let key = commit_change(api, access, ApiKeyChange::Create(Box::new(key))).await?;
+    Ok(build_json_response(StatusCode::CREATED, &key))
 }
 
-pub(super) async fn update_key(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+pub(super) async fn update_key(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let body = parse_json(&request.body.read_json_text(MAX_KEY_BODY_BYTES).await?)?;
     let mut fields = Fields::parse_update(body, &request.route.request_schema, IMMUTABLE_FIELDS)?;
     let KeyUpdate { name, description } = KeyUpdate {
@@ -237,10 +249,15 @@ pub(super) async fn update_key(api: &Api, request: &mut Request, _: &Access) -> 
         description: fields.take_if_present("description", ErrorCode::InvalidApiKeyDescription)?,
     };
     let uid = resolve_key_uid(api, &request.resource_id).await?;
-    commit_change(api, ApiKeyChange::Update { name, description, uid }, StatusCode::OK).await
+    let mut key = commit_change(api, access, ApiKeyChange::Update { name, description, uid }).await?;
+    if let Some(key) = key.as_mut().filter(|_| !access.allows_action(Action::KeysGet)) {
+        key.key.clear();
+    }
+    Ok(build_json_response(StatusCode::OK, &key))
 }
 
-pub(super) async fn delete_key(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+pub(super) async fn delete_key(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let uid = resolve_key_uid(api, &request.resource_id).await?;
-    commit_change(api, ApiKeyChange::Delete { uid }, StatusCode::NO_CONTENT).await
+    commit_change(api, access, ApiKeyChange::Delete { uid }).await?;
+    Ok(build_empty_response(StatusCode::NO_CONTENT))
 }

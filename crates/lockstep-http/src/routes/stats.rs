@@ -1,11 +1,12 @@
 //! Index statistics.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_index::IndexView;
 use lockstep_types::ErrorCode;
 use serde_json::{Map, Value, json};
 
+use crate::auth::Access;
 use crate::dispatch::Request;
 use crate::parameters::{Query, parse_boolean};
 use crate::read::{ReadContext, ReadPlan};
@@ -48,8 +49,14 @@ impl StatsOptions {
         }
     }
 
-    fn render_index_stats(&self, index: &IndexView, is_indexing: bool) -> Value {
-        let stats = index.get_stats();
+    fn render_index_stats(&self, access: &Access, index: &IndexView, is_indexing: bool) -> Value {
+        let mut stats = index.get_stats();
+        // A size reveals the length of an excluded value.
+        if access.has_exclusions() {
+            (stats.document_bytes, stats.index_bytes) = (0, 0);
+        }
+        let excluded = access.get_excluded_attributes();
+        let fields = index.field_distribution().iter().filter(|(name, _)| !excluded.contains(name));
         let average_bytes = stats.document_bytes.checked_div(stats.document_count).unwrap_or(0);
         let index_size = self.render_size(stats.index_bytes);
         let mut json = json!({
@@ -61,7 +68,7 @@ impl StatsOptions {
             "isIndexing": is_indexing,
             "numberOfEmbeddings": 0,
             "numberOfEmbeddedDocuments": 0,
-            "fieldDistribution": index.field_distribution(),
+            "fieldDistribution": BTreeMap::from_iter(fields),
         });
         if self.shows_internal_sizes {
             json["internalDatabaseSizes"] = json!({"segments": index_size});
@@ -84,7 +91,7 @@ pub(super) fn parse_index_stats(request: &Request, _: &[u8]) -> ApiResult<ReadPl
     ReadPlan::from_renderer(move |context| {
         let uid = &context.request.index_uid;
         let is_indexing = find_pending_index_uids(context).contains(uid);
-        Ok(options.render_index_stats(context.version.get_index(uid)?, is_indexing))
+        Ok(options.render_index_stats(context.access, context.version.get_index(uid)?, is_indexing))
     })
 }
 
@@ -97,12 +104,13 @@ pub(super) fn parse_global_stats(request: &Request, _: &[u8]) -> ApiResult<ReadP
             if context.access.allows_index(uid) {
                 indexes.insert(
                     uid.clone(),
-                    options.render_index_stats(index, pending_uids.contains(uid)),
+                    options.render_index_stats(context.access, index, pending_uids.contains(uid)),
                 );
                 total_bytes += index.get_stats().index_bytes;
                 last_update = last_update.max(Some(index.updated_at()));
             }
         }
+        let total_bytes = if context.access.has_exclusions() { 0 } else { total_bytes };
         Ok(json!({
             "databaseSize": options.render_size(total_bytes),
             "usedDatabaseSize": options.render_size(total_bytes),

@@ -143,7 +143,12 @@ pub(super) async fn get_task_documents(
 ) -> ApiResult {
     const MAX_RESPONSE_BYTES: usize = 32 << 20;
     let uid = parse_path_uid(request, ErrorCode::InvalidTaskUids)?;
-    api.authenticator.authorize(&request.head.headers, Action::DocumentsGet, None)?;
+    if !access.allows_action(Action::DocumentsGet) || access.has_exclusions() {
+        return Err(api_error!(
+            ErrorCode::InvalidApiKey,
+            "A task's documents require a key with `documents.get` and no `excludeAttributes`."
+        ));
+    }
     api.pass_read_barrier().await;
     find_task(api, uid, access)?;
     let replay_task = api.node.read_state(|state| state.get_replay_tasks_from(uid).next().cloned());
@@ -159,7 +164,7 @@ pub(super) async fn get_task_documents(
     };
     let payload = api.call_node(|node| async move { node.payloads().read_payload(payload).await });
     let bytes = payload.await.map_err(|_| build_missing_error())?.bytes;
-    let _permit = api.search_admission.acquire_permit().await?;
+    let _permit = request.acquire_search_permit(api, false).await?;
     let lines = convert_payload_to_ndjson(format, bytes, MAX_RESPONSE_BYTES)?.ok_or_else(|| {
         api_error!(
             ErrorCode::BadRequest,

@@ -106,7 +106,7 @@ pub fn shorten_time_slice() {
 
 /// Niceness 10 leaves a thread a tenth of a contended core: it yields to searches and still makes
 /// progress. Only Linux has a niceness for each thread.
-fn lower_thread_priority() {
+pub fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::nice(10) {
         tracing::warn!(%error, "cannot lower the priority of a background thread");

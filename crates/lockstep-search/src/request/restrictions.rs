@@ -19,6 +19,8 @@ pub struct Restrictions {
 }
 
 impl Restrictions {
+    /// Combines a tenant token's `filter` with the attributes that its key excludes.
+    ///
     /// Refuses a `filter` that is or contains an empty string or list. It was most likely built
     /// from an empty list of tenants, and ignoring it would show the documents of all of them.
     pub fn new(filter: Option<&Value>, excluded: ExcludedAttributes) -> Result<Self, ApiError> {
@@ -29,11 +31,18 @@ impl Restrictions {
                            list. Omit `filter` to allow every document.";
             return Err(ApiError::new(code, message));
         }
-        Ok(Self { filter: Filter::from_json(filter, code)?, excluded })
+        let filter = Filter::from_json(filter, code)?;
+        // The holder of a key can sign a token with any filter.
+        filter.iter().try_for_each(|filter| excluded.check_filter(filter, code))?;
+        Ok(Self { filter, excluded })
     }
 
-    /// Returns the request's own `filter` combined with the tenant's, which may name excluded
-    /// attributes.
+    /// Adds the token's own `excludeAttributes`, which its filter may name.
+    pub fn exclude_attributes(&mut self, patterns: Arc<[String]>) {
+        self.excluded.add_patterns(patterns);
+    }
+
+    /// Returns the request's own `filter` combined with the tenant's.
     pub(super) fn restrict_filter(
         &self,
         filter: Option<Filter>,

@@ -213,7 +213,7 @@ fn print_instructions(nodes: &[NodeProcess], urls: &[String], has_key: bool, has
 
 async fn stop_nodes(nodes: Vec<NodeProcess>) {
     for pid in nodes.iter().filter_map(|node| Pid::from_raw(node.child.id()? as i32)) {
-        let _ = kill_process(pid, Signal::TERM);
+        let _ = kill_process(pid, Signal::INT);
     }
     let deadline = tokio::time::Instant::now() + STOP_TIMEOUT;
     for mut node in nodes {

@@ -3,32 +3,29 @@
 mod allocator;
 mod options;
 pub mod recovery;
+mod system_limits;
 mod tunables;
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lockstep_cluster::Node;
 use lockstep_http::{Api, Executor, Server};
 use lockstep_index::Engine;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::SignalKind;
 
 use options::NodeConfig;
 pub use options::{PEER_PORT_OFFSET, ServeOptions};
 
 use crate::data_directory::{INDEX_DIRECTORY_NAME, lock_data_directory};
-use crate::signal::listen_for_termination;
+use crate::signal::{listen_for_hangup, listen_for_termination};
 
 /// Cluster code has its own runtime, so that search load never delays Raft.
 const CLUSTER_WORKER_COUNT: usize = 2;
-
-fn raise_open_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit of open files");
-    }
-}
+/// Enough for a load balancer that checks health every second or two.
+const DEFAULT_SHUTDOWN_DELAY_MS: u64 = 3000;
 
 pub fn run_node(options: ServeOptions) -> Result<()> {
     options.log.install_logger();
@@ -36,23 +33,32 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         http_address,
         peer_address,
         cluster_secret,
-        http,
+        mut http,
         cluster,
         engine,
-        shutdown_delay,
+        shutdown_delay_ms,
         drain_timeout,
+        ..
     } = options.build_config()?;
-    raise_open_file_limit();
     allocator::start_purge_thread()?;
-    // Background threads can write until the process exits, so only the exit releases the lock.
-    std::mem::forget(lock_data_directory(&cluster.data_directory)?);
-
+    http.max_connections = system_limits::fit_connection_limit(http.max_connections);
     let executor = Executor::start(&http)?;
     let http_runtime = executor.get_runtime().clone();
     let _context = http_runtime.enter();
+    let mut hangup = listen_for_hangup()?;
+    // Background threads can write until the process exits, so only the exit releases the lock.
+    std::mem::forget(lock_data_directory(&cluster.data_directory)?);
+
+    system_limits::restrict_subdirectories(&cluster.data_directory);
     let termination = listen_for_termination()?;
     let server = Server::bind(http_address, &http)
         .with_context(|| format!("cannot serve --http-addr {http_address}"))?;
+    let tls_acceptor = server.tls_acceptor().cloned();
+    http_runtime.spawn(async move {
+        while hangup.recv().await.is_some() {
+            tls_acceptor.iter().for_each(|acceptor| acceptor.reload_certificate());
+        }
+    });
     let peer_listener = TcpListener::bind(peer_address)
         .with_context(|| format!("cannot bind --peer-addr {peer_address}"))?;
 
@@ -81,7 +87,10 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     tracing::info!(name, version, %http_address, %peer_address, "node started");
 
     let shutdown = async {
-        termination.await;
+        let has_peers = || node.consensus().get_view().members.len() > 1;
+        let is_delayed = termination.await == SignalKind::terminate() && has_peers();
+        let default_delay_ms = if is_delayed { DEFAULT_SHUTDOWN_DELAY_MS } else { 0 };
+        let shutdown_delay = Duration::from_millis(shutdown_delay_ms.unwrap_or(default_delay_ms));
         tracing::info!("shutting down");
         api.begin_shutdown();
         let node = node.clone();

@@ -9,10 +9,12 @@ use anyhow::{Context, Result, ensure};
 use lockstep_cluster::ClusterConfig;
 use lockstep_http::{HttpConfig, TlsFiles};
 use lockstep_index::EngineOptions;
+use lockstep_types::MemoryBudget;
 
+use super::system_limits::get_default_memory_budget_bytes;
 use super::tunables::Tunables;
 use crate::logging::LogOptions;
-use crate::secret::{ClusterSecretOptions, MasterKeyOptions};
+use crate::secret::{ClusterSecretOptions, MasterKeyOptions, PreviousMasterKeyOptions};
 
 /// The default peer port is the HTTP port plus this.
 pub const PEER_PORT_OFFSET: u16 = 100;
@@ -44,6 +46,8 @@ pub struct ServeOptions {
     #[command(flatten)]
     master_key: MasterKeyOptions,
     #[command(flatten)]
+    previous_master_key: PreviousMasterKeyOptions,
+    #[command(flatten)]
     cluster_secret: ClusterSecretOptions,
     /// PEM certificate chain. Serves HTTPS instead of HTTP
     #[arg(long, value_name = "FILE", requires = "tls_key_file")]
@@ -64,7 +68,8 @@ pub(super) struct NodeConfig {
     pub http: HttpConfig,
     pub cluster: ClusterConfig,
     pub engine: EngineOptions,
-    pub shutdown_delay: Duration,
+    pub memory_budget_bytes: Option<u64>,
+    pub shutdown_delay_ms: Option<u64>,
     pub drain_timeout: Duration,
 }
 
@@ -77,7 +82,8 @@ impl Default for NodeConfig {
             http: HttpConfig::default(),
             cluster: ClusterConfig::new(String::new(), PathBuf::new(), BTreeMap::new()),
             engine: EngineOptions::default(),
-            shutdown_delay: Duration::ZERO,
+            memory_budget_bytes: None,
+            shutdown_delay_ms: None,
             drain_timeout: Duration::from_secs(60),
         }
     }
@@ -151,13 +157,18 @@ impl ServeOptions {
             peer_address.ip().is_loopback() || cluster_secret.is_some(),
             "--peer-addr {peer_address} is not a loopback address, so --cluster-secret is required"
         );
+        let previous_master_key = self.previous_master_key.load_key()?;
+        ensure!(
+            previous_master_key.is_none() || master_key.is_some(),
+            "--previous-master-key requires --master-key"
+        );
         let tls = (self.tls_cert_file.zip(self.tls_key_file))
             .map(|(certificate_chain, private_key)| TlsFiles { certificate_chain, private_key });
         let mut config = NodeConfig {
             http_address,
             peer_address,
             cluster_secret,
-            http: HttpConfig { master_key, tls, ..HttpConfig::default() },
+            http: HttpConfig { master_key, previous_master_key, tls, ..HttpConfig::default() },
             cluster: ClusterConfig {
                 join_addresses: self.join,
                 is_voting: !self.non_voting,
@@ -166,6 +177,8 @@ impl ServeOptions {
             ..NodeConfig::default()
         };
         self.tunables.apply_to(&mut config);
+        let budget_bytes = config.memory_budget_bytes.unwrap_or_else(get_default_memory_budget_bytes);
+        config.http.memory_budget = MemoryBudget::new(budget_bytes);
         Ok(config)
     }
 }

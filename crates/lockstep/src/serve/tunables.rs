@@ -72,6 +72,8 @@ macro_rules! define_tunables {
 }
 
 define_tunables! {
+    memory_budget_bytes(16777216) => memory_budget_bytes:
+        "Heap for uploads, indexing, merges, responses and caches; 3 GiB, or half of a lower cgroup limit";
     max_payload_bytes(1) => http.max_payload_bytes:
         "Largest document payload, after decompression";
     max_concurrent_uploads(1) => http.max_concurrent_uploads:
@@ -86,8 +88,8 @@ define_tunables! {
         "How long a client may stall while it sends a body or receives a response";
     idle_timeout_ms(1) => http.idle_timeout:
         "How long a connection may stay open without a complete request head";
-    shutdown_delay_ms(0) => shutdown_delay:
-        "How long after SIGTERM the node fails health checks but still accepts connections";
+    shutdown_delay_ms(0) => shutdown_delay_ms:
+        "How long after SIGTERM the node fails health checks but still accepts connections; 3000 unless it has no peers";
     drain_timeout_ms(0) => drain_timeout:
         "How long a shutdown waits for open requests";
     indexing_threads(0) => engine.indexing_thread_count:

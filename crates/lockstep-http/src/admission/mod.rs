@@ -1,0 +1,210 @@
+//! Admission control for searches and other index reads (see `journal/http-search-path.md`).
+//!
+//! - A search needs a permit of its tenant token, of its key and of the node, in that order. The
+//!   first two have fewer permits, so other clients always find one soon.
+//! - A queue that stays above its limit refuses new searches at once.
+//! - Refusals shrink that limit, because a long queue adds only latency, and idle cores restore it.
+
+mod disconnects;
+mod queue;
+#[cfg(test)]
+mod tests;
+mod usage;
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lockstep_types::{ErrorCode, MemoryBudget, MemoryReservation, WorkContext};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+
+use self::disconnects::{DisconnectMonitor, MonitoredSearch};
+use self::queue::{WaitGuard, WaitQueue};
+pub(crate) use self::usage::{Resource, Usage, UsageGuard, get_key_share};
+use crate::HttpConfig;
+use crate::executor::yield_to_io;
+use crate::response::{ApiResult, api_error};
+
+/// How long a search may wait for a permit.
+const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
+/// One delay per step leaves an upload about 10 MB/s on an overloaded node.
+const UPLOAD_STEP_BYTES: usize = 128 << 10;
+const UPLOAD_STEP_DELAY: Duration = Duration::from_millis(10);
+/// A larger response draws on the memory budget until it has been sent.
+const MAX_SMALL_RESPONSE_BYTES: usize = 1 << 20;
+/// Tenant tokens are not stored, so those with equal hashes modulo this count share their permits.
+const TOKEN_BUCKET_COUNT: usize = 4096;
+
+/// The sender of a search. The default is the master key, which no share limits.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sender<'a> {
+    pub key_usage: Option<&'a Usage>,
+    pub token_hash: Option<u64>,
+}
+
+/// The permission to block the current worker thread with one search.
+pub(crate) struct SearchPermit<'a> {
+    _permits: [Option<SemaphorePermit<'a>>; 3],
+    disconnects: &'a DisconnectMonitor,
+    monitored_search: Option<MonitoredSearch<'a>>,
+}
+
+impl SearchPermit<'_> {
+    /// Cancels `work` if the client of `socket` disconnects. The socket must outlive the permit.
+    pub(crate) fn cancel_on_disconnect(&mut self, socket: RawFd, work: &WorkContext) {
+        self.monitored_search = Some(self.disconnects.monitor_search(socket, work));
+    }
+}
+
+struct LargeResponse {
+    body: Vec<u8>,
+    _reservation: MemoryReservation,
+}
+
+impl AsRef<[u8]> for LargeResponse {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+pub(crate) struct SearchAdmission {
+    permits: Semaphore,
+    permit_count: usize,
+    token_usages: Box<[Usage]>,
+    queue: WaitQueue,
+    disconnects: DisconnectMonitor,
+    memory_budget: MemoryBudget,
+}
+
+impl SearchAdmission {
+    pub(crate) fn start(config: &HttpConfig) -> io::Result<Self> {
+        Ok(Self {
+            permits: Semaphore::new(config.max_concurrent_searches),
+            permit_count: config.max_concurrent_searches,
+            token_usages: (0..TOKEN_BUCKET_COUNT).map(|_| Usage::default()).collect(),
+            queue: WaitQueue::new(config.max_waiting_searches),
+            disconnects: DisconnectMonitor::start()?,
+            memory_budget: config.memory_budget.clone(),
+        })
+    }
+
+    /// A search that `has_waited` for a task is exempt from the queue's limit, because all that
+    /// wait for one task become ready at once.
+    pub(crate) async fn acquire_permit<'a>(
+        &'a self,
+        sender: Sender<'a>,
+        has_waited: bool,
+    ) -> ApiResult<SearchPermit<'a>> {
+        // By default there are two permits per core, so a core is idle.
+        if self.permits.available_permits() > self.permit_count / 2 {
+            self.queue.double_limit();
+        }
+        let mut permits = [const { None }; 3];
+        let (mut wait_guard, mut deadline) = (None, None);
+        for (permit, semaphore) in permits.iter_mut().zip(self.list_semaphores(sender)) {
+            let Some(semaphore) = semaphore else { continue };
+            *permit = semaphore.try_acquire().ok();
+            if permit.is_none() {
+                if wait_guard.is_none() && !has_waited {
+                    wait_guard = Some(self.enter_queue(sender)?);
+                }
+                let deadline = *deadline.get_or_insert_with(|| Instant::now() + MAX_WAIT_DURATION);
+                *permit = Some(wait_for_permit(semaphore, deadline).await?);
+            }
+        }
+        drop(wait_guard);
+        yield_to_io().await;
+        Ok(SearchPermit {
+            _permits: permits,
+            disconnects: &self.disconnects,
+            monitored_search: None,
+        })
+    }
+
+    fn get_token_usage(&self, sender: Sender<'_>) -> Option<&Usage> {
+        sender.token_hash.map(|hash| &self.token_usages[hash as usize % TOKEN_BUCKET_COUNT])
+    }
+
+    fn list_semaphores<'a>(&'a self, sender: Sender<'a>) -> [Option<&'a Semaphore>; 3] {
+        let key_share = get_key_share(self.permit_count);
+        let get_permits = |usage: Option<&'a Usage>, count| {
+            usage.map(|usage| usage.search_permits.get_or_init(|| Semaphore::new(count)))
+        };
+        [
+            get_permits(self.get_token_usage(sender), get_key_share(key_share)),
+            get_permits(sender.key_usage, key_share),
+            Some(&self.permits),
+        ]
+    }
+
+    /// Refuses a search that the queue would refuse, before it is parsed.
+    pub(crate) fn check_capacity(&self, sender: Sender<'_>) -> ApiResult<()> {
+        let semaphores = self.list_semaphores(sender);
+        if semaphores.iter().flatten().any(|semaphore| semaphore.available_permits() == 0) {
+            self.enter_queue(sender)?;
+        }
+        Ok(())
+    }
+
+    fn enter_queue<'a>(&'a self, sender: Sender<'a>) -> ApiResult<WaitGuard<'a>> {
+        let usage = self.get_token_usage(sender).or(sender.key_usage);
+        self.queue.try_enter(usage, Instant::now()).ok_or_else(|| {
+            api_error!(
+                ErrorCode::TooManySearchRequests,
+                "This node is overloaded: it has reached `--max-waiting-searches` ({}).",
+                self.queue.max_length()
+            )
+        })
+    }
+
+    pub(crate) fn count_waiting_searches(&self) -> usize {
+        self.queue.get_length()
+    }
+
+    /// Whether enough searches wait that another would add latency without adding throughput.
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.queue.get_length() >= self.queue.get_min_limit().div_ceil(2)
+    }
+
+    /// Delays the bytes `chunk_range` of an upload while searches are backlogged. Storing them
+    /// runs at the priority of searches, and would take a tenth of a small node.
+    pub(crate) async fn pace_upload(&self, chunk_range: Range<usize>) {
+        if chunk_range.start / UPLOAD_STEP_BYTES < chunk_range.end / UPLOAD_STEP_BYTES
+            && self.is_backlogged()
+        {
+            tokio::time::sleep(UPLOAD_STEP_DELAY).await;
+        }
+    }
+
+    /// Counts a large response toward the memory budget until it has been sent.
+    pub(crate) fn admit_response(&self, body: Vec<u8>) -> ApiResult<Bytes> {
+        if body.len() <= MAX_SMALL_RESPONSE_BYTES {
+            return Ok(body.into());
+        }
+        match self.memory_budget.try_reserve(body.len() as u64) {
+            Some(_reservation) => Ok(Bytes::from_owner(LargeResponse { body, _reservation })),
+            None => Err(api_error!(
+                ErrorCode::TooManySearchRequests,
+                "This node is overloaded: a response of {} bytes exceeds what is left of \
+                 `--memory-budget-bytes`.",
+                body.len()
+            )),
+        }
+    }
+}
+
+async fn wait_for_permit(
+    semaphore: &Semaphore,
+    deadline: Instant,
+) -> ApiResult<SemaphorePermit<'_>> {
+    match tokio::time::timeout_at(deadline, semaphore.acquire()).await {
+        Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
+        Err(_) => Err(api_error!(
+            ErrorCode::TooManySearchRequests,
+            "This node is overloaded: the search did not start within {MAX_WAIT_DURATION:?}."
+        )),
+    }
+}

@@ -1,0 +1,107 @@
+//! The length of the search queue and its adaptive limit. The semaphores hold the searches.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::Usage;
+
+/// How long after it was last empty the queue may exceed its limit, so that the burst that follows
+/// a short stall is served.
+pub(super) const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
+/// By what factor the queue may exceed its limit during a burst.
+pub(super) const MAX_BURST_FACTOR: usize = 4;
+/// By what factor the limit shrinks at most under sustained overload.
+pub(super) const SHEDDING_DIVISOR: usize = 8;
+/// By how much one refusal shrinks the limit. It is slow, so that idle cores between the bursts of
+/// a client restore the limit faster than its refusals shrink it.
+const LIMIT_DECREMENT_PER_REFUSAL: f64 = 0.125;
+/// While fewer senders than this fill the queue, it admits one search of any other sender.
+const MIN_SENDER_COUNT: usize = 8;
+
+struct State {
+    length: usize,
+    /// The keys and tenant tokens that have a search in the queue.
+    sender_count: usize,
+    last_empty_time: Instant,
+    adaptive_limit: f64,
+}
+
+pub(super) struct WaitQueue {
+    state: Mutex<State>,
+    max_length: usize,
+}
+
+/// Counts one search in the queue until it is dropped.
+pub(super) struct WaitGuard<'a> {
+    queue: &'a WaitQueue,
+    usage: Option<&'a Usage>,
+}
+
+impl WaitQueue {
+    pub(super) fn new(max_length: usize) -> Self {
+        let state = State {
+            length: 0,
+            sender_count: 0,
+            last_empty_time: Instant::now(),
+            adaptive_limit: f64::INFINITY,
+        };
+        Self { state: Mutex::new(state), max_length }
+    }
+
+    pub(super) fn max_length(&self) -> usize {
+        self.max_length
+    }
+
+    pub(super) fn get_length(&self) -> usize {
+        self.state.lock().length
+    }
+
+    pub(super) fn get_min_limit(&self) -> usize {
+        self.max_length.div_ceil(SHEDDING_DIVISOR)
+    }
+
+    pub(super) fn double_limit(&self) {
+        self.state.lock().adaptive_limit *= 2.0;
+    }
+
+    /// `usage` belongs to the search's tenant token, or else to its key.
+    pub(super) fn try_enter<'a>(
+        &'a self,
+        usage: Option<&'a Usage>,
+        now: Instant,
+    ) -> Option<WaitGuard<'a>> {
+        let mut state = self.state.lock();
+        if state.length == 0 {
+            state.last_empty_time = now;
+        }
+        let is_burst = now - state.last_empty_time < MAX_BURST_DURATION;
+        let fixed_limit = self.max_length * if is_burst { MAX_BURST_FACTOR } else { 1 };
+        let limit = state.adaptive_limit.min(fixed_limit as f64);
+        let is_new_sender = usage.is_some_and(|it| it.waiting_search_count.load(Relaxed) == 0);
+        if (state.length as f64) < limit || (is_new_sender && state.sender_count < MIN_SENDER_COUNT)
+        {
+            state.length += 1;
+            state.sender_count += usize::from(is_new_sender);
+            if let Some(usage) = usage {
+                usage.waiting_search_count.fetch_add(1, Relaxed);
+            }
+            return Some(WaitGuard { queue: self, usage });
+        }
+        state.adaptive_limit =
+            (self.get_min_limit() as f64).max(limit - LIMIT_DECREMENT_PER_REFUSAL);
+        None
+    }
+}
+
+impl Drop for WaitGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.queue.state.lock();
+        state.length -= 1;
+        if self.usage.is_some_and(|usage| usage.waiting_search_count.fetch_sub(1, Relaxed) == 1) {
+            state.sender_count -= 1;
+        }
+    }
+}

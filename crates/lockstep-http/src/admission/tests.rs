@@ -1,0 +1,121 @@
+use futures::FutureExt;
+use futures::future::join_all;
+
+use super::queue::{MAX_BURST_DURATION, MAX_BURST_FACTOR, SHEDDING_DIVISOR};
+use super::*;
+
+fn start_admission(permit_count: usize, max_waiting_searches: usize) -> SearchAdmission {
+    let config = HttpConfig {
+        max_concurrent_searches: permit_count,
+        max_waiting_searches,
+        ..HttpConfig::default()
+    };
+    SearchAdmission::start(&config).unwrap()
+}
+
+/// Sends `count` searches of 1 ms at once, and returns how many were served.
+async fn count_served(
+    admission: &SearchAdmission,
+    sender: Sender<'_>,
+    has_waited: bool,
+    count: usize,
+) -> usize {
+    let execute_search = async |_| {
+        let _permit = admission.acquire_permit(sender, has_waited).await.ok()?;
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        Some(())
+    };
+    join_all((0..count).map(execute_search)).await.iter().flatten().count()
+}
+
+#[test]
+fn queue_limit_follows_bursts_and_overload() {
+    const LIMIT: usize = 16;
+    let queue = WaitQueue::new(LIMIT);
+    let fill_queue = |now| Vec::from_iter(std::iter::from_fn(|| queue.try_enter(None, now)));
+    let start_time = Instant::now();
+
+    let mut guards = fill_queue(start_time);
+    assert_eq!(queue.get_length(), LIMIT * MAX_BURST_FACTOR);
+
+    for _ in 0..1000 {
+        assert!(queue.try_enter(None, start_time).is_none());
+    }
+    guards.truncate(1);
+    guards.extend(fill_queue(start_time));
+    assert_eq!(queue.get_length(), LIMIT / SHEDDING_DIVISOR);
+
+    guards.clear();
+    for _ in 0..(SHEDDING_DIVISOR * MAX_BURST_FACTOR).ilog2() {
+        queue.double_limit();
+    }
+    guards.push(queue.try_enter(None, start_time).unwrap());
+    guards.extend(fill_queue(start_time + MAX_BURST_DURATION));
+    assert_eq!(queue.get_length(), LIMIT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bursts_below_the_capacity_are_served_after_an_overload() {
+    let (admission, sender) = (start_admission(16, 256), Sender::default());
+    // The slow search keeps the node from ever being entirely idle.
+    let _slow_search_permit = admission.acquire_permit(sender, false).await.unwrap();
+    assert_eq!(count_served(&admission, sender, false, 10_000).await, 15 + 256 * MAX_BURST_FACTOR);
+    for _ in 0..10 {
+        assert_eq!(count_served(&admission, sender, false, 128).await, 128);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_that_waited_for_a_task_are_never_refused_by_the_queue() {
+    assert_eq!(count_served(&start_admission(4, 8), Sender::default(), true, 2000).await, 2000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_sender_takes_neither_every_permit_nor_the_whole_queue() {
+    let (first_key, second_key) = (Usage::default(), Usage::default());
+    let create_sender = |usage, token_hash| Sender { key_usage: Some(usage), token_hash };
+    for (flooding, other) in [
+        (create_sender(&first_key, None), create_sender(&second_key, None)),
+        (create_sender(&first_key, Some(1)), create_sender(&first_key, Some(2))),
+    ] {
+        let admission = start_admission(4, 8);
+        let (mut permits, mut waiting_searches) = (Vec::new(), Vec::new());
+        loop {
+            let mut search = admission.acquire_permit(flooding, false).boxed();
+            match (&mut search).now_or_never() {
+                Some(Ok(permit)) => permits.push(permit),
+                Some(Err(_)) => break,
+                None => waiting_searches.push(search),
+            }
+        }
+        assert!(admission.check_capacity(flooding).is_err());
+        // One search finds a free permit, and one may wait for it although the queue is full.
+        assert_eq!(count_served(&admission, other, false, 3).await, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_are_paced_only_while_searches_are_backlogged() {
+    let admission = start_admission(4, 128);
+    let start_time = Instant::now();
+    let mut guards = vec![admission.queue.try_enter(None, start_time)];
+    admission.pace_upload(0..UPLOAD_STEP_BYTES).await;
+    assert_eq!(start_time.elapsed(), Duration::ZERO);
+    guards.resize_with(16, || admission.queue.try_enter(None, start_time));
+    for offset in (0..UPLOAD_STEP_BYTES).step_by(64) {
+        admission.pace_upload(offset..offset + 64).await;
+    }
+    assert_eq!(start_time.elapsed(), UPLOAD_STEP_DELAY);
+}
+
+#[test]
+fn large_responses_draw_on_the_memory_budget_until_they_are_sent() {
+    let config = HttpConfig { memory_budget: MemoryBudget::new(8 << 20), ..HttpConfig::default() };
+    let admission = SearchAdmission::start(&config).unwrap();
+    let admit = |size_bytes| admission.admit_response(vec![0; size_bytes]);
+    let unsent_response = admit(8 << 20).unwrap();
+    assert!(admit(MAX_SMALL_RESPONSE_BYTES).is_ok());
+    assert!(admit(MAX_SMALL_RESPONSE_BYTES + 1).is_err());
+    drop(unsent_response);
+    assert!(admit(MAX_SMALL_RESPONSE_BYTES + 1).is_ok());
+}

@@ -1,0 +1,111 @@
+//! Who sent a request, and what that sender may do.
+
+use std::sync::Arc;
+
+use lockstep_search::{ExcludedAttributes, Restrictions};
+use lockstep_tasks::matches_index_pattern;
+use lockstep_types::{ErrorCode, TimestampMicros};
+
+use super::Action;
+use super::keyring::DerivedKey;
+use super::tenant_token::SearchRules;
+use crate::admission::{Sender, Usage};
+use crate::parameters::validate_index_uid;
+use crate::response::{ApiResult, api_error};
+
+/// The key or tenant token of a request. The default is the master key.
+#[derive(Clone, Default)]
+pub(crate) struct Credential {
+    pub(super) key: Option<Arc<DerivedKey>>,
+    pub(super) token_hash: Option<u64>,
+    /// The earlier of the key's and the token's.
+    pub(super) expires_at: Option<TimestampMicros>,
+    /// The revision of the keyring that held `key`.
+    pub(super) revision: u64,
+}
+
+impl Credential {
+    pub(crate) fn get_key_uid(&self) -> Option<&str> {
+        self.key.as_ref().map(|key| key.definition.uid.as_str())
+    }
+
+    pub(crate) fn get_key_usage(&self) -> Option<&Arc<Usage>> {
+        self.key.as_ref().map(|key| &key.usage)
+    }
+
+    pub(crate) fn get_sender(&self) -> Sender<'_> {
+        Sender { key_usage: self.get_key_usage().map(Arc::as_ref), token_hash: self.token_hash }
+    }
+}
+
+/// The default is unrestricted.
+#[derive(Default)]
+pub(crate) struct Access {
+    pub credential: Credential,
+    pub(super) search_rules: Option<SearchRules>,
+}
+
+impl Access {
+    fn get_key(&self) -> Option<&DerivedKey> {
+        self.credential.key.as_deref()
+    }
+
+    /// Returns the key's index patterns, or `None` if it covers all indexes.
+    pub(crate) fn get_index_scope(&self) -> Option<&[String]> {
+        let patterns = &self.get_key()?.definition.indexes;
+        patterns.iter().all(|pattern| pattern != "*").then_some(patterns)
+    }
+
+    pub(crate) fn allows_action(&self, action: Action) -> bool {
+        self.get_key().is_none_or(|key| {
+            key.actions.contains(action)
+                && (!action.is_global() || self.get_index_scope().is_none())
+                && (key.excluded.is_empty() || action.respects_exclusions())
+        })
+    }
+
+    pub(crate) fn allows_index(&self, index_uid: &str) -> bool {
+        let matches = |pattern: &String| matches_index_pattern(pattern, index_uid);
+        self.get_index_scope().is_none_or(|patterns| patterns.iter().any(matches))
+            && self.search_rules.as_ref().is_none_or(|rules| rules.allows_index(index_uid))
+    }
+
+    /// Validates and authorizes an index uid from a request body.
+    pub(crate) fn check_body_index_uid(&self, index_uid: &str) -> ApiResult<()> {
+        validate_index_uid(index_uid)?;
+        self.check_index(index_uid)
+    }
+
+    pub(super) fn check_index(&self, index_uid: &str) -> ApiResult<()> {
+        if self.allows_index(index_uid) {
+            return Ok(());
+        }
+        let credential = if self.search_rules.is_some() { "tenant token" } else { "API key" };
+        Err(api_error!(
+            ErrorCode::InvalidApiKey,
+            "The provided {credential} cannot access the index `{index_uid}`."
+        ))
+    }
+
+    /// Whether the key or the token excludes an attribute in any index.
+    pub(crate) fn has_exclusions(&self) -> bool {
+        self.get_key().is_some_and(|key| !key.excluded.is_empty())
+            || self.search_rules.as_ref().is_some_and(SearchRules::has_exclusions)
+    }
+
+    /// Returns the attributes that the key excludes in all indexes.
+    pub(crate) fn get_excluded_attributes(&self) -> ExcludedAttributes {
+        self.get_key().map(|key| key.excluded.clone()).unwrap_or_default()
+    }
+
+    /// Returns what a search of `index_uid` may read.
+    pub(crate) fn get_restrictions(&self, index_uid: &str) -> ApiResult<Restrictions> {
+        let rule = self.search_rules.as_ref().and_then(|rules| rules.find_rule(index_uid));
+        let filter = rule.and_then(|rule| rule.filter.as_ref());
+        let mut restrictions = Restrictions::new(filter, self.get_excluded_attributes())?;
+        if let Some(patterns) = rule.and_then(|rule| rule.exclude_attributes.clone()) {
+            restrictions.exclude_attributes(patterns);
+        }
+        Ok(restrictions)
+    }
+}

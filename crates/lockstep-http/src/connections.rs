@@ -1,0 +1,152 @@
+//! The open connections of a node, and the eviction of idle ones when there are too many.
+
+use std::os::fd::RawFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, AbortRegistration};
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::time::Instant;
+
+/// How long a new connection may take to send its first request before it can be evicted.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a connection that has served an authorized request must be idle to be evicted.
+const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
+/// One search for idle connections evicts up to this share of the limit, which amortizes its cost.
+const EVICTION_DIVISOR: usize = 32;
+
+/// Ordered by how readily the connection is evicted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Activity {
+    /// No request has been authorized yet.
+    Unused { since: Instant },
+    Idle { since: Instant },
+    Busy,
+    Evicted,
+}
+
+pub(crate) struct ConnectionState {
+    pub socket: RawFd,
+    activity: Mutex<Activity>,
+    abort_handle: AbortHandle,
+}
+
+/// Protects a connection from eviction until it is dropped.
+pub(crate) struct BusyGuard(Arc<ConnectionState>);
+
+impl ConnectionState {
+    pub(crate) fn mark_busy(self: &Arc<Self>) -> BusyGuard {
+        self.set_activity(Activity::Busy);
+        BusyGuard(self.clone())
+    }
+
+    fn set_activity(&self, next: Activity) {
+        let mut activity = self.activity.lock();
+        if *activity != Activity::Evicted {
+            *activity = next;
+        }
+    }
+}
+
+impl Drop for BusyGuard {
+    fn drop(&mut self) {
+        self.0.set_activity(Activity::Idle { since: Instant::now() });
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Capacity {
+    Available,
+    /// Connections are closing, or can be evicted in a moment.
+    Pending,
+    Exhausted,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct ConnectionTable(Arc<Mutex<Slab<Arc<ConnectionState>>>>);
+
+/// Keeps a connection in the table until it is dropped.
+pub(crate) struct ConnectionEntry {
+    pub state: Arc<ConnectionState>,
+    table: ConnectionTable,
+    key: usize,
+}
+
+impl ConnectionTable {
+    /// The connection's task must end when the returned registration is aborted.
+    pub(crate) fn add_connection(&self, socket: RawFd) -> (ConnectionEntry, AbortRegistration) {
+        let (abort_handle, registration) = AbortHandle::new_pair();
+        let activity = Mutex::new(Activity::Unused { since: Instant::now() });
+        let state = Arc::new(ConnectionState { socket, activity, abort_handle });
+        let key = self.0.lock().insert(state.clone());
+        (ConnectionEntry { state, table: self.clone(), key }, registration)
+    }
+
+    pub(crate) fn count_connections(&self) -> usize {
+        self.0.lock().len()
+    }
+
+    /// Returns whether another connection fits below `limit`. If none does, evicts the connections
+    /// that never sent an authorized request, or else those that have been idle longest.
+    pub(crate) fn free_capacity(&self, limit: usize) -> Capacity {
+        let connections = self.0.lock();
+        if connections.len() < limit {
+            return Capacity::Available;
+        }
+        let mut candidates: Vec<_> =
+            connections.iter().map(|(_, state)| (*state.activity.lock(), state)).collect();
+        candidates.sort_unstable_by_key(|(activity, _)| *activity);
+        if candidates.last().is_some_and(|(activity, _)| *activity == Activity::Evicted) {
+            return Capacity::Pending;
+        }
+        let mut capacity = Capacity::Exhausted;
+        for (activity, state) in candidates.into_iter().take(limit.div_ceil(EVICTION_DIVISOR)) {
+            match activity {
+                Activity::Unused { since } if since.elapsed() >= FIRST_REQUEST_TIMEOUT => {}
+                Activity::Unused { .. } => return Capacity::Pending,
+                Activity::Idle { since } if since.elapsed() >= MIN_IDLE_DURATION => {}
+                _ => break,
+            }
+            let mut current_activity = state.activity.lock();
+            if *current_activity == activity {
+                *current_activity = Activity::Evicted;
+                state.abort_handle.abort();
+            }
+            capacity = Capacity::Pending;
+        }
+        capacity
+    }
+}
+
+impl Drop for ConnectionEntry {
+    fn drop(&mut self) {
+        self.table.0.lock().remove(self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn evicts_unused_then_idle_connections_and_never_busy_ones() {
+        let table = ConnectionTable::default();
+        let [busy, idle, unused] = [0, 1, 2].map(|socket| table.add_connection(socket).0);
+        let is_evicted = |entry: &ConnectionEntry| entry.state.abort_handle.is_aborted();
+        let _guard = busy.state.mark_busy();
+        drop(idle.state.mark_busy());
+        assert_eq!(table.free_capacity(4), Capacity::Available);
+        assert_eq!(table.free_capacity(3), Capacity::Pending);
+        assert!(!is_evicted(&unused));
+
+        tokio::time::advance(MIN_IDLE_DURATION).await;
+        assert_eq!(table.free_capacity(3), Capacity::Pending);
+        assert!(is_evicted(&unused) && !is_evicted(&idle));
+        drop(unused);
+        assert_eq!(table.free_capacity(2), Capacity::Pending);
+        assert!(is_evicted(&idle));
+        drop(idle);
+        assert_eq!(table.free_capacity(1), Capacity::Exhausted);
+    }
+}

@@ -1,0 +1,95 @@
+//! One client connection: its TLS handshake, its timeouts and its requests.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use http_body_util::Full;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use lockstep_types::ErrorCode;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_io_timeout::TimeoutWriter;
+use tokio_util::sync::CancellationToken;
+
+use super::TlsAcceptor;
+use crate::Api;
+use crate::config::MAX_HEADER_BYTES;
+use crate::connections::ConnectionEntry;
+use crate::dispatch::handle_request;
+use crate::response::{api_error, build_error_response};
+
+/// How long a connection above `max_connections` may take to send the request that is refused.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct Connection {
+    pub api: Arc<Api>,
+    /// `None` above the connection limit.
+    pub entry: Option<ConnectionEntry>,
+    pub close_signal: CancellationToken,
+}
+
+impl Connection {
+    pub(super) async fn serve(self, stream: TcpStream, tls_acceptor: Option<Arc<TlsAcceptor>>) {
+        let client_timeout = self.limit_timeout(self.api.config.client_timeout);
+        let _ = stream.set_nodelay(true);
+        let mut stream = TimeoutWriter::new(stream);
+        stream.set_timeout(Some(client_timeout));
+        let stream = Box::pin(stream);
+        let Some(acceptor) = tls_acceptor else { return self.serve_requests(stream).boxed().await };
+        match timeout(client_timeout, acceptor.accept_stream(stream).boxed()).await {
+            Ok(Ok(stream)) => self.serve_requests(stream).boxed().await,
+            Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
+            Err(_) => tracing::debug!("TLS handshake timed out"),
+        }
+    }
+
+    fn limit_timeout(&self, timeout: Duration) -> Duration {
+        if self.entry.is_some() { timeout } else { REFUSAL_TIMEOUT }
+    }
+
+    async fn serve_requests(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin + Send) {
+        let config = &self.api.config;
+        let service = service_fn(|request| async {
+            let response = match &self.entry {
+                Some(entry) => handle_request(&self.api, &entry.state, request).await,
+                None => build_error_response(api_error!(
+                    ErrorCode::TooManyRequests,
+                    "This node has reached `--max-connections` ({}), and none of them is idle.",
+                    config.max_connections
+                )),
+            };
+            Ok::<_, Infallible>(response.map(Full::new))
+        });
+        let result = {
+            let mut connection = pin!(
+                http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    .header_read_timeout(self.limit_timeout(config.idle_timeout))
+                    .max_buf_size(MAX_HEADER_BYTES)
+                    .keep_alive(self.entry.is_some())
+                    .serve_connection(TokioIo::new(&mut stream), service)
+            );
+            match self.close_signal.run_until_cancelled(connection.as_mut()).await {
+                Some(result) => result,
+                None => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.await
+                }
+            }
+        };
+        if result.as_ref().err().is_none_or(hyper::Error::is_parse) {
+            // Closing with unread input sends a reset, which would hide a refusal from a client
+            // that is still uploading.
+            let mut sink = tokio::io::sink();
+            let discard_input = tokio::io::copy(&mut stream, &mut sink);
+            let discard_timeout = self.limit_timeout(config.client_timeout);
+            self.close_signal.run_until_cancelled(timeout(discard_timeout, discard_input)).await;
+        }
+    }
+}

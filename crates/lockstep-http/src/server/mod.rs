@@ -1,0 +1,113 @@
+//! The listener: the connection limit and graceful shutdown.
+
+mod connection;
+mod tls;
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::Abortable;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use self::connection::Connection;
+pub use self::tls::TlsAcceptor;
+use crate::config::MAX_REFUSED_CONNECTION_COUNT;
+use crate::connections::Capacity;
+use crate::{Api, HttpConfig};
+
+const LISTEN_BACKLOG: u32 = 4096;
+/// During shutdown, how long an idle connection stays open for its next request, whose response
+/// closes it. Closing it unasked can cross a request that the client is sending.
+const IDLE_CLOSE_DELAY: Duration = Duration::from_secs(2);
+const CAPACITY_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+
+pub struct Server {
+    listener: TcpListener,
+    tls_acceptor: Option<Arc<TlsAcceptor>>,
+}
+
+impl Server {
+    /// Call it inside the runtime of the [`crate::Executor`].
+    pub fn bind(address: SocketAddr, config: &HttpConfig) -> io::Result<Self> {
+        let tls_acceptor = config.tls.as_ref().map(TlsAcceptor::start).transpose()?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok(Self { listener: socket.listen(LISTEN_BACKLOG)?, tls_acceptor })
+    }
+
+    pub fn tls_acceptor(&self) -> Option<&Arc<TlsAcceptor>> {
+        self.tls_acceptor.as_ref()
+    }
+
+    /// Serves until `shutdown` completes, then waits up to `drain_timeout` for open requests.
+    pub async fn serve(
+        self,
+        api: Arc<Api>,
+        shutdown: impl Future<Output = ()>,
+        drain_timeout: Duration,
+    ) {
+        let tasks = TaskTracker::new();
+        let close_signal = CancellationToken::new();
+        let mut shutdown = pin!(shutdown);
+        let spawn_connection = |stream: TcpStream, capacity| {
+            // A connection above the limit is not in the table, and gets one refusal.
+            let (entry, registration) = (capacity == Capacity::Available)
+                .then(|| api.connections.add_connection(stream.as_raw_fd()))
+                .unzip();
+            // A child token keeps connections from contending on one lock.
+            let connection =
+                Connection { api: api.clone(), entry, close_signal: close_signal.child_token() };
+            let serving = connection.serve(stream, self.tls_acceptor.clone());
+            let serving = match registration {
+                Some(registration) => Abortable::new(serving, registration).map(drop).boxed(),
+                None => serving.boxed(),
+            };
+            api.executor.spawn_task(tasks.track_future(serving)).detach();
+        };
+        loop {
+            tokio::select! {
+                () = &mut shutdown => break,
+                accepted = self.listener.accept() => match accepted {
+                    Ok((stream, _)) => spawn_connection(stream, wait_for_capacity(&api, &tasks).await),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept an HTTP connection");
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                },
+            }
+        }
+        // Closing the listener would reset the connections in its backlog.
+        while let Some(Ok((stream, _))) = self.listener.accept().now_or_never() {
+            spawn_connection(stream, wait_for_capacity(&api, &tasks).await);
+        }
+        drop(self.listener);
+        tasks.close();
+        let _ = timeout(IDLE_CLOSE_DELAY, tasks.wait()).await;
+        close_signal.cancel();
+        if timeout(drain_timeout, tasks.wait()).await.is_err() {
+            tracing::warn!(connection_count = tasks.len(), "drain timeout expired");
+        }
+    }
+}
+
+/// Meanwhile further clients wait in the listen backlog, where they use no file descriptor.
+async fn wait_for_capacity(api: &Api, tasks: &TaskTracker) -> Capacity {
+    let limit = api.config.max_connections;
+    loop {
+        match api.connections.free_capacity(limit) {
+            Capacity::Pending => {}
+            Capacity::Exhausted if tasks.len() >= limit + MAX_REFUSED_CONNECTION_COUNT => {}
+            capacity => return capacity,
+        }
+        sleep(CAPACITY_CHECK_INTERVAL).await;
+    }
+}
