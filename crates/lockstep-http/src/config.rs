@@ -52,6 +52,8 @@ pub struct HttpConfig {
     pub client_timeout: Duration,
     /// How long a connection may stay open without a complete request head.
     pub idle_timeout: Duration,
+    /// A search that executes this long is logged as slow.
+    pub slow_search_threshold: Duration,
 }
 
 impl Default for HttpConfig {
@@ -71,6 +73,7 @@ impl Default for HttpConfig {
             client_timeout: Duration::from_secs(30),
             // Longer than the idle timeouts of common load balancers and connection pools.
             idle_timeout: Duration::from_secs(120),
+            slow_search_threshold: Duration::from_millis(20),
         }
     }
 }

@@ -19,6 +19,7 @@ mod read;
 mod response;
 mod routes;
 mod routing;
+mod search_log;
 mod server;
 mod timestamp;
 mod write;
@@ -49,6 +50,7 @@ pub struct Api {
     usage: Arc<admission::Usage>,
     connections: connections::ConnectionTable,
     metrics: metrics::Metrics,
+    search_log: search_log::SearchLog,
     is_shutting_down: AtomicBool,
 }
 
@@ -68,6 +70,7 @@ impl Api {
             usage: Arc::default(),
             connections: Default::default(),
             metrics: metrics::Metrics::new(),
+            search_log: search_log::SearchLog::new(config.slow_search_threshold),
             is_shutting_down: AtomicBool::new(false),
             config,
             node,

@@ -1,6 +1,6 @@
 //! Prometheus metrics. Request metrics accumulate; node metrics are read at each scrape.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use lockstep_cluster::NodeStatus;
@@ -70,6 +70,7 @@ pub(crate) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiRe
     register_node_metrics(&mut registry, &status);
     register_task_metrics(&mut registry, api, &status);
     register_index_metrics(&mut registry, api);
+    register_search_metrics(&mut registry, api);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a string cannot fail");
@@ -87,6 +88,9 @@ fn register_http_metrics(registry: &mut Registry, api: &Api) {
     registry.register("http_connections", "Open client connections", connection_count);
     registry.register("stale_reads", "Index reads answered as stale", stale_reads.clone());
     registry.register("waiting_searches", "Searches in the queue", ConstGauge::new(waiting_count));
+    let budget = &api.config.memory_budget;
+    registry.register("memory_budget_bytes", "The memory budget", ConstGauge::new(budget.limit_bytes() as i64));
+    registry.register("memory_reserved_bytes", "Its reserved part", ConstGauge::new(budget.get_reserved_bytes() as i64));
     registry.register("uploads", "Large uploads in progress", ConstGauge::new(upload_count as i64));
 }
 
@@ -146,6 +150,25 @@ fn register_task_metrics(registry: &mut Registry, api: &Api, status: &NodeStatus
             ConstGauge::new(uid.map_or(-1, |uid| uid as i64)),
         );
     }
+}
+
+fn register_search_metrics(registry: &mut Registry, api: &Api) {
+    type IndexCounters<T> = Family<[(&'static str, String); 1], Counter<T, AtomicU64>>;
+    let [searches, slow, empty]: [IndexCounters<u64>; 3] = Default::default();
+    let seconds = IndexCounters::<f64>::default();
+    let version = api.engine.get_version();
+    let index_exists = |uid: &str| version.as_ref().is_none_or(|it| it.get_index(uid).is_ok());
+    for (uid, counters) in api.search_log.list_counters(index_exists) {
+        let labels = [("index", uid)];
+        searches.get_or_create(&labels).inc_by(counters.search_count.load(Relaxed));
+        slow.get_or_create(&labels).inc_by(counters.slow_count.load(Relaxed));
+        empty.get_or_create(&labels).inc_by(counters.empty_count.load(Relaxed));
+        seconds.get_or_create(&labels).inc_by(counters.duration_micros.load(Relaxed) as f64 / 1e6);
+    }
+    registry.register("index_searches", "Queries answered", searches);
+    registry.register("index_slow_searches", "Requests slower than --slow-search-ms", slow);
+    registry.register("index_empty_searches", "Queries without a match", empty);
+    registry.register("index_search_seconds", "Execution time of queries", seconds);
 }
 
 fn register_index_metrics(registry: &mut Registry, api: &Api) {

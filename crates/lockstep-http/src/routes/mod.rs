@@ -154,6 +154,10 @@ fn add_search_routes(table: &mut RouteTable) {
         .with_summary("Search the values of a facet")
         .with_body::<FacetSearchParameters>()
         .with_response::<FacetSearchResponse>();
+    table.add("GET /search-log", ClusterGet, call!(search::get_search_log))
+        .with_summary("List the node's recent slow searches, and those that found nothing")
+        .with_query(&["indexUid", "limit"])
+        .with_response::<search::SearchLogObject>();
 }
 
 #[rustfmt::skip]

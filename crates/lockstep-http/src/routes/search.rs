@@ -1,12 +1,25 @@
-//! Search, multi-search and facet search.
+//! Search, multi-search, facet search, and the log of slow and empty searches.
 
 use std::io::Write;
+use std::sync::Arc;
+use std::time::Instant;
 
 use lockstep_search::{FacetSearchRequest, MultiSearchRequest, SearchRequest};
+use lockstep_types::ErrorCode;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use uuid::Uuid;
 
+use crate::Api;
+use crate::auth::Access;
+use crate::body::parse_json;
 use crate::dispatch::Request;
+use crate::parameters::parse_integer;
 use crate::read::{ReadContext, ReadPlan};
-use crate::response::ApiResult;
+use crate::response::{ApiResult, respond_ok};
+use crate::search_log::{ExecutedQuery, LoggedSearch, RecentSearches, RequestExcerpt};
 
 /// Holds a typical page of 20 hits without reallocation.
 const INITIAL_RESPONSE_BYTES: usize = 16 << 10;
@@ -20,7 +33,7 @@ fn append_response_fields(
     output.pop();
     // Writing to a vector cannot fail.
     if has_request_uid {
-        let _ = write!(output, r#","requestUid":"{}""#, uuid::Uuid::new_v4());
+        let _ = write!(output, r#","requestUid":"{}""#, Uuid::new_v4());
     }
     let _ = match context.version.position {
         Some(position) => write!(output, r#","lastAppliedTaskUid":{}"#, position.task_uid),
@@ -35,50 +48,110 @@ fn append_response_fields(
     output
 }
 
-fn plan_search(mut search: SearchRequest) -> ApiResult<ReadPlan> {
+fn is_metadata_requested(request: &Request) -> bool {
+    let value = request.head.headers.get("meili-include-metadata");
+    value.is_some_and(|value| value == "1" || value.as_bytes().eq_ignore_ascii_case(b"true"))
+}
+
+fn build_metadata(context: &ReadContext, index_uid: &str) -> Value {
+    let primary_key = context.version.get_index(index_uid).ok().and_then(|it| it.primary_key());
+    json!({"queryUid": Uuid::new_v4(), "indexUid": index_uid, "primaryKey": primary_key})
+}
+
+/// Adds `metadata` to the JSON object that `output` ends with.
+fn append_metadata(metadata: Value, output: &mut Vec<u8>) {
+    output.pop();
+    let _ = write!(output, r#","metadata":{metadata}}}"#);
+}
+
+/// Adds one element of `metadata` to each of the `results` of a multi-search.
+fn insert_metadata(metadata: Vec<Value>, response: &[u8]) -> ApiResult<Vec<u8>> {
+    #[derive(Deserialize)]
+    struct Results<'a> {
+        #[serde(borrow)]
+        results: Vec<&'a RawValue>,
+    }
+    let mut output = br#"{"results":["#.to_vec();
+    let results = parse_json::<Results>(response)?.results;
+    for (position, (result, metadata)) in results.into_iter().zip(metadata).enumerate() {
+        output.extend((position > 0).then_some(b','));
+        output.extend_from_slice(result.get().as_bytes());
+        append_metadata(metadata, &mut output);
+    }
+    output.extend_from_slice(b"]}");
+    Ok(output)
+}
+
+fn record_request(
+    context: &ReadContext,
+    queries: &[ExecutedQuery<'_>],
+    start_time: Instant,
+    excerpt: &RequestExcerpt,
+) {
+    let key_uid = context.access.credential.get_key_uid();
+    context.api.search_log.record_request(queries, start_time.elapsed(), key_uid, excerpt);
+}
+
+fn plan_search(mut search: SearchRequest, excerpt: RequestExcerpt) -> ApiResult<ReadPlan> {
     Ok(ReadPlan {
         min_task: search.freshness,
         execute: Box::new(move |context| {
-            let index_uid = &context.request.index_uid;
+            let (start_time, Request { index_uid, work, .. }) = (Instant::now(), context.request);
             search.apply_restrictions(context.access.get_restrictions(index_uid)?)?;
             let mut output = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
-            lockstep_search::execute_search(
-                context.version,
-                index_uid,
-                &search,
-                &context.request.work,
-                &mut output,
-            )?;
+            let version = context.version;
+            let summary =
+                lockstep_search::execute_search(version, index_uid, &search, work, &mut output)?;
+            let query = ExecutedQuery { index_uid, text: search.query(), summary };
+            record_request(context, &[query], start_time, &excerpt);
+            if is_metadata_requested(context.request) {
+                append_metadata(build_metadata(context, index_uid), &mut output);
+            }
             Ok(append_response_fields(context, output, true))
         }),
     })
 }
 
 pub(super) fn parse_search_body(_: &Request, body: &[u8]) -> ApiResult<ReadPlan> {
-    plan_search(SearchRequest::from_json(body)?)
+    plan_search(SearchRequest::from_json(body)?, RequestExcerpt::new(body))
 }
 
 pub(super) fn parse_search_query(request: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
-    plan_search(SearchRequest::from_query_pairs(request.query.pairs())?)
+    let excerpt = RequestExcerpt::new(request.head.uri.query().unwrap_or_default().as_bytes());
+    plan_search(SearchRequest::from_query_pairs(request.query.pairs())?, excerpt)
 }
 
 pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan> {
     let mut searches = MultiSearchRequest::from_json(body)?;
-    searches.request_uid = Some(uuid::Uuid::new_v4().to_string());
+    searches.request_uid = Some(Uuid::new_v4().to_string());
+    let excerpt = RequestExcerpt::new(body);
     Ok(ReadPlan {
         min_task: searches.freshness,
         execute: Box::new(move |context| {
+            let start_time = Instant::now();
             searches.apply_restrictions(|index_uid| {
                 context.access.check_body_index_uid(index_uid)?;
                 context.access.get_restrictions(index_uid)
             })?;
             let mut output = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
-            lockstep_search::execute_multi_search(
-                context.version,
-                &searches,
-                &context.request.work,
-                &mut output,
-            )?;
+            let (version, work) = (context.version, &context.request.work);
+            let summaries =
+                lockstep_search::execute_multi_search(version, &searches, work, &mut output)?;
+            let queries: Vec<_> = (searches.queries.iter().zip(summaries))
+                .map(|(query, summary)| {
+                    let (index_uid, text) = (&query.index_uid, query.request.query());
+                    ExecutedQuery { index_uid, text, summary }
+                })
+                .collect();
+            record_request(context, &queries, start_time, &excerpt);
+            if is_metadata_requested(context.request) {
+                let metadata = queries.iter().map(|it| build_metadata(context, it.index_uid));
+                if searches.is_federated() {
+                    append_metadata(metadata.collect(), &mut output);
+                } else {
+                    output = insert_metadata(metadata.collect(), &output)?;
+                }
+            }
             Ok(append_response_fields(context, output, searches.is_federated()))
         }),
     })
@@ -88,18 +161,39 @@ pub(super) fn parse_facet_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
     let mut search = FacetSearchRequest::from_json(body)?;
     Ok(ReadPlan {
         min_task: search.freshness,
-        execute: Box::new(move |context| {
-            let index_uid = &context.request.index_uid;
-            search.apply_restrictions(context.access.get_restrictions(index_uid)?)?;
+        execute: Box::new(move |ReadContext { version, request, access, .. }| {
+            let Request { index_uid, work, .. } = request;
+            search.apply_restrictions(access.get_restrictions(index_uid)?)?;
             let mut output = Vec::new();
-            lockstep_search::execute_facet_search(
-                context.version,
-                index_uid,
-                &search,
-                &context.request.work,
-                &mut output,
-            )?;
+            lockstep_search::execute_facet_search(version, index_uid, &search, work, &mut output)?;
             Ok(output)
         }),
+    })
+}
+
+/// The newest entries come first.
+#[derive(Serialize, JsonSchema)]
+#[serde(rename = "SearchLog", rename_all = "camelCase")]
+pub(super) struct SearchLogObject {
+    node: String,
+    slow_search_ms: u64,
+    slow: Vec<Arc<LoggedSearch>>,
+    empty: Vec<Arc<LoggedSearch>>,
+}
+
+pub(super) async fn get_search_log(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    const DEFAULT_LIMIT: usize = 100;
+    let limit = request.query.parse_with("limit", ErrorCode::BadRequest, parse_integer)?;
+    let index_uid = request.query.get_text("indexUid");
+    let select_entries = |searches: &RecentSearches| {
+        let entries = searches.list_entries().into_iter();
+        let entries = entries.filter(|entry| index_uid.is_none_or(|uid| uid == entry.index_uid));
+        entries.take(limit.unwrap_or(DEFAULT_LIMIT)).collect()
+    };
+    respond_ok(&SearchLogObject {
+        node: api.node.config().name.clone(),
+        slow_search_ms: api.config.slow_search_threshold.as_millis() as u64,
+        slow: select_entries(&api.search_log.slow),
+        empty: select_entries(&api.search_log.empty),
     })
 }

@@ -78,6 +78,10 @@ impl SearchRequest {
         Ok(request)
     }
 
+    pub fn query(&self) -> &str {
+        &self.query
+    }
+
     /// Applies the tenant's filter, and refuses parameters that name an excluded attribute.
     pub fn apply_restrictions(&mut self, restrictions: Restrictions) -> Result<(), ApiError> {
         let excluded = &restrictions.excluded;

@@ -125,7 +125,7 @@ pub async fn run_cluster(options: DevOptions) -> Result<()> {
 
     let result = tokio::select! {
         biased;
-        () = termination => Ok(()),
+        _ = termination => Ok(()),
         result = supervise_nodes(&mut nodes, &urls, master_key, !options.no_sample) => result,
     };
     stop_nodes(nodes).await;

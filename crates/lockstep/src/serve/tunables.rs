@@ -88,6 +88,8 @@ define_tunables! {
         "How long a client may stall while it sends a body or receives a response";
     idle_timeout_ms(1) => http.idle_timeout:
         "How long a connection may stay open without a complete request head";
+    slow_search_ms(0) => http.slow_search_threshold:
+        "Execution time from which a search counts as slow in the metrics and in GET /search-log";
     shutdown_delay_ms(0) => shutdown_delay_ms:
         "How long after SIGTERM the node fails health checks but still accepts connections; 3000 unless it has no peers";
     drain_timeout_ms(0) => drain_timeout:

@@ -253,19 +253,26 @@ async fn upload_limit_does_not_block_small_writes() -> Result<()> {
 }
 
 #[tokio::test]
-async fn connection_limit() -> Result<()> {
+async fn connection_limit_evicts_idle_connections_and_keeps_busy_ones() -> Result<()> {
     let (cluster, client) = start_capped_node(&["--max-connections=20"]).await?;
-    let mut connected_clients = Vec::new();
-    for _ in 0..200 {
-        let new_client = replace_credential(&client, None)?;
-        let response = new_client.get("/health").await?;
-        match response.status {
-            200 => connected_clients.push(new_client),
-            _ => assert_error(&response, 429, "too_many_requests"),
-        }
+    let mut upload = begin_upload(&client, 8).await?;
+    let mut connections = Vec::new();
+    for _ in 0..100 {
+        connections.push(open_connection(&client).await?);
     }
-    assert!((15..=20).contains(&connected_clients.len()));
-    drop(connected_clients);
+    replace_credential(&client, Some(MASTER_KEY))?.get_json(SEARCH_PATH).await?;
+    assert_eq!(read_until_closed(&mut connections[0]).await?, "");
+    upload.write_all(br#"{"id":4}"#).await?;
+    assert_eq!(read_status(&mut upload).await?, 202);
+
+    let refusal = wait_until("busy connections reach the limit", async || {
+        connections.extend(begin_request(&client, DOCUMENTS_PATH, MASTER_KEY, 8).await.ok());
+        let response = replace_credential(&client, None)?.get("/health").await?;
+        ensure!(response.status != 200, "a connection was free");
+        Ok(response)
+    });
+    assert_error(&refusal.await?, 429, "too_many_requests");
+    drop(connections);
     verify_capped_node(cluster).await
 }
 

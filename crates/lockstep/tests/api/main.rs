@@ -2,10 +2,12 @@
 
 #![cfg(target_os = "linux")]
 
+mod access;
 mod authorization;
 mod backpressure;
 mod commands;
 mod documents;
+mod exclusions;
 mod format_versions;
 mod limits;
 mod openapi;
@@ -13,3 +15,4 @@ mod reads;
 mod support;
 mod tasks;
 mod tenant_tokens;
+mod transport;

@@ -69,19 +69,34 @@ pub async fn open_connection(client: &Client) -> Result<TcpStream> {
     Ok(TcpStream::connect(client.url.trim_start_matches("http://")).await?)
 }
 
-/// Sends the head of an NDJSON upload of `length` bytes, and waits until the node reads its body.
+/// Sends the head of an upload of `length` bytes, and waits until the node reads its body.
 pub async fn begin_upload(client: &Client, length: usize) -> Result<TcpStream> {
+    send_head(client, DOCUMENTS_PATH, MASTER_KEY, "application/x-ndjson", length).await
+}
+
+/// Like [`begin_upload`], for a JSON body on any route.
+pub async fn begin_request(client: &Client, path: &str, key: &str, length: usize) -> Result<TcpStream> {
+    send_head(client, path, key, JSON, length).await
+}
+
+async fn send_head(client: &Client, path: &str, key: &str, content_type: &str, length: usize) -> Result<TcpStream> {
     let mut stream = open_connection(client).await?;
     let head = format!(
-        "POST {DOCUMENTS_PATH} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {MASTER_KEY}\r\n\
-         Content-Type: application/x-ndjson\r\nContent-Length: {length}\r\n\
+        "POST {path} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {key}\r\n\
+         Content-Type: {content_type}\r\nContent-Length: {length}\r\n\
          Expect: 100-continue\r\n\r\n"
     );
     stream.write_all(head.as_bytes()).await?;
-    let mut interim_response = [0; 25];
-    stream.read_exact(&mut interim_response).await?;
-    assert_eq!(&interim_response, b"HTTP/1.1 100 Continue\r\n\r\n");
+    let mut response = [0; 25];
+    stream.read_exact(&mut response).await?;
+    anyhow::ensure!(&response == b"HTTP/1.1 100 Continue\r\n\r\n", "{}", response.escape_ascii());
     Ok(stream)
+}
+
+pub async fn read_status(stream: &mut TcpStream) -> Result<u16> {
+    let mut line = [0; 12];
+    stream.read_exact(&mut line).await?;
+    Ok(str::from_utf8(&line[9..])?.parse()?)
 }
 
 pub async fn read_until_closed(stream: &mut (impl AsyncReadExt + Unpin)) -> Result<String> {

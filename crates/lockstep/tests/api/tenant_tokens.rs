@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::support::*;
 
 /// Signs with HMAC-SHA256, whatever `algorithm_name` the header states.
-fn sign_token(key: &Value, algorithm_name: &str, mut claims: Value) -> String {
+pub fn sign_token(key: &Value, algorithm_name: &str, mut claims: Value) -> String {
     claims["apiKeyUid"] = key["uid"].clone();
     let message = [json!({"alg": algorithm_name}), claims]
         .map(|part| URL_SAFE_NO_PAD.encode(part.to_string()))
