@@ -179,7 +179,8 @@ impl BodyReader {
     /// Accepts only the bodies that SDKs send to a route that takes none: nothing, `null` and `{}`.
     pub(crate) async fn expect_empty(&mut self) -> ApiResult<()> {
         let is_empty = |text: &[u8]| {
-            let text: Vec<_> = text.iter().copied().filter(|it| !it.is_ascii_whitespace()).collect();
+            let text: Vec<_> =
+                text.iter().copied().filter(|it| !it.is_ascii_whitespace()).collect();
             matches!(&text[..], b"" | b"null" | b"{}")
         };
         match self.read_json_text(MAX_EMPTY_BODY_BYTES).await {
@@ -250,12 +251,14 @@ impl BodyReader {
 
     fn reserve_memory(&mut self, size_bytes: u64) -> ApiResult<()> {
         let Some(api) = &self.api else { return Ok(()) };
-        self.reservations.push(api.config.memory_budget.try_reserve(size_bytes).ok_or_else(|| {
-            api_error!(
-                ErrorCode::TooManyRequests,
-                "The request body exceeds what is left of this node's `--memory-budget-bytes`."
-            )
-        })?);
+        self.reservations.push(api.config.memory_budget.try_reserve(size_bytes).ok_or_else(
+            || {
+                api_error!(
+                    ErrorCode::TooManyRequests,
+                    "The request body exceeds what is left of this node's `--memory-budget-bytes`."
+                )
+            },
+        )?);
         Ok(())
     }
 }

@@ -17,8 +17,9 @@ use crate::response::{Response, build_error_response};
 const MAX_FOREGROUND_BYTES: usize = 1 << 20;
 
 /// Ordered by preference among equal weights, which is by speed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
-#[derive(strum::EnumString)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr, strum::EnumString,
+)]
 #[strum(serialize_all = "lowercase", ascii_case_insensitive)]
 pub(crate) enum Encoding {
     Identity,
@@ -67,10 +68,15 @@ impl Encoding {
     }
 }
 
-pub(crate) async fn compress_response(api: &Api, encoding: Encoding, response: Response) -> Response {
+pub(crate) async fn compress_response(
+    api: &Api,
+    encoding: Encoding,
+    response: Response,
+) -> Response {
     // Backup files are compressed already.
     let is_binary = |content_type: &HeaderValue| content_type == "application/octet-stream";
-    if encoding == Encoding::Identity || response.headers().get(CONTENT_TYPE).is_none_or(is_binary) {
+    if encoding == Encoding::Identity || response.headers().get(CONTENT_TYPE).is_none_or(is_binary)
+    {
         return response;
     }
     let (mut head, body) = response.into_parts();
@@ -107,7 +113,8 @@ mod tests {
             ("identity, gzip;q=0.9", Encoding::Identity),
             ("*, zstd", Encoding::Identity),
         ] {
-            let headers = HeaderMap::from_iter([(ACCEPT_ENCODING, HeaderValue::from_static(value))]);
+            let headers =
+                HeaderMap::from_iter([(ACCEPT_ENCODING, HeaderValue::from_static(value))]);
             assert_eq!(Encoding::negotiate(&headers), expected, "{value}");
         }
     }

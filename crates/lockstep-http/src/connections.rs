@@ -20,8 +20,12 @@ const EVICTION_DIVISOR: usize = 32;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Activity {
     /// No request has been authorized yet.
-    Unused { since: Instant },
-    Idle { since: Instant },
+    Unused {
+        since: Instant,
+    },
+    Idle {
+        since: Instant,
+    },
     Busy,
     Evicted,
 }

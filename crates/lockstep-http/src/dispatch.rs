@@ -14,13 +14,14 @@ use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use crate::Api;
 use crate::admission::{Resource, SearchPermit, UsageGuard, get_key_share};
 use crate::auth::{Access, Action, Credential, redact_error, redact_tasks};
+use crate::body::{BodyReader, JSON_CONTENT_TYPE, match_content_type};
 use crate::compression::{Encoding, compress_response};
 use crate::connections::{BusyGuard, ConnectionState};
-use crate::body::{BodyReader, JSON_CONTENT_TYPE, match_content_type};
 use crate::parameters::{Fields, Query, validate_index_uid};
 use crate::read::serve_read;
 use crate::response::{
-    ApiResult, Response, api_error, build_empty_response, build_error_response, build_response, serialize_json,
+    ApiResult, Response, api_error, build_empty_response, build_error_response, build_response,
+    serialize_json,
 };
 use crate::routing::{Handler, Route, RouteMatch, match_route};
 
@@ -61,7 +62,13 @@ impl Request {
             index_uid,
             resource_id,
             query: Query::default(),
-            work: WorkContext::default(), credential: Credential::default(), connection: None, has_passed_key_barrier: false, has_exclusions: false, busy_guard: None, usage_guard: None,
+            work: WorkContext::default(),
+            credential: Credential::default(),
+            connection: None,
+            has_passed_key_barrier: false,
+            has_exclusions: false,
+            busy_guard: None,
+            usage_guard: None,
         }
     }
 
@@ -77,17 +84,19 @@ impl Request {
             api.authenticator.authorize(headers, action, index_uid, self.has_passed_key_barrier)?;
         if let Some(usage) = access.credential.get_key_usage() {
             let limit = get_key_share(api.config.max_connections);
-            self.usage_guard = Some(usage.try_acquire(Resource::Request, limit).ok_or_else(|| {
-                api_error!(
-                    ErrorCode::TooManyRequests,
-                    "This API key has {limit} open requests, its share of `--max-connections`."
-                )
-            })?);
+            self.usage_guard =
+                Some(usage.try_acquire(Resource::Request, limit).ok_or_else(|| {
+                    api_error!(
+                        ErrorCode::TooManyRequests,
+                        "This API key has {limit} open requests, its share of `--max-connections`."
+                    )
+                })?);
         }
         if self.busy_guard.is_none() {
             self.busy_guard = self.connection.as_ref().map(ConnectionState::mark_busy);
         }
-        let resource = if self.route.registers_task { Resource::Upload } else { Resource::ReadBody };
+        let resource =
+            if self.route.registers_task { Resource::Upload } else { Resource::ReadBody };
         self.body.set_sender(access.credential.clone(), resource);
         self.credential = access.credential.clone();
         self.has_exclusions = access.has_exclusions();
@@ -267,38 +276,31 @@ async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     check_master_key(api, route).await?;
     let has_unexpected_body =
         route.content_types.is_empty() && route.action.is_some() && !request.body.is_finished();
+    if let Handler::Read(parse) = route.handler {
+        if has_unexpected_body {
+            request.body.expect_empty().boxed().await?;
+        }
+        return serve_read(api, request, parse).await;
+    }
+    if route.action.is_some()
+        && !api.node.replica().leases.is_fresh()
+        && api.authenticator.uses_replicated_key(&request.head.headers)
+    {
+        let barrier = tokio::time::timeout(KEY_BARRIER_TIMEOUT, api.pass_read_barrier());
+        request.has_passed_key_barrier = barrier.boxed().await == Ok(true);
+    }
+    let access = request.authorize(api)?;
+    if let Handler::Unsupported(feature) = route.handler {
+        let code = ErrorCode::FeatureNotSupported;
+        return Err(api_error!(code, "This feature is not supported: {feature}."));
+    }
+    request.validate_head()?;
+    if has_unexpected_body {
+        request.body.expect_empty().boxed().await?;
+    }
     match route.handler {
-        Handler::Read(parse) => {
-            if has_unexpected_body {
-                request.body.expect_empty().boxed().await?;
-            }
-            serve_read(api, request, parse).await
-        }
-        Handler::Async(handle) => {
-            if route.action.is_some()
-                && !api.node.replica().leases.is_fresh()
-                && api.authenticator.uses_replicated_key(&request.head.headers)
-            {
-                let barrier = tokio::time::timeout(KEY_BARRIER_TIMEOUT, api.pass_read_barrier());
-                request.has_passed_key_barrier = barrier.boxed().await == Ok(true);
-            }
-            let access = request.authorize(api)?;
-            request.validate_head()?;
-            if has_unexpected_body {
-                request.body.expect_empty().boxed().await?;
-            }
-            handle(api, request, &access).await
-        }
-        Handler::Constant(json) => {
-            request.authorize(api)?;
-            Ok(build_response(JSON_CONTENT_TYPE, json))
-        }
-        Handler::Unsupported(feature) => {
-            request.authorize(api)?;
-            Err(api_error!(
-                ErrorCode::FeatureNotSupported,
-                "This feature is not supported: {feature}."
-            ))
-        }
+        Handler::Async(handle) => handle(api, request, &access).await,
+        Handler::Constant(json) => Ok(build_response(JSON_CONTENT_TYPE, json)),
+        Handler::Read(_) | Handler::Unsupported(_) => unreachable!("they have returned"),
     }
 }

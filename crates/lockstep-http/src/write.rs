@@ -67,7 +67,12 @@ fn build_task_request(request: &Request, operation: TaskOperation) -> ApiResult<
                 ));
             }
         };
-    Ok(TaskRequest { operation, custom_metadata, idempotency_key, authorizing_key_uid: None })
+    Ok(TaskRequest {
+        operation,
+        custom_metadata,
+        idempotency_key,
+        authorizing_key_uid: request.credential.get_key_uid().map(str::to_owned),
+    })
 }
 
 /// Serializes `details` in at most `max_bytes` (I1). The largest fields go first: a string is

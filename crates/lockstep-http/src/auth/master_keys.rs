@@ -78,7 +78,11 @@ pub(super) fn start_comparison(
     receiver
 }
 
-async fn compare_periodically(own: Fingerprints, node: Weak<Node>, sender: watch::Sender<Agreement>) {
+async fn compare_periodically(
+    own: Fingerprints,
+    node: Weak<Node>,
+    sender: watch::Sender<Agreement>,
+) {
     // An unreachable voter counts with its last answer.
     let mut answers = BTreeMap::<NodeId, Fingerprints>::new();
     let mut retry_interval = RETRY_INTERVAL;

@@ -154,7 +154,11 @@ pub(super) async fn delete_by_ids(api: &Api, request: &mut Request, _: &Access) 
     submit_id_list(api, request, ids_json).await
 }
 
-pub(super) async fn delete_by_filter(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+pub(super) async fn delete_by_filter(
+    api: &Api,
+    request: &mut Request,
+    access: &Access,
+) -> ApiResult {
     let mut fields = request.read_fields().await?;
     let FilterDeletion { filter } = FilterDeletion {
         filter: fields.take_required(
@@ -164,7 +168,9 @@ pub(super) async fn delete_by_filter(api: &Api, request: &mut Request, access: &
         )?,
     };
     let parsed_filter = parse_deletion_filter(&filter)?;
-    access.get_excluded_attributes().check_filter(&parsed_filter, ErrorCode::InvalidDocumentFilter)?;
+    access
+        .get_excluded_attributes()
+        .check_filter(&parsed_filter, ErrorCode::InvalidDocumentFilter)?;
     let filter_json = filter.to_string();
     let operation = IndexOperation::DeleteDocumentsByFilter {
         index_uid: request.index_uid.clone(),

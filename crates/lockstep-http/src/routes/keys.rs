@@ -103,10 +103,15 @@ fn render_key(master_key: &str, key: &ApiKey) -> KeyObject {
 }
 
 /// Commits `change`, unless the sender's key is revoked first. Returns the resulting key.
-async fn commit_change(api: &Api, access: &Access, change: ApiKeyChange) -> ApiResult<Option<KeyObject>> {
+async fn commit_change(
+    api: &Api,
+    access: &Access,
+    change: ApiKeyChange,
+) -> ApiResult<Option<KeyObject>> {
     let master_key = api.authenticator.get_master_key()?;
     let sender_uid = access.credential.get_key_uid().map(str::to_owned);
-    let key = api.call_node(|node| async move { node.update_api_key(change, sender_uid).await }).await?;
+    let key =
+        api.call_node(|node| async move { node.update_api_key(change, sender_uid).await }).await?;
     Ok(key.map(|key| render_key(master_key, &key)))
 }
 
@@ -206,27 +211,30 @@ fn validate_permissions(actions: &[String], indexes: &[String]) -> ApiResult<()>
 pub(super) async fn create_key(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let body = parse_json(&request.body.read_json_text(MAX_KEY_BODY_BYTES).await?)?;
     let mut fields = Fields::parse(body, &request.route.request_schema)?;
-    let KeyCreation { description, name, uid, actions, indexes, exclude_attributes, expires_at } = KeyCreation {
-        uid: fields.take_optional("uid", ErrorCode::InvalidApiKeyUid)?,
-        name: fields.take_optional("name", ErrorCode::InvalidApiKeyName)?,
-        description: fields.take_optional("description", ErrorCode::InvalidApiKeyDescription)?,
-        actions: fields.take_required(
-            "actions",
-            ErrorCode::InvalidApiKeyActions,
-            ErrorCode::MissingApiKeyActions,
-        )?,
-        indexes: fields.take_required(
-            "indexes",
-            ErrorCode::InvalidApiKeyIndexes,
-            ErrorCode::MissingApiKeyIndexes,
-        )?,
-        exclude_attributes: fields.take_optional("excludeAttributes", ErrorCode::InvalidApiKeyExcludeAttributes)?,
-        expires_at: fields.take_required(
-            "expiresAt",
-            ErrorCode::InvalidApiKeyExpiresAt,
-            ErrorCode::MissingApiKeyExpiresAt,
-        )?,
-    };
+    let KeyCreation { description, name, uid, actions, indexes, exclude_attributes, expires_at } =
+        KeyCreation {
+            uid: fields.take_optional("uid", ErrorCode::InvalidApiKeyUid)?,
+            name: fields.take_optional("name", ErrorCode::InvalidApiKeyName)?,
+            description: fields
+                .take_optional("description", ErrorCode::InvalidApiKeyDescription)?,
+            actions: fields.take_required(
+                "actions",
+                ErrorCode::InvalidApiKeyActions,
+                ErrorCode::MissingApiKeyActions,
+            )?,
+            indexes: fields.take_required(
+                "indexes",
+                ErrorCode::InvalidApiKeyIndexes,
+                ErrorCode::MissingApiKeyIndexes,
+            )?,
+            exclude_attributes: fields
+                .take_optional("excludeAttributes", ErrorCode::InvalidApiKeyExcludeAttributes)?,
+            expires_at: fields.take_required(
+                "expiresAt",
+                ErrorCode::InvalidApiKeyExpiresAt,
+                ErrorCode::MissingApiKeyExpiresAt,
+            )?,
+        };
     validate_permissions(&actions, &indexes)?;
     let exclude_attributes = exclude_attributes.unwrap_or_default();
     ExcludedAttributes::validate_patterns(&exclude_attributes).map_err(|cause| {
@@ -235,7 +243,16 @@ pub(super) async fn create_key(api: &Api, request: &mut Request, access: &Access
     })?;
     let uid = uid.unwrap_or_else(Uuid::new_v4).to_string();
     let expires_at = expires_at.map(parse_expiry).transpose()?;
-    let key = ApiKey { uid, name, description, actions, indexes, exclude_attributes, expires_at, ..ApiKey::default() };
+    let key = ApiKey {
+        uid,
+        name,
+        description,
+        actions,
+        indexes,
+        exclude_attributes,
+        expires_at,
+        ..ApiKey::default()
+    };
     ensure_default_keys(api, access).await?;
     let key = commit_change(api, access, ApiKeyChange::Create(Box::new(key))).await?;
     Ok(build_json_response(StatusCode::CREATED, &key))
@@ -249,7 +266,8 @@ pub(super) async fn update_key(api: &Api, request: &mut Request, access: &Access
         description: fields.take_if_present("description", ErrorCode::InvalidApiKeyDescription)?,
     };
     let uid = resolve_key_uid(api, &request.resource_id).await?;
-    let mut key = commit_change(api, access, ApiKeyChange::Update { name, description, uid }).await?;
+    let mut key =
+        commit_change(api, access, ApiKeyChange::Update { name, description, uid }).await?;
     if let Some(key) = key.as_mut().filter(|_| !access.allows_action(Action::KeysGet)) {
         key.key.clear();
     }

@@ -375,7 +375,7 @@ fn add_unsupported_routes(table: &mut RouteTable) {
         ("DELETE /webhooks/{uuid}", WebhooksDelete, "webhooks"),
         ("POST /dumps", DumpsCreate, "dumps (use `lockstep backup`)"),
         ("POST /snapshots", SnapshotsCreate, "snapshots (use `lockstep backup`)"),
-        ("POST /render-template", SettingsGet, "rendering the templates of embedders and chats"),
+        ("POST /render-template", ExperimentalGet, "rendering the templates of embedders and chats"),
         ("POST /export", Export, "export to another instance"),
         ("GET /chats", ExperimentalGet, "chats"),
         ("GET /chats/{workspace}", ExperimentalGet, "chats"),

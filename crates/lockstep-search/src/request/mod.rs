@@ -2,6 +2,7 @@
 
 mod documents;
 mod facet_search;
+mod json;
 mod multi_search;
 mod parameter;
 mod restrictions;

@@ -4,6 +4,7 @@ use lockstep_index::filter::Filter;
 use lockstep_types::{ApiError, ErrorCode};
 use serde_json::Value;
 
+use super::json::UnambiguousValue;
 use crate::ranking::SortCriterion;
 
 /// Most elements in a list of attributes.
@@ -27,7 +28,7 @@ pub(super) fn visit_body(
     if body.is_empty() {
         return Err(ApiError::new(ErrorCode::MissingPayload, "A json payload is missing."));
     }
-    let value = serde_json::from_slice(body).map_err(|error| {
+    let UnambiguousValue(value) = serde_json::from_slice(body).map_err(|error| {
         let message = format!("The json payload provided is malformed. `{error}`.");
         ApiError::new(ErrorCode::MalformedPayload, message)
     })?;

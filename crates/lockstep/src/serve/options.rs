@@ -177,8 +177,10 @@ impl ServeOptions {
             ..NodeConfig::default()
         };
         self.tunables.apply_to(&mut config);
-        let budget_bytes = config.memory_budget_bytes.unwrap_or_else(get_default_memory_budget_bytes);
+        let budget_bytes =
+            config.memory_budget_bytes.unwrap_or_else(get_default_memory_budget_bytes);
         config.http.memory_budget = MemoryBudget::new(budget_bytes);
+        config.engine.memory_budget = config.http.memory_budget.clone();
         Ok(config)
     }
 }

@@ -78,7 +78,7 @@ async fn directory_of_a_running_node_is_locked() -> Result<()> {
 }
 
 #[tokio::test]
-async fn serves_https_with_a_master_key_from_a_file() -> Result<()> {
+async fn serves_https_and_reloads_its_certificate() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
@@ -92,34 +92,44 @@ async fn serves_https_with_a_master_key_from_a_file() -> Result<()> {
         fs::write(directory.path().join(flag), content)?;
         command.arg(format!("--{flag}={flag}"));
     }
-    let _node = command.current_dir(&directory).stderr(Stdio::null()).kill_on_drop(true).spawn()?;
+    let mut node =
+        command.current_dir(&directory).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
 
-    let mut roots = RootCertStore::empty();
-    roots.add(identity.cert.der().clone())?;
-    #[allow(deprecated, reason = "selects the only provider that is compiled in")]
-    let connector = TlsConnector::from(Arc::new(
-        ClientConfig::builder_with_provider(
+    let send_request = async |certificate: &rcgen::Certificate, key: &str| {
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.der().clone())?;
+        #[allow(deprecated, reason = "selects the only provider that is compiled in")]
+        let config = ClientConfig::builder_with_provider(
             tokio_rustls::rustls::crypto::ring::default_provider().into(),
         )
-        .with_safe_default_protocol_versions()
-        .unwrap()
+        .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
-        .with_no_client_auth(),
-    ));
-    for (key, expected_status_line) in [(MASTER_KEY, "HTTP/1.1 200"), ("wrong", "HTTP/1.1 403")] {
-        let stream = wait_until("the node listens", async || {
-            Ok(tokio::net::TcpStream::connect(address).await?)
-        })
-        .await?;
+        .with_no_client_auth();
+        let stream = tokio::net::TcpStream::connect(address).await?;
+        let connector = TlsConnector::from(Arc::new(config));
         let mut stream = connector.connect("localhost".try_into()?, stream).await?;
         let request = format!(
             "GET /version HTTP/1.1\r\nAuthorization: Bearer {key}\r\nConnection: close\r\n\r\n"
         );
         stream.write_all(request.as_bytes()).await?;
-        let response = read_until_closed(&mut stream).await?;
+        read_until_closed(&mut stream).await
+    };
+    for (key, expected_status_line) in [(MASTER_KEY, "HTTP/1.1 200"), ("wrong", "HTTP/1.1 403")] {
+        let request = async || send_request(&identity.cert, key).await;
+        let response = wait_until("the node listens", request).await?;
         assert!(response.starts_with(expected_status_line), "{response}");
     }
-    Ok(())
+
+    // The old certificate stays in use until both files have been replaced.
+    let renewed = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+    fs::write(directory.path().join("tls-cert-file"), renewed.cert.pem())?;
+    kill_process(Pid::from_raw(node.id().unwrap() as i32).unwrap(), Signal::HUP)?;
+    let mut log = BufReader::new(node.stderr.take().unwrap()).lines();
+    while !(log.next_line().await?.context("the node exited")?).contains("keeping the previous") {}
+    send_request(&identity.cert, MASTER_KEY).await?;
+    fs::write(directory.path().join("tls-key-file"), renewed.signing_key.serialize_pem())?;
+    let request = async || send_request(&renewed.cert, MASTER_KEY).await;
+    wait_until("the node uses the new certificate", request).await.map(drop)
 }
 
 #[tokio::test]

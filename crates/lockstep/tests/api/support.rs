@@ -75,11 +75,22 @@ pub async fn begin_upload(client: &Client, length: usize) -> Result<TcpStream> {
 }
 
 /// Like [`begin_upload`], for a JSON body on any route.
-pub async fn begin_request(client: &Client, path: &str, key: &str, length: usize) -> Result<TcpStream> {
+pub async fn begin_request(
+    client: &Client,
+    path: &str,
+    key: &str,
+    length: usize,
+) -> Result<TcpStream> {
     send_head(client, path, key, JSON, length).await
 }
 
-async fn send_head(client: &Client, path: &str, key: &str, content_type: &str, length: usize) -> Result<TcpStream> {
+async fn send_head(
+    client: &Client,
+    path: &str,
+    key: &str,
+    content_type: &str,
+    length: usize,
+) -> Result<TcpStream> {
     let mut stream = open_connection(client).await?;
     let head = format!(
         "POST {path} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {key}\r\n\

@@ -193,6 +193,11 @@ impl Cluster {
         self.kill_node(node);
     }
 
+    /// Reverts [`Self::add_arguments`].
+    pub fn remove_arguments(&mut self, node: usize, arguments: &[&str]) {
+        self.nodes[node].arguments.retain(|argument| !arguments.contains(&argument.as_str()));
+    }
+
     /// Appends `arguments` to the command line of `node`, from its next start.
     pub fn add_arguments(&mut self, node: usize, arguments: &[&str]) {
         self.nodes[node].arguments.extend(arguments.iter().map(ToString::to_string));
