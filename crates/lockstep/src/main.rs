@@ -30,8 +30,8 @@ enum Command {
     /// Inspect and administer a cluster
     #[command(subcommand)]
     Cluster(client::cluster::ClusterCommand),
-    /// Upload a JSON, NDJSON, CSV or TSV file to an index
-    Import(client::import::ImportOptions),
+    /// Load a file into an index, or a Meilisearch dump into the cluster
+    Import(Box<client::import::ImportCommand>),
 }
 
 /// Gives every `--some-flag` the environment variable `LOCKSTEP_SOME_FLAG`.
@@ -53,7 +53,7 @@ fn main() -> ExitCode {
         Command::Restore(options) => serve::recovery::restore_backup(*options),
         Command::Dev(options) => dev::run_cluster(options),
         Command::Cluster(command) => client::cluster::run_cluster_command(command),
-        Command::Import(options) => client::import::import_file(options),
+        Command::Import(options) => client::import::import_file(*options),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

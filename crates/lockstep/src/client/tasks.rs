@@ -22,22 +22,20 @@ pub struct TaskRequest {
     pub method: Method,
     pub path: String,
     pub parameters: Vec<(&'static str, String)>,
-    pub content_type: &'static str,
+    pub content_type: String,
     pub body: Bytes,
     pub idempotency_key: String,
 }
 
 impl TaskRequest {
     /// Has a random idempotency key.
+    pub fn new(method: Method, path: String, content_type: String, body: Bytes) -> Self {
+        let idempotency_key = format!("import-{:032x}", rand::random::<u128>());
+        Self { method, path, parameters: Vec::new(), content_type, body, idempotency_key }
+    }
+
     pub fn from_json(method: Method, path: String, body: &Value) -> Self {
-        Self {
-            method,
-            path,
-            parameters: Vec::new(),
-            content_type: "application/json",
-            body: body.to_string().into(),
-            idempotency_key: format!("import-{:032x}", rand::random::<u128>()),
-        }
+        Self::new(method, path, "application/json".into(), body.to_string().into())
     }
 }
 
@@ -92,20 +90,11 @@ impl<'a> TaskSubmitter<'a> {
         path: &str,
         body: Option<&Value>,
     ) -> Result<Value> {
-        Ok(serde_json::from_slice(&self.fetch_bytes(method, path, body).await?)?)
-    }
-
-    pub async fn fetch_bytes(
-        &self,
-        method: Method,
-        path: &str,
-        body: Option<&Value>,
-    ) -> Result<Bytes> {
-        self.retry_request(|attempt| {
+        let response = self.retry_request(|attempt| {
             let request = self.client.build_request(attempt, method.clone(), path);
             body.into_iter().fold(request.timeout(RESPONSE_TIMEOUT), RequestBuilder::json)
-        })
-        .await
+        });
+        Ok(serde_json::from_slice(&response.await?)?)
     }
 
     fn build_upload(
@@ -120,7 +109,7 @@ impl<'a> TaskSubmitter<'a> {
         self.client
             .build_request(attempt, request.method.clone(), &request.path)
             .query(&request.parameters)
-            .header(header::CONTENT_TYPE, request.content_type)
+            .header(header::CONTENT_TYPE, &request.content_type)
             .header(header::CONTENT_LENGTH, body.len())
             .header("idempotency-key", &request.idempotency_key)
             .timeout(RESPONSE_TIMEOUT + Duration::from_secs(upload_seconds))
@@ -158,7 +147,8 @@ impl<'a> TaskSubmitter<'a> {
     }
 }
 
-fn is_rejection(error: &anyhow::Error) -> bool {
+/// Whether repeating the request cannot help.
+pub fn is_rejection(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|ResponseError { status, .. }| {
         status.is_client_error()
             && !matches!(*status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)

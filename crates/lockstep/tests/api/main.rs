@@ -9,6 +9,7 @@ mod commands;
 mod documents;
 mod exclusions;
 mod format_versions;
+mod import;
 mod limits;
 mod openapi;
 mod reads;

@@ -1,0 +1,175 @@
+//! `lockstep import --meilisearch-dump`: loads the indexes, settings and keys of a dump.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use lockstep_index::SettingsPatch;
+use reqwest::Method;
+use serde_json::{Map, Value, json};
+
+use super::format_index_path;
+use super::stored_index::StoredIndex;
+use crate::client::tasks::{TaskRequest, TaskSubmitter, is_rejection};
+
+/// The format that every Meilisearch 1.x writes.
+const DUMP_VERSION: &str = "V6";
+const TASK_BYTES: u64 = 200_000_000;
+
+struct DumpImport<'a> {
+    submitter: &'a TaskSubmitter<'a>,
+    /// What could not be carried over.
+    omissions: Vec<String>,
+}
+
+/// Reads the JSON values of a file. An absent file has none.
+fn read_values(path: PathBuf) -> Result<impl Iterator<Item = Result<Value>>> {
+    let file = path.exists().then(|| File::open(&path)).transpose()?;
+    let values = file
+        .into_iter()
+        .flat_map(|file| serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter());
+    Ok(values.map(move |value| value.with_context(|| format!("cannot read {}", path.display()))))
+}
+
+fn read_value(path: PathBuf) -> Result<Value> {
+    read_values(path)?.next().unwrap_or(Ok(Value::Null))
+}
+
+/// Whether `value` configures nothing.
+fn is_unset(value: &Value) -> bool {
+    match value {
+        Value::Object(fields) => fields.values().all(is_unset),
+        Value::Array(elements) => elements.is_empty(),
+        _ => value.is_null() || *value == false || *value == "",
+    }
+}
+
+pub(super) async fn import_dump(submitter: &TaskSubmitter<'_>, path: &Path) -> Result<()> {
+    let temporary_directory = tempfile::tempdir()?;
+    let directory = temporary_directory.path();
+    let unpack =
+        || tar::Archive::new(flate2::read::GzDecoder::new(File::open(path)?)).unpack(directory);
+    unpack().with_context(|| {
+        format!("cannot unpack {} into {}", path.display(), directory.display())
+    })?;
+    let version = read_value(directory.join("metadata.json"))?["dumpVersion"].take();
+    ensure!(
+        version == DUMP_VERSION,
+        "the dump has version {version}, expected {DUMP_VERSION}: create it with Meilisearch 1.0 or later"
+    );
+
+    let mut indexes = Vec::new();
+    for entry in std::fs::read_dir(directory.join("indexes")).into_iter().flatten() {
+        let index_directory = entry?.path();
+        let metadata = read_value(index_directory.join("metadata.json"))?;
+        let uid = metadata["uid"].as_str().context("an index of the dump has no uid")?.to_owned();
+        ensure!(
+            StoredIndex::fetch(submitter, &uid, false).await?.is_none(),
+            "nothing was imported, because the index `{uid}` exists; delete it first"
+        );
+        indexes.push((uid, metadata, index_directory));
+    }
+    indexes.sort_by(|left, right| left.0.cmp(&right.0));
+    let mut import = DumpImport { submitter, omissions: Vec::new() };
+    for (uid, metadata, index_directory) in &indexes {
+        let result = import.load_index(uid, &metadata["primaryKey"], index_directory).await;
+        result.with_context(|| format!("cannot import the index `{uid}`"))?;
+    }
+    import.load_keys(directory).await?;
+    import.list_other_content(directory)?;
+    println!("Not carried over:");
+    import.omissions.iter().for_each(|omission| println!("  {omission}"));
+    Ok(())
+}
+
+impl DumpImport<'_> {
+    async fn load_index(&mut self, uid: &str, primary_key: &Value, directory: &Path) -> Result<()> {
+        let path = format_index_path(uid);
+        let creation = json!({"uid": uid, "primaryKey": primary_key});
+        self.submitter
+            .run_task(&TaskRequest::from_json(Method::POST, "/indexes".into(), &creation))
+            .await?;
+
+        let mut settings: Map<_, _> =
+            serde_json::from_value(read_value(directory.join("settings.json"))?)?;
+        settings.retain(|name, value| match SettingsPatch::from_setting(name, value.clone()) {
+            Ok(_) => true,
+            Err(error) => {
+                if !is_unset(value) {
+                    self.omissions.push(format!("the setting `{name}` of `{uid}`: {error}"));
+                }
+                false
+            }
+        });
+        let request =
+            TaskRequest::from_json(Method::PATCH, format!("{path}/settings"), &settings.into());
+        self.submitter.run_task(&request).await?;
+
+        let mut reader = BufReader::new(File::open(directory.join("documents.jsonl"))?);
+        let mut document_count = 0;
+        while !reader.fill_buf()?.is_empty() {
+            let mut body = Vec::new();
+            reader.by_ref().take(TASK_BYTES).read_to_end(&mut body)?;
+            reader.read_until(b'\n', &mut body)?;
+            let content_type = "application/x-ndjson".to_owned();
+            let request = TaskRequest::new(
+                Method::POST,
+                format!("{path}/documents"),
+                content_type,
+                body.into(),
+            );
+            let task = self.submitter.run_task(&request).await?;
+            document_count += task["details"]["indexedDocuments"].as_u64().unwrap_or(0);
+        }
+        println!("Imported {document_count} documents into `{uid}`.");
+        Ok(())
+    }
+
+    /// A key's value derives from its uid and the master key, as in Meilisearch.
+    async fn load_keys(&mut self, directory: &Path) -> Result<()> {
+        let mut key_count = 0;
+        for key in read_values(directory.join("keys.jsonl"))? {
+            let key = key?;
+            let body = json!({
+                "uid": key["uid"], "name": key["name"], "description": key["description"],
+                "actions": key["actions"], "indexes": key["indexes"], "expiresAt": key["expires_at"],
+            });
+            match self.submitter.fetch_json(Method::POST, "/keys", Some(&body)).await {
+                Ok(_) => key_count += 1,
+                Err(error) if is_rejection(&error) => {
+                    self.omissions
+                        .push(format!("the key {} ({}): {error}", key["uid"], key["name"]));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        println!(
+            "Imported {key_count} keys. They keep their values if the master key is the same."
+        );
+        Ok(())
+    }
+
+    fn list_other_content(&mut self, directory: &Path) -> Result<()> {
+        let mut finished_count = 0;
+        for task in read_values(directory.join("tasks/queue.jsonl"))? {
+            let task = task?;
+            if task["finishedAt"].is_null() && task["type"].get("dumpCreation").is_none() {
+                let (uid, index) = (&task["uid"], &task["indexUid"]);
+                self.omissions
+                    .push(format!("the unfinished task {uid} of the index {index}: send it again"));
+            } else {
+                finished_count += 1;
+            }
+        }
+        self.omissions.push(format!(
+            "the history of {finished_count} tasks, and the times of indexes and keys"
+        ));
+        for name in ["experimental-features", "webhooks", "network"] {
+            if !is_unset(&read_value(directory.join(name).with_extension("json"))?) {
+                self.omissions.push(format!("the configuration in {name}.json"));
+            }
+        }
+        Ok(())
+    }
+}

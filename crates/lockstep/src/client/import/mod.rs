@@ -1,0 +1,238 @@
+//! `lockstep import`: checks a file against its index, and uploads it as one task.
+
+mod columns;
+mod dump;
+mod preview;
+mod rows;
+mod source;
+mod stored_index;
+mod workbook;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use lockstep_types::DocumentFormat;
+use reqwest::Method;
+
+use self::rows::Rows;
+use self::source::{Source, SourceOptions};
+use self::stored_index::StoredIndex;
+use super::tasks::{TaskRequest, TaskSubmitter, UnacknowledgedWrite};
+use super::{Client, ConnectionOptions};
+
+/// An error lists at most this many invalid rows.
+const MAX_LISTED_ROW_COUNT: usize = 10;
+
+#[derive(clap::Args)]
+pub struct ImportCommand {
+    #[command(flatten)]
+    options: ImportOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(clap::Args)]
+struct ImportOptions {
+    /// A JSON, NDJSON, CSV, TSV or .xlsx file, which may be compressed with gzip; `-` for standard input
+    #[arg(required_unless_present = "meilisearch_dump", requires = "index")]
+    file: Option<PathBuf>,
+    /// Load the indexes, settings and keys of a Meilisearch dump instead
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["file", "index", "update", "replace", "dry_run", "delete_missing", "skip_invalid"])]
+    meilisearch_dump: Option<PathBuf>,
+    /// The index to write to. Without --update, it is created if it does not exist
+    #[arg(long, value_name = "NAME")]
+    index: Option<String>,
+    #[command(flatten)]
+    source: SourceOptions,
+    /// The attribute that identifies a document [default: the index's, or the one whose last word is `id`]
+    #[arg(long)]
+    primary_key: Option<String>,
+    /// Store a column under another name, which may end in `:number` or `:boolean`
+    #[arg(long, value_name = "COLUMN=ATTRIBUTE", value_parser = parse_mapping)]
+    map: Vec<(String, String)>,
+    /// Merge the rows into the documents that exist, and list unknown ids. An empty cell changes nothing
+    #[arg(long)]
+    update: bool,
+    /// With --update, add a document for each unknown id
+    #[arg(long, requires = "update")]
+    create_missing: bool,
+    /// Replace documents even if the rows lack most of their attributes
+    #[arg(long, conflicts_with = "update")]
+    replace: bool,
+    /// Also delete the documents that the file does not list
+    #[arg(long)]
+    delete_missing: bool,
+    /// Restrict --delete-missing to the documents that match this filter
+    #[arg(long, requires = "delete_missing")]
+    filter: Option<String>,
+    /// Fail if --delete-missing would delete more than this fraction [default: 0.2]
+    #[arg(long, value_name = "FRACTION", requires = "delete_missing")]
+    max_deleted_fraction: Option<String>,
+    /// The version of a full feed, for an index with `versionAttribute` [default: its newest row's]
+    #[arg(long, value_name = "VERSION", requires = "delete_missing")]
+    feed_version: Option<String>,
+    /// Write invalid rows to this file, and import the others
+    #[arg(long, value_name = "REJECTS_FILE")]
+    skip_invalid: Option<PathBuf>,
+    /// Report what would be added, changed and deleted, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Repeats an interrupted import without applying it twice [default: random]
+    #[arg(long)]
+    idempotency_key: Option<String>,
+    /// Seconds for which a failing request is retried
+    #[arg(long, default_value_t = 60)]
+    retry_seconds: u64,
+}
+
+fn parse_mapping(text: &str) -> Result<(String, String)> {
+    let (column, attribute) = text.rsplit_once('=').context("expected COLUMN=ATTRIBUTE")?;
+    Ok((column.to_owned(), attribute.to_owned()))
+}
+
+fn format_index_path(index_uid: &str) -> String {
+    let uid = percent_encoding::utf8_percent_encode(index_uid, percent_encoding::NON_ALPHANUMERIC);
+    format!("/indexes/{uid}")
+}
+
+impl ImportOptions {
+    fn skips_creation(&self) -> bool {
+        self.update && !self.create_missing
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn import_file(ImportCommand { options, connection }: ImportCommand) -> Result<()> {
+    let client = Client::new(connection)?;
+    let submitter = TaskSubmitter::new(&client, Duration::from_secs(options.retry_seconds));
+    match (&options.meilisearch_dump, &options.file, &options.index) {
+        (Some(path), ..) => dump::import_dump(&submitter, path).await,
+        (_, Some(path), Some(index_uid)) => {
+            import_rows(&submitter, &options, Source::read(path, &options.source)?, index_uid).await
+        }
+        _ => unreachable!("clap requires a dump, or a file and an index"),
+    }
+}
+
+async fn import_rows(
+    submitter: &TaskSubmitter<'_>,
+    options: &ImportOptions,
+    source: Source,
+    index_uid: &str,
+) -> Result<()> {
+    let start_time = Instant::now();
+    let index =
+        StoredIndex::fetch(submitter, index_uid, options.replace && !options.dry_run).await?;
+    ensure!(
+        index.is_some() || !options.update,
+        "the index `{index_uid}` does not exist, so --update has nothing to change"
+    );
+    let mut rows = columns::read_matched_rows(&source, options, index.as_ref())?;
+    let stored_key = index.as_ref().and_then(|index| index.primary_key.as_deref());
+    rows.assign_ids(options.primary_key.as_deref().or(stored_key), options.update)?;
+    report_rejects(options, &rows)?;
+    if let Some(index) = index.as_ref().filter(|_| !options.update && !options.replace) {
+        preview::check_replacement(index, &rows).await?;
+    }
+    if options.dry_run {
+        return preview::print_preview(index.as_ref(), &rows, options).await;
+    }
+
+    let request = build_request(options, index_uid, source, &rows);
+    let task = submitter.run_task(&request).await.map_err(|error| {
+        let advice =
+            format!("repeat the import with --idempotency-key {}", request.idempotency_key);
+        if error.is::<UnacknowledgedWrite>() { error.context(advice) } else { error }
+    })?;
+    let get_count = |name: &str| task["details"][name].as_u64().unwrap_or(0);
+    println!(
+        "Imported {} documents into `{index_uid}` as task {} in {:.1} s.",
+        get_count("indexedDocuments"),
+        task["uid"],
+        start_time.elapsed().as_secs_f64()
+    );
+    if options.delete_missing {
+        println!(
+            "Deleted {} documents that the file does not list.",
+            get_count("deletedDocuments")
+        );
+    }
+    if let outdated_count @ 1.. = get_count("outdatedDocuments") {
+        println!("Skipped all or part of {outdated_count} rows that are older than the index.");
+    }
+    if let Some(index) = index.filter(|_| options.skips_creation())
+        && get_count("indexedDocuments") < rows.accepted.len() as u64
+    {
+        preview::print_unknown_rows(&index, &rows).await?;
+    }
+    Ok(())
+}
+
+/// Fails if a row is invalid, unless the options allow skipping it.
+fn report_rejects(options: &ImportOptions, rows: &Rows) -> Result<()> {
+    let count = rows.rejected.len();
+    let messages = rows.rejected.iter().map(|row| format!("  {}", row.message));
+    let Some(path) = &options.skip_invalid else {
+        ensure!(
+            count == 0,
+            "nothing was imported, because {count} rows are invalid (--skip-invalid FILE imports the others):\n{}",
+            Vec::from_iter(messages.take(MAX_LISTED_ROW_COUNT)).join("\n")
+        );
+        return Ok(());
+    };
+    let input_path = options.file.as_ref().and_then(|path| path.canonicalize().ok());
+    if input_path.is_some() && path.canonicalize().ok() == input_path {
+        bail!("--skip-invalid would overwrite the input file {}", path.display());
+    }
+    std::fs::write(path, rows.format_rejects())
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    if count > 0 {
+        eprintln!("Wrote {count} invalid rows to {}:", path.display());
+        messages.for_each(|message| eprintln!("{message}"));
+        ensure!(
+            !options.delete_missing,
+            "nothing was imported, because --delete-missing would delete the documents of those rows"
+        );
+        ensure!(!rows.accepted.is_empty(), "nothing was imported, because no row is valid");
+    }
+    Ok(())
+}
+
+/// Sends the file itself if no row was changed, because a CSV file is much smaller than its JSON.
+fn build_request(
+    options: &ImportOptions,
+    index_uid: &str,
+    source: Source,
+    rows: &Rows,
+) -> TaskRequest {
+    let (format, charset, body) = if rows.equals_source() {
+        (source.format, source.charset, source.bytes)
+    } else {
+        (DocumentFormat::Ndjson, None, rows.encode_ndjson().into())
+    };
+    let (media_type, delimiter) = match format {
+        DocumentFormat::Json => ("application/json", None),
+        DocumentFormat::Ndjson => ("application/x-ndjson", None),
+        DocumentFormat::Csv { delimiter } => ("text/csv", delimiter),
+    };
+    let parameters = [
+        ("primaryKey", options.primary_key.clone()),
+        ("csvDelimiter", delimiter.map(|byte| char::from(byte).into())),
+        ("skipCreation", options.skips_creation().then(|| "true".into())),
+        ("deleteMissing", options.delete_missing.then(|| "true".into())),
+        ("filter", options.filter.clone()),
+        ("maxDeletedFraction", options.max_deleted_fraction.clone()),
+        ("version", options.feed_version.clone()),
+    ];
+    let method = if options.update { Method::PUT } else { Method::POST };
+    let path = format!("{}/documents", format_index_path(index_uid));
+    let charset = charset.map(|label| format!("; charset={label}")).unwrap_or_default();
+    let mut request = TaskRequest::new(method, path, format!("{media_type}{charset}"), body);
+    request.parameters =
+        parameters.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
+    if let Some(key) = &options.idempotency_key {
+        request.idempotency_key.clone_from(key);
+    }
+    request
+}

@@ -1,0 +1,202 @@
+//! The rows of an import, sorted into accepted and rejected ones.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use anyhow::{Context, Result};
+use lockstep_index::{
+    RawField, RowOptions, infer_primary_key, iterate_fields, read_payload_rows, read_row_id,
+    unescape_string,
+};
+
+use super::source::Source;
+
+pub(super) struct Row {
+    pub line: usize,
+    /// Empty until `assign_ids`.
+    pub id: String,
+    /// Canonical JSON.
+    pub document: String,
+    /// The row as the file has it, if rejected rows are saved.
+    text: Vec<u8>,
+}
+
+pub(super) struct RejectedRow {
+    pub message: String,
+    line: usize,
+    text: Vec<u8>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct ReadOptions {
+    pub renamed_columns: BTreeMap<String, String>,
+    pub omits_empty_cells: bool,
+    pub keeps_text: bool,
+}
+
+pub(super) struct Rows {
+    /// After `assign_ids`, one for each distinct document.
+    pub accepted: Vec<Row>,
+    pub rejected: Vec<RejectedRow>,
+    /// The top-level attributes of all rows.
+    pub attributes: BTreeSet<String>,
+    /// Empty until `assign_ids`.
+    pub primary_key: String,
+    /// The text before the first row.
+    pub preamble: Vec<u8>,
+    source: Source,
+    is_modified: bool,
+}
+
+impl Rows {
+    pub fn read(source: &Source, options: &ReadOptions) -> Result<Self> {
+        let mut rows = Self {
+            accepted: Vec::new(),
+            rejected: Vec::new(),
+            attributes: BTreeSet::new(),
+            primary_key: String::new(),
+            preamble: Vec::new(),
+            source: source.clone(),
+            is_modified: !options.renamed_columns.is_empty(),
+        };
+        let row_options = RowOptions {
+            format: source.format,
+            charset: source.charset.as_deref(),
+            renamed_columns: options.renamed_columns.clone(),
+        };
+        let preamble = read_payload_rows(&row_options, &source.bytes, |row| {
+            let text = if options.keeps_text { row.text.to_vec() } else { Vec::new() };
+            let line = row.line;
+            match row
+                .document
+                .map_err(Into::into)
+                .and_then(|json| rows.rewrite_document(json, options))
+            {
+                Ok(document) => rows.accepted.push(Row { line, id: String::new(), document, text }),
+                Err(error) => rows.reject_row(line, text, &error.to_string()),
+            }
+        })?;
+        rows.preamble = if source.is_csv() { preamble } else { Vec::new() };
+        Ok(rows)
+    }
+
+    /// Renames the attributes of JSON, which has no header, and omits the empty cells of CSV.
+    fn rewrite_document(&mut self, document: &str, options: &ReadOptions) -> Result<String> {
+        let mut output = vec![b'{'];
+        for field in iterate_fields(document) {
+            let name = field.name();
+            let new_name = options.renamed_columns.get(&*name).filter(|_| !self.source.is_csv());
+            let attribute = new_name.map_or(&*name, String::as_str);
+            if !self.attributes.contains(attribute) {
+                self.attributes.insert(attribute.to_owned());
+            }
+            if options.omits_empty_cells && self.source.is_csv() && is_empty_cell(field.value) {
+                self.is_modified = true;
+            } else if let Some(new_name) = new_name.filter(|new_name| **new_name != name) {
+                let has_both = iterate_fields(document).any(|other| other.name() == **new_name);
+                anyhow::ensure!(!has_both, "it has both `{name}` and `{new_name}`");
+                let key = serde_json::to_string(new_name)?;
+                RawField { key: &key[1..key.len() - 1], ..field }.append_to(&mut output);
+            } else {
+                field.append_to(&mut output);
+            }
+        }
+        output.push(b'}');
+        Ok(String::from_utf8(output)?)
+    }
+
+    fn reject_row(&mut self, line: usize, text: Vec<u8>, cause: &str) {
+        let location = self.source.describe_line(line);
+        let cause = cause.replace(&format!("at line {line} "), &format!("at {location} "));
+        self.rejected.push(RejectedRow { message: format!("{location}: {cause}"), line, text });
+    }
+
+    /// Rejects rows without a valid id, and all rows of an id whose rows conflict. The rows of an
+    /// update conflict only if they give one attribute different values.
+    pub fn assign_ids(&mut self, primary_key: Option<&str>, is_update: bool) -> Result<()> {
+        let Some(first_row) = self.accepted.first() else { return Ok(()) };
+        self.primary_key = match primary_key {
+            Some(key) => key.to_owned(),
+            None => infer_primary_key(&first_row.document).context("pass --primary-key")?,
+        };
+        for mut row in std::mem::take(&mut self.accepted) {
+            match read_row_id(self.source.format, &row.document, &self.primary_key) {
+                Ok(id) => {
+                    row.id = unescape_string(id).into_owned();
+                    self.accepted.push(row);
+                }
+                Err(error) => self.reject_row(row.line, row.text, &error.message),
+            }
+        }
+        let (conflicts, repeated_positions) = find_repeated_ids(&self.accepted, is_update);
+        self.is_modified |= !repeated_positions.is_empty();
+        for (position, row) in std::mem::take(&mut self.accepted).into_iter().enumerate() {
+            if let Some(lines) = conflicts.get(&row.id) {
+                let [first, second] = lines.map(|line| self.source.describe_line(line));
+                let cause = format!(
+                    "{first} and {second} give the `{}` `{}` different values",
+                    self.primary_key, row.id
+                );
+                self.reject_row(row.line, row.text, &cause);
+            } else if !repeated_positions.contains(&position) {
+                self.accepted.push(row);
+            }
+        }
+        self.rejected.sort_by_key(|row| row.line);
+        Ok(())
+    }
+
+    /// Whether the server would read the accepted rows from the source as it is.
+    pub fn equals_source(&self) -> bool {
+        !self.is_modified && self.rejected.is_empty()
+    }
+
+    pub fn encode_ndjson(&self) -> String {
+        self.accepted.iter().flat_map(|row| [&row.document, "\n"]).collect()
+    }
+
+    /// The rejected rows under the source's header, so that they can be corrected and imported.
+    pub fn format_rejects(&self) -> Vec<u8> {
+        let lines = self.rejected.iter().flat_map(|row| [&row.text[..], b"\n"]);
+        std::iter::once(&self.preamble[..]).chain(lines).collect::<Vec<_>>().concat()
+    }
+}
+
+fn is_empty_cell(json: &str) -> bool {
+    json == "null"
+        || (json.starts_with('"') && unescape_string(&json[1..json.len() - 1]).trim().is_empty())
+}
+
+/// Returns two conflicting lines for each id that has some, and the positions in `rows` of the rows
+/// that add nothing to earlier ones.
+fn find_repeated_ids(
+    rows: &[Row],
+    is_update: bool,
+) -> (HashMap<String, [usize; 2]>, BTreeSet<usize>) {
+    let mut first_rows = HashMap::with_capacity(rows.len());
+    let mut merged_values = HashMap::new();
+    let (mut conflicts, mut repeated_positions) = (HashMap::new(), BTreeSet::new());
+    let list_values = |row| -> BTreeMap<_, _> {
+        let Row { document, line, .. }: &Row = row;
+        iterate_fields(document).map(|field| (field.key, (field.value, *line))).collect()
+    };
+    for (position, row) in rows.iter().enumerate() {
+        let first_row = *first_rows.entry(&row.id).or_insert(row);
+        if std::ptr::eq(first_row, row) {
+            continue;
+        }
+        let known_values = merged_values.entry(&row.id).or_insert_with(|| list_values(first_row));
+        let (values, known_count) = (list_values(row), known_values.len());
+        let mut other_line =
+            (!is_update && !values.keys().eq(known_values.keys())).then_some(first_row.line);
+        for (key, (value, line)) in values {
+            let (known_value, known_line) = *known_values.entry(key).or_insert((value, line));
+            other_line = other_line.or((known_value != value).then_some(known_line));
+        }
+        if let Some(other_line) = other_line {
+            conflicts.entry(row.id.clone()).or_insert([other_line, row.line]);
+        } else if known_values.len() == known_count {
+            repeated_positions.insert(position);
+        }
+    }
+    (conflicts, repeated_positions)
+}

@@ -1,0 +1,119 @@
+//! Reads the input of an import into a format that the server accepts.
+
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::ValueEnum;
+use lockstep_index::limits::MAX_PAYLOAD_BYTES;
+use lockstep_types::DocumentFormat;
+
+use super::workbook::convert_sheet_to_csv;
+
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum FileFormat {
+    Json,
+    #[value(alias = "jsonl")]
+    Ndjson,
+    Csv,
+    Tsv,
+    Xlsx,
+}
+
+#[derive(clap::Args)]
+pub(super) struct SourceOptions {
+    /// File format [default: from the file extension]
+    #[arg(long)]
+    format: Option<FileFormat>,
+    /// The encoding of a file without a byte order mark, such as windows-1252 [default: UTF-8]
+    #[arg(long, value_name = "LABEL")]
+    encoding: Option<String>,
+    /// The sheet of a workbook that has several
+    #[arg(long, value_name = "NAME")]
+    sheet: Option<String>,
+    /// The character between CSV fields
+    #[arg(long)]
+    csv_delimiter: Option<char>,
+}
+
+#[derive(Clone)]
+pub(super) struct Source {
+    pub bytes: Bytes,
+    pub format: DocumentFormat,
+    pub charset: Option<String>,
+    /// For a workbook, the sheet row that each line of `bytes` belongs to.
+    pub sheet_rows: Option<Vec<u32>>,
+}
+
+impl Source {
+    pub fn read(path: &Path, options: &SourceOptions) -> Result<Self> {
+        let name = path.to_string_lossy().to_lowercase();
+        let extension = name.trim_end_matches(".gz").rsplit('.').next().unwrap_or_default();
+        let file_format = options.format.or(FileFormat::from_str(extension, true).ok());
+        let file_format = file_format.with_context(|| {
+            format!("the extension of {} names no format; pass --format", path.display())
+        })?;
+        ensure!(
+            options.sheet.is_none() || file_format == FileFormat::Xlsx,
+            "--sheet applies only to a workbook"
+        );
+        let delimiter = options.csv_delimiter.map(u8::try_from).transpose().ok();
+        let delimiter = delimiter.context("--csv-delimiter must be an ASCII character")?;
+        let bytes = read_bytes(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let format = match file_format {
+            FileFormat::Json => DocumentFormat::Json,
+            FileFormat::Ndjson => DocumentFormat::Ndjson,
+            FileFormat::Csv => DocumentFormat::Csv { delimiter },
+            FileFormat::Tsv => DocumentFormat::Csv { delimiter: delimiter.or(Some(b'\t')) },
+            FileFormat::Xlsx => {
+                let (csv, sheet_rows) = convert_sheet_to_csv(&bytes, options.sheet.as_deref())?;
+                let format = DocumentFormat::Csv { delimiter: Some(b',') };
+                return Ok(Self {
+                    bytes: csv.into(),
+                    format,
+                    charset: None,
+                    sheet_rows: Some(sheet_rows),
+                });
+            }
+        };
+        Ok(Self {
+            bytes: bytes.into(),
+            format,
+            charset: options.encoding.clone(),
+            sheet_rows: None,
+        })
+    }
+
+    pub fn is_csv(&self) -> bool {
+        matches!(self.format, DocumentFormat::Csv { .. })
+    }
+
+    /// Names a line of `bytes`, counted from 1, as the user's file has it.
+    pub fn describe_line(&self, line: usize) -> String {
+        match &self.sheet_rows {
+            Some(rows) => format!("row {}", rows[line - 1]),
+            None => format!("line {line}"),
+        }
+    }
+}
+
+fn read_bytes(path: &Path) -> Result<Vec<u8>> {
+    let bytes = match path.to_str() {
+        Some("-") => read_limited(std::io::stdin()),
+        _ => read_limited(std::fs::File::open(path)?),
+    }?;
+    if bytes.starts_with(&GZIP_MAGIC) {
+        return read_limited(flate2::read::MultiGzDecoder::new(&bytes[..]));
+    }
+    Ok(bytes)
+}
+
+fn read_limited(reader: impl Read) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let size_bytes = reader.take(MAX_PAYLOAD_BYTES + 1).read_to_end(&mut bytes)? as u64;
+    ensure!(size_bytes <= MAX_PAYLOAD_BYTES, "it exceeds {MAX_PAYLOAD_BYTES} bytes; split it");
+    Ok(bytes)
+}
