@@ -27,8 +27,7 @@ pub(crate) const WRITE_BLOCK_BYTES: usize = 2 << 20;
 const HEADROOM_DIVISOR: u64 = 50;
 const MAX_HEADROOM_BYTES: u64 = 512 << 20;
 
-/// Spare files take at most this share of the used files, and leave this share of the disk free.
-const SPARE_DIVISOR: u64 = 2;
+/// Spare files take at most as much space as the used files, and leave this share of the disk free.
 const FREE_SPACE_DIVISOR: u64 = 10;
 
 /// Size thresholds, which tests shrink. They never affect answers, but replicas share files only
@@ -316,7 +315,7 @@ impl FileStore {
             let missing_bytes = store.disk().get_space(store.directory()).map_or(0, |space| {
                 (space.total_bytes / FREE_SPACE_DIVISOR).saturating_sub(space.available_bytes)
             });
-            store.free_spare_files(missing_bytes, used_bytes / SPARE_DIVISOR);
+            store.free_spare_files(missing_bytes, used_bytes);
         }
     }
 

@@ -15,6 +15,8 @@ mod environment;
 mod faults;
 mod host;
 #[cfg(test)]
+mod index_storage;
+#[cfg(test)]
 mod scenarios;
 mod simulation;
 mod workload;

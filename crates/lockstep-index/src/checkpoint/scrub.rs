@@ -85,3 +85,32 @@ impl Scrubber {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_types::{AppliedPosition, EngineError, IndexEngine};
+
+    use super::*;
+    use crate::{Engine, IndexView};
+
+    #[test]
+    fn documents_must_match_the_digest_although_every_file_is_intact() {
+        let directory = tempfile::tempdir().unwrap();
+        let engine = Engine::open(directory.path(), Default::default()).unwrap();
+        let build_version = |_: &_, _: &_| {
+            let mut index = IndexView::create_empty(0, 0);
+            index.metadata.totals.hash_sum = 1;
+            let indexes = [("parts".to_owned(), std::sync::Arc::new(index))].into_iter().collect();
+            let mut version = Version { position: None, indexes };
+            version.position = Some(AppliedPosition {
+                batch_uid: 0,
+                task_uid: 0,
+                digest: version.compute_digest(),
+            });
+            Ok(version)
+        };
+        engine.install_built_version(build_version).unwrap();
+        engine.verify_files().unwrap();
+        assert!(matches!(engine.scrub_state(), Err(EngineError::Corrupt(_))));
+    }
+}

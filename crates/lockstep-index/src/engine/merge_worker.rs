@@ -151,7 +151,15 @@ pub(super) fn run_pending_merges(
 ) -> io::Result<()> {
     let _guard = scheduler.drain_lock.lock();
     while scheduler.has_pending_merges() {
+        let had_running_merges = scheduler.has_running_merges();
         let Some(mut job) = scheduler.claim_merge(|_, _| true).map(MergeJob::start) else {
+            if !had_running_merges
+                && !scheduler.has_running_merges()
+                && scheduler.has_pending_merges()
+            {
+                let message = "the pending merges lack memory or disk space";
+                return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
+            }
             thread::sleep(PREPARATION_POLL_INTERVAL);
             continue;
         };

@@ -80,6 +80,10 @@ impl MergeScheduler {
         self.is_stopping.load(Relaxed)
     }
 
+    pub fn has_running_merges(&self) -> bool {
+        !self.running.lock().is_empty()
+    }
+
     pub fn has_pending_merges(&self) -> bool {
         self.publisher.get_version().is_some_and(|version| version.has_pending_merges())
     }

@@ -159,3 +159,40 @@ impl FloorTable {
         differing.filter(|id| self.get(id) != other.get(id)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_table_equals_a_map_and_lists_its_changes() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = FileStore::open_system(directory.path()).unwrap();
+        let random = &mut StdRng::seed_from_u64(1);
+        let ids = Vec::from_iter((100..400).map(|id| id.to_string()));
+        let mut history = vec![(FloorTable::default(), BTreeMap::new())];
+        for _ in 0..200 {
+            let (mut table, mut map) = history[history.len() - 1].clone();
+            let count = 1 << random.random_range(0..7);
+            let changed_ids = Vec::from_iter(ids.sample(random, count));
+            let entries = changed_ids
+                .into_iter()
+                .map(|id| (id.as_str(), &b"ab"[..random.random_range(0..3)]));
+            let entries = Vec::from_iter(entries);
+            table.insert_entries(&files, entries.clone()).unwrap();
+            map.extend(entries);
+            map.retain(|_, floor| !floor.is_empty());
+            assert!(table.iterate_entries().eq(map.clone()));
+            assert!(ids.iter().all(|id| table.get(id) == map.get(id.as_str()).copied()));
+            let (old_table, old_map) = history.choose(random).unwrap();
+            let expected =
+                ids.iter().map(String::as_str).filter(|id| map.get(id) != old_map.get(id));
+            assert_eq!(table.list_changed_ids_since(old_table), Vec::from_iter(expected));
+            history.push((table, map));
+        }
+    }
+}

@@ -31,7 +31,7 @@ pub(crate) trait DocumentSource: Sync {
         let buffers = &mut ReadBuffers::default();
         let sample_bytes: usize =
             ordinals.clone().map(|ordinal| self.read_document(ordinal, buffers).len()).sum();
-        (size_bytes * ordinals.len() / sample_bytes.max(1)).clamp(1, 1 << 30) as u32
+        (size_bytes.saturating_mul(ordinals.len()) / sample_bytes.max(1)).clamp(1, 1 << 30) as u32
     }
 }
 

@@ -152,6 +152,12 @@ fn run_seed(seed: u64) {
             large_merge_bytes: random.random_range(0..2000),
             tail_document_count: random.random_range(1..200),
         },
+        storage_limits: lockstep_index::StorageLimits {
+            max_heap_section_bytes: random.random_range(200..5000),
+            max_segment_document_count: random.random_range(5..100),
+            max_build_bytes: random.random_range(200..3000),
+            min_compressed_bytes: random.random_range(100..2000),
+        },
         ..EngineOptions::default()
     });
     while engine.get_applied_count() < TASK_COUNT {

@@ -4,6 +4,7 @@ mod bulk;
 mod equivalence;
 mod harness;
 mod ingestion;
+mod integrity;
 mod model;
 mod operations;
 mod recovery;

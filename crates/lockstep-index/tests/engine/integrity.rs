@@ -1,0 +1,269 @@
+//! Checksums of records, the checks of digests and versions, and the splitting of large inputs.
+
+use std::fs;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use lockstep_index::{EngineOptions, MergePolicy, StorageLimits, catch_failures};
+use lockstep_types::*;
+use serde_json::{Value, json};
+
+use crate::harness::{Task, TestEngine, list_documents};
+
+fn create_engine(storage_limits: StorageLimits) -> TestEngine {
+    let engine = TestEngine::with_options(EngineOptions {
+        indexing_thread_count: 2,
+        merges_in_background: false,
+        merge_policy: MergePolicy {
+            large_merge_bytes: 0,
+            tail_document_count: 1,
+            ..Default::default()
+        },
+        storage_limits,
+        ..EngineOptions::default()
+    });
+    engine.apply_task(Task::update_settings(json!({ "searchableAttributes": ["name"] })));
+    engine
+}
+
+fn create_document(id: u32, price: u32) -> Value {
+    json!({ "id": id, "name": format!("brake pad {}", id * 7919), "price": price })
+}
+
+fn create_documents(ids: Range<u32>) -> Task {
+    Task::replace_documents(Value::from_iter(ids.map(|id| create_document(id, 0))))
+}
+
+fn create_price_list(ids: Range<u32>, price: u32) -> Task {
+    Task::update_documents(Value::from_iter(ids.map(|id| json!({ "id": id, "price": price }))))
+}
+
+fn list_paths(engine: &TestEngine, extension: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(engine.directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).collect()
+}
+
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition does not hold after 120 s");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_a_mapped_file_changes_a_returned_document() {
+    for min_compressed_bytes in [1, usize::MAX] {
+        let engine = create_engine(StorageLimits {
+            max_heap_section_bytes: 0,
+            min_compressed_bytes,
+            ..Default::default()
+        });
+        engine.apply_task(create_documents(0..24));
+        engine.apply_task(create_price_list(3..7, 43027));
+        let (index, mut corruption_count) = (engine.get_index(), 0);
+        let expected = list_documents(&index);
+        for path in list_paths(&engine, "index") {
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            for (offset, byte) in (0..).zip(fs::read(&path).unwrap()) {
+                file.write_all_at(&[byte ^ 1 << (offset % 8)], offset).unwrap();
+                for (ordinal, expected) in (0..).zip(&expected) {
+                    let read = || {
+                        Ok(index.segments()[0].read_document(ordinal, &mut Vec::new()).to_owned())
+                    };
+                    match catch_failures(read) {
+                        Ok(document) => assert_eq!(&document, expected, "offset {offset}"),
+                        Err(EngineError::Corrupt(_)) => corruption_count += 1,
+                        Err(error) => panic!("offset {offset}: {error}"),
+                    }
+                }
+                file.write_all_at(&[byte], offset).unwrap();
+            }
+        }
+        assert!(corruption_count > 500);
+    }
+}
+
+#[test]
+fn a_damaged_file_stays_and_keeps_serving_until_it_is_replaced() {
+    let engine = create_engine(StorageLimits::default());
+    engine.apply_task(create_documents(0..24));
+    let checkpoint = engine.commit_checkpoint();
+    let path = list_paths(&engine, "index").remove(0);
+    let (file, bytes) =
+        (fs::File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
+    file.write_all_at(&[bytes[0] ^ 1], 0).unwrap();
+    assert!(matches!(engine.engine.verify_files(), Err(EngineError::Corrupt(_))));
+    assert_eq!(list_documents(&engine.get_index()).len(), 24);
+
+    let engine = engine.reopen();
+    assert!(matches!(engine.engine.load_committed_state(), Err(EngineError::Corrupt(_))));
+    engine
+        .engine
+        .set_transfer_target(&Checkpoint { files: Vec::new(), ..(*checkpoint).clone() })
+        .unwrap();
+    // The collector runs once a second.
+    std::thread::sleep(Duration::from_millis(1500));
+    file.write_all_at(&bytes[..1], 0).unwrap();
+    assert_eq!(engine.engine.load_committed_state().unwrap(), Some(checkpoint.position));
+}
+
+#[test]
+fn the_scrub_rewrites_a_damaged_checkpoint_file() {
+    let engine = create_engine(StorageLimits::default());
+    let position = engine.commit_checkpoint().position;
+    fs::write(engine.directory.path().join("checkpoint"), [1; 64]).unwrap();
+    engine.engine.verify_files().unwrap();
+    assert_eq!(engine.reopen().engine.load_committed_state().unwrap(), Some(position));
+}
+
+#[test]
+fn a_manifest_must_match_the_digest_of_its_checkpoint() {
+    let engine = create_engine(StorageLimits::default());
+    let old = engine.commit_checkpoint();
+    engine.apply_task(create_documents(0..3));
+    let forged = Checkpoint { position: engine.get_position().unwrap(), ..(*old).clone() };
+    assert!(matches!(engine.engine.install_checkpoint(&forged), Err(EngineError::Corrupt(_))));
+    assert_eq!(engine.get_index().document_count(), 3);
+}
+
+#[test]
+fn data_and_batches_of_a_newer_release_are_unsupported() {
+    let engine = create_engine(StorageLimits::default());
+    let mut checkpoint = Checkpoint::clone(&engine.commit_checkpoint());
+    checkpoint.manifest[0] += 1;
+    assert!(matches!(
+        engine.engine.install_checkpoint(&checkpoint),
+        Err(EngineError::Unsupported(_))
+    ));
+    let tasks = vec![TaskInput { uid: 1, enqueued_at: 0, operation: None, payload: None }];
+    let batch = BatchInput { uid: 1, engine_version: ENGINE_VERSION + 1, tasks };
+    assert!(matches!(engine.engine.apply_batch(&batch), Err(EngineError::Unsupported(_))));
+    assert_eq!(engine.get_position(), Some(checkpoint.position));
+}
+
+#[test]
+fn a_payload_and_a_merge_can_each_produce_several_segments() {
+    let limits = StorageLimits {
+        max_segment_document_count: 100,
+        max_build_bytes: 1500,
+        ..Default::default()
+    };
+    let engine = create_engine(limits);
+    engine.apply_task(create_documents(0..350));
+    let built_count = engine.get_index().segments().len();
+    engine.apply_task(Task::delete_documents(Value::from_iter((0..350).step_by(4))));
+    engine.engine.run_pending_merges(|| {}).unwrap();
+    let index = engine.get_index();
+    assert!(
+        (3..built_count).contains(&index.segments().len()),
+        "{built_count} segments were built"
+    );
+    assert!(
+        index.segments().iter().all(|segment| segment.live_count() == segment.document_count())
+    );
+    let expected = (0..350).filter(|id| id % 4 != 0).map(|id| create_document(id, 0).to_string());
+    assert_eq!(list_documents(&index), Vec::from_iter(expected));
+}
+
+#[test]
+fn a_fold_of_patches_keeps_the_text_file_and_the_ordinals() {
+    let engine = create_engine(StorageLimits {
+        max_heap_section_bytes: 1000,
+        min_compressed_bytes: 1,
+        ..Default::default()
+    });
+    engine.apply_task(create_documents(0..500));
+    let old_files = engine.commit_checkpoint().files.clone();
+    engine.apply_task(Task::delete_documents("[7]"));
+    engine.apply_task(create_price_list(100..400, 5));
+    engine.engine.run_pending_merges(|| {}).unwrap();
+    let is_kept = |file: &&IndexFile| old_files.contains(file) && file.size_bytes > 1000;
+    assert!(engine.commit_checkpoint().files.iter().filter(is_kept).count() >= 1);
+    let index = engine.get_index();
+    assert_eq!(
+        (index.segments()[0].document_count(), index.segments()[0].live_count()),
+        (500, 499)
+    );
+    let expected = (0..500)
+        .filter(|&id| id != 7)
+        .map(|id| create_document(id, 5 * u32::from((100..400).contains(&id))));
+    assert_eq!(
+        list_documents(&index),
+        Vec::from_iter(expected.map(|document| document.to_string()))
+    );
+    assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+}
+
+#[test]
+fn a_merge_overwrites_the_inputs_of_an_earlier_one() {
+    let engine =
+        create_engine(StorageLimits { min_compressed_bytes: usize::MAX, ..Default::default() });
+    let list_inodes = |extension| {
+        let metadata =
+            list_paths(&engine, extension).into_iter().filter_map(|path| fs::metadata(path).ok());
+        Vec::from_iter(
+            metadata
+                .filter(|file| file.len() > 1 << 20)
+                .map(|file| (file.ino(), file.created().ok())),
+        )
+    };
+    let fold_prices = |price| {
+        engine.apply_task(create_price_list(0..20_000, price));
+        engine.engine.run_pending_merges(|| {}).unwrap();
+        engine.commit_checkpoint();
+    };
+    engine.apply_task(create_documents(0..30_000));
+    fold_prices(1);
+    wait_until(|| !list_inodes("tmp").is_empty());
+    let spare_inodes = list_inodes("tmp");
+    fold_prices(2);
+    assert!(list_inodes("index").iter().any(|inode| spare_inodes.contains(inode)));
+    assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+}
+
+#[test]
+fn repeated_crashes_during_merges_split_the_next_one() {
+    let mut engine = create_engine(StorageLimits::default());
+    (0..4).for_each(|part| drop(engine.apply_task(create_documents(part * 100..part * 100 + 100))));
+    engine.commit_checkpoint();
+    let path = engine.directory.path().join("merge-attempts");
+    for expected_count in ["1", "2"] {
+        // The file as a process leaves it that ends between the build and the installation.
+        let mut content = String::new();
+        let end_process = || {
+            content = fs::read_to_string(&path).unwrap();
+            std::panic::resume_unwind(Box::new("crash"));
+        };
+        engine.engine.run_pending_merges(end_process).unwrap_err();
+        assert_eq!(content, expected_count);
+        fs::write(&path, content).unwrap();
+        engine = engine.reopen();
+        engine.engine.load_committed_state().unwrap();
+    }
+    engine.engine.run_pending_merges(|| {}).unwrap();
+    assert_eq!(
+        Vec::from_iter(engine.get_index().segments().iter().map(|segment| segment.live_count())),
+        [200, 200]
+    );
+    assert_eq!(fs::read_to_string(&path).unwrap(), "1");
+}
+
+#[test]
+fn a_large_merge_waits_for_the_memory_budget() {
+    let memory_budget = MemoryBudget::new(1 << 30);
+    let engine = TestEngine::with_options(EngineOptions {
+        merges_in_background: false,
+        merge_policy: MergePolicy { large_merge_bytes: 0, ..Default::default() },
+        memory_budget: memory_budget.clone(),
+        ..EngineOptions::default()
+    });
+    engine.try_apply_batch(&[create_documents(0..100), create_documents(100..200)]).unwrap();
+    let reservation = memory_budget.force_reserve(1 << 30);
+    assert!(matches!(engine.engine.run_pending_merges(|| {}), Err(EngineError::Io(_))));
+    drop(reservation);
+    engine.engine.run_pending_merges(|| assert!(memory_budget.get_reserved_bytes() > 0)).unwrap();
+    assert_eq!((engine.get_index().segments().len(), memory_budget.get_reserved_bytes()), (1, 0));
+}
