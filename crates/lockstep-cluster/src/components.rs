@@ -12,7 +12,7 @@ use crate::background_tasks::BackgroundTasks;
 use crate::consensus::Consensus;
 use crate::inspection::Inspector;
 use crate::lease::{BatchFinisher, LeaseHolder};
-use crate::read::ReadCoordinator;
+use crate::read::{PeerMonitor, ReadCoordinator};
 use crate::replica::{ReplicaContext, ReplicaState};
 use crate::retention::{PayloadKeeper, RetentionPlanner};
 use crate::scrub::Scrubber;
@@ -62,10 +62,17 @@ impl ReplicaComponents {
         let snapshots = SnapshotClient::new(context.clone(), state.clone());
         let payload_keeper = PayloadKeeper::new(context.clone(), state.clone());
         let retention = RetentionPlanner::new(context.clone(), state.clone());
-        let finisher = BatchFinisher::new(context.clone(), retention.clone());
+        let finisher = BatchFinisher::new(context.clone(), state.clone(), retention.clone());
         let leases =
             LeaseHolder::new(context.clone(), state.clone(), retention.clone(), snapshots.clone());
-        let reads = ReadCoordinator::new(context.clone(), state.clone(), leases.clone());
+        let peers = PeerMonitor::new(context.clone(), state.clone(), leases.clone());
+        let reads = ReadCoordinator::new(
+            context.clone(),
+            state.clone(),
+            leases.clone(),
+            peers.clone(),
+            scrubber.clone(),
+        );
         let preparer = Preparer::new(context.clone(), state.clone(), leases.clone());
         let applier = Applier::new(
             context.clone(),
@@ -73,6 +80,7 @@ impl ReplicaComponents {
             preparer.clone(),
             leases.clone(),
             snapshots.clone(),
+            peers.clone(),
         );
         let checkpointer = Checkpointer::new(context.clone(), state.clone());
         let verifier = DigestVerifier::new(context.clone(), state.clone());
@@ -91,9 +99,12 @@ impl ReplicaComponents {
         let tasks = BackgroundTasks::default();
         tasks.spawn_task(applier.clone().run());
         tasks.spawn_task(verifier.run());
+        tasks.spawn_task(peers.run());
         tasks.spawn_task(leases.clone().run_reporter());
         tasks.spawn_task(leases.clone().run_renewal());
         tasks.spawn_task(finisher.clone().run());
+        tasks.spawn_task(finisher.clone().run_hold_requests());
+        tasks.spawn_task(finisher.clone().run_member_log());
         tasks.spawn_task(checkpointer.clone().run());
         tasks.spawn_task(retention.clone().run());
         tasks.spawn_task(retention.clone().run_disk_monitor());
@@ -101,7 +112,8 @@ impl ReplicaComponents {
         tasks.spawn_task(payload_keeper.clone().run_cleanup());
         tasks.spawn_task(snapshot_server.clone().run_hold_expiry());
         tasks.spawn_task(preparer.clone().run_cleanup());
-        tasks.spawn_task(scrubber.clone().run());
+        tasks.spawn_task(scrubber.clone().run_periodic_passes());
+        tasks.spawn_task(scrubber.clone().run_requested_passes());
         Self {
             context,
             scrubber,

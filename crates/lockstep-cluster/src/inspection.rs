@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::apply::{Applier, Checkpointer};
 use crate::lease::{BatchFinisher, LeaseHolder};
 use crate::replica::{
-    Blockers, MemberReplicaStatus, ReplicaContext, ReplicaState, ReplicaStatus, ReplicationStatus,
-    get_retention_floor,
+    Blockers, MemberCondition, MemberReplicaStatus, ReplicaContext, ReplicaState, ReplicaStatus,
+    ReplicationStatus, get_retention_floor,
 };
 use crate::retention::RetentionPlanner;
 use crate::snapshot::SnapshotClient;
@@ -65,12 +65,14 @@ impl Inspector {
         let checkpoint = self.context.engine.get_committed_checkpoint();
         let payload_usage = self.context.payloads.get_usage();
         let disk_space = self.retention.get_disk_space();
+        let mut impaired_members = self.finisher.list_member_conditions();
+        impaired_members.retain(|_, condition| *condition != MemberCondition::Ok);
         ReplicaStatus {
             phase: self.state.get_phase(),
             error: self.applier.get_error().or_else(|| self.checkpointer.get_error()),
             last_applied_task_uid: position.map(|position| position.task_uid),
             checkpoint_task_uid: checkpoint.as_ref().map(|checkpoint| checkpoint.position.task_uid),
-            has_lease: freshness.is_some_and(|freshness| !freshness.stale),
+            has_lease: self.leases.is_fresh(),
             staleness_ms,
             index_bytes: checkpoint
                 .iter()
@@ -83,6 +85,7 @@ impl Inspector {
             transfer: self.snapshots.get_transfer_progress(),
             catch_up_stage: self.snapshots.get_catch_up_stage(),
             counters: self.state.get_counters(),
+            impaired_members,
         }
     }
 

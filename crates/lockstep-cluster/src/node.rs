@@ -153,7 +153,7 @@ impl Node {
         let deadline = Instant::now() + self.config.raft.election_timeout * 2;
         while Instant::now() < deadline
             && (self.replica.inspector.get_status().phase == ApplierPhase::Loading
-                || !self.replica.reads.is_available())
+                || self.replica.reads.check_health().is_err())
         {
             tokio::time::sleep(self.config.raft.heartbeat_interval / 2).await;
         }

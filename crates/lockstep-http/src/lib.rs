@@ -77,7 +77,7 @@ impl Api {
             engine,
             cluster_runtime,
         });
-        read::register_forwarded_read_handler(&api);
+        read::register_read_handlers(&api);
         Ok(api)
     }
 

@@ -60,12 +60,24 @@ pub enum CallError {
 }
 
 impl CallError {
+    /// Whether the peer runs, and has another cluster secret, cluster id or protocol version.
+    pub fn is_rejection(&self) -> bool {
+        matches!(
+            self,
+            Self::Network(NetworkError::Rejected(_))
+                | Self::Refused(Refusal::WrongCluster { .. } | Refusal::FormatVersion { .. })
+        )
+    }
+
     /// Whether the peer's handler may have run, or may still run.
     pub fn may_have_executed(&self) -> bool {
         !matches!(
             self,
-            Self::Network(NetworkError::ConnectionRefused | NetworkError::Unreachable(_))
-                | Self::Refused(_)
+            Self::Network(
+                NetworkError::ConnectionRefused
+                    | NetworkError::Unreachable(_)
+                    | NetworkError::Rejected(_)
+            ) | Self::Refused(_)
         )
     }
 }

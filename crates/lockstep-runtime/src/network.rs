@@ -32,6 +32,9 @@ pub enum NetworkError {
     /// The request did not reach the peer, and never will.
     #[error("peer is unreachable: {0}")]
     Unreachable(String),
+    /// The handshake showed another cluster secret or protocol version. The request was not sent.
+    #[error("the peer rejects this node: {0}")]
+    Rejected(String),
     /// The peer may have received the request, or may still receive it.
     #[error("connection to the peer was lost: {0}")]
     ConnectionLost(String),

@@ -15,6 +15,7 @@ mod query;
 mod ranking;
 mod request;
 mod response_size;
+mod sample;
 mod search;
 
 pub use documents::{fetch_documents, get_document};
@@ -25,4 +26,5 @@ pub use request::{
     IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest, Restrictions, SearchRequest,
 };
 pub use response_size::{MAX_RESPONSE_BYTES, limit_rendering_memory};
+pub use sample::run_sampled_queries;
 pub use search::{SearchSummary, execute_search};

@@ -47,6 +47,14 @@ pub struct Version {
     pub records: Vec<Record>,
 }
 
+/// What happens to every search on one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadFault {
+    Backlog,
+    Overload,
+    Panic,
+}
+
 pub struct ModelEngine {
     disk: SimulatedDisk,
     state: Mutex<EngineState>,
@@ -62,6 +70,7 @@ struct EngineState {
     has_installed_snapshot: bool,
     /// Replaces the content of the next record, as a memory error would.
     wrong_content: Option<Digest>,
+    read_fault: Option<ReadFault>,
     /// Makes every batch fail with a local error.
     is_stalled: bool,
     /// The payload hashes of the preparations that were not discarded.
@@ -79,6 +88,7 @@ impl ModelEngine {
     }
 
     /// A restore may since have replaced that version with an older one.
+    #[cfg(test)]
     pub fn get_max_published_task_count(&self) -> u64 {
         self.state.lock().max_published_task_count
     }
@@ -93,8 +103,16 @@ impl ModelEngine {
     }
 
     #[cfg(test)]
-    pub fn stall_batches(&self) {
-        self.state.lock().is_stalled = true;
+    pub fn set_batches_stalled(&self, is_stalled: bool) {
+        self.state.lock().is_stalled = is_stalled;
+    }
+
+    pub fn set_read_fault(&self, fault: Option<ReadFault>) {
+        self.state.lock().read_fault = fault;
+    }
+
+    pub fn get_read_fault(&self) -> Option<ReadFault> {
+        self.state.lock().read_fault
     }
 
     pub fn count_preparations(&self) -> usize {

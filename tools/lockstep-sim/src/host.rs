@@ -182,9 +182,13 @@ impl Host {
         };
         let start = Node::start(self.config.clone(), runtime, process.engine.clone());
         let (node, has_exited) = (process.node.clone(), process.has_exited.clone());
+        let engine = process.engine.clone();
         process.tokio.spawn(async move {
             match start.await {
-                Ok(started) => drop(node.set(started)),
+                Ok(started) => {
+                    crate::searches::register_read_handler(&started, engine);
+                    drop(node.set(started));
+                }
                 Err(error) => {
                     tracing::warn!(%error, "the node did not start");
                     has_exited.store(true, Ordering::Relaxed);

@@ -18,6 +18,7 @@ mod host;
 mod index_storage;
 #[cfg(test)]
 mod scenarios;
+mod searches;
 mod simulation;
 mod workload;
 

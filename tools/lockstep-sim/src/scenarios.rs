@@ -1,6 +1,8 @@
 //! Scripted runs of five nodes with the default timeouts. They assert time bounds, which only a
 //! simulated clock makes independent of the machine's load.
 
+mod replica;
+
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -178,21 +180,12 @@ fn new_leader_finishes_tasks_one_lease_after_its_election() {
 }
 
 #[test]
-fn slow_replica_loses_its_lease_two_seconds_behind_a_majority() {
-    run_scenario(|simulation, leader, followers| {
-        simulation.get_process(followers[0]).engine.stall_batches();
-        simulation.assert_single_delay(leader, Duration::from_secs(2) + LEASE_DURATION);
-        assert!(!simulation.get_node(followers[0]).replica().leases.is_fresh());
-    });
-}
-
-#[test]
-fn slow_majority_loses_its_leases_after_thirty_seconds() {
+fn stuck_majority_holds_its_searches_after_thirty_seconds() {
     run_scenario(|simulation, leader, followers| {
         followers[1..]
             .iter()
-            .for_each(|index| simulation.get_process(*index).engine.stall_batches());
-        simulation.assert_single_delay(leader, Duration::from_secs(30) + LEASE_DURATION);
+            .for_each(|index| simulation.get_process(*index).engine.set_batches_stalled(true));
+        simulation.assert_single_delay(leader, Duration::from_secs(30));
     });
 }
 

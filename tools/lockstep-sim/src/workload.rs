@@ -1,5 +1,5 @@
 //! Clients and the operator. They call a node's public API from inside its process, as the HTTP
-//! layer does. Searches are not sampled: the checker evaluates one on every node at every step.
+//! layer does. The checker also evaluates every node's own answer to a search at every step.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use crate::checker::{PAYLOAD_MARKER, Write};
 use crate::engine::{INVALID_INDEX, PANICKING_INDEX};
 use crate::environment::SeededRandom;
 use crate::host::{Host, Outage, STEP_DURATION};
+use crate::searches::start_random_search;
 use crate::simulation::Simulation;
 
 pub const VALID_INDEX: &str = "parts";
@@ -45,7 +46,7 @@ impl Workload {
         }
         match random.sample_range(0..100) {
             0..8 => start_task_read(simulation, host),
-            8..16 => start_min_task_read(simulation, host),
+            8..16 => start_random_search(simulation, host),
             16..28 => {
                 let write_id = simulation.checker.lock().writes.choose_keyed_write(random);
                 write_id.inspect(|write_id| start_attempt(simulation, host, *write_id));
@@ -211,18 +212,6 @@ fn start_task_read(simulation: &Simulation, host: &Host) {
                 applied_index >= committed_index,
                 "I5: a read barrier passed at log index {applied_index}, before {committed_index}"
             );
-        }
-    });
-}
-
-fn start_min_task_read(simulation: &Simulation, host: &Host) {
-    let Some(process) = &host.process else { return };
-    let engine = process.engine.clone();
-    let uid = simulation.checker.lock().get_task_count().saturating_sub(1);
-    host.spawn_operation(|node| async move {
-        if node.replica().reads.wait_for_task(uid, Duration::from_secs(1)).await.is_ok() {
-            let task_count = engine.get_max_published_task_count();
-            assert!(task_count > uid, "P3: the wait for task {uid} ended after {task_count} tasks");
         }
     });
 }

@@ -13,15 +13,21 @@ use parking_lot::Mutex;
 
 use super::Preparer;
 use super::attempts::{AttemptCounter, clear_attempts, open_attempt_counter};
+use super::peer_batches::{BatchCopy, PlannedBatch, fetch_batch, plan_batch};
+use super::restorer::Restorer;
 use crate::lease::LeaseHolder;
+use crate::read::PeerMonitor;
 use crate::replica::{
     ApplierPhase, BatchReport, PendingBatch, ReplicaContext, ReplicaState, Restore, count_batches,
-    count_tasks, get_retention_floor, get_revision,
+    count_tasks, get_retention_floor,
 };
 use crate::snapshot::{Backlog, SnapshotClient, TransferError};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The delay before a batch is retried after `max_batch_attempts`. It doubles with each failure.
+const MIN_CRASH_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_CRASH_RETRY_DELAY: Duration = Duration::from_secs(600);
 const SLOW_BATCH_DURATION: Duration = Duration::from_millis(100);
 const CONCURRENT_PAYLOAD_READS: usize = 16;
 
@@ -36,8 +42,9 @@ enum ApplierError {
     #[error(transparent)]
     Transfer(#[from] TransferError),
     #[error(
-        "batch {batch_uid} (tasks {first_task_uid} to {last_task_uid}) crashed {attempt_count} \
-         times; run `lockstep cluster fail-task`, or restart the node gracefully to retry"
+        "batch {batch_uid} (tasks {first_task_uid} to {last_task_uid}) was interrupted or panicked \
+         {attempt_count} times. Replicas retry it one at a time, with a growing delay. If it crashes \
+         every replica again, `lockstep cluster fail-task` discards the task"
     )]
     AttemptsExhausted {
         batch_uid: BatchUid,
@@ -47,19 +54,17 @@ enum ApplierError {
     },
 }
 
-struct PlannedBatch {
-    session_nonce: u64,
-    batch: PendingBatch,
-    engine_version: u32,
-    is_finished: bool,
-    tasks: Vec<ReplayTask>,
-}
-
 enum Step {
     Restore(Restore),
+    ReplaceUnreadableFiles,
     /// The next batch is below the retention floor.
     Transfer,
-    Apply(PlannedBatch),
+    Apply {
+        batch: PlannedBatch,
+        session_nonce: u64,
+    },
+    /// There is no leader, and the peer at this address is ahead.
+    CopyFrom(String),
 }
 
 pub(crate) struct Applier {
@@ -68,7 +73,11 @@ pub(crate) struct Applier {
     preparer: Arc<Preparer>,
     leases: Arc<LeaseHolder>,
     snapshots: Arc<SnapshotClient>,
+    peers: Arc<PeerMonitor>,
+    restorer: Restorer,
     error: Mutex<Option<String>>,
+    /// The batch that waits for a retry, its failure count, and the time of the retry.
+    next_retry: Mutex<Option<(PendingBatch, u32, Duration)>>,
 }
 
 impl Applier {
@@ -78,8 +87,22 @@ impl Applier {
         preparer: Arc<Preparer>,
         leases: Arc<LeaseHolder>,
         snapshots: Arc<SnapshotClient>,
+        peers: Arc<PeerMonitor>,
     ) -> Arc<Self> {
-        Arc::new(Self { context, state, preparer, leases, snapshots, error: Mutex::default() })
+        super::peer_batches::register_service(&context);
+        let restorer = Restorer::new(context.clone(), state.clone(), snapshots.clone());
+        let (error, next_retry) = Default::default();
+        Arc::new(Self {
+            context,
+            state,
+            preparer,
+            leases,
+            snapshots,
+            peers,
+            restorer,
+            error,
+            next_retry,
+        })
     }
 
     /// Returns the local error on which the applier is retrying.
@@ -96,32 +119,46 @@ impl Applier {
         let attempts = open_attempt_counter(&self.context).await;
         let mut applied = self.context.consensus.watch_applied();
         let mut progress = self.state.watch_progress();
+        let mut peers = self.peers.watch_view();
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut next_backlog_check_at = Duration::ZERO;
         loop {
             let Some(step) = self.context.consensus.read_state(|state| self.plan_step(state))
             else {
                 self.snapshots.restart_replay();
+                self.clear_error();
+                self.leases.set_needs_retry_permit(false);
                 tokio::select! {
                     biased;
                     Ok(()) = applied.changed() => {}
                     _ = progress.changed() => {}
+                    _ = peers.changed() => {}
                 }
                 continue;
             };
             let result = match step {
-                Step::Restore(Restore::FromLocalCheckpoint) => self.load_local_checkpoint().await,
-                Step::Restore(Restore::FromSnapshot) => self.replace_state().await,
+                Step::Restore(restore) => {
+                    self.restorer.restore_state(restore).await.map_err(Into::into)
+                }
+                Step::ReplaceUnreadableFiles => {
+                    self.restorer.replace_unreadable_files().await;
+                    Ok(())
+                }
                 Step::Transfer => self.transfer_snapshot().await,
-                Step::Apply(plan) => self.apply_within_attempt_limit(plan, &attempts).await,
+                Step::Apply { batch, session_nonce } => {
+                    self.apply_within_attempt_limit(batch, session_nonce, &attempts).await
+                }
+                Step::CopyFrom(address) => self.copy_batch(&address, &attempts).await,
             };
+            if !matches!(result, Err(ApplierError::AttemptsExhausted { .. })) {
+                self.leases.set_needs_retry_permit(false);
+            }
             if let Err(error) = &result {
                 self.record_applier_error(error);
                 tokio::time::sleep(retry_delay).await;
                 retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
             } else {
-                self.state.set_phase(ApplierPhase::Applying);
-                *self.error.lock() = None;
+                self.clear_error();
                 retry_delay = MIN_RETRY_DELAY;
             }
             if self.context.get_time() >= next_backlog_check_at {
@@ -143,19 +180,44 @@ impl Applier {
         if let Some(restore) = progress.pending_restore {
             return Some(Step::Restore(restore));
         }
+        if progress.needs_replacement {
+            return Some(Step::ReplaceUnreadableFiles);
+        }
         let uid = count_batches(progress.position);
         if uid < get_retention_floor(state) {
             return Some(Step::Transfer);
         }
-        let batch =
-            state.get_replay_batch(uid).filter(|_| !progress.includes_failed_task(state))?;
-        Some(Step::Apply(PlannedBatch {
-            session_nonce: progress.session_nonce,
-            batch: PendingBatch { uid, revision: get_revision(state, batch.last_task_uid) },
-            engine_version: batch.engine_version,
-            is_finished: batch.digest.is_some(),
-            tasks: state.get_replay_tasks(batch).cloned().collect(),
-        }))
+        if progress.includes_failed_task(state) {
+            return None;
+        }
+        if let Some(batch) = plan_batch(state, uid) {
+            return Some(Step::Apply { batch, session_nonce: progress.session_nonce });
+        }
+        self.peers.find_batch_source(uid).map(Step::CopyFrom)
+    }
+
+    /// Applies the next batch from a peer's log, or its checkpoint if that log begins later.
+    async fn copy_batch(
+        &self,
+        address: &str,
+        attempts: &Arc<AttemptCounter>,
+    ) -> Result<(), ApplierError> {
+        let session_nonce = self.state.get_session_nonce();
+        match fetch_batch(&self.context, address, count_batches(self.state.get_position())).await {
+            Some(BatchCopy::Batch(batch)) => {
+                self.apply_within_attempt_limit(batch, session_nonce, attempts).await
+            }
+            Some(BatchCopy::Truncated) => self.transfer_snapshot().await,
+            None => {
+                tokio::time::sleep(self.context.config.lease_renewal_interval).await;
+                Ok(())
+            }
+        }
+    }
+
+    fn clear_error(&self) {
+        self.state.set_phase(ApplierPhase::Applying);
+        *self.error.lock() = None;
     }
 
     fn record_applier_error(&self, error: &ApplierError) {
@@ -169,40 +231,6 @@ impl Applier {
         }
     }
 
-    async fn load_local_checkpoint(&self) -> Result<(), ApplierError> {
-        self.state.set_phase(ApplierPhase::Loading);
-        let _guard = self.state.lock_checkpoint().await;
-        match self
-            .context
-            .call_engine(Priority::Foreground, |engine| engine.load_committed_state())
-            .await
-        {
-            Ok(position) => self.state.begin_session(position),
-            Err(error @ EngineError::Io(_)) => return Err(error.into()),
-            Err(error) => {
-                self.state.record_corruption(&error);
-                self.state.end_session(Restore::FromSnapshot);
-            }
-        }
-        Ok(())
-    }
-
-    /// Replaces an unusable state with a snapshot, or with a replay if the whole log is retained.
-    async fn replace_state(&self) -> Result<(), ApplierError> {
-        match self.transfer_snapshot().await {
-            Err(ApplierError::Transfer(TransferError::NoSource(_)))
-                if self
-                    .context
-                    .consensus
-                    .read_state(|state| state.get_replay_batch(0).is_some()) =>
-            {
-                self.state.withdraw_state().await?;
-                self.load_local_checkpoint().await
-            }
-            result => result,
-        }
-    }
-
     async fn transfer_snapshot(&self) -> Result<(), ApplierError> {
         Ok(self.snapshots.transfer_snapshot().await?)
     }
@@ -210,35 +238,53 @@ impl Applier {
     async fn apply_within_attempt_limit(
         &self,
         plan: PlannedBatch,
+        session_nonce: u64,
         attempts: &Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
         let attempt_count = attempts.get_failure_count(plan.batch);
-        if attempt_count < self.context.config.max_batch_attempts {
-            return self.apply_batch(plan, attempts.clone()).await;
-        }
-        if !plan.is_finished {
-            return Err(ApplierError::AttemptsExhausted {
-                batch_uid: plan.batch.uid,
-                first_task_uid: plan.tasks[0].uid,
-                last_task_uid: plan.tasks[plan.tasks.len() - 1].uid,
-                attempt_count,
-            });
-        }
-        // A finished batch is known to be applicable, and `FailTask` can no longer remove it.
-        match self.transfer_snapshot().await {
-            Err(ApplierError::Transfer(TransferError::NoSource(_))) => {
-                self.apply_batch(plan, attempts.clone()).await
+        if attempt_count >= self.context.config.max_batch_attempts {
+            // A peer's checkpoint avoids a finished batch, which `FailTask` can no longer remove.
+            if plan.is_finished {
+                match self.snapshots.transfer_snapshot().await {
+                    Err(TransferError::NoSource(_)) => {}
+                    result => return Ok(result?),
+                }
             }
-            result => result,
+            let is_due = self.context.get_time() >= self.get_retry_time(plan.batch, attempt_count);
+            self.leases.set_needs_retry_permit(is_due);
+            if !(is_due && self.leases.has_retry_permit()) {
+                return Err(ApplierError::AttemptsExhausted {
+                    batch_uid: plan.batch.uid,
+                    first_task_uid: plan.tasks[0].uid,
+                    last_task_uid: plan.tasks[plan.tasks.len() - 1].uid,
+                    attempt_count,
+                });
+            }
+            tracing::warn!(
+                batch_uid = plan.batch.uid,
+                attempt_count,
+                "retrying an interrupted batch"
+            );
         }
+        self.apply_batch(plan, session_nonce, attempts.clone()).await
+    }
+
+    /// The delay runs from the first call with these arguments in this process.
+    fn get_retry_time(&self, batch: PendingBatch, attempt_count: u32) -> Duration {
+        let mut next_retry = self.next_retry.lock();
+        next_retry.take_if(|retry| (retry.0, retry.1) != (batch, attempt_count));
+        let factor = 2u32.saturating_pow(attempt_count - self.context.config.max_batch_attempts);
+        let delay = MIN_CRASH_RETRY_DELAY.saturating_mul(factor).min(MAX_CRASH_RETRY_DELAY);
+        next_retry.get_or_insert((batch, attempt_count, self.context.get_time() + delay)).2
     }
 
     async fn apply_batch(
         &self,
         plan: PlannedBatch,
+        session_nonce: u64,
         attempts: Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
-        let PlannedBatch { session_nonce, batch, engine_version, tasks, is_finished } = plan;
+        let PlannedBatch { batch, engine_version, tasks, is_finished } = plan;
         let started_at = self.context.get_time();
         let inputs = stream::iter(tasks).map(|task| self.read_task_input(task, is_finished));
         let tasks = inputs.buffered(CONCURRENT_PAYLOAD_READS).try_collect().await?;
@@ -306,7 +352,7 @@ impl Applier {
     /// leader's: against a local log that is catching up too, the backlog would seem to grow.
     fn measure_backlog(&self) -> Backlog {
         let position = self.state.get_position();
-        let finished_batch_count = self.leases.get_leader_finished_batch_count();
+        let finished_batch_count = self.leases.get_notice().finished_batch_count;
         let payload_bytes = self.context.consensus.read_state(|state| {
             let last_batch = state.get_replay_batch(finished_batch_count.checked_sub(1)?)?;
             let tasks = state.get_replay_tasks_from(count_tasks(position));

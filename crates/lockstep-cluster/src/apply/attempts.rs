@@ -9,12 +9,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use lockstep_runtime::{DiskFile, OpenMode, Priority};
-use lockstep_types::{EngineError, FORMAT_VERSION};
+use lockstep_types::EngineError;
 use parking_lot::Mutex;
 
 use crate::replica::{PendingBatch, ReplicaContext};
 
 const RECORD_BYTES: usize = 64;
+const RECORD_VERSION: u32 = 1;
 
 /// A batch and the number of attempts at it that did not return.
 type Attempts = Option<(PendingBatch, u32)>;
@@ -71,7 +72,7 @@ impl AttemptCounter {
 fn encode_record(attempts: Attempts) -> [u8; RECORD_BYTES] {
     let mut record = [0; RECORD_BYTES];
     let (hash, body) = record.split_at_mut(blake3::OUT_LEN);
-    postcard::to_slice(&(FORMAT_VERSION, attempts), body).expect("the body fits in RECORD_BYTES");
+    postcard::to_slice(&(RECORD_VERSION, attempts), body).expect("the body fits in RECORD_BYTES");
     hash.copy_from_slice(blake3::hash(body).as_bytes());
     record
 }

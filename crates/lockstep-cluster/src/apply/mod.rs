@@ -4,7 +4,9 @@
 mod applier;
 mod attempts;
 mod checkpointer;
+mod peer_batches;
 mod preparer;
+mod restorer;
 mod verifier;
 
 pub(crate) use applier::Applier;

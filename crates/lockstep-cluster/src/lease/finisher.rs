@@ -1,66 +1,58 @@
-//! The leader's side of leases and reports, and its `FinishBatch` proposals (I13, I15).
+//! The leader's side of leases: it grants them, asks slow holders to hold their searches, and
+//! proposes `FinishBatch` entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use lockstep_tasks::{Command, FinishBatch, Reply, TaskState};
 use lockstep_types::{BatchResult, BatchUid, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
-use super::messages::{LeaseReply, LeaseRequest, MAX_OUTCOMES_PER_MESSAGE, Release, Report};
+use super::members::MemberTracker;
+use super::messages::{
+    HoldRequest, LeaseReply, LeaseRequest, MAX_OUTCOMES_PER_MESSAGE, Release, Report,
+};
 use super::table::{FinishBlocker, LeaseTable};
 use crate::consensus::ClusterView;
 use crate::replica::{
-    CatchUpStage, PendingBatch, ReplicaContext, count_registered_tasks, get_revision,
-    join_member_names,
+    CatchUpStage, MemberCondition, PendingBatch, ReplicaContext, ReplicaState,
+    count_registered_tasks, get_revision, join_member_names,
 };
 use crate::retention::RetentionPlanner;
 
 /// How often a blocked batch is reconsidered, since leases expire without an event.
 const FINISH_RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// A reply names at most this many holders, so that its size does not grow with the cluster.
+const MAX_NAMED_HOLDER_COUNT: usize = 8;
 
 /// What the leader of one term knows beyond the log. One lock serializes grants and decisions.
 struct LeaderState {
     term: u64,
     table: LeaseTable,
-    /// The members that were heard from within the last lease period.
-    members: BTreeMap<NodeId, MemberReport>,
+    members: MemberTracker,
     finish_blocker: Option<(BatchUid, FinishBlocker)>,
 }
 
-struct MemberReport {
-    received_at: Duration,
-    catch_up_stage: CatchUpStage,
-}
-
 impl LeaderState {
-    fn has_member_in_stage(&self, stage: CatchUpStage) -> bool {
-        self.members.values().any(|member| member.catch_up_stage == stage)
-    }
-
     /// Decides the longest possible run of unfinished batches.
-    fn decide_batches(
-        &mut self,
-        state: &TaskState,
-        voter_count: usize,
-        now: Duration,
-    ) -> Vec<BatchResult> {
+    fn decide_batches(&mut self, state: &TaskState, now: Duration) -> Vec<BatchResult> {
         let first_uid = state.next_unfinished_batch_uid();
-        self.table.observe_finished_batches(first_uid, now);
         self.finish_blocker = None;
         let mut results = Vec::new();
         let mut outcome_count = 0;
         while outcome_count < MAX_OUTCOMES_PER_MESSAGE
             && let Some(batch) = state.get_replay_batch(first_uid + results.len() as u64)
         {
-            let revision = get_revision(state, batch.last_task_uid);
-            match self.table.decide_batch(
-                PendingBatch { uid: batch.uid, revision },
-                voter_count,
-                now,
-            ) {
+            let pending =
+                PendingBatch { uid: batch.uid, revision: get_revision(state, batch.last_task_uid) };
+            let has_failed_task = (state.operator_failed_task_uids().iter())
+                .any(|uid| (batch.first_task_uid..=batch.last_task_uid).contains(uid));
+            match self.table.decide_batch(pending, has_failed_task, now) {
                 Ok(result) => {
                     outcome_count += result.outcomes.len();
                     results.push(result);
@@ -79,91 +71,125 @@ fn has_unfinished_batch(state: &TaskState) -> bool {
     state.get_replay_batch(state.next_unfinished_batch_uid()).is_some()
 }
 
-fn describe_finish_blocker(
-    batch_uid: BatchUid,
-    blocker: &FinishBlocker,
-    view: &ClusterView,
-) -> String {
-    let cause = match blocker {
-        FinishBlocker::TooFewReports => "replicas to apply it".into(),
-        FinishBlocker::Tie => "replicas with different results to recompute it".into(),
-        FinishBlocker::PreviousLeaderLeases => "the previous leader's leases to expire".into(),
-        FinishBlocker::LeaseHolders(ids) => {
-            format!("the lease holders {}", join_member_names(view, ids))
-        }
-    };
-    format!("batch {batch_uid} waits for {cause}")
+fn count_voters(view: &ClusterView) -> usize {
+    view.voter_sets.iter().map(BTreeSet::len).max().unwrap_or(1)
+}
+
+/// Returns the holders whose ids follow `node_id` cyclically, so that forwarded reads spread evenly.
+fn select_holders(holders: &BTreeSet<NodeId>, node_id: NodeId, max_count: usize) -> Vec<NodeId> {
+    let rotated = holders.range(node_id..).chain(holders.range(..node_id));
+    rotated.copied().filter(|id| *id != node_id).take(max_count).collect()
 }
 
 pub(crate) struct BatchFinisher {
     context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
     retention: Arc<RetentionPlanner>,
     leader: Mutex<Option<LeaderState>>,
-    report_arrived: Notify,
+    finish_wakeup: Notify,
+    hold_wakeup: Notify,
 }
 
 impl BatchFinisher {
-    pub fn new(context: Arc<ReplicaContext>, retention: Arc<RetentionPlanner>) -> Arc<Self> {
-        let finisher = Arc::new(Self {
-            context,
-            retention,
-            leader: Mutex::default(),
-            report_arrived: Notify::new(),
-        });
+    pub fn new(
+        context: Arc<ReplicaContext>,
+        state: Arc<ReplicaState>,
+        retention: Arc<RetentionPlanner>,
+    ) -> Arc<Self> {
+        let (leader, finish_wakeup, hold_wakeup) = Default::default();
+        let finisher =
+            Arc::new(Self { context, state, retention, leader, finish_wakeup, hold_wakeup });
         finisher.context.register_service(&finisher, Self::handle_lease_request);
         finisher.context.register_service(&finisher, Self::handle_report);
         finisher.context.register_service(&finisher, Self::handle_release);
         finisher
     }
 
-    /// Says why the oldest unfinished batch is not finished, if this node leads.
-    pub fn describe_blocker(&self, view: &ClusterView) -> Option<String> {
-        self.with_leader_state(view.get_leading_term()?, |leader, _| {
-            let (batch_uid, blocker) = leader.finish_blocker.as_ref()?;
-            Some(describe_finish_blocker(*batch_uid, blocker, view))
-        })?
-    }
-
     /// Runs `action` with the state of `term`, which this node leads or has led, and the current
-    /// time. Returns `None` if the node has since led a later term.
+    /// time. Returns `None` if the node has since led a later term, or has not yet applied the
+    /// entries of the earlier terms, which bound the leases that may still run.
     fn with_leader_state<T>(
         &self,
         term: u64,
         action: impl FnOnce(&mut LeaderState, Duration) -> T,
     ) -> Option<T> {
+        let ReplicaContext { config, consensus, .. } = &*self.context;
         let mut slot = self.leader.lock();
         let now = self.context.get_time();
         slot.take_if(|leader| leader.term < term);
-        let leader = slot.get_or_insert_with(|| LeaderState {
-            term,
-            table: LeaseTable::new(self.context.config.clone(), now),
-            members: BTreeMap::new(),
-            finish_blocker: None,
-        });
-        leader
-            .members
-            .retain(|_, member| now < member.received_at + self.context.config.lease_duration);
-        (leader.term == term).then(|| action(leader, now))
+        if slot.is_none() && consensus.get_applied().term == term {
+            let (finished_batch_count, max_lease_duration) = consensus.read_state(|state| {
+                // Tasks without a logged duration come from a release that did not log it.
+                let unlogged = state.last_task_uid().map(|_| config.lease_duration);
+                let logged = state.lease_duration_millis().map(Duration::from_millis);
+                (state.next_unfinished_batch_uid(), logged.or(unlogged).unwrap_or_default())
+            });
+            let mut table =
+                LeaseTable::new(config.clone(), finished_batch_count, now + max_lease_duration);
+            table.observe_log(finished_batch_count, count_voters(&consensus.get_view()), now);
+            let members = MemberTracker::new(config.lease_duration, now);
+            *slot = Some(LeaderState { term, table, members, finish_blocker: None });
+        }
+        Some(action(slot.as_mut().filter(|leader| leader.term == term)?, now))
+    }
+
+    /// Says why the oldest unfinished batch is not finished, if this node leads.
+    pub fn describe_blocker(&self, view: &ClusterView) -> Option<String> {
+        let term = view.get_leading_term()?;
+        let (batch_uid, blocker) =
+            self.with_leader_state(term, |leader, _| leader.finish_blocker.clone())??;
+        let cause = match blocker {
+            FinishBlocker::TooFewReports => "replicas to apply it".into(),
+            FinishBlocker::Tie => "replicas with different results to recompute it".into(),
+            FinishBlocker::PreviousLeaderLeases => "the previous leader's leases to expire".into(),
+            FinishBlocker::LeaseHolders(ids) => {
+                format!("the lease holders {}", join_member_names(view, &ids))
+            }
+        };
+        Some(format!("batch {batch_uid} waits for {cause}"))
+    }
+
+    /// Returns the condition of each member by name, or nothing if this node does not lead.
+    pub fn list_member_conditions(&self) -> BTreeMap<String, MemberCondition> {
+        let view = self.context.consensus.get_view();
+        let list = |leader: &mut LeaderState, now| {
+            let mut conditions = BTreeMap::new();
+            for (id, member) in &view.members {
+                let max_age = self.context.config.lease_duration;
+                let condition = match leader.members.find_session(*id, max_age, now) {
+                    Some(id) if leader.table.is_on_probation(id, now) => MemberCondition::Slow,
+                    None if leader.members.is_absent(*id, now) => MemberCondition::Absent,
+                    _ => MemberCondition::Ok,
+                };
+                // Two ids share a name while one replaces the other.
+                let entry = conditions.entry(member.name.clone()).or_insert(condition);
+                *entry = condition.min(*entry);
+            }
+            conditions
+        };
+        let term = view.get_leading_term();
+        term.and_then(|term| self.with_leader_state(term, list)).unwrap_or_default()
     }
 
     /// Whether a lease request of `node_id` has reached this leader within two renewal intervals.
     pub fn has_recent_request(&self, term: u64, node_id: NodeId) -> bool {
         let max_age = self.context.config.lease_renewal_interval * 2;
-        let is_recent = |leader: &mut LeaderState, now| {
-            leader.members.get(&node_id).is_some_and(|member| now < member.received_at + max_age)
-        };
-        self.with_leader_state(term, is_recent) == Some(true)
+        self.with_leader_state(term, |leader, now| {
+            leader.members.find_session(node_id, max_age, now)
+        })
+        .is_some_and(|session| session.is_some())
     }
 
     fn update_table(&self, update: impl FnOnce(&mut LeaseTable, Duration)) {
         if let Some(term) = self.context.consensus.get_view().get_leading_term() {
             self.with_leader_state(term, |leader, now| update(&mut leader.table, now));
-            self.report_arrived.notify_one();
+            self.finish_wakeup.notify_one();
+            self.hold_wakeup.notify_one();
         }
     }
 
     async fn handle_report(self: Arc<Self>, report: Report) {
-        self.update_table(|table, now| table.record_reports(report.session, report.batches, now));
+        self.update_table(|table, now| table.record_report(report, now));
     }
 
     async fn handle_release(self: Arc<Self>, Release(session): Release) {
@@ -171,44 +197,50 @@ impl BatchFinisher {
     }
 
     async fn handle_lease_request(self: Arc<Self>, request: LeaseRequest) -> Option<LeaseReply> {
-        let LeaseRequest { report, applied_batch_count, retention, catch_up_stage } = request;
-        let session = report.session;
-        let view = self.context.consensus.get_view();
+        let ReplicaContext { config, consensus, .. } = &*self.context;
+        let (session, view) = (request.report.session, consensus.get_view());
         let term =
             view.get_leading_term().filter(|_| view.members.contains_key(&session.node_id))?;
-        self.clone().handle_report(report).await;
-        // After the confirmation, the task state holds every batch that an earlier leader finished.
         // A renewal can wait for a heartbeat. A replica without a lease needs the reply at once,
         // because it names the holders to forward searches to.
         let is_renewal =
-            self.with_leader_state(term, |leader, now| leader.table.holds_lease(session, now))?;
+            self.with_leader_state(term, |leader, now| leader.table.holds_lease(session, now));
         let committed_log_index = match is_renewal {
-            true => self.context.consensus.confirm_leadership_passively(term).await.ok()?,
-            false => self.context.consensus.confirm_leadership(term).await.ok()?,
+            Some(true) => consensus.confirm_leadership_passively(term).await.ok()?,
+            _ => consensus.confirm_leadership(term).await.ok()?,
         };
-        let (finished_batch_count, committed_task_count) = self
-            .context
-            .consensus
-            .read_state(|state| (state.next_unfinished_batch_uid(), count_registered_tasks(state)));
-        self.retention.record_report(term, session.node_id, retention);
-        self.with_leader_state(term, |leader, now| {
-            let member = MemberReport { received_at: now, catch_up_stage };
-            leader.members.insert(session.node_id, member);
-            leader.table.observe_finished_batches(finished_batch_count, now);
-            let is_throttled = leader.has_member_in_stage(CatchUpStage::BulkWritesThrottled);
+        // After the confirmation, the task state holds every batch that an earlier leader finished.
+        let (finished_batch_count, committed_task_count, logged_millis) =
+            consensus.read_state(|state| {
+                let task_count = count_registered_tasks(state);
+                (state.next_unfinished_batch_uid(), task_count, state.lease_duration_millis())
+            });
+        let duration = (logged_millis.filter(|_| request.can_use_lease))
+            .map(|millis| Duration::from_millis(millis).min(config.lease_duration));
+        let max_holder_count =
+            if session.node_id == view.node_id { usize::MAX } else { MAX_NAMED_HOLDER_COUNT };
+        self.retention.record_report(term, session.node_id, request.retention);
+        let reply = self.with_leader_state(term, |LeaderState { table, members, .. }, now| {
+            let has_retry_permit = members.record_request(&request, now);
+            table.record_report(request.report, now);
+            let is_throttled = members.has_member_in_stage(CatchUpStage::BulkWritesThrottled);
+            let holders = table.list_timely_holders(now);
             LeaseReply {
-                required_batch_count: applied_batch_count
-                    .and_then(|count| leader.table.grant_lease(session, count, now)),
+                grant: duration.and_then(|duration| table.grant_lease(session, duration, now)),
                 committed_log_index,
                 committed_task_count,
                 finished_batch_count,
-                lease_holders: leader.table.list_lease_holders(now),
-                must_recompute: leader.table.must_recompute(session),
+                lease_holders: select_holders(&holders, session.node_id, max_holder_count),
+                must_recompute: table.must_recompute(session),
+                has_retry_permit,
                 are_large_merges_deferred: is_throttled
-                    || leader.has_member_in_stage(CatchUpStage::MergesDeferred),
-                are_bulk_writes_throttled: is_throttled,
+                    || members.has_member_in_stage(CatchUpStage::MergesDeferred),
+                are_large_writes_throttled: is_throttled,
             }
-        })
+        });
+        self.finish_wakeup.notify_one();
+        self.hold_wakeup.notify_one();
+        reply
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -222,42 +254,125 @@ impl BatchFinisher {
                     Err(_) => return,
                 }
             };
-            let voter_count =
-                current_view.voter_sets.iter().map(|set| set.len()).max().unwrap_or(1);
-            let (entry, mut is_blocked) = self.build_finish_entry(term, voter_count).unzip();
-            if let Some(entry) = entry.filter(|entry| !entry.results.is_empty()) {
-                match self.context.consensus.propose(term, Command::FinishBatch(entry)).await {
-                    Ok(applied) if applied.reply == Reply::Applied => {
-                        if self.context.consensus.read_state(has_unfinished_batch) {
-                            tokio::time::sleep(self.context.config.finish_grouping_interval).await;
-                        }
-                        continue;
+            let (command, mut is_blocked) =
+                self.plan_command(term, count_voters(&current_view)).unwrap_or_default();
+            if let Some(command) = command {
+                if self.propose_command(term, command).await {
+                    if self.context.consensus.read_state(has_unfinished_batch) {
+                        sleep(self.context.config.finish_grouping_interval).await;
                     }
-                    result => tracing::debug!(?result, "FinishBatch did not take effect"),
+                    continue;
                 }
-                is_blocked = Some(true);
-                tokio::time::sleep(FINISH_RETRY_INTERVAL).await;
+                is_blocked = true;
+                sleep(FINISH_RETRY_INTERVAL).await;
             }
             tokio::select! {
                 biased;
-                () = self.report_arrived.notified() => {}
+                () = self.finish_wakeup.notified() => {}
                 Ok(()) = applied.changed() => {}
                 Ok(()) = view.changed() => {}
-                () = tokio::time::sleep(FINISH_RETRY_INTERVAL), if is_blocked == Some(true) => {}
+                () = sleep(FINISH_RETRY_INTERVAL), if is_blocked => {}
             }
         }
     }
 
-    /// Returns the entry for the batches that can be finished, and whether a later one is blocked.
-    fn build_finish_entry(&self, term: u64, voter_count: usize) -> Option<(FinishBatch, bool)> {
+    /// Returns the next entry to propose, and whether a batch is blocked.
+    fn plan_command(&self, term: u64, voter_count: usize) -> Option<(Option<Command>, bool)> {
         self.with_leader_state(term, |leader, now| {
-            let entry = self.context.consensus.read_state(|state| FinishBatch {
-                results: leader.decide_batches(state, voter_count, now),
-                replay_revision: state.replay_revision(),
-                max_task_history: self.context.max_task_history,
-                timestamp: self.context.runtime.clock.get_wall_time_micros(),
-            });
-            (entry, leader.finish_blocker.is_some())
+            self.context.consensus.read_state(|state| {
+                leader.table.observe_log(state.next_unfinished_batch_uid(), voter_count, now);
+                // The logged duration bounds every lease that may run, so it falls only after those
+                // of the earlier leaders have expired.
+                let millis = self.context.config.lease_duration.as_millis() as u64;
+                let logged_millis = state.lease_duration_millis();
+                if logged_millis < Some(millis)
+                    || (logged_millis > Some(millis)
+                        && leader.table.have_previous_leases_expired(now))
+                {
+                    return (Some(Command::SetLeaseDuration { millis }), false);
+                }
+                let results = leader.decide_batches(state, now);
+                let entry = (!results.is_empty()).then(|| FinishBatch {
+                    results,
+                    replay_revision: state.replay_revision(),
+                    max_task_history: self.context.max_task_history,
+                    timestamp: self.context.runtime.clock.get_wall_time_micros(),
+                });
+                (entry.map(Command::FinishBatch), leader.finish_blocker.is_some())
+            })
         })
+    }
+
+    /// Returns whether the entry took effect, and logs the tasks that it finished as failed.
+    async fn propose_command(&self, term: u64, command: Command) -> bool {
+        let mut failures = Vec::new();
+        if let Command::FinishBatch(entry) = &command {
+            for result in &entry.results {
+                let first_uid = result.position.task_uid + 1 - result.outcomes.len() as u64;
+                let errors = result.outcomes.iter().map(|outcome| outcome.error.as_ref());
+                let tasks = (first_uid..).zip(errors);
+                failures.extend(tasks.filter_map(|(uid, error)| Some((uid, error?.code))));
+            }
+        }
+        let result = self.context.consensus.propose(term, command).await;
+        if !result.as_ref().is_ok_and(|applied| applied.reply == Reply::Applied) {
+            tracing::debug!(?result, "the entry did not take effect");
+            return false;
+        }
+        self.state.update_counters(|counters| counters.failed_task_count += failures.len() as u64);
+        // The message is left out, because it can quote documents.
+        for (task_uid, code) in failures {
+            tracing::warn!(task_uid, code = code.as_str(), "a task failed");
+        }
+        true
+    }
+
+    /// Sends hold requests. It runs apart from [`Self::run`], which waits for its entries to commit.
+    pub async fn run_hold_requests(self: Arc<Self>) {
+        let mut calls = FuturesUnordered::new();
+        loop {
+            let term = self.context.consensus.get_view().get_leading_term();
+            let plan = term.and_then(|term| {
+                self.with_leader_state(term, |leader, now| leader.table.plan_holds(now))
+            });
+            let (requests, is_any_behind) = plan.unwrap_or_default();
+            calls.extend(requests.into_iter().map(|request| self.request_hold(request)));
+            tokio::select! {
+                biased;
+                Some(()) = calls.next() => {}
+                () = self.hold_wakeup.notified() => {}
+                () = sleep(self.context.config.hold_delay / 2), if is_any_behind => {}
+            }
+        }
+    }
+
+    async fn request_hold(&self, request: HoldRequest) {
+        let view = self.context.consensus.get_view();
+        let Some(member) = view.members.get(&request.session.node_id) else { return };
+        let timeout = self.context.config.lease_duration;
+        if let Ok(report) = self.context.endpoint.call(&member.address, &request, timeout).await {
+            self.update_table(|table, now| table.record_report(report, now));
+        }
+    }
+
+    /// Logs each change of a member's condition.
+    pub async fn run_member_log(self: Arc<Self>) {
+        let mut previous = BTreeMap::new();
+        loop {
+            sleep(self.context.config.lease_duration / 2).await;
+            let conditions = self.list_member_conditions();
+            for (member, condition) in &conditions {
+                match condition {
+                    _ if previous.get(member).unwrap_or(&MemberCondition::Ok) == condition => {}
+                    MemberCondition::Ok => tracing::info!(member, "a member has recovered"),
+                    MemberCondition::Slow => tracing::warn!(
+                        member,
+                        "a member is slow, and its read lease is not renewed until it keeps up"
+                    ),
+                    MemberCondition::Absent => tracing::warn!(member, "a member is absent"),
+                }
+            }
+            previous = conditions;
+        }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lockstep_types::AppliedPosition;
 
+use super::messages::Grant;
 use crate::replica::{count_batches, count_tasks};
 
 /// Clock rates may differ by one part in this many.
@@ -18,22 +19,23 @@ pub struct Freshness {
     pub staleness_ms: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Lease {
-    expires_at: Duration,
-    required_batch_count: u64,
+/// What a lease allows for one version at one time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LeaseStatus {
+    Usable,
+    /// The lease has been usable, and is usable again once the batches of a hold are published.
+    Held,
+    Absent,
 }
 
-impl Lease {
-    /// `requested_at` precedes the grant, so the lease expires here before it does on the leader.
-    pub fn new(requested_at: Duration, duration: Duration, required_batch_count: u64) -> Self {
-        let expires_at = requested_at + duration - duration / CLOCK_DRIFT_DIVISOR;
-        Self { expires_at, required_batch_count }
-    }
-
-    pub fn is_usable(&self, batch_count: u64, now: Duration) -> bool {
-        now < self.expires_at && batch_count >= self.required_batch_count
-    }
+#[derive(Clone, Copy, Debug, Default)]
+struct Lease {
+    session_nonce: u64,
+    expires_at: Duration,
+    /// Never decreases within a session.
+    required_batch_count: u64,
+    /// Whether the lease has been usable, and each renewal since then was granted.
+    is_established: bool,
 }
 
 /// Every task acknowledged before `requested_at` has a uid below `task_count`.
@@ -46,21 +48,66 @@ pub(super) struct CommitObservation {
 /// What a read needs to know, published as one immutable value.
 #[derive(Clone, Debug, Default)]
 pub(super) struct LeaseState {
-    pub lease: Option<Lease>,
-    /// The session for which `lease` was granted.
-    pub session_nonce: u64,
+    lease: Lease,
     /// Ascending in both fields.
     observations: VecDeque<CommitObservation>,
 }
 
 impl LeaseState {
     /// A fresh answer also needs an observed staleness bound, so that it never carries an estimate.
-    pub fn has_usable_lease(&self, position: Option<AppliedPosition>, now: Duration) -> bool {
-        self.lease.is_some_and(|lease| lease.is_usable(count_batches(position), now))
-            && self
-                .observations
-                .front()
-                .is_some_and(|oldest| oldest.task_count <= count_tasks(position))
+    pub fn get_status(
+        &self,
+        session_nonce: u64,
+        position: Option<AppliedPosition>,
+        now: Duration,
+    ) -> LeaseStatus {
+        let lease = &self.lease;
+        let has_bound = (self.observations.front())
+            .is_some_and(|oldest| oldest.task_count <= count_tasks(position));
+        if lease.session_nonce != session_nonce || now >= lease.expires_at {
+            LeaseStatus::Absent
+        } else if has_bound && count_batches(position) >= lease.required_batch_count {
+            LeaseStatus::Usable
+        } else if lease.is_established {
+            LeaseStatus::Held
+        } else {
+            LeaseStatus::Absent
+        }
+    }
+
+    /// Makes every present and later lease of the session unusable below `batch_count` batches.
+    pub fn hold_reads(&mut self, session_nonce: u64, batch_count: u64) {
+        if self.lease.session_nonce != session_nonce {
+            self.lease = Lease { session_nonce, ..Lease::default() };
+        }
+        self.lease.required_batch_count = self.lease.required_batch_count.max(batch_count);
+    }
+
+    pub fn get_held_batch_count(&self, session_nonce: u64) -> u64 {
+        if self.lease.session_nonce == session_nonce { self.lease.required_batch_count } else { 0 }
+    }
+
+    /// Applies the answer to a request. `requested_at` precedes the grant, so the lease expires
+    /// here before it does on the leader.
+    pub fn renew_lease(
+        &mut self,
+        session_nonce: u64,
+        grant: Option<Grant>,
+        requested_at: Duration,
+        position: Option<AppliedPosition>,
+    ) {
+        let get_status = |state: &Self| state.get_status(session_nonce, position, requested_at);
+        let was_established = get_status(self) != LeaseStatus::Absent;
+        self.lease.is_established = false;
+        if let Some(Grant { duration, required_batch_count }) = grant {
+            self.hold_reads(session_nonce, required_batch_count);
+            self.lease.expires_at = requested_at + duration - duration / CLOCK_DRIFT_DIVISOR;
+            self.lease.is_established = was_established || get_status(self) == LeaseStatus::Usable;
+        }
+    }
+
+    pub fn drop_lease(&mut self) {
+        self.lease.expires_at = Duration::ZERO;
     }
 
     /// Dropping an observation only loosens a bound. The newest one that is applied always stays.
@@ -93,12 +140,56 @@ pub(super) fn add_drift_margin(duration: Duration) -> Duration {
 mod tests {
     use super::*;
 
+    const NONCE: u64 = 7;
+
+    fn create_position(batch_count: u64) -> Option<AppliedPosition> {
+        let uid = batch_count.checked_sub(1)?;
+        Some(AppliedPosition { batch_uid: uid, task_uid: uid, digest: Default::default() })
+    }
+
+    fn get_status(state: &LeaseState, batch_count: u64, time_ms: u64) -> LeaseStatus {
+        state.get_status(NONCE, create_position(batch_count), Duration::from_millis(time_ms))
+    }
+
+    /// Renews for 2 s from 10 s. The lease needs `required_count` batches, and the bound 3 tasks.
+    fn renew_lease(state: &mut LeaseState, required_count: Option<u64>, batch_count: u64) {
+        let (requested_at, duration) = (Duration::from_secs(10), Duration::from_secs(2));
+        state.add_observation(CommitObservation { requested_at, task_count: 3 }, batch_count);
+        let grant = required_count.map(|count| Grant { duration, required_batch_count: count });
+        state.renew_lease(NONCE, grant, requested_at, create_position(batch_count));
+    }
+
     #[test]
-    fn lease_needs_its_batches_and_expires_early() {
-        let lease = Lease::new(Duration::from_secs(10), Duration::from_secs(2), 5);
-        assert!(lease.is_usable(5, Duration::from_millis(11_799)));
-        assert!(!lease.is_usable(4, Duration::from_millis(10_001)));
-        assert!(!lease.is_usable(5, Duration::from_millis(11_800)));
+    fn lease_needs_its_batches_its_session_and_a_bound_and_expires_early() {
+        let mut state = LeaseState::default();
+        renew_lease(&mut state, Some(2), 2);
+        assert_eq!(get_status(&state, 2, 10_001), LeaseStatus::Absent);
+        renew_lease(&mut state, Some(5), 2);
+        assert_eq!(get_status(&state, 4, 10_001), LeaseStatus::Absent);
+        assert_eq!(get_status(&state, 5, 11_799), LeaseStatus::Usable);
+        assert_eq!(get_status(&state, 5, 11_800), LeaseStatus::Absent);
+        let status = state.get_status(NONCE + 1, create_position(5), Duration::from_secs(10));
+        assert_eq!((status, state.get_held_batch_count(NONCE + 1)), (LeaseStatus::Absent, 0));
+        state.drop_lease();
+        assert_eq!(get_status(&state, 5, 10_001), LeaseStatus::Absent);
+    }
+
+    #[test]
+    fn hold_outlasts_renewals_and_ends_with_the_session() {
+        let mut state = LeaseState::default();
+        renew_lease(&mut state, Some(5), 5);
+        state.hold_reads(NONCE, 7);
+        assert_eq!(get_status(&state, 6, 10_001), LeaseStatus::Held);
+        renew_lease(&mut state, Some(5), 6);
+        assert_eq!(get_status(&state, 6, 10_001), LeaseStatus::Held);
+        assert_eq!(state.get_held_batch_count(NONCE), 7);
+        renew_lease(&mut state, None, 6);
+        assert_eq!(get_status(&state, 6, 10_001), LeaseStatus::Absent);
+        assert_eq!(get_status(&state, 7, 10_001), LeaseStatus::Usable);
+        state.hold_reads(NONCE + 1, 1);
+        assert_eq!(state.get_held_batch_count(NONCE + 1), 1);
+        let status = state.get_status(NONCE + 1, create_position(7), Duration::from_secs(10));
+        assert_eq!(status, LeaseStatus::Absent);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -13,11 +13,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
-use super::freshness::{CommitObservation, Freshness, Lease, LeaseState, add_drift_margin};
+use super::freshness::{CommitObservation, Freshness, LeaseState, LeaseStatus, add_drift_margin};
 use super::messages::{
-    LeaseReply, LeaseRequest, LogWait, MAX_OUTCOMES_PER_MESSAGE, Release, Report,
+    HoldRequest, LeaseReply, LeaseRequest, LogWait, MAX_OUTCOMES_PER_MESSAGE, Release, Report,
+    SessionId,
 };
-use super::table::SessionId;
 use crate::replica::{
     CatchUpStage, Progress, ReplicaContext, ReplicaState, Restore, count_batches, count_tasks,
 };
@@ -33,17 +33,33 @@ struct Renewal {
     reply: LeaseReply,
 }
 
+/// The leader's last reply.
+#[derive(Clone, Default)]
+pub(crate) struct LeaderNotice {
+    /// When the request was sent. `None` before the first reply.
+    pub requested_at: Option<Duration>,
+    /// Other nodes that hold a lease and keep up.
+    pub holders: Vec<NodeId>,
+    /// The local log may be behind it.
+    pub finished_batch_count: u64,
+    has_retry_permit: bool,
+}
+
+impl LeaderNotice {
+    pub fn is_younger_than(&self, max_age: Duration, now: Duration) -> bool {
+        self.requested_at.is_some_and(|requested_at| now < requested_at + max_age)
+    }
+}
+
 pub struct LeaseHolder {
     context: Arc<ReplicaContext>,
     state: Arc<ReplicaState>,
     retention: Arc<RetentionPlanner>,
     snapshots: Arc<SnapshotClient>,
     lease_state: ArcSwap<LeaseState>,
-    /// The other lease holders in the leader's last reply, without those that have failed since.
-    other_holders: watch::Sender<BTreeSet<NodeId>>,
+    notice: watch::Sender<LeaderNotice>,
     members_changed_at: Mutex<Duration>,
-    /// From the leader's last reply. The local log may be behind it.
-    leader_finished_batch_count: AtomicU64,
+    needs_retry_permit: AtomicBool,
 }
 
 impl LeaseHolder {
@@ -59,30 +75,40 @@ impl LeaseHolder {
             retention,
             snapshots,
             lease_state: ArcSwap::default(),
-            other_holders: watch::Sender::default(),
+            notice: watch::Sender::default(),
             members_changed_at: Mutex::default(),
-            leader_finished_batch_count: AtomicU64::new(0),
+            needs_retry_permit: AtomicBool::new(false),
         });
         holder.context.register_service(&holder, Self::handle_log_wait);
+        holder.context.register_service(&holder, Self::handle_hold_request);
         holder
     }
 
-    /// Returns the other nodes that held a lease at the leader's last reply.
+    /// Notifies after each reply of the leader, once its lease is installed.
+    pub(crate) fn watch_notice(&self) -> watch::Receiver<LeaderNotice> {
+        self.notice.subscribe()
+    }
+
+    pub(crate) fn get_notice(&self) -> LeaderNotice {
+        self.notice.borrow().clone()
+    }
+
+    /// On the leader, returns all other nodes that hold a lease and keep up.
     pub(crate) fn list_other_holders(&self) -> BTreeSet<NodeId> {
-        self.other_holders.borrow().clone()
+        self.notice.borrow().holders.iter().copied().collect()
     }
 
-    pub(crate) async fn wait_for_other_holder(&self) {
-        drop(self.other_holders.subscribe().wait_for(|holders| !holders.is_empty()).await);
+    /// Asks for, or returns, the permission to retry a batch on which this replica has crashed.
+    pub(crate) fn set_needs_retry_permit(&self, needs_permit: bool) {
+        if self.needs_retry_permit.swap(needs_permit, Relaxed) && !needs_permit {
+            self.notice.send_modify(|notice| notice.has_retry_permit = false);
+        }
     }
 
-    /// Leaves `node_id` out of the other holders until the leader's next reply.
-    pub(crate) fn forget_holder(&self, node_id: NodeId) {
-        self.other_holders.send_if_modified(|holders| holders.remove(&node_id));
-    }
-
-    pub(crate) fn get_leader_finished_batch_count(&self) -> u64 {
-        self.leader_finished_batch_count.load(Relaxed)
+    pub(crate) fn has_retry_permit(&self) -> bool {
+        let notice = self.notice.borrow();
+        notice.has_retry_permit
+            && notice.is_younger_than(self.context.config.lease_duration, self.context.get_time())
     }
 
     fn update_lease_state(&self, update: impl Fn(&mut LeaseState)) {
@@ -99,11 +125,16 @@ impl LeaseHolder {
     /// A lease that was requested after the commit is installed only once the entry is applied,
     /// so it is enough to outlast the earlier leases of the members that do not confirm.
     pub async fn wait_for_lease_holders(&self, log_index: u64) {
-        let timeout = add_drift_margin(self.context.config.lease_duration);
+        let started_at = Instant::now();
+        let is_applied = self.context.wait_for_log(log_index).await;
+        let logged_millis =
+            self.context.consensus.read_state(|state| state.lease_duration_millis());
+        let timeout = add_drift_margin(
+            logged_millis.map_or(self.context.config.lease_duration, Duration::from_millis),
+        );
         let confirmation = async {
-            self.context.consensus.wait_for_applied(log_index).await;
             let replies = self.context.call_members(&LogWait(log_index), timeout).await;
-            if !replies.values().all(|reply| *reply == Ok(true)) {
+            if !(is_applied && replies.values().all(|reply| *reply == Ok(true))) {
                 std::future::pending().await
             }
             // A member that was just removed is not asked, and may still hold its last lease.
@@ -111,7 +142,7 @@ impl LeaseHolder {
                 (*self.members_changed_at.lock()).max(self.context.started_at) + timeout;
             tokio::time::sleep(expires_at.saturating_sub(self.context.get_time())).await;
         };
-        tokio::time::timeout(timeout, confirmation).await.ok();
+        tokio::time::timeout_at(started_at + timeout, confirmation).await.ok();
     }
 
     async fn handle_log_wait(self: Arc<Self>, LogWait(log_index): LogWait) -> bool {
@@ -129,37 +160,58 @@ impl LeaseHolder {
             let staleness = state.get_staleness(count_tasks(position), now);
             let staleness = staleness.unwrap_or_else(|| self.estimate_staleness(position));
             Freshness {
-                stale: state.session_nonce != serving.session_nonce
-                    || !state.has_usable_lease(position, now),
+                stale: state.get_status(serving.session_nonce, position, now)
+                    != LeaseStatus::Usable,
                 staleness_ms: staleness.as_micros().div_ceil(1000) as u64,
             }
         })
     }
 
-    /// Every task that the version lacks was acknowledged after its last task was enqueued.
+    /// Every task that the version lacks was acknowledged after the first of them was enqueued.
     pub(crate) fn estimate_staleness(&self, position: Option<AppliedPosition>) -> Duration {
-        let task_uid = position.map_or(0, |position| position.task_uid);
-        let enqueued_at =
-            self.context.consensus.read_state(|state| Some(state.get_task(task_uid)?.enqueued_at));
+        let uptime = add_drift_margin(self.context.get_time() - self.context.started_at);
+        let enqueued_at = (self.context.consensus)
+            .read_state(|state| state.get_enqueued_at_lower_bound(count_tasks(position)));
         let wall_time = self.context.runtime.clock.get_wall_time_micros();
-        let age = Duration::from_micros(wall_time.saturating_sub(enqueued_at.unwrap_or(0)));
-        (age + WALL_CLOCK_SKEW_ALLOWANCE)
-            .max(add_drift_margin(self.context.get_time() - self.context.started_at))
+        let age = Duration::from_micros(wall_time.saturating_sub(enqueued_at));
+        uptime.max(age + WALL_CLOCK_SKEW_ALLOWANCE)
     }
 
-    /// Whether the node holds a usable read lease (`/health/fresh`).
+    pub(crate) fn get_status(&self, position: Option<AppliedPosition>) -> LeaseStatus {
+        let session_nonce = self.state.get_serving_state().session_nonce;
+        self.lease_state.load().get_status(session_nonce, position, self.context.get_time())
+    }
+
+    /// Whether the node holds a read lease that is usable, or is held for a moment
+    /// (`/health/fresh`). Its API keys are then current.
     pub fn is_fresh(&self) -> bool {
-        let position = self.state.get_position();
-        let state = self.lease_state.load();
-        state.session_nonce == self.state.get_serving_state().session_nonce
-            && state.has_usable_lease(position, self.context.get_time())
+        self.stays_fresh_for(Duration::ZERO)
+    }
+
+    /// Whether the node is fresh, and stays so for `duration` without a renewal.
+    pub fn stays_fresh_for(&self, duration: Duration) -> bool {
+        let (session_nonce, position) =
+            (self.state.get_serving_state().session_nonce, self.state.get_position());
+        let end = self.context.get_time().saturating_add(duration);
+        self.lease_state.load().get_status(session_nonce, position, end) != LeaseStatus::Absent
+    }
+
+    /// The hold is visible to searches before the reply is built.
+    async fn handle_hold_request(self: Arc<Self>, request: HoldRequest) -> Report {
+        let progress = self.state.get_progress();
+        if progress.session_nonce == request.session.nonce {
+            self.update_lease_state(|state| {
+                state.hold_reads(request.session.nonce, request.batch_count)
+            });
+        }
+        self.build_report(&progress)
     }
 
     /// Releases the read lease for good, so that a shutdown delays no batch. Reads are forwarded.
     pub async fn release_lease(&self) {
         self.state
             .update_progress(|progress| !std::mem::replace(&mut progress.is_shutting_down, true));
-        self.update_lease_state(|state| state.lease = None);
+        self.update_lease_state(LeaseState::drop_lease);
         self.release_session(self.get_session_id(self.state.get_session_nonce())).await;
     }
 
@@ -182,6 +234,8 @@ impl LeaseHolder {
             has_room
         });
         Report {
+            applied_batch_count: count_batches(progress.position),
+            held_batch_count: self.lease_state.load().get_held_batch_count(progress.session_nonce),
             batches: batches.cloned().collect(),
             session: self.get_session_id(progress.session_nonce),
         }
@@ -192,17 +246,17 @@ impl LeaseHolder {
     pub(crate) async fn run_reporter(self: Arc<Self>) {
         let mut progress = self.state.watch_progress();
         let mut session = self.get_session_id(self.state.get_session_nonce());
-        let mut last_sent_batch = None;
+        let mut last_sent_counts = (0, None);
         while progress.changed().await.is_ok() {
             let report = self.build_report(&progress.borrow_and_update());
             if report.session.nonce != session.nonce {
                 self.release_session(session).await;
-                last_sent_batch = None;
+                last_sent_counts = (0, None);
             }
             session = report.session;
             let last_batch = report.batches.last().map(|batch| batch.result.position.batch_uid);
-            if last_batch > last_sent_batch {
-                last_sent_batch = last_batch;
+            if last_batch.is_some() && (report.applied_batch_count, last_batch) > last_sent_counts {
+                last_sent_counts = (report.applied_batch_count, last_batch);
                 // The reply is empty, so a distant leader's must not delay the next report.
                 let next_report_at = Instant::now() + self.context.config.finish_grouping_interval;
                 self.context
@@ -258,31 +312,23 @@ impl LeaseHolder {
             let can_use_lease = progress.has_verified_base() && !progress.is_shutting_down;
             LeaseRequest {
                 report: self.build_report(&progress),
-                applied_batch_count: can_use_lease.then(|| count_batches(progress.position)),
+                can_use_lease,
+                needs_retry_permit: self.needs_retry_permit.load(Relaxed),
                 retention,
                 catch_up_stage,
             }
         };
         let mut reply =
             self.context.call_leader(&request, self.context.config.lease_duration).await??;
-        if reply.required_batch_count.is_some()
-            && !self.context.wait_for_log(reply.committed_log_index).await
-        {
-            reply.required_batch_count = None;
+        if reply.grant.is_some() && !self.context.wait_for_log(reply.committed_log_index).await {
+            reply.grant = None;
         }
         Some(Renewal { session_nonce: request.report.session.nonce, requested_at, reply })
     }
 
     fn install_renewal(&self, Renewal { session_nonce, requested_at, reply }: Renewal) {
-        let view = self.context.consensus.get_view();
-        let is_other = |id: &NodeId| {
-            view.members.get(id).is_some_and(|member| member.name != self.context.name)
-        };
-        self.other_holders
-            .send_replace(reply.lease_holders.iter().copied().filter(is_other).collect());
         self.context.engine.set_large_merges_deferred(reply.are_large_merges_deferred);
-        self.retention.set_large_writes_throttled(reply.are_bulk_writes_throttled);
-        self.leader_finished_batch_count.store(reply.finished_batch_count, Relaxed);
+        self.retention.set_large_writes_throttled(reply.are_large_writes_throttled);
 
         let progress = self.state.get_progress();
         let is_same_session = progress.session_nonce == session_nonce && !progress.is_shutting_down;
@@ -290,16 +336,25 @@ impl LeaseHolder {
             let observation =
                 CommitObservation { requested_at, task_count: reply.committed_task_count };
             state.add_observation(observation, count_tasks(progress.position));
-            if let Some(batch_count) = reply.required_batch_count.filter(|_| is_same_session) {
-                state.lease =
-                    Some(Lease::new(requested_at, self.context.config.lease_duration, batch_count));
-                state.session_nonce = session_nonce;
+            if is_same_session {
+                state.renew_lease(session_nonce, reply.grant, requested_at, progress.position);
             }
         });
-        if is_same_session && reply.required_batch_count == Some(0) {
+        if is_same_session && reply.grant.is_some_and(|grant| grant.required_batch_count == 0) {
             self.state.update_serving_state(|state| state.can_serve = true);
         }
         drop(progress);
+        let view = self.context.consensus.get_view();
+        let mut holders = reply.lease_holders;
+        holders.retain(|id| {
+            view.members.get(id).is_some_and(|member| member.name != self.context.name)
+        });
+        self.notice.send_replace(LeaderNotice {
+            requested_at: Some(requested_at),
+            holders,
+            finished_batch_count: reply.finished_batch_count,
+            has_retry_permit: reply.has_retry_permit,
+        });
         if self.is_fresh() {
             self.snapshots.finish_catch_up();
         }

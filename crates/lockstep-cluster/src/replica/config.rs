@@ -4,23 +4,31 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
-    /// Duration of a read lease. It must be equal on all members and longer than an election.
+    /// Duration of the read leases that this node grants while it leads. It should be longer than
+    /// an election.
     pub lease_duration: Duration,
     pub lease_renewal_interval: Duration,
+    /// How long after a majority has published a batch the other holders are asked to hold their
+    /// searches, so that it can finish without them.
+    pub hold_delay: Duration,
+    /// A holder that does not answer a hold request within this time gets no renewal.
+    pub max_hold_wait: Duration,
     /// How long a replica may lack a batch that a majority has published and still renew.
     pub max_lag_behind_majority: Duration,
-    /// How long a replica may lack a batch whose result is agreed and still renew.
+    /// How long a replica may lack a batch that only a minority has published and still renew.
     pub max_lag_behind_agreement: Duration,
     /// While several batches are unfinished, a replica reports and the leader finishes them at this
     /// interval, so that those messages and fsyncs compete less with new writes.
     pub finish_grouping_interval: Duration,
-    /// How long a forwarded read may take before the node answers from its own state.
+    /// How long a forwarded read may take before the node tries the next target.
     pub forward_timeout: Duration,
+    /// Whether reads get `replica_unavailable` instead of `stale: true`.
+    pub refuses_stale_reads: bool,
     /// Smallest document payload that replicas prepare before registration.
     pub min_preparation_bytes: u64,
     /// Longest delay of a registration by preparation. Zero disables preparation.
     pub preparation_timeout: Duration,
-    /// Number of crashes or panics on one batch after which the applier stops.
+    /// Number of crashes or panics on one batch after which replicas retry it one at a time.
     pub max_batch_attempts: u32,
     pub checkpoint_interval: Duration,
     /// Period of the leader's retention decisions and of payload repair.
@@ -39,6 +47,7 @@ pub struct ReplicaConfig {
     pub replay_progress_timeout: Duration,
     /// Longest period for which one lagging replica throttles bulk writes.
     pub max_throttle_duration: Duration,
+    /// Period of the checksum pass over every store.
     pub scrub_interval: Duration,
 }
 
@@ -47,10 +56,13 @@ impl Default for ReplicaConfig {
         Self {
             lease_duration: Duration::from_secs(2),
             lease_renewal_interval: Duration::from_millis(200),
-            max_lag_behind_majority: Duration::from_secs(2),
+            hold_delay: Duration::from_millis(20),
+            max_hold_wait: Duration::from_millis(100),
+            max_lag_behind_majority: Duration::from_secs(1),
             max_lag_behind_agreement: Duration::from_secs(30),
             finish_grouping_interval: Duration::from_millis(40),
             forward_timeout: Duration::from_millis(250),
+            refuses_stale_reads: false,
             min_preparation_bytes: 64 << 10,
             preparation_timeout: Duration::from_secs(300),
             max_batch_attempts: 3,
@@ -63,7 +75,7 @@ impl Default for ReplicaConfig {
             transfer_bytes_per_second: 256 << 20,
             replay_progress_timeout: Duration::from_secs(20),
             max_throttle_duration: Duration::from_secs(60),
-            scrub_interval: Duration::from_secs(6 * 3600),
+            scrub_interval: Duration::from_secs(600),
         }
     }
 }

@@ -21,6 +21,9 @@ use super::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Restore {
     FromLocalCheckpoint,
+    /// A checksum has failed. The local checkpoint is used again once its files are intact.
+    ByRepair,
+    /// The local checkpoint leads to a wrong state.
     FromSnapshot,
 }
 
@@ -36,6 +39,8 @@ pub(crate) struct Progress {
     pub unverified_base: Option<AppliedPosition>,
     /// Results of the published batches that are not finished in the local log.
     pub unverified_reports: VecDeque<BatchReport>,
+    /// Whether index files are unreadable. The node serves on while it copies them from a peer.
+    pub needs_replacement: bool,
     pub is_shutting_down: bool,
 }
 
@@ -48,6 +53,7 @@ impl Progress {
             checkpoint: None,
             unverified_base: None,
             unverified_reports: VecDeque::new(),
+            needs_replacement: false,
             is_shutting_down: false,
         }
     }
@@ -74,6 +80,7 @@ impl Progress {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ServingState {
     pub session_nonce: u64,
+    pub session_started_at: Duration,
     /// `false` while the published version is absent, divergent, or empty and never yet fresh.
     pub can_serve: bool,
     /// A copy from the task state, whose lock a search must not wait for.
@@ -189,6 +196,7 @@ impl ReplicaState {
             update(progress);
             self.update_serving_state(|state| {
                 state.session_nonce = progress.session_nonce;
+                state.session_started_at = self.context.get_time();
                 state.can_serve = progress.position.is_some();
             });
         });
@@ -202,6 +210,10 @@ impl ReplicaState {
             true => Restore::FromSnapshot,
             false => Restore::FromLocalCheckpoint,
         });
+    }
+
+    pub fn request_replacement(&self) {
+        self.progress.send_modify(|progress| progress.needs_replacement = true);
     }
 
     pub async fn withdraw_state(&self) -> Result<(), EngineError> {

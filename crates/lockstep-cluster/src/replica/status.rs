@@ -19,8 +19,21 @@ pub enum ApplierPhase {
     Transferring,
     /// Retrying after a local error, such as a full disk.
     Retrying,
-    /// The next batch reached `max_batch_attempts`.
+    /// Waiting to retry a batch that has reached `max_batch_attempts`.
     Stopped,
+}
+
+/// A member as the leader sees it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
+#[serde(rename_all = "camelCase")]
+pub enum MemberCondition {
+    Ok,
+    /// It fell behind the majority, and its lease is not renewed until it keeps up.
+    Slow,
+    /// It has sent no message for a lease period.
+    Absent,
 }
 
 /// Escalation after catch-up rounds that fail to halve the gap (F2).
@@ -48,7 +61,7 @@ pub struct TransferProgress {
 
 /// Totals since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "camelCase")]
+#[serde(default, rename_all = "camelCase")]
 pub struct ReplicaCounters {
     pub checkpoint_count: u64,
     pub installed_snapshot_count: u64,
@@ -58,6 +71,14 @@ pub struct ReplicaCounters {
     /// Index files or states that failed verification.
     pub corruption_count: u64,
     pub forwarded_read_count: u64,
+    /// Forwarded reads that were also sent to a second target, because the first was slow.
+    pub hedged_read_count: u64,
+    /// Reads in which a checksum failed or the engine panicked.
+    pub failed_read_count: u64,
+    /// Tasks that this node, as the leader, finished as failed.
+    pub failed_task_count: u64,
+    /// Completed checksum passes over all stores.
+    pub scrub_count: u64,
 }
 
 /// One replica's description of itself.
@@ -78,6 +99,8 @@ pub struct ReplicaStatus {
     pub transfer: Option<TransferProgress>,
     pub catch_up_stage: CatchUpStage,
     pub counters: ReplicaCounters,
+    /// On the leader, the members that are slow or absent, by name.
+    pub impaired_members: BTreeMap<String, MemberCondition>,
 }
 
 /// One member as seen from this node.

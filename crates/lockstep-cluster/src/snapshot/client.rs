@@ -52,7 +52,6 @@ pub(crate) enum TransferError {
 struct Source {
     member: Member,
     is_leader: bool,
-    offer: SnapshotOffer,
     files: BTreeSet<IndexFile>,
     has_failed: AtomicBool,
 }
@@ -145,9 +144,9 @@ impl SnapshotClient {
         let min_batch_count = floor.max(count_batches(self.state.get_position()) + 1);
         let open_request =
             OpenSnapshot { receiver_name: self.context.name.clone(), min_batch_count };
-        let sources = self.open_sources(&open_request).await;
-        let target =
-            self.select_target(&sources).ok_or(TransferError::NoSource(min_batch_count))?;
+        let offers = self.open_sources(&open_request).await;
+        let target = self.select_target(&offers).ok_or(TransferError::NoSource(min_batch_count))?;
+        let sources: Vec<Source> = offers.into_iter().map(|(source, _)| source).collect();
 
         let renew_holds = async {
             loop {
@@ -168,8 +167,27 @@ impl SnapshotClient {
         result
     }
 
+    /// Replaces the damaged files of this replica's own `checkpoint` with any member's copies. It
+    /// needs no offer, so it works while every member has some damaged file.
+    pub async fn repair_checkpoint(
+        &self,
+        checkpoint: &Arc<Checkpoint>,
+    ) -> Result<(), TransferError> {
+        let view = self.context.consensus.get_view();
+        let others = view.members.values().filter(|member| member.name != self.context.name);
+        let sources = Vec::from_iter(others.map(|member| Source {
+            member: member.clone(),
+            is_leader: false,
+            files: checkpoint.files.iter().copied().collect(),
+            has_failed: false.into(),
+        }));
+        let result = self.download_and_install(checkpoint, &sources).await;
+        *self.transfer.lock() = None;
+        result
+    }
+
     /// Once one member has made an offer, the others get one more lease renewal interval.
-    async fn open_sources(&self, request: &OpenSnapshot) -> Vec<Source> {
+    async fn open_sources(&self, request: &OpenSnapshot) -> Vec<(Source, SnapshotOffer)> {
         let view = self.context.consensus.get_view();
         let mut calls = stream::FuturesUnordered::new();
         for (id, member) in &view.members {
@@ -182,13 +200,10 @@ impl SnapshotClient {
                     .await
                     .ok()??;
                 let files = offer.checkpoint.files.iter().copied().collect();
-                Some(Source {
-                    member: member.clone(),
-                    is_leader,
+                Some((
+                    Source { member: member.clone(), is_leader, files, has_failed: false.into() },
                     offer,
-                    files,
-                    has_failed: false.into(),
-                })
+                ))
             });
         }
         let started_at = Instant::now();
@@ -206,11 +221,11 @@ impl SnapshotClient {
     }
 
     /// Prefers the offer that shares the most with the interrupted round, then the newest.
-    fn select_target(&self, sources: &[Source]) -> Option<Arc<Checkpoint>> {
+    fn select_target(&self, offers: &[(Source, SnapshotOffer)]) -> Option<Arc<Checkpoint>> {
         let mut transfer_files = self.transfer_files.lock();
-        let source = sources.iter().max_by_key(|source| {
+        let (source, offer) = offers.iter().max_by_key(|(source, offer)| {
             let shared_bytes = sum_file_bytes(source.files.intersection(&transfer_files));
-            let SnapshotOffer { is_resumed, checkpoint } = &source.offer;
+            let SnapshotOffer { is_resumed, checkpoint } = offer;
             (
                 shared_bytes,
                 is_resumed,
@@ -220,7 +235,7 @@ impl SnapshotClient {
             )
         })?;
         *transfer_files = source.files.clone();
-        Some(source.offer.checkpoint.clone())
+        Some(offer.checkpoint.clone())
     }
 
     async fn download_and_install(
@@ -302,7 +317,10 @@ impl SnapshotClient {
         });
         // Payloads keep arriving during the download.
         let is_short = free_bytes < missing_bytes + missing_bytes / 4;
-        if is_short && obsolete_bytes.is_none_or(|bytes| free_bytes + bytes >= missing_bytes) {
+        if is_short
+            && obsolete_bytes != Some(0)
+            && obsolete_bytes.is_none_or(|bytes| free_bytes + bytes >= missing_bytes)
+        {
             tracing::warn!(free_bytes, missing_bytes, "deleting the old index files to make room");
             self.state.withdraw_state().await?;
         }

@@ -1,5 +1,7 @@
 //! Health checks, cluster status and administration.
 
+use std::time::Duration;
+
 use hyper::StatusCode;
 use lockstep_types::{ErrorCode, TaskUid};
 use schemars::JsonSchema;
@@ -9,6 +11,7 @@ use serde_json::json;
 use crate::Api;
 use crate::auth::Access;
 use crate::dispatch::Request;
+use crate::parameters::parse_integer;
 use crate::read::build_unavailable_error;
 use crate::response::{ApiResult, api_error, build_empty_response, respond_ok};
 
@@ -61,12 +64,10 @@ pub(super) struct TaskFailure {
 
 pub(super) async fn check_health(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
     if api.is_shutting_down() {
-        Err(api_error!(ErrorCode::ReplicaUnavailable, "This node is shutting down."))
-    } else if api.node.replica().reads.is_available() {
-        respond_ok(&Health { status: "available" })
-    } else {
-        Err(build_unavailable_error())
+        return Err(api_error!(ErrorCode::ReplicaUnavailable, "This node is shutting down."));
     }
+    api.node.replica().reads.check_health()?;
+    respond_ok(&Health { status: "available" })
 }
 
 pub(super) async fn check_freshness(
@@ -74,7 +75,13 @@ pub(super) async fn check_freshness(
     request: &mut Request,
     access: &Access,
 ) -> ApiResult {
-    if !api.node.replica().leases.is_fresh() {
+    // Other parameters are ignored, because health checkers append their own.
+    let mut parameters = request.head.uri.query().unwrap_or_default().split('&');
+    let min_lease_ms = parameters.find_map(|parameter| parameter.strip_prefix("minLeaseMs="));
+    let min_lease_ms = parse_integer(min_lease_ms.unwrap_or("0")).map_err(|cause| {
+        api_error!(ErrorCode::BadRequest, "Invalid parameter `minLeaseMs`: {cause}")
+    })?;
+    if !api.node.replica().leases.stays_fresh_for(Duration::from_millis(min_lease_ms)) {
         return Err(api_error!(
             ErrorCode::ReplicaUnavailable,
             "This node has no usable read lease."
@@ -104,8 +111,8 @@ pub(super) async fn get_digest(api: &Api, _: &mut Request, _: &Access) -> ApiRes
     })
 }
 
-/// Each member compares its recomputed digest with the log, so members without an `error` agree
-/// even when they report different task uids.
+/// Each digest is compared with the log, so members without an `error` agree even when they report
+/// different task uids.
 pub(super) async fn verify_replicas(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
     let (results, status) = api
         .call_node(|node| async move {

@@ -176,6 +176,7 @@ async fn run_connection(
         Err(error) => {
             let _ = state.handshake.set(Err(match error.kind() {
                 io::ErrorKind::ConnectionRefused => NetworkError::ConnectionRefused,
+                io::ErrorKind::InvalidData => NetworkError::Rejected(error.to_string()),
                 _ => NetworkError::Unreachable(error.to_string()),
             }));
             if error.kind() == io::ErrorKind::InvalidData {

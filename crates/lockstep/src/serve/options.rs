@@ -19,6 +19,14 @@ use crate::secret::{ClusterSecretOptions, MasterKeyOptions, PreviousMasterKeyOpt
 /// The default peer port is the HTTP port plus this.
 pub const PEER_PORT_OFFSET: u16 = 100;
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum StaleReads {
+    /// An answer with `stale: true`
+    Serve,
+    /// 503 `replica_unavailable`
+    Refuse,
+}
+
 #[derive(clap::Args)]
 pub struct ServeOptions {
     /// Name of this node, unique in the cluster
@@ -43,6 +51,9 @@ pub struct ServeOptions {
     /// Join as a read replica that never votes
     #[arg(long, requires_if("true", "join"))]
     non_voting: bool,
+    /// What a search gets when no node with a read lease is reachable
+    #[arg(long, value_name = "POLICY", default_value = "serve")]
+    stale_reads: StaleReads,
     #[command(flatten)]
     master_key: MasterKeyOptions,
     #[command(flatten)]
@@ -176,6 +187,7 @@ impl ServeOptions {
             },
             ..NodeConfig::default()
         };
+        config.cluster.replica.refuses_stale_reads = self.stale_reads == StaleReads::Refuse;
         self.tunables.apply_to(&mut config);
         let budget_bytes =
             config.memory_budget_bytes.unwrap_or_else(get_default_memory_budget_bytes);

@@ -115,13 +115,15 @@ define_tunables! {
         "Finished tasks beyond this count are pruned";
 
     read_lease_ms(1) => cluster.replica.lease_duration:
-        "Duration of a read lease; must be equal on all nodes and longer than an election";
+        "Duration of the read leases that this node grants as leader; longer than an election";
+    max_hold_wait_ms(1) => cluster.replica.max_hold_wait:
+        "A replica that lacks a task and does not answer the leader within this time loses its lease";
     forward_timeout_ms(1) => cluster.replica.forward_timeout:
-        "How long a forwarded search may take before the node answers from its own state";
+        "How long a forwarded search may take before the node tries the next target";
     preparation_timeout_ms(0) => cluster.replica.preparation_timeout:
         "Longest delay of a registration by preparation; 0 disables preparation";
     max_batch_attempts(1) => cluster.replica.max_batch_attempts:
-        "Number of crashes on one batch after which the applier stops";
+        "Number of crashes on one batch after which replicas retry it one at a time";
     checkpoint_interval_ms(1) => cluster.replica.checkpoint_interval:
         "Period of index checkpoints";
     pin_timeout_ms(1) => cluster.replica.pin_timeout:
@@ -137,5 +139,5 @@ define_tunables! {
     replay_progress_timeout_ms(1) => cluster.replica.replay_progress_timeout:
         "A replica whose backlog does not shrink for this long copies a newer checkpoint";
     scrub_interval_ms(1) => cluster.replica.scrub_interval:
-        "Period of the background verification of index files";
+        "Period of the background verification of all stored files";
 }

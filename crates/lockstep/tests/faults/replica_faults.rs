@@ -1,5 +1,5 @@
 //! I4 and I15: a replica whose state is wrong restores itself, and a batch that keeps crashing the
-//! process stops the applier until an operator fails its task.
+//! process is retried with a growing delay, until an operator fails its task.
 
 use std::fs;
 use std::time::Duration;
@@ -68,7 +68,7 @@ async fn replica_with_a_wrong_digest_restores_itself() -> Result<()> {
 
 /// Kills the node whenever it begins the batch, as the kernel does when a batch exhausts memory.
 #[tokio::test]
-async fn applier_stops_after_three_crashes_until_the_task_is_failed() -> Result<()> {
+async fn applier_backs_off_after_three_crashes_until_the_task_is_failed() -> Result<()> {
     let options = create_options().with_node_count(1);
     let mut cluster =
         Cluster::start(options.with_arguments(&["--preparation-timeout-ms", "0"])).await?;
@@ -93,7 +93,7 @@ async fn applier_stops_after_three_crashes_until_the_task_is_failed() -> Result<
     }
 
     let error = wait_for_status_field(&cluster, 0, "/replica/error").await?.to_string();
-    assert!(error.contains("crashed 3 times") && error.contains("fail-task"), "{error}");
+    assert!(error.contains("panicked 3 times") && error.contains("fail-task"), "{error}");
     assert_eq!(wait_for_status_field(&cluster, 0, "/replica/phase").await?, "stopped");
     let change = json!([{"id": 1, "price": 11}]);
     let later_uid = client.submit_task(Method::PUT, DOCUMENTS_PATH, &change).await?;

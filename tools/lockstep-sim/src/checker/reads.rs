@@ -21,6 +21,10 @@ pub struct ReadObservation {
 }
 
 impl Checker {
+    pub fn get_finished_task_count(&self) -> u64 {
+        self.history.finished_count as u64
+    }
+
     pub(super) fn check_search(
         &mut self,
         node: &Node,
@@ -37,7 +41,9 @@ impl Checker {
             freshness.stale || task_count >= finished_count,
             "I13: a fresh search lacks finished task {task_count}"
         );
-        if let Some(uid) = self.last_created_key_uid.as_ref().filter(|_| !freshness.stale) {
+        if let Some(uid) =
+            self.last_created_key_uid.as_ref().filter(|_| node.replica().leases.is_fresh())
+        {
             let has_key = node.read_state(|state| state.api_keys().any(|key| key.uid == *uid));
             assert!(has_key, "I13: a fresh node lacks an acknowledged API key change");
         }

@@ -1,0 +1,101 @@
+//! Publishes a version after a start or a fault: from the local checkpoint, a peer or the log.
+//!
+//! Only a failed checksum or a wrong digest lets it delete the local files, and only if the whole
+//! log is retained. After any other error they stay until a verified snapshot replaces them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use lockstep_runtime::Priority;
+use lockstep_types::EngineError;
+
+use crate::replica::{ApplierPhase, ReplicaContext, ReplicaState, Restore};
+use crate::snapshot::{SnapshotClient, TransferError};
+
+/// After this many loads have failed without a checksum error, a peer's files are tried too.
+const MAX_LOAD_FAILURE_COUNT: u32 = 5;
+
+pub(super) struct Restorer {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+    snapshots: Arc<SnapshotClient>,
+    load_failure_count: AtomicU32,
+}
+
+impl Restorer {
+    pub fn new(
+        context: Arc<ReplicaContext>,
+        state: Arc<ReplicaState>,
+        snapshots: Arc<SnapshotClient>,
+    ) -> Self {
+        Self { context, state, snapshots, load_failure_count: AtomicU32::new(0) }
+    }
+
+    /// After an error, or after it has found corruption, the caller calls it again.
+    pub async fn restore_state(&self, restore: Restore) -> Result<(), TransferError> {
+        if restore != Restore::FromLocalCheckpoint {
+            return self.replace_state(restore).await;
+        }
+        match self.load_checkpoint().await {
+            Err(error @ EngineError::Corrupt(_)) => {
+                self.state.record_corruption(&error);
+                self.state.end_session(Restore::ByRepair);
+                Ok(())
+            }
+            // A peer's files would be as unreadable for this release.
+            Err(error @ EngineError::Unsupported(_)) => Err(error.into()),
+            Err(error)
+                if self.load_failure_count.fetch_add(1, Relaxed) < MAX_LOAD_FAILURE_COUNT =>
+            {
+                Err(error.into())
+            }
+            Err(error) => self.snapshots.transfer_snapshot().await.or(Err(error.into())),
+            Ok(()) => Ok(()),
+        }
+    }
+
+    /// Makes one attempt. The scrub asks for another if the files stay unreadable.
+    pub async fn replace_unreadable_files(&self) {
+        self.state.update_progress(|progress| std::mem::take(&mut progress.needs_replacement));
+        if let Some(checkpoint) = self.context.engine.get_committed_checkpoint()
+            && let Err(error) = self.snapshots.repair_checkpoint(&checkpoint).await
+        {
+            tracing::warn!(%error, "cannot replace the unreadable index files");
+        }
+    }
+
+    async fn load_checkpoint(&self) -> Result<(), EngineError> {
+        if self.state.get_phase() != ApplierPhase::Retrying {
+            self.state.set_phase(ApplierPhase::Loading);
+        }
+        let _guard = self.state.lock_checkpoint().await;
+        let load =
+            self.context.call_engine(Priority::Foreground, |engine| engine.load_committed_state());
+        self.state.begin_session(load.await?);
+        self.load_failure_count.store(0, Relaxed);
+        Ok(())
+    }
+
+    async fn replace_state(&self, restore: Restore) -> Result<(), TransferError> {
+        let no_source = match self.snapshots.transfer_snapshot().await {
+            Err(error @ TransferError::NoSource(_)) => error,
+            result => return result,
+        };
+        if restore == Restore::ByRepair {
+            if let Some(checkpoint) = self.context.engine.get_committed_checkpoint()
+                && self.snapshots.repair_checkpoint(&checkpoint).await.is_ok()
+            {
+                return Ok(());
+            }
+            match self.load_checkpoint().await {
+                Err(EngineError::Corrupt(_)) => {}
+                result => return Ok(result?),
+            }
+        }
+        if self.context.consensus.read_state(|state| state.get_replay_batch(0).is_none()) {
+            return Err(no_source);
+        }
+        self.state.withdraw_state().await?;
+        Ok(self.load_checkpoint().await?)
+    }
+}

@@ -1,0 +1,411 @@
+//! The route of one read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lockstep_types::{ApiError, EngineError, ErrorCode, NodeId, TaskUid};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::forwarding::{
+    Attempts, Decline, ForwardTerms, ForwardedRead, Forwarder, MAX_FORWARD_DURATION, Requirement,
+};
+use super::{
+    LocalOutcome, MinTask, PeerMonitor, ReadExecutor, ReadGate, ReadHandler, ReadMode, ReadOptions,
+};
+use crate::lease::{LeaseHolder, LeaseStatus};
+use crate::replica::{ApplierPhase, ReplicaContext, ReplicaState, count_batches, count_tasks};
+use crate::scrub::Scrubber;
+
+/// How long a read waits for the batches of a hold before it is forwarded or declined.
+const MAX_HOLD_WAIT: Duration = Duration::from_millis(5);
+/// How often a waiting read is reconsidered, since holds and expiries wake nobody.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// For how long after a start or a restore stale reads wait for the replay of the local log.
+const MAX_REPLAY_WAIT: Duration = Duration::from_secs(120);
+/// A read that has failed on this many nodes would probably fail on all.
+const MAX_FAILURE_COUNT: usize = 2;
+
+pub fn build_unavailable_error() -> ApiError {
+    build_refusal("has no complete index state yet. `GET /cluster` shows its progress")
+}
+
+fn build_refusal(cause: &str) -> ApiError {
+    ApiError::new(ErrorCode::ReplicaUnavailable, format!("This node {cause}."))
+}
+
+fn build_failure_error(error: Option<EngineError>) -> ApiError {
+    match error {
+        Some(EngineError::Corrupt(_) | EngineError::Io(_)) => {
+            build_refusal("has found damaged index data, and no other replica answers")
+        }
+        _ => ApiError::new(ErrorCode::Internal, "The read failed. See the logs of the nodes."),
+    }
+}
+
+pub struct ReadCoordinator {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+    leases: Arc<LeaseHolder>,
+    peers: Arc<PeerMonitor>,
+    scrubber: Arc<Scrubber>,
+    forwarder: Forwarder,
+    handler: Mutex<Option<ReadHandler>>,
+}
+
+impl ReadCoordinator {
+    pub(crate) fn new(
+        context: Arc<ReplicaContext>,
+        state: Arc<ReplicaState>,
+        leases: Arc<LeaseHolder>,
+        peers: Arc<PeerMonitor>,
+        scrubber: Arc<Scrubber>,
+    ) -> Arc<Self> {
+        let (forwarder, handler) =
+            (Forwarder::new(context.clone(), state.clone()), Mutex::default());
+        let reads = Arc::new(Self { context, state, leases, peers, scrubber, forwarder, handler });
+        reads.context.register_service(&reads, Self::handle_forwarded_read);
+        reads
+    }
+
+    /// Registers the handler of reads that other nodes forward to this one.
+    pub fn set_read_handler(&self, handler: ReadHandler) {
+        *self.handler.lock() = Some(handler);
+    }
+
+    pub(crate) fn clear_read_handler(&self) {
+        self.handler.lock().take();
+    }
+
+    /// Succeeds if the node can answer reads, even stale or forwarded ones (`/health`).
+    pub fn check_health(&self) -> Result<(), ApiError> {
+        if self.leases.is_fresh() || !self.list_fresh_targets().0.is_empty() {
+            Ok(())
+        } else if self.peers.is_rejected() {
+            Err(build_refusal("is rejected by its peers. Its log has the reason"))
+        } else if self.context.config.refuses_stale_reads {
+            Err(build_refusal("reaches no lease holder, and runs with `--stale-reads refuse`"))
+        } else if self.can_answer_stale() || !self.peers.list_newest_peers(0).is_empty() {
+            Ok(())
+        } else {
+            Err(build_unavailable_error())
+        }
+    }
+
+    /// Answers a client's read with the newest state that this node can reach.
+    pub async fn serve_read<E: ReadExecutor>(
+        &self,
+        executor: &mut E,
+        options: ReadOptions,
+    ) -> Result<E::Response, ApiError> {
+        let mut gate = self.create_gate(options.min_task);
+        self.refuse_skipped_uid(&gate)?;
+        let allows_stale =
+            options.mode != ReadMode::Fresh && !self.context.config.refuses_stale_reads;
+        if options.mode == ReadMode::Local {
+            let max_wait = self.context.config.max_lag_behind_majority;
+            self.wait_for_usable_lease(&mut gate, max_wait).await;
+            return Box::pin(self.read_own_state(executor, gate, allows_stale)).await;
+        }
+        let mut failure = None;
+        if self.wait_for_usable_lease(&mut gate, MAX_HOLD_WAIT).await {
+            if !gate.has_waited
+                && executor.is_backlogged()
+                && let Some(response) = Box::pin(self.hand_off_read(executor, &gate)).await
+            {
+                return Ok(response);
+            }
+            match self.execute_locally(executor, &gate).await {
+                LocalOutcome::Answered(response) => return Ok(response),
+                LocalOutcome::Overloaded(error) => return Err(error),
+                LocalOutcome::Failed(error) => failure = Some(error),
+                LocalOutcome::Unsuitable => {}
+            }
+        }
+        Box::pin(self.route_read(executor, gate, allows_stale, failure)).await
+    }
+
+    /// Answers a read from this node's own state if that meets `terms`, and never forwards it.
+    pub async fn serve_forwarded_read<E: ReadExecutor>(
+        &self,
+        executor: &mut E,
+        terms: ForwardTerms,
+    ) -> Result<E::Response, Decline> {
+        let mut gate = self.create_gate(terms.min_task);
+        match terms.requirement {
+            Requirement::MinTaskCount(count) => {
+                (gate.allows_stale, gate.min_task_count) = (true, count)
+            }
+            Requirement::FreshAndIdle if executor.is_backlogged() => {
+                return Err(Decline::Overloaded);
+            }
+            _ if self.wait_for_usable_lease(&mut gate, MAX_HOLD_WAIT).await => {}
+            _ => return Err(Decline::Unsuitable),
+        }
+        self.refuse_skipped_uid(&gate).or(Err(Decline::Unsuitable))?;
+        match self.execute_locally(executor, &gate).await {
+            LocalOutcome::Answered(response) => Ok(response),
+            LocalOutcome::Unsuitable => Err(Decline::Unsuitable),
+            LocalOutcome::Overloaded(_) => Err(Decline::Overloaded),
+            LocalOutcome::Failed(_) => Err(Decline::Failed),
+        }
+    }
+
+    async fn handle_forwarded_read(self: Arc<Self>, read: ForwardedRead) -> Result<Bytes, Decline> {
+        let handler = self.handler.lock().clone().ok_or(Decline::Unsuitable)?;
+        handler(read.request, read.terms).await
+    }
+
+    fn create_gate(&self, min_task: Option<MinTask>) -> ReadGate<'_> {
+        ReadGate {
+            leases: &self.leases,
+            node_name: &self.context.name,
+            min_task: min_task.map(|MinTask { uid, timeout }| (uid, Instant::now() + timeout)),
+            min_task_count: 0,
+            allows_stale: false,
+            has_waited: false,
+        }
+    }
+
+    async fn execute_locally<E: ReadExecutor>(
+        &self,
+        executor: &mut E,
+        gate: &ReadGate<'_>,
+    ) -> LocalOutcome<E::Response> {
+        let outcome = executor.execute_locally(gate).await;
+        if let LocalOutcome::Failed(error) = &outcome {
+            self.scrubber.report_failed_read(error);
+        }
+        outcome
+    }
+
+    /// Waits for `minTaskUid` while the lease is usable, and for at most `max_hold_wait` while it is
+    /// held. Returns whether it is usable.
+    async fn wait_for_usable_lease(
+        &self,
+        gate: &mut ReadGate<'_>,
+        max_hold_wait: Duration,
+    ) -> bool {
+        let mut hold_deadline = None;
+        loop {
+            let position = self.state.get_position();
+            let max_wait = match self.leases.get_status(position) {
+                LeaseStatus::Absent => return false,
+                LeaseStatus::Usable if !gate.is_waiting_for_task(position) => return true,
+                LeaseStatus::Usable => gate.get_remaining_timeout(),
+                LeaseStatus::Held => {
+                    *hold_deadline.get_or_insert(Instant::now() + max_hold_wait) - Instant::now()
+                }
+            };
+            if max_wait.is_zero() && hold_deadline.is_some() {
+                return false;
+            }
+            gate.has_waited = true;
+            let next_task =
+                self.state.wait_for_task(count_tasks(position), max_wait.min(RECHECK_INTERVAL));
+            Box::pin(next_task).await;
+        }
+    }
+
+    /// Offers a read to one idle lease holder, because searches queue here.
+    async fn hand_off_read<E: ReadExecutor>(
+        &self,
+        executor: &mut E,
+        gate: &ReadGate<'_>,
+    ) -> Option<E::Response> {
+        let mut targets = self.list_fresh_targets().0;
+        self.forwarder.retain_preferred(&mut targets);
+        let index =
+            (self.context.runtime.random.generate_u64() as usize).checked_rem(targets.len())?;
+        let min_task = gate.get_remaining_min_task();
+        let terms = ForwardTerms { requirement: Requirement::FreshAndIdle, min_task };
+        let attempts = Attempts::new(&self.forwarder, executor.encode_request());
+        E::decode_response(attempts.try_briefly(&[targets[index]], terms).await?)
+    }
+
+    /// Returns the nodes that probably hold a lease. The time is that of the leader's reply, if it is
+    /// at most half a lease period old and names any.
+    fn list_fresh_targets(&self) -> (Vec<NodeId>, Option<Duration>) {
+        let (notice, mut targets) = (self.leases.get_notice(), self.peers.list_fresh_peers());
+        let max_age = self.context.config.lease_duration / 2;
+        if notice.holders.is_empty() || !notice.is_younger_than(max_age, self.context.get_time()) {
+            return (targets, None);
+        }
+        targets.retain(|id| !notice.holders.contains(id));
+        targets.extend(notice.holders);
+        (targets, notice.requested_at)
+    }
+
+    /// Serves a read that this node could not answer fresh at once.
+    ///
+    /// When no named holder answers, the majority may just have been lost, which must cause no
+    /// refusal (P4). So the read is refused only if the leader names holders again after that, and
+    /// they fail again. Otherwise the names age, and the read is answered stale.
+    async fn route_read<E: ReadExecutor>(
+        &self,
+        executor: &mut E,
+        mut gate: ReadGate<'_>,
+        allows_stale: bool,
+        mut failure: Option<EngineError>,
+    ) -> Result<E::Response, ApiError> {
+        let deadline = Instant::now() + gate.get_remaining_timeout() + MAX_FORWARD_DURATION;
+        let mut attempts = Attempts::new(&self.forwarder, executor.encode_request());
+        let (mut notices, mut peer_views) = (self.leases.watch_notice(), self.peers.watch_view());
+        let (mut exhausted_at, mut has_retried) = (None, false);
+        loop {
+            self.refuse_skipped_uid(&gate)?;
+            let position = self.state.get_position();
+            let status = if failure.is_none() {
+                self.leases.get_status(position)
+            } else {
+                LeaseStatus::Absent
+            };
+            if status == LeaseStatus::Usable && !gate.is_waiting_for_task(position) {
+                match self.execute_locally(executor, &gate).await {
+                    LocalOutcome::Answered(response) => return Ok(response),
+                    LocalOutcome::Overloaded(error) => return Err(error),
+                    LocalOutcome::Failed(error) => failure = Some(error),
+                    LocalOutcome::Unsuitable => {}
+                }
+            }
+            if attempts.failed_targets.len() + usize::from(failure.is_some()) >= MAX_FAILURE_COUNT {
+                return Err(build_failure_error(failure));
+            }
+            let (targets, named_at) = self.list_fresh_targets();
+            if !has_retried && exhausted_at.is_some() && named_at > exhausted_at {
+                has_retried = true;
+                attempts.forget_ended_attempts();
+            }
+            let min_task = gate.get_remaining_min_task();
+            let terms = ForwardTerms { requirement: Requirement::Fresh, min_task };
+            let is_forwarding = attempts.start_due_attempt(&targets, terms);
+            if !is_forwarding && status == LeaseStatus::Absent {
+                if attempts.is_any_overloaded || (named_at.is_some() && has_retried) {
+                    break;
+                }
+                exhausted_at.get_or_insert(self.context.get_time());
+                if named_at.is_none() && self.peers.ensure_recent_round() {
+                    if !allows_stale {
+                        break;
+                    }
+                    if let Some(response) =
+                        self.read_from_peer(executor, &gate, failure.is_some()).await
+                    {
+                        return Ok(response);
+                    }
+                    if failure.is_some() {
+                        break;
+                    }
+                    if !self.is_replaying_log() && !gate.is_waiting_for_task(position) {
+                        return self.read_own_state(executor, gate, true).await;
+                    }
+                }
+            }
+            if Instant::now() >= deadline {
+                break;
+            }
+            tokio::select! {
+                biased;
+                response = attempts.wait_for_event() => match response.and_then(E::decode_response) {
+                    Some(response) => return Ok(response),
+                    None => continue,
+                },
+                _ = self.state.wait_for_task(count_tasks(position), RECHECK_INTERVAL), if status != LeaseStatus::Absent => {}
+                _ = notices.changed() => {}
+                _ = peer_views.changed() => {}
+                () = sleep(RECHECK_INTERVAL) => {}
+            }
+            gate.has_waited = true;
+        }
+        Err(match failure {
+            Some(error) => build_failure_error(Some(error)),
+            None if attempts.is_any_overloaded => ApiError::new(
+                ErrorCode::TooManySearchRequests,
+                "This node has no usable read lease, and the lease holders are overloaded.",
+            ),
+            None => build_refusal("has no usable read lease, and no lease holder answers"),
+        })
+    }
+
+    /// Forwards a read to a peer that is ahead, or to a level one if this node cannot answer.
+    async fn read_from_peer<E: ReadExecutor>(
+        &self,
+        executor: &mut E,
+        gate: &ReadGate<'_>,
+        has_failed: bool,
+    ) -> Option<E::Response> {
+        let is_level_enough = has_failed || !self.can_answer_stale();
+        let own_count = count_tasks(self.state.get_position());
+        let required_count = gate.min_task.map_or(0, |(uid, _)| uid.saturating_add(1));
+        let min_count = required_count.max(own_count + u64::from(!is_level_enough));
+        let mut targets = self.peers.list_newest_peers(min_count);
+        self.forwarder.retain_preferred(&mut targets);
+        targets.first()?;
+        let terms =
+            ForwardTerms { requirement: Requirement::MinTaskCount(min_count), min_task: None };
+        let attempts = Attempts::new(&self.forwarder, executor.encode_request());
+        E::decode_response(attempts.try_briefly(&targets, terms).await?)
+    }
+
+    async fn read_own_state<E: ReadExecutor>(
+        &self,
+        executor: &mut E,
+        mut gate: ReadGate<'_>,
+        allows_stale: bool,
+    ) -> Result<E::Response, ApiError> {
+        if let Some(MinTask { uid, timeout }) = gate.get_remaining_min_task() {
+            gate.has_waited |= gate.is_waiting_for_task(self.state.get_position());
+            self.state.wait_for_task(uid, timeout).await;
+            // A joining node learns of a gap only with the task state.
+            self.refuse_skipped_uid(&gate)?;
+            // A restore can publish an older version after the wait.
+            gate.min_task = Some((uid, Instant::now()));
+        }
+        gate.allows_stale = allows_stale;
+        match self.execute_locally(executor, &gate).await {
+            LocalOutcome::Answered(response) => Ok(response),
+            LocalOutcome::Overloaded(error) => Err(error),
+            LocalOutcome::Failed(error) => Err(build_failure_error(Some(error))),
+            LocalOutcome::Unsuitable if self.state.get_serving_state().can_serve => {
+                Err(build_refusal("has no usable read lease, and runs with `--stale-reads refuse`"))
+            }
+            LocalOutcome::Unsuitable => {
+                gate.check_min_task(self.state.get_position()).and(Err(build_unavailable_error()))
+            }
+        }
+    }
+
+    fn can_answer_stale(&self) -> bool {
+        self.state.get_serving_state().can_serve && !self.is_replaying_log()
+    }
+
+    /// Whether the node is on its way back to a state that it may have served before a restart or
+    /// a restore. An applier that has met an error is not waited for.
+    fn is_replaying_log(&self) -> bool {
+        let consensus = &self.context.consensus;
+        let session_started_at = self.state.get_serving_state().session_started_at;
+        let lacks_entries = || {
+            let batch_count = count_batches(self.state.get_position());
+            consensus.read_state(|state| state.last_started_batch_uid()) >= Some(batch_count)
+        };
+        self.context.get_time() < session_started_at.max(self.context.started_at) + MAX_REPLAY_WAIT
+            && matches!(self.state.get_phase(), ApplierPhase::Loading | ApplierPhase::Applying)
+            && lacks_entries()
+    }
+
+    fn refuse_skipped_uid(&self, gate: &ReadGate) -> Result<(), ApiError> {
+        let Some((task_uid, _)): Option<(TaskUid, _)> = gate.min_task else { return Ok(()) };
+        let serving = self.state.get_serving_state();
+        let Some(gap) = serving.skipped_task_uids.iter().find(|gap| gap.contains(&task_uid)) else {
+            return Ok(());
+        };
+        let message = format!(
+            "Task {task_uid} (`minTaskUid`) may have been lost: disaster recovery skipped the task \
+             uids {} to {}.",
+            gap.start,
+            gap.end - 1
+        );
+        Err(ApiError::new(ErrorCode::MinTaskNotApplied, message))
+    }
+}

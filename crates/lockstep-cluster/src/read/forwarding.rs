@@ -1,0 +1,263 @@
+//! Sends a read to other nodes: one target at a time, each with a timeout, and a few hedged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lockstep_runtime::{Lane, Request};
+use lockstep_types::NodeId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::MinTask;
+use crate::replica::{ReplicaContext, ReplicaState};
+
+/// How long an answer is awaited beyond `minTaskTimeoutMs`. It covers the slowest allowed search.
+pub(super) const MAX_FORWARD_DURATION: Duration = Duration::from_secs(5);
+/// A target's timeout includes at most this much of `minTaskTimeoutMs`.
+const MAX_TARGET_TASK_WAIT: Duration = Duration::from_secs(1);
+/// Bounds the work that one slow search causes.
+const MAX_OPEN_ATTEMPT_COUNT: usize = 3;
+const HEDGE_DELAY: Duration = Duration::from_millis(10);
+/// Each first attempt earns one credit and a hedge costs nine, so a tenth of all are hedges.
+const HEDGE_COST: u32 = 9;
+const MAX_HEDGE_CREDIT: u32 = 100 * HEDGE_COST;
+/// For how long a target that was slow, failed or declined is tried last.
+const AVOIDANCE_DURATION: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Requirement {
+    Fresh,
+    /// The sender could answer fresh itself, but its searches queue.
+    FreshAndIdle,
+    /// A stale answer will do if it has at least this many tasks.
+    MinTaskCount(u64),
+}
+
+/// The conditions under which the receiver may answer a forwarded read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ForwardTerms {
+    pub(super) requirement: Requirement,
+    pub(super) min_task: Option<MinTask>,
+}
+
+/// Why a node does not answer a forwarded read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decline {
+    /// Its state does not meet the terms.
+    Unsuitable,
+    Overloaded,
+    /// A checksum failed or the engine panicked.
+    Failed,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ForwardedRead {
+    pub request: Bytes,
+    pub terms: ForwardTerms,
+}
+
+impl Request for ForwardedRead {
+    type Response = Result<Bytes, Decline>;
+    const SERVICE: &'static str = "replica.read";
+    const LANE: Lane = Lane::Forward;
+}
+
+#[derive(Default)]
+struct TargetStatistics {
+    next_index: usize,
+    hedge_credit: u32,
+    avoided_until: BTreeMap<NodeId, Instant>,
+}
+
+/// What the forwarded reads of one node share.
+pub(super) struct Forwarder {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+    /// Calls run here, so that the connections that they open never wait behind searches.
+    cluster_runtime: Handle,
+    statistics: Mutex<TargetStatistics>,
+}
+
+impl Forwarder {
+    pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Self {
+        Self { context, state, cluster_runtime: Handle::current(), statistics: Mutex::default() }
+    }
+
+    /// Removes the targets that were recently slow, failed or declined.
+    pub fn retain_preferred(&self, targets: &mut Vec<NodeId>) {
+        let (statistics, now) = (self.statistics.lock(), Instant::now());
+        targets.retain(|id| statistics.avoided_until.get(id).is_none_or(|until| *until <= now));
+    }
+
+    /// Takes the candidates in turn, and an avoided one only if there is no other.
+    fn select_target(&self, candidates: Vec<NodeId>) -> Option<NodeId> {
+        let mut preferred = candidates.clone();
+        self.retain_preferred(&mut preferred);
+        let candidates = if preferred.is_empty() { candidates } else { preferred };
+        let mut statistics = self.statistics.lock();
+        statistics.next_index = statistics.next_index.wrapping_add(1);
+        Some(candidates[statistics.next_index.checked_rem(candidates.len())?])
+    }
+
+    fn avoid_target(&self, id: NodeId) {
+        let (mut statistics, now) = (self.statistics.lock(), Instant::now());
+        statistics.avoided_until.retain(|_, until| *until > now);
+        statistics.avoided_until.insert(id, now + AVOIDANCE_DURATION);
+    }
+
+    fn earn_hedge_credit(&self) {
+        let credit = &mut self.statistics.lock().hedge_credit;
+        *credit = MAX_HEDGE_CREDIT.min(*credit + 1);
+    }
+
+    fn spend_hedge_credit(&self) -> bool {
+        let credit = &mut self.statistics.lock().hedge_credit;
+        credit.checked_sub(HEDGE_COST).map(|remaining| *credit = remaining).is_some()
+    }
+}
+
+/// The newest attempt, until it ends or its target's timeout passes.
+#[derive(Clone, Copy)]
+struct CurrentAttempt {
+    target: NodeId,
+    hedge_at: Option<Instant>,
+    expires_at: Instant,
+}
+
+/// The attempts of one read. An attempt stays open after its timeout, and its answer still counts.
+/// Dropping this abandons them.
+pub(super) struct Attempts<'a> {
+    forwarder: &'a Forwarder,
+    request: Bytes,
+    calls: FuturesUnordered<AbortOnDropHandle<(NodeId, Result<Bytes, Decline>)>>,
+    open_targets: BTreeSet<NodeId>,
+    tried_targets: BTreeSet<NodeId>,
+    current: Option<CurrentAttempt>,
+    pub is_any_overloaded: bool,
+    pub failed_targets: BTreeSet<NodeId>,
+}
+
+impl<'a> Attempts<'a> {
+    pub fn new(forwarder: &'a Forwarder, request: Bytes) -> Self {
+        Self {
+            forwarder,
+            request,
+            calls: FuturesUnordered::new(),
+            open_targets: BTreeSet::new(),
+            tried_targets: BTreeSet::new(),
+            current: None,
+            is_any_overloaded: false,
+            failed_targets: BTreeSet::new(),
+        }
+    }
+
+    /// Allows one more attempt at each target that has none open and has not failed.
+    pub fn forget_ended_attempts(&mut self) {
+        self.tried_targets = &self.open_targets | &self.failed_targets;
+    }
+
+    /// Starts an attempt at one of `targets` if one is due. Returns whether any of them may still
+    /// answer.
+    pub fn start_due_attempt(&mut self, targets: &[NodeId], terms: ForwardTerms) -> bool {
+        let (forwarder, now) = (self.forwarder, Instant::now());
+        if let Some(expired) = self.current.take_if(|current| current.expires_at <= now) {
+            forwarder.avoid_target(expired.target);
+        }
+        let untried =
+            Vec::from_iter(targets.iter().copied().filter(|id| !self.tried_targets.contains(id)));
+        let open_count = targets.iter().filter(|id| self.open_targets.contains(id)).count();
+        let can_start = !untried.is_empty() && open_count < MAX_OPEN_ATTEMPT_COUNT;
+        let is_due = match &mut self.current {
+            None => can_start,
+            Some(current) => {
+                let is_hedge_due = current.hedge_at.take_if(|time| *time <= now).is_some();
+                let is_hedge = is_hedge_due && can_start && forwarder.spend_hedge_credit();
+                if is_hedge {
+                    forwarder.state.update_counters(|counters| counters.hedged_read_count += 1);
+                }
+                is_hedge
+            }
+        };
+        let may_answer = open_count > 0 || !untried.is_empty();
+        if is_due && let Some(target) = forwarder.select_target(untried) {
+            self.start_attempt(target, terms, now);
+        }
+        may_answer
+    }
+
+    fn start_attempt(&mut self, target: NodeId, terms: ForwardTerms, now: Instant) {
+        let Forwarder { context, cluster_runtime, .. } = self.forwarder;
+        let task_wait = terms.min_task.map_or(Duration::ZERO, |min_task| min_task.timeout);
+        let is_first = self.tried_targets.is_empty();
+        if is_first {
+            self.forwarder.earn_hedge_credit();
+        }
+        self.current = Some(CurrentAttempt {
+            target,
+            hedge_at: is_first.then_some(now + HEDGE_DELAY),
+            expires_at: now + context.config.forward_timeout + task_wait.min(MAX_TARGET_TASK_WAIT),
+        });
+        self.open_targets.insert(target);
+        self.tried_targets.insert(target);
+        let (context, request) = (context.clone(), self.request.clone());
+        self.calls.push(AbortOnDropHandle::new(cluster_runtime.spawn(async move {
+            let view = context.consensus.get_view();
+            let Some(member) = view.members.get(&target) else {
+                return (target, Err(Decline::Unsuitable));
+            };
+            let (request, timeout) =
+                (ForwardedRead { request, terms }, task_wait + MAX_FORWARD_DURATION);
+            let response = context.endpoint.call(&member.address, &request, timeout).await;
+            (target, response.unwrap_or(Err(Decline::Unsuitable)))
+        })));
+    }
+
+    /// Returns an answer, or `None` when an attempt has ended without one or another may be due.
+    /// It is cancel-safe.
+    pub async fn wait_for_event(&mut self) -> Option<Bytes> {
+        let due_at = self.current.map(|current| current.hedge_at.unwrap_or(current.expires_at));
+        let (target, result) = tokio::select! {
+            biased;
+            Some(call) = self.calls.next() => call.ok()?,
+            () = async { sleep_until(due_at.expect("the branch is disabled")).await }, if due_at.is_some() => return None,
+            else => std::future::pending().await,
+        };
+        self.open_targets.remove(&target);
+        self.current.take_if(|current| current.target == target);
+        match result {
+            Ok(response) => {
+                // Every older attempt has lost against this one.
+                let slow_targets = self.open_targets.iter().filter(|_| self.current.is_none());
+                slow_targets.for_each(|id| self.forwarder.avoid_target(*id));
+                self.forwarder.state.update_counters(|counters| counters.forwarded_read_count += 1);
+                return Some(response);
+            }
+            Err(Decline::Overloaded) => self.is_any_overloaded = true,
+            Err(Decline::Failed) => _ = self.failed_targets.insert(target),
+            Err(Decline::Unsuitable) => {}
+        }
+        self.forwarder.avoid_target(target);
+        None
+    }
+
+    /// Tries `targets` for at most one target's timeout, for a read that this node can also answer.
+    pub async fn try_briefly(mut self, targets: &[NodeId], terms: ForwardTerms) -> Option<Bytes> {
+        let deadline = Instant::now() + self.forwarder.context.config.forward_timeout;
+        while Instant::now() < deadline && self.start_due_attempt(targets, terms) {
+            if let Ok(Some(response)) =
+                tokio::time::timeout_at(deadline, self.wait_for_event()).await
+            {
+                return Some(response);
+            }
+        }
+        self.open_targets.iter().for_each(|id| self.forwarder.avoid_target(*id));
+        None
+    }
+}

@@ -1,0 +1,100 @@
+//! The execution of a read on this node, and the headers of its response.
+
+use bytes::Bytes;
+use hyper::StatusCode;
+use hyper::header::{HeaderName, HeaderValue};
+use lockstep_cluster::read::{LocalOutcome, ReadExecutor, ReadGate, VersionCheck};
+use lockstep_types::ErrorCode;
+
+use super::{ReadContext, ReadFunction, forwarded};
+use crate::Api;
+use crate::auth::Access;
+use crate::body::JSON_CONTENT_TYPE;
+use crate::dispatch::Request;
+use crate::response::{
+    ApiResult, Response, build_error_response, build_response, set_stale_header,
+};
+
+static LAST_APPLIED_HEADER: HeaderName = HeaderName::from_static("lockstep-last-applied-task-uid");
+static STALENESS_HEADER: HeaderName = HeaderName::from_static("lockstep-staleness-ms");
+static NODE_HEADER: HeaderName = HeaderName::from_static("lockstep-node");
+
+pub(super) struct HttpRead<'a> {
+    pub api: &'a Api,
+    pub request: &'a mut Request,
+    /// An error if this node has refused the credential, and a lease holder may still accept it.
+    pub access: ApiResult<Access>,
+    pub body: Bytes,
+    pub execute: Option<ReadFunction>,
+}
+
+impl ReadExecutor for HttpRead<'_> {
+    type Response = Response;
+
+    fn is_backlogged(&self) -> bool {
+        self.api.search_admission.is_backlogged()
+    }
+
+    async fn execute_locally(&mut self, gate: &ReadGate<'_>) -> LocalOutcome<Response> {
+        let Self { api, request, access, execute, .. } = self;
+        // The keys may have become current while the read waited.
+        if access.is_err() {
+            *access = request.authorize(api);
+        }
+        let access = match access {
+            Ok(access) => &*access,
+            Err(error) => return LocalOutcome::Answered(build_error_response(error.clone())),
+        };
+        let permit = match request.acquire_search_permit(api, gate.has_waited()).await {
+            Ok(permit) => permit,
+            Err(error) if error.code == ErrorCode::TooManySearchRequests => {
+                return LocalOutcome::Overloaded(error);
+            }
+            Err(error) => return LocalOutcome::Answered(build_error_response(error)),
+        };
+        let Some(version) = api.engine.get_version() else { return LocalOutcome::Unsuitable };
+        let (freshness, result) = match gate.check_version(version.position) {
+            VersionCheck::Unsuitable => return LocalOutcome::Unsuitable,
+            VersionCheck::Refused(freshness, error) => (freshness, Err(error)),
+            VersionCheck::Accepted(freshness) => {
+                let execute = execute.take().expect("a read is executed at most once on a node");
+                let context = ReadContext { api, request, access, version: &version, freshness };
+                let run = || Ok(lockstep_search::limit_rendering_memory(|| execute(&context)));
+                match lockstep_index::catch_failures(run) {
+                    Ok(result) => (freshness, result),
+                    Err(error) => return LocalOutcome::Failed(error),
+                }
+            }
+        };
+        drop(permit);
+
+        let mut response = result
+            .and_then(|json| api.search_admission.admit_response(json))
+            .map_or_else(build_error_response, |json| build_response(JSON_CONTENT_TYPE, json));
+        // Meilisearch answers 404 only for a missing index that the path names.
+        if response.status() == StatusCode::NOT_FOUND && request.index_uid.is_empty() {
+            *response.status_mut() = StatusCode::BAD_REQUEST;
+        }
+        set_stale_header(&mut response, freshness.stale);
+        let headers = response.headers_mut();
+        headers.insert(&STALENESS_HEADER, freshness.staleness_ms.into());
+        if let Some(position) = version.position {
+            headers.insert(&LAST_APPLIED_HEADER, position.task_uid.into());
+        }
+        if let Ok(name) = HeaderValue::from_str(&api.node.config().name) {
+            headers.insert(&NODE_HEADER, name);
+        }
+        if freshness.stale {
+            api.metrics.stale_reads.inc();
+        }
+        LocalOutcome::Answered(response)
+    }
+
+    fn encode_request(&self) -> Bytes {
+        forwarded::encode_request(&self.request.head, self.body.clone())
+    }
+
+    fn decode_response(message: Bytes) -> Option<Response> {
+        forwarded::decode_response(&message)
+    }
+}

@@ -1,0 +1,114 @@
+//! Reads of the index state. The cluster's `ReadCoordinator` decides which node answers; this module
+//! parses a read, executes it here, and carries it to another node.
+
+mod forwarded;
+mod local;
+mod options;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lockstep_cluster::lease::Freshness;
+pub(crate) use lockstep_cluster::read::build_unavailable_error;
+use lockstep_cluster::read::{ForwardTerms, ReadMode};
+use lockstep_cluster::scrub::SampledVersion;
+use lockstep_index::Version;
+pub(crate) use options::MIN_TASK_PARAMETERS;
+
+use crate::Api;
+use crate::auth::Access;
+use crate::config::MAX_REQUEST_BODY_BYTES;
+use crate::dispatch::Request;
+use crate::response::{ApiResult, serialize_json};
+use crate::routing::ReadParser;
+
+pub(crate) struct ReadContext<'a> {
+    pub api: &'a Api,
+    pub request: &'a Request,
+    pub access: &'a Access,
+    pub version: &'a Version,
+    pub freshness: Freshness,
+}
+
+type ReadFunction = Box<dyn FnOnce(&ReadContext) -> ApiResult<Vec<u8>> + Send>;
+
+/// A parsed read.
+pub(crate) struct ReadPlan {
+    /// `minTaskUid` and `minTaskTimeoutMs` of the request body.
+    pub min_task: lockstep_search::Freshness,
+    /// Returns the response JSON.
+    pub execute: ReadFunction,
+}
+
+impl ReadPlan {
+    /// Plans a read whose response is a JSON value.
+    pub(crate) fn from_renderer<T: serde::Serialize>(
+        render: impl FnOnce(&ReadContext) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<Self> {
+        Ok(Self {
+            min_task: Default::default(),
+            execute: Box::new(|context| Ok(serialize_json(&render(context)?))),
+        })
+    }
+}
+
+async fn parse_read(
+    api: &Api,
+    request: &mut Request,
+    parse: ReadParser,
+) -> ApiResult<(Bytes, ReadPlan)> {
+    request.validate_head()?;
+    let body = match request.route.content_types {
+        [] => Bytes::new(),
+        _ => request.body.read_json_text(MAX_REQUEST_BODY_BYTES).await?,
+    };
+    request.check_search_capacity(api)?;
+    let plan = parse(request, &body)?;
+    Ok((body, plan))
+}
+
+pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadParser) -> ApiResult {
+    let replica = api.node.replica();
+    let terms = request.head.extensions.get::<ForwardTerms>().copied();
+    let mode = options::parse_read_mode(&request.head.headers)?;
+    let access = match request.authorize(api) {
+        // A node without a lease may lack a new key, so the lease holder decides.
+        Err(error)
+            if terms.is_none()
+                && mode != ReadMode::Local
+                && !replica.leases.is_fresh()
+                && api.authenticator.uses_replicated_key(&request.head.headers) =>
+        {
+            Err(error)
+        }
+        access => Ok(access?),
+    };
+    let parsed = parse_read(api, request, parse).await.and_then(|(body, plan)| {
+        Ok((body, options::resolve_options(request, &plan, mode)?, plan.execute))
+    });
+    let (body, options, execute) = match parsed {
+        Ok(parsed) => parsed,
+        Err(error) => return access.and(Err(error)),
+    };
+    let mut read = local::HttpRead { api, request, access, body, execute: Some(execute) };
+    match terms {
+        None => replica.reads.serve_read(&mut read, options).await,
+        Some(terms) => {
+            let result = replica.reads.serve_forwarded_read(&mut read, terms).await;
+            Ok(result.unwrap_or_else(forwarded::build_decline))
+        }
+    }
+}
+
+/// Lets the cluster run forwarded reads and sampled queries on this node.
+pub(crate) fn register_read_handlers(api: &Arc<Api>) {
+    forwarded::register_handler(api);
+    let engine = api.engine.clone();
+    api.node.replica().scrubber.set_sampler(Arc::new(move || {
+        let version = engine.get_version()?;
+        Some(SampledVersion {
+            position: version.position?,
+            run_queries: Box::new(move |seed| lockstep_search::run_sampled_queries(&version, seed)),
+        })
+    }));
+}

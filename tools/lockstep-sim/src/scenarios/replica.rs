@@ -1,0 +1,343 @@
+//! Where searches are answered while nodes fail, and what a slow replica costs the others.
+
+use lockstep_cluster::read::{ReadMode, ReadOptions};
+use lockstep_cluster::replica::MemberCondition;
+use lockstep_types::ErrorCode;
+
+use super::*;
+use crate::engine::ReadFault;
+use crate::searches::{Answer, SearchResult, start_search};
+
+const FRESH: ReadOptions = ReadOptions { mode: ReadMode::Fresh, min_task: None };
+
+impl Simulation {
+    fn run_for_millis(&mut self, milliseconds: u64) {
+        self.run_steps(Duration::from_millis(milliseconds), |_| {});
+    }
+
+    fn search_with(&mut self, index: usize, options: ReadOptions) -> SearchResult {
+        let result = start_search(self, &self.hosts[index], options);
+        self.wait_until(|_| result.get().is_some());
+        result.wait().clone()
+    }
+
+    fn search(&mut self, index: usize) -> SearchResult {
+        self.search_with(index, ReadOptions::default())
+    }
+
+    /// Sends a search to `index` at every step for `milliseconds`, and returns the results.
+    fn search_continuously(&mut self, index: usize, milliseconds: u64) -> Vec<SearchResult> {
+        let mut results = Vec::new();
+        self.run_steps(Duration::from_millis(milliseconds), |simulation| {
+            if simulation.hosts[index].get_node().is_some() {
+                results.push(start_search(
+                    simulation,
+                    &simulation.hosts[index],
+                    Default::default(),
+                ));
+            }
+        });
+        self.wait_until(|_| results.iter().all(|result| result.get().is_some()));
+        assert!(!results.is_empty());
+        results.iter().map(|result| result.wait().clone()).collect()
+    }
+
+    fn assert_fresh_searches(&mut self, index: usize, milliseconds: u64) {
+        for result in self.search_continuously(index, milliseconds) {
+            assert!(matches!(result, Ok(Answer { is_stale: false, .. })), "{result:?}");
+        }
+    }
+
+    fn is_fresh(&self, index: usize) -> bool {
+        self.hosts[index].get_node().is_some_and(|node| node.replica().leases.is_fresh())
+    }
+
+    fn count_published_tasks(&self, index: usize) -> u64 {
+        let version = self.get_process(index).engine.get_version();
+        version.map_or(0, |version| version.records.len() as u64)
+    }
+
+    fn pause_host(&mut self, index: usize, milliseconds: u64) {
+        let duration = Duration::from_millis(milliseconds);
+        self.hosts[index].resume_at = self.now + duration;
+        self.hosts[index].process.as_mut().expect("the process is running").skipped_time +=
+            duration;
+    }
+
+    fn restart_host(&mut self, index: usize) {
+        self.hosts[index].resume_at = self.now;
+        self.wait_until(|simulation| simulation.hosts[index].get_node().is_some());
+    }
+
+    /// Stalls the applier of `index` until it has lost its lease.
+    fn revoke_lease(&mut self, leader: usize, index: usize) {
+        self.get_process(index).engine.set_batches_stalled(true);
+        self.time_completion(leader);
+        self.wait_until(|simulation| !simulation.is_fresh(index));
+    }
+
+    fn get_condition(&self, leader: usize, index: usize) -> Option<MemberCondition> {
+        let status = self.get_node(leader).replica().inspector.get_status();
+        status.impaired_members.get(&self.hosts[index].config.name).copied()
+    }
+}
+
+#[test]
+fn stalled_replica_delays_no_task_and_forwards_its_searches() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.get_process(followers[0]).engine.set_batches_stalled(true);
+        for _ in 0..20 {
+            let duration = simulation.time_completion(leader);
+            assert!(duration < WRITE_DURATION, "a task took {duration:?}");
+            simulation.assert_fresh_searches(followers[0], 50);
+        }
+        assert!(!simulation.is_fresh(followers[0]));
+        assert_eq!(simulation.get_condition(leader, followers[0]), Some(MemberCondition::Slow));
+        simulation.get_process(followers[0]).engine.set_batches_stalled(false);
+        simulation.wait_until(|simulation| simulation.is_fresh(followers[0]));
+        assert_eq!(simulation.get_condition(leader, followers[0]), None);
+    });
+}
+
+#[test]
+fn starved_replica_delays_tasks_during_one_lease_period() {
+    run_scenario(|simulation, leader, followers| {
+        let started_at = simulation.now;
+        while simulation.now < started_at + Duration::from_secs(12) {
+            let cycle_started_at = simulation.now;
+            simulation.pause_host(followers[0], 450);
+            let duration = simulation.time_completion(leader);
+            let may_be_late = cycle_started_at < started_at + LEASE_DURATION + WRITE_DURATION;
+            assert!(may_be_late || duration < WRITE_DURATION, "a task took {duration:?}");
+            simulation.wait_until(|simulation| {
+                simulation.now >= cycle_started_at + Duration::from_millis(500)
+            });
+        }
+    });
+}
+
+#[test]
+fn replica_that_stalls_again_waits_longer_for_its_lease() {
+    run_scenario(|simulation, leader, followers| {
+        let waits = [(); 3].map(|()| {
+            simulation.pause_host(followers[0], 3000);
+            simulation.time_completion(leader);
+            simulation.wait_until(|simulation| simulation.is_fresh(followers[0]))
+        });
+        assert!(waits[0] < LEASE_DURATION, "{waits:?}");
+        assert!(
+            waits[1] > waits[0] + LEASE_DURATION && waits[2] > waits[1] + LEASE_DURATION,
+            "{waits:?}"
+        );
+    });
+}
+
+#[test]
+fn leader_names_an_absent_member() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.crash_host(followers[0]);
+        simulation.run_for_millis(2500);
+        assert_eq!(simulation.get_condition(leader, followers[0]), Some(MemberCondition::Absent));
+        assert_eq!(simulation.get_condition(leader, followers[1]), None);
+    });
+}
+
+#[test]
+fn forwarding_survives_a_paused_target_with_few_hedges() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.revoke_lease(leader, followers[0]);
+        for &paused in &followers[1..] {
+            simulation.pause_host(paused, 1000);
+            simulation.assert_fresh_searches(followers[0], 1200);
+        }
+        let counters = simulation.get_node(followers[0]).replica().inspector.get_status().counters;
+        assert!(
+            (1..=counters.forwarded_read_count / 9).contains(&counters.hedged_read_count),
+            "{counters:?}"
+        );
+    });
+}
+
+#[test]
+fn search_is_refused_while_named_holders_do_not_answer() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.revoke_lease(leader, followers[0]);
+        let links = followers[1..].iter().map(|other| (followers[0], *other));
+        simulation.router.lock().blocked_links.extend(links);
+        simulation.get_process(leader).engine.set_read_fault(Some(ReadFault::Panic));
+        assert_eq!(simulation.search(followers[0]), Err(ErrorCode::ReplicaUnavailable));
+        simulation.router.lock().blocked_links.clear();
+        for index in 0..HOST_COUNT {
+            simulation.get_process(index).engine.set_read_fault(Some(ReadFault::Overload));
+        }
+        assert_eq!(simulation.search(followers[0]), Err(ErrorCode::TooManySearchRequests));
+    });
+}
+
+#[test]
+fn losing_the_majority_refuses_only_fresh_searches() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.revoke_lease(leader, followers[0]);
+        simulation.revoke_lease(leader, followers[1]);
+        [leader, followers[2], followers[3]]
+            .into_iter()
+            .for_each(|index| simulation.crash_host(index));
+        let results = simulation.search_continuously(followers[0], 3000);
+        assert!(
+            results.iter().all(Result::is_ok),
+            "{:?}",
+            results.iter().find(|result| result.is_err())
+        );
+        assert_eq!(simulation.search_with(followers[0], FRESH), Err(ErrorCode::ReplicaUnavailable));
+    });
+}
+
+#[test]
+fn leases_expire_without_a_refusal() {
+    run_scenario(|simulation, leader, followers| {
+        [leader, followers[2], followers[3]]
+            .into_iter()
+            .for_each(|index| simulation.crash_host(index));
+        let results = simulation.search_continuously(followers[0], 3000);
+        assert!(results.iter().all(Result::is_ok));
+        assert!(matches!(results.last(), Some(Ok(Answer { is_stale: true, .. }))));
+    });
+}
+
+#[test]
+fn survivors_forward_to_the_newest_and_then_become_level() {
+    run_scenario(|simulation, leader, followers| {
+        let (behind, ahead) = (followers[0], followers[1]);
+        simulation.router.lock().blocked_links.extend(list_links(behind));
+        simulation.time_completion(leader);
+        simulation.time_completion(leader);
+        [leader, followers[2], followers[3]]
+            .into_iter()
+            .for_each(|index| simulation.crash_host(index));
+        simulation.get_process(behind).engine.set_batches_stalled(true);
+        simulation.run_for_millis(2500);
+        simulation.router.lock().blocked_links.clear();
+        simulation.run_for_millis(500);
+        let create_answer = |simulation: &Simulation, index: usize| {
+            Ok(Answer {
+                node_name: simulation.hosts[index].config.name.clone(),
+                task_count: 3,
+                is_stale: true,
+            })
+        };
+        assert_eq!(simulation.search(behind), create_answer(simulation, ahead));
+        simulation.get_process(ahead).engine.set_read_fault(Some(ReadFault::Overload));
+        assert_eq!(simulation.search(behind).map(|answer| answer.task_count), Ok(1));
+        simulation.get_process(behind).engine.set_batches_stalled(false);
+        simulation.wait_until(|simulation| simulation.count_published_tasks(behind) == 3);
+        assert_eq!(simulation.search(behind), create_answer(simulation, behind));
+    });
+}
+
+#[test]
+fn starting_or_resumed_node_asks_its_peers_first() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3500);
+        simulation.crash_host(followers[0]);
+        simulation.time_completion(leader);
+        simulation.restart_host(followers[0]);
+        simulation.assert_fresh_searches(followers[0], 1500);
+        simulation.pause_host(followers[1], 3000);
+        simulation.time_completion(leader);
+        simulation.assert_fresh_searches(followers[1], 1500);
+    });
+}
+
+#[test]
+fn node_that_is_cut_off_from_the_leader_forwards_to_the_others() {
+    run_scenario(|simulation, leader, followers| {
+        let links = [(leader, followers[0]), (followers[0], leader)];
+        simulation.router.lock().blocked_links.extend(links);
+        simulation.assert_fresh_searches(followers[0], 4000);
+    });
+}
+
+#[test]
+fn stopping_leader_answers_fresh() {
+    run_scenario(|simulation, leader, _| {
+        simulation.hosts[leader].spawn_operation(|node| async move { node.begin_shutdown().await });
+        simulation.assert_fresh_searches(leader, 3000);
+    });
+}
+
+#[test]
+fn node_that_restarts_alone_replays_its_log_first() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3500);
+        for _ in 0..3 {
+            simulation.time_completion(followers[0]);
+        }
+        simulation.run_for_millis(100);
+        followers.iter().chain([&leader]).for_each(|index| simulation.crash_host(*index));
+        simulation.restart_host(followers[0]);
+        *simulation.get_process(followers[0]).executor.max_job_millis.lock() = 300;
+        for result in simulation.search_continuously(followers[0], 3000) {
+            assert_eq!(result.map(|answer| answer.task_count), Ok(4));
+        }
+    });
+}
+
+#[test]
+fn failed_or_backlogged_search_moves_to_another_replica() {
+    run_scenario(|simulation, leader, followers| {
+        let name = simulation.hosts[followers[0]].config.name.clone();
+        for fault in [ReadFault::Panic, ReadFault::Backlog] {
+            simulation.get_process(followers[0]).engine.set_read_fault(Some(fault));
+            assert_ne!(simulation.search(followers[0]).unwrap().node_name, name);
+        }
+        let set_faults = |simulation: &Simulation, fault| {
+            (0..HOST_COUNT)
+                .for_each(|index| simulation.get_process(index).engine.set_read_fault(Some(fault)));
+        };
+        set_faults(simulation, ReadFault::Backlog);
+        assert_eq!(simulation.search(followers[0]).unwrap().node_name, name);
+        set_faults(simulation, ReadFault::Panic);
+        assert_eq!(simulation.search(leader), Err(ErrorCode::Internal));
+        simulation.run_for_millis(3000);
+        let statuses = (0..HOST_COUNT)
+            .map(|index| simulation.get_node(index).replica().inspector.get_status());
+        let statuses = Vec::from_iter(statuses);
+        assert_eq!(statuses.iter().map(|status| status.counters.failed_read_count).sum::<u64>(), 3);
+        assert!(
+            statuses.iter().all(|status| status.has_lease && status.counters.corruption_count == 0)
+        );
+    });
+}
+
+/// The checker asserts at every step that the paused and the cut-off node give no old fresh answer.
+#[test]
+fn nodes_with_different_lease_durations_stay_correct() {
+    run_scenario(|simulation, leader, followers| {
+        let slow = followers[0];
+        simulation.hosts[slow].config.replica.lease_duration = Duration::from_secs(8);
+        simulation.crash_host(slow);
+        simulation.restart_host(slow);
+        simulation.wait_until(|simulation| simulation.is_fresh(slow));
+        simulation.pause_host(slow, 3000);
+        simulation.assert_single_delay(leader, LEASE_DURATION);
+        simulation.wait_until(|simulation| simulation.is_fresh(slow));
+
+        let name = simulation.hosts[slow].config.name.clone();
+        simulation.hosts[leader]
+            .spawn_operation(|node| async move { node.transfer_leadership(Some(&name)).await });
+        simulation.wait_until(|simulation| simulation.find_leader() == Some(slow));
+        simulation.run_for_millis(1000);
+        simulation.router.lock().blocked_links.extend(list_links(slow));
+        simulation.wait_until(|simulation| {
+            let view = simulation.get_node(leader).consensus().get_view();
+            view.get_leader()
+                .is_some_and(|member| member.name != simulation.hosts[slow].config.name)
+        });
+        simulation.assert_single_delay(leader, Duration::from_secs(8));
+        simulation.run_for_millis(500);
+        assert_eq!(
+            simulation.get_node(leader).read_state(|state| state.lease_duration_millis()),
+            Some(2000)
+        );
+    });
+}
