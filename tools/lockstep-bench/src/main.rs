@@ -11,6 +11,8 @@ use lockstep_bench::compare::{CompareOptions, compare_servers};
 use lockstep_bench::driver::{Driver, DriverOptions};
 use lockstep_bench::load::{load_catalog, time_bulk_tasks};
 use lockstep_bench::local_cluster::{LocalCluster, LocalClusterOptions};
+use lockstep_bench::relevance::{RelevanceOptions, measure_relevance};
+use lockstep_bench::stress::{StressOptions, run_stress};
 use lockstep_bench::target::{Target, TargetOptions};
 use lockstep_bench::workload::{Catalog, Mix, Revision};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -71,6 +73,17 @@ enum Command {
         /// Write per-second latency and replica lag to this CSV file.
         #[arg(long)]
         timeline: Option<PathBuf>,
+    },
+    /// Load a data set of labelled queries into a running system, and measure its nDCG@10.
+    Relevance(RelevanceOptions),
+    /// Send extreme requests to a loaded system, beside the workload.
+    Stress {
+        #[command(flatten)]
+        remote: RemoteCatalog,
+        #[command(flatten)]
+        driver: DriverOptions,
+        #[command(flatten)]
+        stress: StressOptions,
     },
     /// Find a loaded system's searches/s per core at p99 <= 20 ms.
     Capacity {
@@ -164,6 +177,14 @@ fn main() -> Result<()> {
                 "{} answers were wrong",
                 report.wrong_answers.len()
             );
+            Ok(())
+        }),
+        Command::Relevance(options) => block_on(measure_relevance(options)),
+        Command::Stress { remote, driver, stress } => block_on(async {
+            let driver = Driver::new(Target::new(remote.target), remote.catalog, driver).await?;
+            let (outcomes, report) = run_stress(&driver, remote.catalog.seed, &stress).await?;
+            println!("{outcomes}\n{report}");
+            ensure!(report.wrong_answers.is_empty(), "an ordinary answer was wrong");
             Ok(())
         }),
         Command::Capacity { remote, driver, capacity, cores } => block_on(async {

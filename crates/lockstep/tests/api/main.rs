@@ -8,6 +8,7 @@ mod backpressure;
 mod commands;
 mod documents;
 mod exclusions;
+mod extreme_requests;
 mod format_versions;
 mod import;
 mod limits;

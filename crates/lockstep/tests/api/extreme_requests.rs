@@ -1,0 +1,39 @@
+//! A short run of `lockstep-bench stress`.
+
+use anyhow::Result;
+use lockstep_bench::driver::{Driver, DriverOptions};
+use lockstep_bench::load::load_catalog;
+use lockstep_bench::stress::{StressOptions, run_stress};
+use lockstep_bench::target::{Target, TargetOptions};
+use lockstep_bench::workload::{Catalog, Mix};
+
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn extreme_requests_end_no_node_and_change_no_ordinary_answer() -> Result<()> {
+    let (mut cluster, _) = start_cluster(3, &[]).await?;
+    let urls = (0..3).map(|node| cluster.get_client(node).url).collect();
+    let master_key = Some(MASTER_KEY.to_owned());
+    let target = Target::new(TargetOptions { urls, master_key, ..TargetOptions::default() });
+    let catalog = Catalog::new(1, 5000, 2);
+    load_catalog(&target, catalog).await?;
+    let driver_options = DriverOptions {
+        mix: Mix::All,
+        tasks_per_minute: 120.0,
+        bulk_megabytes: 0,
+        bulk_interval: 1,
+        audits: 50,
+        threads: 1.try_into().ok(),
+        driver_count: 1,
+        driver_index: 0,
+        model_file: None,
+    };
+    let driver = Driver::new(target, catalog, driver_options).await?;
+    let options = StressOptions { rate: 20, seconds: 20, max_upload_bytes: 500_000 };
+    let (outcomes, report) = run_stress(&driver, catalog.seed, &options).await?;
+    assert!(report.wrong_answers.is_empty() && report.correct_count > 0, "{report}");
+    assert!(outcomes.0.keys().any(|(_, outcome)| outcome == "ok"), "{outcomes}");
+    let is_running = async |node| cluster.get_client(node).get("/version").await.is_ok();
+    assert!(is_running(0).await && is_running(1).await && is_running(2).await);
+    cluster.verify_convergence().await
+}
