@@ -7,10 +7,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use lockstep_types::FORMAT_VERSION;
+use lockstep_types::versions::DATA_DIRECTORY;
 
 pub const INDEX_DIRECTORY_NAME: &str = "indexes";
 const STATE_DIRECTORY_NAMES: [&str; 4] = ["raft", "tasks", "payloads", INDEX_DIRECTORY_NAME];
+/// Tells a node's directory from that of another program.
+const PAYLOAD_JOURNAL_NAME: &str = "payloads.journal";
 const VERSION_FILE_NAME: &str = "FORMAT_VERSION";
 /// A killed process holds its lock until the kernel has unmapped its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,16 +48,50 @@ fn acquire_lock(directory: &File) -> Result<()> {
     }
 }
 
-fn ensure_format_version(path: &Path) -> Result<()> {
+/// Each line of the version file names the version, so that a damaged file differs from that of
+/// another release. Returns `None` if the file is absent or damaged.
+fn read_format_version(path: &Path) -> Result<Option<u32>> {
     let content = match fs::read(path.join(VERSION_FILE_NAME)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return write_format_version(path),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
-    let version = String::from_utf8_lossy(content.trim_ascii());
+    let text = String::from_utf8_lossy(&content);
+    let mut versions = text.lines().map(|line| line.trim().parse().ok());
+    Ok(versions.next().flatten().filter(|first| versions.all(|other| other == Some(*first))))
+}
+
+/// Every store also has a version of its own, and migrates when it opens. The file is raised first,
+/// so that the previous release refuses a directory whose migration has begun.
+fn ensure_format_version(path: &Path) -> Result<()> {
+    match read_format_version(path)? {
+        Some(version) if version == DATA_DIRECTORY.current => return Ok(()),
+        Some(1) => check_migration_space(path)?,
+        Some(version) => DATA_DIRECTORY.check_version(version)?,
+        None if path.join(PAYLOAD_JOURNAL_NAME).exists() => {
+            tracing::warn!("{VERSION_FILE_NAME} is absent or damaged; writing it again");
+        }
+        None => {
+            if let Some(name) = find_state_directory(path) {
+                bail!(
+                    "it contains {name}/ but no file {VERSION_FILE_NAME}, so its format version is unknown"
+                );
+            }
+        }
+    }
+    write_format_version(path)
+}
+
+/// The migration writes a second copy of the indexes before it deletes the first.
+fn check_migration_space(path: &Path) -> Result<()> {
+    let files = walkdir::WalkDir::new(path.join(INDEX_DIRECTORY_NAME)).into_iter().flatten();
+    let index_bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+    let statistics = rustix::fs::statvfs(path)?;
+    let (required_bytes, free_bytes) =
+        (index_bytes * 3 / 2, statistics.f_bavail * statistics.f_frsize);
     ensure!(
-        version == FORMAT_VERSION.to_string(),
-        "its file {VERSION_FILE_NAME} names format version {version}, and this release supports \
-         only format version {FORMAT_VERSION}"
+        free_bytes >= required_bytes,
+        "its migration from format version 1 needs {required_bytes} free bytes, and the disk has \
+         {free_bytes}. Nothing was changed, so the previous release still opens it"
     );
     Ok(())
 }
@@ -85,14 +121,9 @@ pub fn inherit_directory_owner(path: &Path) -> Result<()> {
 }
 
 fn write_format_version(path: &Path) -> Result<()> {
-    if let Some(name) = find_state_directory(path) {
-        bail!(
-            "it contains {name}/ but no file {VERSION_FILE_NAME}, so its format version is unknown"
-        );
-    }
     let temporary_path = path.join(VERSION_FILE_NAME).with_extension("tmp");
     let mut file = File::create(&temporary_path)?;
-    writeln!(file, "{FORMAT_VERSION}")?;
+    writeln!(file, "{0}\n{0}", DATA_DIRECTORY.current)?;
     file.sync_all()?;
     fs::rename(temporary_path, path.join(VERSION_FILE_NAME))?;
     File::open(path)?.sync_all()?;

@@ -46,7 +46,8 @@ fn read_file(path: &Path) -> Result<Vec<u8>> {
 }
 
 fn compute_dcg(grades: impl Iterator<Item = f64>) -> f64 {
-    let discount_gain = |(grade, rank): (f64, u32)| (grade.exp2() - 1.0) / f64::from(rank + 1).log2();
+    let discount_gain =
+        |(grade, rank): (f64, u32)| (grade.exp2() - 1.0) / f64::from(rank + 1).log2();
     grades.take(HIT_COUNT).zip(1..).map(discount_gain).sum()
 }
 
@@ -76,7 +77,8 @@ pub async fn measure_relevance(options: RelevanceOptions) -> Result<()> {
     }
     let documents = String::from_utf8(read_file(&options.documents)?)?;
     let documents = Vec::from_iter(documents.lines().filter(|line| !line.trim().is_empty()));
-    run_task(Method::POST, "/documents?primaryKey=id", format!("[{}]", documents.join(",")).into()).await?;
+    run_task(Method::POST, "/documents?primaryKey=id", format!("[{}]", documents.join(",")).into())
+        .await?;
 
     let mut halves = [("development", Vec::new()), ("test", Vec::new())];
     for query in serde_json::Deserializer::from_slice(&read_file(&options.queries)?).into_iter() {
@@ -85,7 +87,8 @@ pub async fn measure_relevance(options: RelevanceOptions) -> Result<()> {
         let request = target.build_request(0, Method::POST, &format!("{path}/search"));
         let answer = fetch_json(request.json(&body)).await?;
         let format_id = |hit: &Value| hit["id"].as_str().map_or(hit["id"].to_string(), Into::into);
-        let hit_ids = Vec::from_iter(answer["hits"].as_array().into_iter().flatten().map(format_id));
+        let hit_ids =
+            Vec::from_iter(answer["hits"].as_array().into_iter().flatten().map(format_id));
         let half = digest(&SHA256, query.q.as_bytes()).as_ref()[0] & 1;
         halves[usize::from(half)].1.extend(query.compute_ndcg(&hit_ids));
     }

@@ -71,6 +71,22 @@ async fn directory_of_an_unknown_format_is_left_untouched() -> Result<()> {
 }
 
 #[tokio::test]
+async fn damaged_version_file_is_written_again() -> Result<()> {
+    let (mut cluster, client) = start_cluster(1, &[]).await?;
+    load_parts(&client).await?;
+    let path = cluster.get_data_directory(0).join("FORMAT_VERSION");
+    let content = fs::read(&path)?;
+    for damaged in [Vec::new(), [&[content[0] ^ 1], &content[1..]].concat()] {
+        cluster.kill_node(0);
+        fs::write(&path, damaged)?;
+        cluster.verify_convergence().await?;
+        assert_eq!(fs::read(&path)?, content);
+    }
+    assert_eq!(client.get_json(DOCUMENTS_PATH).await?["total"], 3);
+    Ok(())
+}
+
+#[tokio::test]
 async fn directory_of_a_running_node_is_locked() -> Result<()> {
     let (mut cluster, _) = start_cluster(1, &[]).await?;
     assert_start_fails(cluster.get_data_directory(0), "", "locked by another process").await?;

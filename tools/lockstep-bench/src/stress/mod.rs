@@ -46,7 +46,11 @@ impl fmt::Display for Outcomes {
 }
 
 /// Runs one writer and one reader of extreme requests, each without pauses.
-pub async fn run_stress(driver: &Arc<Driver>, seed: u64, options: &StressOptions) -> Result<(Outcomes, Report)> {
+pub async fn run_stress(
+    driver: &Arc<Driver>,
+    seed: u64,
+    options: &StressOptions,
+) -> Result<(Outcomes, Report)> {
     let duration = Duration::from_secs(options.seconds);
     let send_requests = |stream, generate| {
         let random = Random::from_key(&[seed, stream]);
@@ -71,9 +75,11 @@ async fn send_extreme_requests(
     let (deadline, mut outcomes) = (Instant::now() + duration, Outcomes::default());
     for number in (0..).take_while(|_| Instant::now() < deadline) {
         let request;
-        (request, generator) = tokio::task::spawn_blocking(move || (generate(&mut generator), generator)).await?;
+        (request, generator) =
+            tokio::task::spawn_blocking(move || (generate(&mut generator), generator)).await?;
         let (shape, start_time) = (request.shape, Instant::now());
-        let outcome = match send_request(target, number % target.options.urls.len(), request).await {
+        let outcome = match send_request(target, number % target.options.urls.len(), request).await
+        {
             Ok(outcome) => outcome,
             Err(error) => bail!("{outcomes}request {number} ({shape}) failed: {error:#}"),
         };
@@ -85,7 +91,8 @@ async fn send_extreme_requests(
 
 /// Returns `ok`, or the code of a refusal or of a failed task.
 async fn send_request(target: &Target, node: usize, request: ExtremeRequest) -> Result<String> {
-    let builder = target.build_request(node, request.method, &request.path).timeout(REQUEST_TIMEOUT);
+    let builder =
+        target.build_request(node, request.method, &request.path).timeout(REQUEST_TIMEOUT);
     let response = builder.body(request.body).send().await?;
     let (status, body) = (response.status(), response.bytes().await?);
     if status == StatusCode::OK {
@@ -93,7 +100,8 @@ async fn send_request(target: &Target, node: usize, request: ExtremeRequest) -> 
     }
     let mut reply: Value = serde_json::from_slice(&body)?;
     if status == StatusCode::ACCEPTED {
-        let (path, deadline) = (format!("/tasks/{}", reply["taskUid"]), Instant::now() + REQUEST_TIMEOUT);
+        let (path, deadline) =
+            (format!("/tasks/{}", reply["taskUid"]), Instant::now() + REQUEST_TIMEOUT);
         while reply["finishedAt"].is_null() {
             anyhow::ensure!(Instant::now() < deadline, "{path} did not finish");
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -47,16 +47,22 @@ impl Generator {
         let mut sample_number = || self.random.sample_below(1 << 30);
         match shape {
             "keyed object" => {
-                let entries = (0..count.min(60_000)).map(|_| (format!("p{}", sample_number()), 9.5));
+                let entries =
+                    (0..count.min(60_000)).map(|_| (format!("p{}", sample_number()), 9.5));
                 json!({"prices": Value::from_iter(entries)})
             }
-            "distinct numbers" => json!({"numbers": Value::from_iter((0..count).map(|_| sample_number()))}),
+            "distinct numbers" => {
+                json!({"numbers": Value::from_iter((0..count).map(|_| sample_number()))})
+            }
             "many fields" => Value::from_iter((0..count.min(20_000)).map(|n| (format!("f{n}"), n))),
             "long dotted keys" => {
                 let fields = (0..1 + count / 64).map(|n| (format!("{}k{n}", "a.".repeat(400)), n));
                 json!({"prices": Value::from_iter(fields)})
             }
-            "deep nesting" => (0..30).fold(json!({"tags": self.generate_words(count, 99)}), |inner, _| json!({"fits": [inner]})),
+            "deep nesting" => (0..30).fold(
+                json!({"tags": self.generate_words(count, 99)}),
+                |inner, _| json!({"fits": [inner]}),
+            ),
             "long fitment" => {
                 let generate_fit = |_| json!({"model": format!("m{}", sample_number() % 5000), "year": sample_number() % 40});
                 json!({"fits": Value::from_iter((0..1 + count / 2).map(generate_fit))})
@@ -75,9 +81,18 @@ impl Generator {
 
     fn generate_upload(&mut self) -> (&'static str, Vec<u8>) {
         let shape = self.random.choose_item(&[
-            "keyed object", "distinct numbers", "many fields", "long dotted keys", "deep nesting",
-            "long fitment", "repeated word", "distinct words", "distinct tags", "one long word",
-            "unspaced script", "price list",
+            "keyed object",
+            "distinct numbers",
+            "many fields",
+            "long dotted keys",
+            "deep nesting",
+            "long fitment",
+            "repeated word",
+            "distinct words",
+            "distinct tags",
+            "one long word",
+            "unspaced script",
+            "price list",
         ]);
         let upload_bytes = self.sample_count(self.max_upload_bytes);
         let document_bytes = 1 + self.random.sample_zipf(upload_bytes.min(15_000_000));
@@ -99,19 +114,27 @@ impl Generator {
     fn generate_settings(&mut self) -> Value {
         let count = self.sample_count(10_000);
         let mut settings = match self.random.sample_below(8) {
-            0 => json!({"searchableAttributes": self.random.choose_item(&[&["*"][..], &ATTRIBUTES])}),
+            0 => {
+                json!({"searchableAttributes": self.random.choose_item(&[&["*"][..], &ATTRIBUTES])})
+            }
             1 => {
-                let generate_entry = |_| (self.generate_word(1000), json!(self.generate_words(20, 1000)));
+                let generate_entry =
+                    |_| (self.generate_word(1000), json!(self.generate_words(20, 1000)));
                 json!({"synonyms": Value::from_iter((0..count).map(generate_entry))})
             }
             2 => json!({"stopWords": self.generate_words(count, 1 << 20)}),
             3 => json!({"dictionary": self.generate_words(count, 1 << 20)}),
             4 => json!({"distinctAttribute": self.random.choose_item(&[None, Some("tags")])}),
             5 => json!({"partNumberAttributes": [self.random.choose_item(&ATTRIBUTES)]}),
-            6 => json!({"localizedAttributes": [{"attributePatterns": ["*"], "locales": ["deu", "eng"]}]}),
-            _ => json!({"pagination": {"maxTotalHits": 1 << 30}, "faceting": {"maxValuesPerFacet": 1 << 30}}),
+            6 => {
+                json!({"localizedAttributes": [{"attributePatterns": ["*"], "locales": ["deu", "eng"]}]})
+            }
+            _ => {
+                json!({"pagination": {"maxTotalHits": 1 << 30}, "faceting": {"maxValuesPerFacet": 1 << 30}})
+            }
         };
-        settings["filterableAttributes"] = json!(["text", "prices", "numbers", "tags", "fits", "price", "f3"]);
+        settings["filterableAttributes"] =
+            json!(["text", "prices", "numbers", "tags", "fits", "price", "f3"]);
         settings["sortableAttributes"] = json!(ATTRIBUTES);
         settings
     }
@@ -121,12 +144,16 @@ impl Generator {
         let list_length = self.sample_count(40_000) / count + 1;
         let separator = self.random.choose_item(&[" OR ", " AND ", " AND NOT "]);
         let generate_condition = |_| {
-            let (attribute, word) = (self.random.choose_item(&ATTRIBUTES), self.generate_word(1000));
+            let (attribute, word) =
+                (self.random.choose_item(&ATTRIBUTES), self.generate_word(1000));
             let number = self.random.sample_zipf(1 << 30);
             match operator {
                 0 => format!("{attribute} CONTAINS {word:.2}"),
                 1 => format!("{attribute} STARTS WITH {word:.1}"),
-                2 => format!("{attribute} IN [{}]", self.generate_words(list_length, 1 << 20).join(",")),
+                2 => format!(
+                    "{attribute} IN [{}]",
+                    self.generate_words(list_length, 1 << 20).join(",")
+                ),
                 3 => format!("{attribute} {number} TO {}", number * 1000),
                 4 => format!("fits.{{model != m{} AND year > {}}}", number % 5000, number % 40),
                 5 => format!("prices.p{number} EXISTS"),
@@ -142,7 +169,10 @@ impl Generator {
         let mut search = json!({"q": self.generate_words(word_count, 50).join(separator)});
         for (name, value) in [
             ("filter", json!(may_have_filter.then(|| self.generate_filter()))),
-            ("facets", json!([self.random.choose_item(&["*", "prices", "numbers", "tags", "fits.model"])])),
+            (
+                "facets",
+                json!([self.random.choose_item(&["*", "prices", "numbers", "tags", "fits.model"])]),
+            ),
             ("sort", ATTRIBUTES.iter().map(|attribute| format!("{attribute}:desc")).collect()),
             ("distinct", json!(self.random.choose_item(&ATTRIBUTES))),
             ("attributesToHighlight", json!(["*"])),
@@ -164,12 +194,18 @@ impl Generator {
         let (shape, method, suffix, body) = match self.random.sample_below(100) {
             0..50 => {
                 let (shape, body) = self.generate_upload();
-                let method = if self.random.sample_percent(50) { Method::POST } else { Method::PUT };
+                let method =
+                    if self.random.sample_percent(50) { Method::POST } else { Method::PUT };
                 let path = format!("/indexes/{uid}/documents?primaryKey=id");
                 return ExtremeRequest { shape, method, path, body };
             }
             50..72 => ("settings", Method::PATCH, "/settings", self.generate_settings()),
-            72..84 => ("deletion by filter", Method::POST, "/documents/delete", json!({"filter": self.generate_filter()})),
+            72..84 => (
+                "deletion by filter",
+                Method::POST,
+                "/documents/delete",
+                json!({"filter": self.generate_filter()}),
+            ),
             84..90 => {
                 let ids = (0..self.sample_count(self.max_upload_bytes / 100)).map(|id| id * 3);
                 ("deletion by id", Method::POST, "/documents/delete-batch", ids.collect())
@@ -189,7 +225,11 @@ impl Generator {
             0..6 => ("search", "/search", self.generate_search(true)),
             6 => {
                 let name = self.random.choose_item(&ATTRIBUTES);
-                ("facet search", "/facet-search", json!({"facetName": name, "facetQuery": self.generate_word(50)}))
+                (
+                    "facet search",
+                    "/facet-search",
+                    json!({"facetName": name, "facetQuery": self.generate_word(50)}),
+                )
             }
             7 => {
                 let body = json!({"filter": self.generate_filter(), "limit": self.sample_count(100_000), "sort": ["numbers:asc"]});
@@ -209,6 +249,11 @@ impl Generator {
     }
 }
 
-fn create_request(shape: &'static str, method: Method, path: String, body: &Value) -> ExtremeRequest {
+fn create_request(
+    shape: &'static str,
+    method: Method,
+    path: String,
+    body: &Value,
+) -> ExtremeRequest {
     ExtremeRequest { shape, method, path, body: body.to_string().into_bytes() }
 }
