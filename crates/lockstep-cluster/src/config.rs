@@ -14,6 +14,9 @@ pub struct ClusterConfig {
     pub name: String,
     /// Holds `raft/`, `tasks/` and `payloads/`. The caller locks it.
     pub data_directory: PathBuf,
+    /// An existing directory that a reboot empties, for the marker by which a restarted process
+    /// verifies its disk. Without one, every start is unverified.
+    pub runtime_directory: Option<PathBuf>,
     /// The peer address of each node by name (`--peers`). Always contains `name`, whose entry is
     /// the address that other nodes dial.
     pub peers: BTreeMap<String, String>,
@@ -42,6 +45,7 @@ impl ClusterConfig {
         Self {
             name,
             data_directory,
+            runtime_directory: None,
             peers,
             join_addresses: Vec::new(),
             is_voting: true,
@@ -99,8 +103,9 @@ pub struct RaftConfig {
     pub slow_leader_round_trip: Duration,
     /// Timeout of one Raft message.
     pub call_timeout: Duration,
-    /// How long a starting node waits for its peers before it trusts its own disk (I12).
-    pub vote_floor_timeout: Duration,
+    /// After this long without a quorum that tolerates a minority of rolled-back disks, a quorum
+    /// that tolerates one is enough: a majority plus one voter.
+    pub single_rollback_timeout: Duration,
     /// Period at which the task state is synced. The log covers the entries in between.
     pub state_sync_interval: Duration,
     /// Size of one message of a Raft snapshot.
@@ -119,7 +124,7 @@ impl Default for RaftConfig {
             election_timeout: Duration::from_millis(650),
             slow_leader_round_trip: Duration::from_millis(15),
             call_timeout: Duration::from_secs(2),
-            vote_floor_timeout: Duration::from_secs(3),
+            single_rollback_timeout: Duration::from_secs(10),
             state_sync_interval: Duration::from_secs(1),
             snapshot_chunk_bytes: 1 << 20,
             store_cache_bytes: 16 << 20,

@@ -1,12 +1,13 @@
 //! The data of `GET /cluster`.
 
+use futures::future::{join, join_all};
 use lockstep_tasks::{PayloadStatus, TaskState};
 use lockstep_types::{NodeId, TaskUid};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::consensus::{ClusterView, LogStatus, Role};
+use crate::consensus::{ClusterView, LogStatus, QuorumStatus, Role};
 use crate::replica::{MemberReplicaStatus, ReplicaStatus, ReplicationStatus};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -39,6 +40,9 @@ pub struct NodeStatus {
     pub membership_blocker: Option<String>,
     /// The error on which writes to the log or the task store are being retried.
     pub storage_error: Option<String>,
+    pub quorum: QuorumStatus,
+    /// Reports tasks that this node has applied and that the cluster's history lacks.
+    pub forked_history: Option<String>,
     pub payload_store: PayloadStoreStatus,
     pub replica: ReplicaStatus,
 }
@@ -51,6 +55,10 @@ pub struct MemberStatus {
     pub id: String,
     pub address: String,
     pub role: Role,
+    /// Whether the member has ruled out that its disk is an old image. `None` if it did not answer.
+    pub is_verified: Option<bool>,
+    /// The error on which writes to the member's log or task store are being retried.
+    pub storage_error: Option<String>,
     #[serde(flatten)]
     pub replication: MemberReplicaStatus,
 }
@@ -73,9 +81,16 @@ impl Node {
 
     /// Describes this node and asks every member for its status, with a short timeout.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
-        let mut replication = self.replica.inspector.get_replication_status().await;
         let view = self.consensus.get_view();
-        let members = view.members.iter().map(|(id, member)| MemberStatus {
+        let peers = join_all(view.members.iter().map(|(id, member)| async {
+            let peer = self.consensus.describe_peer(&member.address).await;
+            peer.ok().filter(|peer| peer.view.node_id == *id)
+        }));
+        let (mut replication, peers) =
+            join(self.replica.inspector.get_replication_status(), peers).await;
+        let members = view.members.iter().zip(peers).map(|((id, member), peer)| MemberStatus {
+            is_verified: peer.as_ref().map(|peer| peer.is_verified),
+            storage_error: peer.and_then(|peer| peer.storage_error),
             name: member.name.clone(),
             id: format!("{id:016x}"),
             address: member.address.clone(),
@@ -101,6 +116,8 @@ impl Node {
             log: self.consensus.get_log_status(),
             membership_blocker: self.consensus.get_membership_blocker(),
             storage_error: self.consensus.get_storage_error(),
+            quorum: self.consensus.get_quorum_status(),
+            forked_history: self.consensus.get_forked_history(),
             payload_store: self.get_payload_store_status(),
             replica,
         }

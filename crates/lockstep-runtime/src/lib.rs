@@ -28,6 +28,9 @@ pub trait Clock: Send + Sync + 'static {
     /// Monotonic time since an arbitrary origin. It advances while the process is paused or the
     /// machine is suspended, so leases are measured on it.
     fn get_boot_time(&self) -> Duration;
+
+    /// A value that differs between machines, and after each reboot.
+    fn get_boot_id(&self) -> Option<u128>;
 }
 
 /// A source of uniformly distributed random numbers.

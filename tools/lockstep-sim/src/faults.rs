@@ -4,7 +4,7 @@
 //! they may stop or isolate every node at once. Faults that lose synced data (*damage*) affect at
 //! most a minority of the voters until those have recovered, which is what the cluster tolerates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_cluster::ClusterConfig;
@@ -12,20 +12,19 @@ use lockstep_runtime::Random;
 use strum::VariantArray;
 
 use crate::config::{
-    INDEX_DIRECTORY, PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, TASK_DIRECTORY,
-    create_peers, format_host_name,
+    INDEX_DIRECTORY, PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, RUNTIME_DIRECTORY,
+    STRICT_QUORUM_TIMEOUT, TASK_DIRECTORY, create_peers, format_host_name,
 };
 use crate::engine::compute_hash;
 use crate::environment::{DiskImage, LinkConditions, SeededRandom};
-use crate::host::{Host, NORMAL_JOB_MILLIS, Outage};
+use crate::host::{Host, NORMAL_JOB_MILLIS, Outage, STEP_DURATION};
 use crate::simulation::Simulation;
 
 const MAX_HOST_COUNT: usize = 7;
 const MIN_VOTER_COUNT: usize = 3;
 /// Two clocks then differ by at most 8.3%. Leases allow for 10%.
 const MAX_CLOCK_DRIFT: f64 = 0.04;
-/// Outlasts a run, because a rolled-back node that trusts its disk exceeds the fault model (I12).
-const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(3600);
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
 const DAY_MICROS: i64 = 86_400_000_000;
 
 #[derive(
@@ -43,6 +42,7 @@ enum Fault {
     SlowDisk,
     FullDisk,
     FailingDisk,
+    FailingDisksOnAllHosts,
     ClockError,
     WipedDisk,
     RolledBackDisk,
@@ -61,6 +61,8 @@ pub struct FaultInjector {
     active_faults: BTreeMap<(Fault, usize), Duration>,
     /// An earlier disk image of each host.
     old_images: BTreeMap<usize, DiskImage>,
+    /// The hosts whose rollback the cluster has not yet repaired.
+    rolled_back_indexes: BTreeSet<usize>,
 }
 
 impl FaultInjector {
@@ -75,6 +77,7 @@ impl FaultInjector {
             next_fault_at: random.sample_millis(0..4000),
             active_faults: BTreeMap::new(),
             old_images: BTreeMap::new(),
+            rolled_back_indexes: BTreeSet::new(),
         }
     }
 
@@ -105,6 +108,8 @@ impl FaultInjector {
         }
         for host in simulation.hosts.iter_mut().filter(|host| host.resume_at != Duration::MAX) {
             host.disk.schedule_crash(None);
+            // A shutdown that is under way must not end in a reboot, which is a new fault.
+            host.next_outage.loses_power = false;
             // Timers must not advance by more than the shortened pause has lasted.
             if let Some(process) = &mut host.process {
                 let remaining_pause = host.resume_at.saturating_sub(simulation.now);
@@ -127,6 +132,15 @@ impl FaultInjector {
         (host_count >= MIN_VOTER_COUNT && simulation.hosts.iter().all(is_intact_founder))
             .then_some(())?;
         simulation.checker.lock().list_voter_hosts().first()?;
+        // A bare majority waits by design while one of its disks is unverified.
+        let is_verified = |host: &Host| {
+            host.get_node().is_some_and(|node| node.consensus().get_quorum_status().is_verified)
+        };
+        let deadline = simulation.now + VERIFICATION_TIMEOUT;
+        while !simulation.hosts.iter().all(is_verified) {
+            assert!(simulation.now < deadline, "liveness: a disk is unverified after healing");
+            simulation.run_steps(STEP_DURATION, |_| {});
+        }
         let minority: Vec<_> =
             (0..(host_count - 1) / 2).map(|_| choose_target(simulation)).collect();
         for &index in &minority {
@@ -155,7 +169,7 @@ impl FaultInjector {
 
     /// Returns `None` if the fault is impossible in the current state.
     fn start_fault(
-        &self,
+        &mut self,
         simulation: &mut Simulation,
         fault: Fault,
         index: usize,
@@ -203,6 +217,12 @@ impl FaultInjector {
             Fault::FailingDisk => {
                 host.disk.set_error_source(Some(SeededRandom::new(random.generate_u64())))
             }
+            Fault::FailingDisksOnAllHosts => {
+                for host in &simulation.hosts {
+                    host.disk.set_error_source(Some(SeededRandom::new(random.generate_u64())));
+                    host.disk.set_sync_failure(random.sample_bool(0.5));
+                }
+            }
             Fault::ClockError => host.clock.set_error(
                 random.choose_item(&[-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT]),
                 random.choose_item(&[-2 * DAY_MICROS, -5_000_000, 0, 5_000_000, 2 * DAY_MICROS]),
@@ -231,7 +251,7 @@ impl FaultInjector {
     }
 
     fn damage_host(
-        &self,
+        &mut self,
         simulation: &mut Simulation,
         fault: Fault,
         index: usize,
@@ -241,20 +261,20 @@ impl FaultInjector {
         if simulation.hosts.iter().filter(is_damaged).count() > self.get_damage_limit(simulation) {
             return None;
         }
-        let Simulation { now, random, hosts, checker, .. } = simulation;
+        let Simulation { now, random, hosts, checker, base_config, .. } = simulation;
         let host = &mut hosts[index];
         match fault {
             Fault::WipedDisk => {
                 host.stop_process(*now, outage, random);
-                *host.disk.lock_image() = DiskImage::default();
+                host.disk.lock_image().restore_image(DiskImage::default(), RUNTIME_DIRECTORY);
                 checker.lock().record_wipe(index);
             }
             Fault::RolledBackDisk => {
                 let image = self.old_images.get(&index)?.clone();
+                self.admit_rollback(base_config, index)?;
                 host.stop_process(*now, outage, random);
-                *host.disk.lock_image() = image;
+                host.disk.lock_image().restore_image(image, RUNTIME_DIRECTORY);
                 checker.lock().record_rollback(index);
-                host.config.raft.vote_floor_timeout = ROLLBACK_TIMEOUT;
             }
             Fault::CorruptFile => {
                 // A founder with a corrupt log cannot confirm that it is empty, and waits for an
@@ -268,6 +288,10 @@ impl FaultInjector {
                     INDEX_DIRECTORY,
                 ];
                 let directory = random.choose_item(&directories);
+                // A flipped bit can make redb discard its last commit.
+                if directory == RAFT_DIRECTORY {
+                    self.admit_rollback(base_config, index)?;
+                }
                 // redb may abort the process, here the simulator, if a file changes under it.
                 if directories[..2].contains(&directory) || random.sample_bool(0.5) {
                     host.stop_process(*now, outage, random);
@@ -284,6 +308,13 @@ impl FaultInjector {
         host.damaged_at_index = Some(checker.lock().get_committed_index());
         host.was_damaged = true;
         Some(())
+    }
+
+    /// A run whose nodes fall back to a majority plus one voter has one rolled-back disk at a time.
+    fn admit_rollback(&mut self, config: &ClusterConfig, index: usize) -> Option<()> {
+        let is_alone = self.rolled_back_indexes.iter().all(|other| *other == index);
+        (is_alone || config.raft.single_rollback_timeout == STRICT_QUORUM_TIMEOUT)
+            .then(|| _ = self.rolled_back_indexes.insert(index))
     }
 
     /// Returns the largest minority of the smallest voter set that the cluster may reach.
@@ -303,7 +334,7 @@ impl FaultInjector {
             if host.damaged_at_index.is_some() && simulation.checker.lock().has_recovered(host) {
                 tracing::info!(host = host.config.name, "host has recovered");
                 host.damaged_at_index = None;
-                host.config.raft = simulation.base_config.raft.clone();
+                self.rolled_back_indexes.remove(&host.index);
             }
             if self.enabled_faults.contains(&Fault::RolledBackDisk)
                 && simulation.random.sample_bool(0.3)
@@ -326,6 +357,12 @@ fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {
         }
         (Fault::FullDisk, _) => host.disk.set_available_bytes(None),
         (Fault::FailingDisk, _) => host.disk.set_error_source(None),
+        (Fault::FailingDisksOnAllHosts, _) => {
+            for host in &simulation.hosts {
+                host.disk.set_error_source(None);
+                host.disk.set_sync_failure(false);
+            }
+        }
         _ => return,
     }
     tracing::info!(?fault, host = host.config.name, "fault ends");

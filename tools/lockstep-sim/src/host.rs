@@ -8,9 +8,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lockstep_cluster::{ClusterConfig, Node};
-use lockstep_runtime::{Random, Runtime};
+use lockstep_runtime::{Disk, Random, Runtime};
 use parking_lot::Mutex;
 
+use crate::config::RUNTIME_DIRECTORY;
 use crate::engine::ModelEngine;
 use crate::environment::{
     HostNetwork, Router, SeededRandom, SimulatedClock, SimulatedDisk, SimulatedExecutor,
@@ -180,7 +181,10 @@ impl Host {
             network: process.network.clone(),
             executor: process.executor.clone(),
         };
-        let start = Node::start(self.config.clone(), runtime, process.engine.clone());
+        self.disk.create_directory(RUNTIME_DIRECTORY.as_ref()).expect("directories need no space");
+        let runtime_directory = Some(RUNTIME_DIRECTORY.into());
+        let config = ClusterConfig { runtime_directory, ..self.config.clone() };
+        let start = Node::start(config, runtime, process.engine.clone());
         let (node, has_exited) = (process.node.clone(), process.has_exited.clone());
         let engine = process.engine.clone();
         process.tokio.spawn(async move {

@@ -24,9 +24,11 @@ mod workload;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::panic;
+use std::{fmt, panic};
 use std::sync::Once;
 use std::time::Duration;
+
+use tracing_subscriber::fmt::format::Writer;
 
 /// The result of a run that violated no invariant.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,8 +71,15 @@ fn run_isolated<T: Send + 'static>(
     thread.expect("cannot start a thread").join().expect("the thread catches its panics")
 }
 
+/// Prints the events that pass `filter`, with simulated times. Later calls have no effect.
+pub fn install_logger(filter: &str) {
+    let timer: fn(&mut Writer<'_>) -> fmt::Result = |writer| writer.write_str(&format_position());
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer);
+    drop(logger.with_ansi(false).try_init());
+}
+
 /// Formats the simulated time and the running host of the calling thread's simulation.
-pub fn format_position() -> String {
+fn format_position() -> String {
     let (time, host_index) = POSITION.get().unwrap_or_default();
     format!("{:7.3}s {}", time.as_secs_f64(), config::format_host_name(host_index))
 }

@@ -1,12 +1,10 @@
 //! Runs a range of simulator seeds in parallel, or one seed with its log.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-use tracing_subscriber::fmt::format::Writer;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,9 +26,7 @@ struct Arguments {
 fn main() -> ExitCode {
     let Arguments { seed, count, log } = Arguments::parse();
     if let Some(filter) = log {
-        let timer: fn(&mut Writer<'_>) -> fmt::Result =
-            |writer| writer.write_str(&lockstep_sim::format_position());
-        tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer).with_ansi(false).init();
+        lockstep_sim::install_logger(&filter);
     }
     let summaries: Vec<_> = (seed..seed.saturating_add(count))
         .par_bridge()

@@ -50,9 +50,11 @@ impl StoppedNode {
         report_progress: impl Fn(u64),
     ) -> Result<RecoveryReport, BackupError> {
         let manifest = backup.read_manifest()?;
-        let state = decode_task_state((*backup.read_file(manifest.task_state)?).as_ref()).map_err(
-            |error| BackupError::Unusable(format!("cannot decode the task state: {error}")),
-        )?;
+        let state = decode_task_state(
+            (*backup.read_file(manifest.task_state)?).as_ref(),
+            lockstep_types::versions::TASK_STORE.current,
+        )
+        .map_err(|error| BackupError::Unusable(format!("cannot decode the task state: {error}")))?;
         let next_task_uid = self.select_next_task_uid(&state)?;
         self.engine.load_committed_state()?;
         if let Some(checkpoint) = &manifest.checkpoint {

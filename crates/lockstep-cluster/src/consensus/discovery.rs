@@ -8,11 +8,12 @@ use futures::Stream;
 use futures::stream::{FuturesUnordered, StreamExt};
 use lockstep_runtime::{CallError, ClusterId, Lane, Request};
 use lockstep_types::NodeId;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::handle::Shared;
+use super::context::Context;
 use super::types::{LogId, Membership};
-use super::{ClusterView, Consensus, Member};
+use super::{ClusterView, Member};
 
 #[derive(Serialize, Deserialize)]
 struct DescribeNode {
@@ -35,12 +36,14 @@ pub(crate) struct NodeDescription {
     pub member: Member,
     pub view: Arc<ClusterView>,
     pub may_campaign: bool,
-    /// Whether the node has ruled out a rollback of its disk, or has made up for one (I12).
-    pub(super) has_reached_vote_floor: bool,
+    /// Whether the node has ruled out that its disk was restored from an old image.
+    pub is_verified: bool,
+    /// The error on which writes to the node's log or task store are being retried.
+    pub storage_error: Option<String>,
     pub(super) cluster_id: Option<ClusterId>,
     pub(super) has_earlier_data: bool,
-    pub(super) term: u64,
     pub(super) last_log_id: Option<LogId>,
+    pub(super) applied_log_id: Option<LogId>,
     /// The first log entry, until it is purged.
     pub(super) founding_membership: Option<Membership>,
 }
@@ -56,37 +59,45 @@ pub(super) struct DiscoveryState {
     pub leader_address: Option<String>,
 }
 
-impl Shared {
-    pub fn register_discovery_service(self: &Arc<Self>) {
-        let shared = self.clone();
-        self.endpoint.register_service(move |request: DescribeNode| {
-            std::future::ready(shared.describe_self(request))
+pub(super) struct Discovery {
+    context: Arc<Context>,
+    pub state: Mutex<DiscoveryState>,
+}
+
+impl Discovery {
+    pub fn register(context: &Arc<Context>) -> Arc<Self> {
+        let discovery = Arc::new(Self { context: context.clone(), state: Mutex::default() });
+        let handler = discovery.clone();
+        context.endpoint.register_service(move |request: DescribeNode| {
+            std::future::ready(handler.describe_self(request))
         });
+        discovery
     }
 
     fn describe_self(&self, request: DescribeNode) -> NodeDescription {
-        self.learn_address(request.sender_id, &request.sender_address);
-        let mut discovery = self.discovery.lock();
-        let cluster_id = self.endpoint.get_cluster_id();
-        if cluster_id.is_none() && request.sender_name == self.config.get_founder_name() {
+        self.context.views.learn_address(request.sender_id, &request.sender_address);
+        let mut discovery = self.state.lock();
+        let cluster_id = self.context.endpoint.get_cluster_id();
+        if cluster_id.is_none() && request.sender_name == self.context.config.get_founder_name() {
             discovery.confirmed_founder_ids.insert(request.sender_id);
         }
         // A node that is about to found a cluster must not be drawn into one that it does not list.
-        let is_joining = cluster_id.is_some() || !self.config.join_addresses.is_empty();
+        let is_joining = cluster_id.is_some() || !self.context.config.join_addresses.is_empty();
         if is_joining && request.is_sender_leader {
             discovery.leader_address = Some(request.sender_address);
         }
-        let header = self.stores.log.read_log(|log| log.header.clone());
+        let identity = self.context.stores.log.get_identity();
         NodeDescription {
-            member: Member::from_config(&self.config),
-            view: self.get_view(),
-            may_campaign: self.may_campaign() && self.get_raft().is_some(),
-            has_reached_vote_floor: self.get_raft().is_some() && !self.is_below_vote_floor(),
+            member: Member::from_config(&self.context.config),
+            view: self.context.get_view(),
+            may_campaign: self.context.may_campaign() && self.context.get_raft().is_some(),
+            is_verified: self.context.stores.log.is_verified(),
+            storage_error: self.context.stores.get_error(),
             cluster_id,
-            has_earlier_data: header.identity.has_earlier_data || discovery.is_entering_cluster,
-            term: header.vote.map_or(0, |vote| vote.leader_id.term),
-            last_log_id: self.stores.get_last_log_id(),
-            founding_membership: self.stores.find_logged_membership(0..1),
+            has_earlier_data: identity.has_earlier_data || discovery.is_entering_cluster,
+            applied_log_id: self.context.stores.get_applied_log_id(),
+            last_log_id: self.context.stores.get_last_log_id(),
+            founding_membership: self.context.stores.find_logged_membership(0..1).map(|(_, m)| m),
         }
     }
 
@@ -95,15 +106,15 @@ impl Shared {
         address: &str,
         timeout: Duration,
     ) -> Result<NodeDescription, CallError> {
-        let view = self.get_view();
+        let view = self.context.get_view();
         let request = DescribeNode {
             sender_id: view.node_id,
-            sender_name: self.config.name.clone(),
-            sender_address: self.config.get_own_address().to_owned(),
+            sender_name: self.context.config.name.clone(),
+            sender_address: self.context.config.get_own_address().to_owned(),
             is_sender_leader: view.get_leading_term().is_some(),
         };
-        let peer = self.endpoint.call(address, &request, timeout).await?;
-        self.learn_address(peer.view.node_id, &peer.member.address);
+        let peer = self.context.endpoint.call(address, &request, timeout).await?;
+        self.context.views.learn_address(peer.view.node_id, &peer.member.address);
         Ok(peer)
     }
 
@@ -113,7 +124,8 @@ impl Shared {
         addresses: BTreeSet<String>,
     ) -> impl Stream<Item = (String, Result<NodeDescription, CallError>)> + Unpin {
         let describe = |address: String| async {
-            let result = self.describe_peer(&address, self.config.raft.election_timeout).await;
+            let result =
+                self.describe_peer(&address, self.context.config.raft.election_timeout).await;
             (address, result)
         };
         addresses.into_iter().map(describe).collect::<FuturesUnordered<_>>()
@@ -121,24 +133,25 @@ impl Shared {
 
     /// Returns the address of every other node that this node knows of.
     pub fn list_known_addresses(&self) -> BTreeSet<String> {
-        let mut addresses: BTreeSet<_> =
-            self.config.peers.values().chain(&self.config.join_addresses).cloned().collect();
-        addresses.extend(self.get_view().members.values().map(|member| member.address.clone()));
-        addresses.extend(self.discovery.lock().leader_address.clone());
-        addresses.remove(self.config.get_own_address());
+        let mut addresses: BTreeSet<_> = self
+            .context
+            .config
+            .peers
+            .values()
+            .chain(&self.context.config.join_addresses)
+            .cloned()
+            .collect();
         addresses
-    }
-}
-
-impl Consensus {
-    pub(crate) async fn describe_peer(&self, address: &str) -> Result<NodeDescription, CallError> {
-        self.shared.describe_peer(address, self.shared.config.raft.election_timeout).await
+            .extend(self.context.get_view().members.values().map(|member| member.address.clone()));
+        addresses.extend(self.state.lock().leader_address.clone());
+        addresses.remove(self.context.config.get_own_address());
+        addresses
     }
 
     /// Returns the leader's address, asking every known node if this node does not know it.
-    pub(crate) async fn find_leader_address(&self) -> Option<String> {
-        let mut view = self.get_view();
-        let mut replies = self.shared.describe_peers(self.shared.list_known_addresses());
+    pub async fn find_leader_address(&self) -> Option<String> {
+        let mut view = self.context.get_view();
+        let mut replies = self.describe_peers(self.list_known_addresses());
         loop {
             if let Some(leader) = view.get_leader() {
                 return Some(leader.address.clone());

@@ -6,7 +6,6 @@
 //! campaign one after another, so that votes are rarely split. Every campaign starts with a
 //! pre-vote, so one follower's wrong suspicion disturbs nothing.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lockstep_runtime::CallError;
@@ -15,50 +14,52 @@ use openraft::async_runtime::watch::WatchReceiver;
 use openraft::type_config::TypeConfigExt;
 use tokio::time::sleep;
 
-use super::handle::Shared;
+use super::context::Context;
+use super::discovery::Discovery;
+use super::monitor::may_campaign_unverified;
+use super::transport::VoteHandler;
 use super::types::{Raft, RaftInstant, RaftTypes};
 use super::{ClusterView, Role};
 
 /// Limits the doubling of the delay between campaigns, which lets slow disks finish an election.
 const MAX_BACKOFF_EXPONENT: u64 = 4;
 
-/// When this node last supported another candidate.
-#[derive(Default)]
-pub(super) struct LastGrants {
-    pub pre_vote: Option<RaftInstant>,
-    pub vote: Option<RaftInstant>,
+pub(super) struct ElectionTimer<'a> {
+    context: &'a Context,
+    discovery: &'a Discovery,
+    votes: &'a VoteHandler,
 }
 
-impl Shared {
-    /// Whether this node may become the leader.
-    pub fn may_campaign(&self) -> bool {
-        !self.is_below_vote_floor()
-            && self.stores.get_error().is_none()
-            && !self.is_shutting_down.load(Ordering::Relaxed)
+impl<'a> ElectionTimer<'a> {
+    pub fn new(context: &'a Context, discovery: &'a Discovery, votes: &'a VoteHandler) -> Self {
+        Self { context, discovery, votes }
     }
 
     /// Returns only if Raft has stopped.
-    pub async fn run_election_timer(&self, raft: &Raft) {
-        let config = &self.config.raft;
+    pub async fn run_campaigns(&self, raft: &Raft) {
+        let config = &self.context.config.raft;
         let started_at = RaftTypes::now();
-        let mut last_led_term = self.get_view().term;
-        let mut views = self.view.subscribe();
+        let (mut last_term, mut leaderless_term_count) = (self.context.get_view().term, 0u64);
         loop {
             let is_campaigner = |view: &ClusterView| {
                 matches!(view.role, Role::Follower | Role::Candidate)
                     || (view.role == Role::Learner && view.leader_id.is_none())
             };
-            drop(views.wait_for(|view| is_campaigner(view)).await);
-            let view = self.get_view();
+            let view = self.context.views.wait_for_view(is_campaigner).await;
             let leader_id = raft.metrics().borrow_watched().current_leader;
+            leaderless_term_count += u64::from(view.term != last_term);
+            last_term = view.term;
             if leader_id.is_some() {
-                last_led_term = view.term;
+                leaderless_term_count = 0;
             }
-            let failed_term_count = view.term.saturating_sub(last_led_term + 1);
+            let failed_term_count = leaderless_term_count.saturating_sub(1);
             let backoff_factor = 1 << failed_term_count.min(MAX_BACKOFF_EXPONENT);
 
             let is_only_voter = view.voter_sets.iter().flatten().eq([&view.node_id]);
-            if !is_only_voter {
+            let may_campaign;
+            if is_only_voter {
+                may_campaign = self.may_campaign().await;
+            } else {
                 let activity = self.get_last_activity(raft);
                 let silent_since = activity.unwrap_or(started_at);
                 RaftTypes::sleep_until(silent_since + config.leader_lease * backoff_factor).await;
@@ -68,9 +69,10 @@ impl Shared {
                 if !self.is_leader_gone(&view, leader_id).await {
                     RaftTypes::sleep_until(silent_since + config.election_timeout).await;
                 }
+                may_campaign = self.may_campaign().await;
                 sleep(compute_stagger(&view, leader_id, config.heartbeat_interval)).await;
                 // Waiting only once keeps a candidate that cannot win from blocking this node.
-                let last_pre_vote = self.last_grants.lock().pre_vote;
+                let last_pre_vote = self.votes.get_last_grants().pre_vote;
                 if let Some(granted_at) = last_pre_vote {
                     RaftTypes::sleep_until(granted_at + config.leader_lease * backoff_factor).await;
                 }
@@ -80,28 +82,36 @@ impl Shared {
             }
             // The only voter needs no second campaign, which would just supersede the first.
             let is_redundant = is_only_voter && view.role == Role::Candidate;
-            if self.may_campaign() && !is_redundant && raft.trigger().elect(true).await.is_err() {
-                return;
+            if may_campaign && self.context.may_campaign() && !is_redundant {
+                self.context.quorum.clear_pre_votes();
+                if raft.trigger().elect(true).await.is_err() {
+                    return;
+                }
             }
-            let jitter = (self.runtime.random.generate_u64() % 1000) as f64 / 1000.0;
+            let jitter = (self.context.runtime.random.generate_u64() % 1000) as f64 / 1000.0;
             sleep(config.leader_lease.mul_f64(0.5 + jitter) * backoff_factor).await;
         }
+    }
+
+    async fn may_campaign(&self) -> bool {
+        self.context.stores.log.is_verified()
+            || may_campaign_unverified(self.context, self.discovery).await
     }
 
     /// Returns when this node last heard from a leader or granted a vote.
     fn get_last_activity(&self, raft: &Raft) -> Option<RaftInstant> {
         let contact = raft.metrics().borrow_watched().last_leader_contact;
-        contact.map(|time| time.into_inner()).max(self.last_grants.lock().vote)
+        contact.map(|time| time.into_inner()).max(self.votes.get_last_grants().vote)
     }
 
     /// Whether there is evidence, beyond silence, that `leader_id` no longer leads.
     async fn is_leader_gone(&self, view: &ClusterView, leader_id: Option<NodeId>) -> bool {
-        let config = &self.config.raft;
+        let config = &self.context.config.raft;
         let Some(leader) = leader_id.and_then(|id| view.members.get(&id)) else {
             return true;
         };
         let probe_timeout = config.election_timeout.saturating_sub(config.leader_lease);
-        match self.describe_peer(&leader.address, probe_timeout).await {
+        match self.discovery.describe_peer(&leader.address, probe_timeout).await {
             Ok(peer) => Some(peer.view.node_id) != leader_id || peer.view.role != Role::Leader,
             Err(error) => !matches!(error, CallError::Timeout(_)),
         }

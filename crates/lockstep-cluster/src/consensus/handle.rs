@@ -1,27 +1,29 @@
 //! The interface through which the rest of the crate uses Raft.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lockstep_runtime::{Endpoint, Runtime};
+use lockstep_runtime::{CallError, Endpoint, Runtime};
 use lockstep_tasks::{Command, LogPosition, Reply, TaskState};
-use lockstep_types::NodeId;
+use lockstep_types::{ApiError, ErrorCode, NodeId};
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use openraft::{LinearizerOption, LogIdOptionExt};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{sleep, timeout};
 
-use super::discovery::DiscoveryState;
-use super::election::LastGrants;
-use super::snapshot_transfer::SnapshotTransfers;
-use super::storage::Stores;
+use super::context::Context;
+use super::discovery::{Discovery, NodeDescription};
+use super::monitor::QuorumMonitor;
+use super::quorum::Round;
+use super::storage::{Stores, find_forked_history};
+use super::supervisor::Supervisor;
+use super::transport::Receiver;
 use super::types::{CommittedLeaderId, LogId, Raft};
-use super::{ClusterView, LogStatus, Member};
+use super::{ClusterView, LogStatus, Member, QuorumStatus};
 use crate::{ClusterConfig, StartError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -42,48 +44,18 @@ pub struct Applied {
 
 #[derive(Clone)]
 pub struct Consensus {
-    pub(super) shared: Arc<Shared>,
+    pub(super) context: Arc<Context>,
+    components: Arc<Components>,
 }
 
-/// The state that the submodules of `consensus` share.
-pub(super) struct Shared {
-    pub config: Arc<ClusterConfig>,
-    pub runtime: Runtime,
-    pub endpoint: Endpoint,
-    pub stores: Stores,
-    /// `None` until the cluster id and the vote floor are known, and during a restart.
-    pub raft: RwLock<Option<Raft>>,
-    pub view: watch::Sender<Arc<ClusterView>>,
-    /// The members as the log records them. Its lock orders the updates of `view`.
-    pub recorded_members: Mutex<BTreeMap<NodeId, Member>>,
-    pub leaderless_since: Mutex<Option<Instant>>,
-    /// The log that this node must reach before it campaigns, and that a candidate must reach to
-    /// get its vote (I12). `None` once this node has caught up.
-    pub vote_floor: Mutex<Option<LogId>>,
-    pub last_grants: Mutex<LastGrants>,
-    /// An id that this node must stop using (I12).
-    pub retired_id: watch::Sender<Option<NodeId>>,
-    pub is_shutting_down: AtomicBool,
-    pub discovery: Mutex<DiscoveryState>,
-    pub snapshot_transfers: SnapshotTransfers,
-    pub membership_blocker: Mutex<Option<String>>,
-}
-
-impl Shared {
-    pub fn get_raft(&self) -> Option<Raft> {
-        self.raft.read().clone()
-    }
-
-    pub fn get_view(&self) -> Arc<ClusterView> {
-        self.view.borrow().clone()
-    }
-
-    pub fn set_membership_blocker(&self, blocker: Option<String>) {
-        let previous = std::mem::replace(&mut *self.membership_blocker.lock(), blocker.clone());
-        if let Some(blocker) = blocker.filter(|blocker| Some(blocker) != previous.as_ref()) {
-            tracing::warn!("{blocker}");
-        }
-    }
+struct Components {
+    discovery: Arc<Discovery>,
+    receiver: Arc<Receiver>,
+    supervisor: Supervisor,
+    monitor: QuorumMonitor,
+    stored_commit_index: Option<u64>,
+    /// The report of a forked history in the data directory, as of the start or the last scrub.
+    forked_history: Mutex<Option<String>>,
 }
 
 impl Consensus {
@@ -94,55 +66,51 @@ impl Consensus {
         endpoint: Endpoint,
         has_other_data: bool,
     ) -> Result<Self, StartError> {
-        let shared = Arc::new(Shared {
-            stores: Stores::open(&config, &runtime, has_other_data).await?,
-            config,
-            runtime,
-            endpoint,
-            raft: RwLock::default(),
-            view: watch::Sender::default(),
-            recorded_members: Mutex::default(),
-            leaderless_since: Mutex::new(Some(Instant::now())),
-            vote_floor: Mutex::default(),
-            last_grants: Mutex::default(),
-            retired_id: watch::Sender::default(),
-            is_shutting_down: AtomicBool::new(false),
-            discovery: Mutex::default(),
-            snapshot_transfers: SnapshotTransfers::default(),
-            membership_blocker: Mutex::default(),
-        });
-        if let Some(cluster_id) = shared.stores.log.get_identity().cluster_id {
-            shared.endpoint.set_cluster_id(cluster_id);
+        let stores = Stores::open(&config, &runtime, has_other_data).await?;
+        let context = Context::new(config, runtime, endpoint, stores);
+        if let Some(cluster_id) = context.stores.log.get_identity().cluster_id {
+            context.endpoint.set_cluster_id(cluster_id);
         }
-        shared.publish_stored_view();
-        shared.register_discovery_service();
-        shared.register_raft_services();
-        shared.register_snapshot_service();
-        shared.register_log_copy_service();
-        Ok(Self { shared })
+        context.views.publish_stored_view(&context.stores);
+        let (discovery, receiver) = (Discovery::register(&context), Receiver::register(&context));
+        let components = Components {
+            supervisor: Supervisor::new(context.clone(), discovery.clone(), receiver.clone()),
+            monitor: QuorumMonitor::new(context.clone(), discovery.clone()),
+            discovery,
+            receiver,
+            stored_commit_index: (context.stores.log.read_log(|log| log.header.committed))
+                .max(context.stores.get_applied_log_id())
+                .index(),
+            forked_history: find_forked_history(&context.config, &context.runtime).await.into(),
+        };
+        Ok(Self { context, components: Arc::new(components) })
     }
 
     /// Persists the stores and runs Raft. Never returns.
     pub(crate) async fn run(self) {
-        let shared = &self.shared;
-        let writers = shared.stores.run_writers(&shared.config, &shared.runtime);
-        futures::future::join(writers, shared.supervise_raft()).await;
+        let Context { config, runtime, stores, .. } = &*self.context;
+        let Components { supervisor, monitor, .. } = &*self.components;
+        let writers = stores.run_writers(config, runtime);
+        futures::future::join3(writers, supervisor.supervise_raft(), monitor.run_probes()).await;
     }
 
     /// Stops Raft and closes the stores, after the task of [`Self::run`] has been aborted.
     pub(crate) async fn close(&self) {
         // Raft cannot stop while it waits for a vote that the aborted writer will never sync.
-        drop(timeout(self.shared.config.raft.leader_lease, self.shared.stop_raft()).await);
-        self.shared.stores.close().await;
+        drop(
+            timeout(self.context.config.raft.leader_lease, self.components.supervisor.stop_raft())
+                .await,
+        );
+        self.context.stores.close().await;
     }
 
     /// Runs `reader` under the read lock of the task state, which blocks Raft's `apply`.
     pub fn read_state<T>(&self, reader: impl FnOnce(&TaskState) -> T) -> T {
-        self.shared.stores.state.read_state(|state| reader(&state.tasks))
+        self.context.stores.state.read_state(|state| reader(&state.tasks))
     }
 
     pub(crate) fn get_api_key_revision(&self) -> u64 {
-        self.shared.stores.state.get_api_key_revision()
+        self.context.stores.state.get_api_key_revision()
     }
 
     /// The last applied entry. Inside `read_state` it matches the state exactly.
@@ -153,7 +121,7 @@ impl Consensus {
     /// Notifies after entries are applied or a Raft snapshot is installed. Do not call
     /// `read_state` while holding a borrow of the receiver.
     pub fn watch_applied(&self) -> watch::Receiver<LogPosition> {
-        self.shared.stores.state.watch_applied()
+        self.context.stores.state.watch_applied()
     }
 
     pub async fn wait_for_applied(&self, log_index: u64) {
@@ -161,16 +129,16 @@ impl Consensus {
     }
 
     pub fn get_view(&self) -> Arc<ClusterView> {
-        self.shared.get_view()
+        self.context.get_view()
     }
 
     pub fn watch_view(&self) -> watch::Receiver<Arc<ClusterView>> {
-        self.shared.view.subscribe()
+        self.context.views.watch_view()
     }
 
     /// Whether the log holds exactly `member` as the record of `node_id`.
     pub(crate) fn is_recorded(&self, node_id: NodeId, member: &Member) -> bool {
-        self.shared.recorded_members.lock().get(&node_id) == Some(member)
+        self.context.views.is_recorded(node_id, member)
     }
 
     /// Returns the first view that satisfies `predicate`.
@@ -178,13 +146,11 @@ impl Consensus {
         &self,
         predicate: impl Fn(&ClusterView) -> bool,
     ) -> Arc<ClusterView> {
-        let mut views = self.watch_view();
-        let view = views.wait_for(|view| predicate(view)).await;
-        view.expect("`self` holds the sender").clone()
+        self.context.views.wait_for_view(predicate).await
     }
 
     pub fn get_log_status(&self) -> LogStatus {
-        let stores = &self.shared.stores;
+        let stores = &self.context.stores;
         LogStatus {
             last_index: stores.get_last_log_id().index(),
             applied_index: stores.state.read_state(|state| state.header.meta.last_log_id.index()),
@@ -245,11 +211,17 @@ impl Consensus {
         let raft = self.get_leading_raft(term)?;
         // With a maximum age of zero, only messages that are sent after this call count.
         let read_index = LinearizerOption::new(Some(Duration::ZERO), sends_heartbeat)
-            .with_wait_timeout(self.shared.config.raft.election_timeout);
-        match self.run_while_leading(term, raft.ensure_linearizable(read_index)).await {
-            Some(Ok(log_id)) if log_id.committed_leader_id().term == term => Ok(log_id.index()),
-            _ => Err(ConsensusError::NotLeader),
-        }
+            .with_wait_timeout(self.context.config.raft.election_timeout);
+        let Context { config, quorum, .. } = &*self.context;
+        let started = quorum.next_sequence();
+        let confirm = async {
+            let log_id = raft.ensure_linearizable(read_index).await.ok()?;
+            // openraft has counted a plain majority, which may include unverified voters.
+            let grants = quorum.wait_for_grants(Round::Leadership, term, started);
+            timeout(config.raft.election_timeout, grants).await.ok()?;
+            (log_id.committed_leader_id().term == term).then(|| log_id.index())
+        };
+        self.run_while_leading(term, confirm).await.flatten().ok_or(ConsensusError::NotLeader)
     }
 
     /// Runs `operation`, and cancels it when this node stops leading `term` or loses its majority.
@@ -267,7 +239,7 @@ impl Consensus {
 
     /// Returns the encoded task state, including everything applied so far. Does not block Raft.
     pub async fn export_task_state(&self) -> std::io::Result<bytes::Bytes> {
-        let store = &self.shared.stores.state;
+        let store = &self.context.stores.state;
         store.sync_state().await;
         Ok(store.export_state(store.get_synced_log_id()).await?.records.0.clone())
     }
@@ -275,20 +247,20 @@ impl Consensus {
     /// Waits until everything applied so far is durable in the task store. On a failing disk it
     /// waits until the disk recovers.
     pub async fn sync_state(&self) {
-        self.shared.stores.state.sync_state().await;
+        self.context.stores.state.sync_state().await;
     }
 
     /// Syncs the task state through `log_index`, then purges the log through it and fsyncs it (I8).
     /// Returns `false` if that has not completed within a timeout; the caller retries later.
     pub async fn purge_log(&self, log_index: u64) -> bool {
-        let shared = &self.shared;
+        let context = &self.context;
         let purge = async {
             if self.get_log_status().purged_index < Some(log_index) {
-                let raft = shared.get_raft()?;
+                let raft = context.get_raft()?;
                 let is_covered = |log_id: Option<LogId>| log_id.index() >= Some(log_index);
                 raft.trigger().snapshot().await.ok()?;
                 raft.wait(None).metrics(|m| is_covered(m.snapshot), "snapshot").await.ok()?;
-                if shared.snapshot_transfers.needs_entry(log_index) {
+                if self.components.receiver.snapshots.needs_entry(log_index) {
                     return None;
                 }
                 raft.trigger().purge_log(log_index).await.ok()?;
@@ -296,40 +268,122 @@ impl Consensus {
             }
             Some(())
         };
-        let is_purged = timeout(shared.config.raft.call_timeout, purge).await == Ok(Some(()));
+        let is_purged = timeout(context.config.raft.call_timeout, purge).await == Ok(Some(()));
         if is_purged {
-            shared.stores.log.sync_log().await;
+            context.stores.log.sync_log().await;
         }
         is_purged
     }
 
     /// How long this node has known no leader.
     pub(crate) fn get_leaderless_duration(&self) -> Duration {
-        self.shared.leaderless_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+        self.context.views.get_leaderless_duration()
     }
 
     /// Returns the error on which a write to one of the stores is being retried.
     pub(crate) fn get_storage_error(&self) -> Option<String> {
-        self.shared.stores.get_error()
+        self.context.stores.get_error()
+    }
+
+    /// Completes once a write to one of the stores fails or blocks.
+    pub async fn wait_for_storage_error(&self) -> String {
+        loop {
+            match self.get_storage_error() {
+                Some(error) => return error,
+                None => sleep(self.context.config.maintenance_interval).await,
+            }
+        }
+    }
+
+    /// The commit index that the disk held at startup. Raft applies the log up to it without a peer.
+    pub fn get_stored_commit_index(&self) -> Option<u64> {
+        self.components.stored_commit_index
+    }
+
+    /// Verifies the log and the task store on disk, and repairs them from memory. Fails if they
+    /// cannot be read or repaired, or if this node has a history that has forked from the cluster's.
+    pub async fn scrub_stores(&self) -> Result<(), String> {
+        let Context { config, runtime, stores, .. } = &*self.context;
+        // A repair that has begun must not be canceled.
+        let stores = stores.clone();
+        let scrub = tokio::spawn(async move { stores.scrub_files().await });
+        tokio::select! {
+            biased;
+            result = scrub => result.map_err(|error| error.to_string())??,
+            error = self.wait_for_storage_error() => return Err(error),
+        }
+        *self.components.forked_history.lock() = find_forked_history(config, runtime).await;
+        self.get_forked_history().map_or(Ok(()), Err)
+    }
+
+    /// Reports tasks that this node has applied and that the cluster's history lacks.
+    pub(crate) fn get_forked_history(&self) -> Option<String> {
+        self.context.fork.get().cloned().or_else(|| self.components.forked_history.lock().clone())
+    }
+
+    pub fn get_quorum_status(&self) -> QuorumStatus {
+        self.components.monitor.get_status()
+    }
+
+    /// Makes this node verified on an operator's word that its disk is not an old image.
+    pub async fn trust_disk(&self) -> Result<(), ApiError> {
+        let Context { config, stores, .. } = &*self.context;
+        if stores.log.is_rolled_back() {
+            let message = format!(
+                "The disk of `{}` is older than what the node had confirmed before it restarted, \
+                 so trusting it would lose tasks. Start the other voters, or use `lockstep cluster \
+                 recover`.",
+                config.name
+            );
+            return Err(ApiError::new(ErrorCode::BadRequest, message));
+        }
+        if !stores.log.is_verified() {
+            self.components.supervisor.request_trust();
+        }
+        let verification = async {
+            while !stores.log.is_verified() {
+                sleep(config.raft.heartbeat_interval).await;
+            }
+        };
+        timeout(config.membership_timeout, verification).await.map_err(|_| {
+            let message = "The node belongs to no cluster yet, or cannot write its log.";
+            ApiError::new(ErrorCode::ReplicaUnavailable, message)
+        })
+    }
+
+    /// Returns an explanation once a leader's log lacks an entry that this node has applied. Raft
+    /// has then stopped for good, and the caller moves the node's data aside.
+    pub async fn wait_for_fork(&self) -> &str {
+        self.context.fork.wait().await
+    }
+
+    pub(crate) async fn describe_peer(&self, address: &str) -> Result<NodeDescription, CallError> {
+        let timeout = self.context.config.raft.election_timeout;
+        self.components.discovery.describe_peer(address, timeout).await
+    }
+
+    /// Returns the leader's address, asking every known node if this node does not know it.
+    pub(crate) async fn find_leader_address(&self) -> Option<String> {
+        self.components.discovery.find_leader_address().await
     }
 
     pub(crate) fn get_membership_blocker(&self) -> Option<String> {
-        self.shared.membership_blocker.lock().clone()
+        self.context.get_membership_blocker()
     }
 
     /// Records, and logs once, why this node is not the member that its flags ask for.
     pub(crate) fn set_membership_blocker(&self, blocker: Option<String>) {
-        self.shared.set_membership_blocker(blocker);
+        self.context.set_membership_blocker(blocker);
     }
 
     /// Whether this node's current id has been in a committed membership.
     pub(crate) fn is_admitted(&self) -> bool {
-        self.shared.stores.log.read_log(|log| log.header.identity.is_admitted)
+        self.context.stores.log.read_log(|log| log.header.identity.is_admitted)
     }
 
     /// Durably records the admission once the applied membership contains this node's id.
     pub(crate) async fn record_admission(&self) {
-        let stores = &self.shared.stores;
+        let stores = &self.context.stores;
         let identity = stores.log.get_identity();
         let is_member = stores.state.read_state(|state| {
             state.header.meta.last_membership.get_node(&identity.node_id).is_some()
@@ -343,18 +397,23 @@ impl Consensus {
         }
     }
 
+    /// Whether the replacement of this node's id is committed. No quorum counts the id any more.
+    pub(crate) fn is_id_retired(&self) -> bool {
+        self.context.quorum.is_own_id_retired()
+    }
+
     /// Makes this node rejoin under a new id, unless it has already stopped using `node_id`.
     pub(crate) fn retire_id(&self, node_id: NodeId) {
-        self.shared.retired_id.send_replace(Some(node_id));
+        self.context.retired_id.send_replace(Some(node_id));
     }
 
     /// Stops this node from campaigning and from accepting leadership.
     pub(crate) fn stop_campaigning(&self) {
-        self.shared.is_shutting_down.store(true, Ordering::Relaxed);
+        self.context.is_shutting_down.store(true, Ordering::Relaxed);
     }
 
     pub(super) fn get_leading_raft(&self, term: u64) -> Result<Raft, ConsensusError> {
-        let raft = self.shared.get_raft().filter(|_| self.get_view().is_active_leader(term));
+        let raft = self.context.get_raft().filter(|_| self.get_view().is_active_leader(term));
         raft.ok_or(ConsensusError::NotLeader)
     }
 }

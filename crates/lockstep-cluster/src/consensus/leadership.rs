@@ -4,18 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_types::NodeId;
 use openraft::async_runtime::watch::WatchReceiver;
-use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition};
+use openraft::{ChangeMembers, EntryPayload, Instant, LogIdOptionExt, Precondition};
 use tokio::time::timeout;
 
-use super::types::CommittedLeaderId;
+use super::types::{CommittedLeaderId, Membership};
 use super::{Consensus, ConsensusError, Member};
 
 pub(crate) enum MembershipChange {
     /// Adds a learner, or updates the record of a member.
     SetMember(NodeId, Member),
     RemoveLearners(BTreeSet<NodeId>),
-    /// Uses a joint configuration unless all old and new majorities intersect. The caller has
-    /// prepared the change (I9).
+    /// Passes through a joint configuration. The caller has checked that the voters hold the data.
     SetVoters {
         voters: BTreeSet<NodeId>,
         keeps_removed_as_learners: bool,
@@ -30,20 +29,27 @@ impl Consensus {
         change: MembershipChange,
     ) -> Result<(), ConsensusError> {
         let raft = self.get_leading_raft(term)?;
+        let committed_leader_id = CommittedLeaderId::new(term);
+        let conditions = [Precondition::CommittedLeaderId { committed_leader_id }];
+        let mut joint_membership = None;
         let (change, retain) = match change {
             MembershipChange::SetMember(id, member) => {
                 (ChangeMembers::SetNodes(BTreeMap::from([(id, member)])), true)
             }
             MembershipChange::RemoveLearners(ids) => (ChangeMembers::RemoveNodes(ids), true),
             MembershipChange::SetVoters { voters, keeps_removed_as_learners } => {
+                joint_membership = self.build_joint_membership(&voters);
                 (ChangeMembers::ReplaceAllVoters(voters), keeps_removed_as_learners)
             }
         };
-        let committed_leader_id = CommittedLeaderId::new(term);
-        let conditions = [Precondition::CommittedLeaderId { committed_leader_id }];
         let commit = async {
+            if let Some(joint) = joint_membership {
+                raft.append_membership(joint, EntryPayload::Blank, conditions.clone())
+                    .await
+                    .ok()?;
+            }
             raft.change_membership_if(change, retain, conditions).await.ok()?;
-            let state = &self.shared.stores.state;
+            let state = &self.context.stores.state;
             let applied = state.read_state(|state| state.header.meta.last_membership.clone());
             let view = self.wait_for_view(|view| {
                 applied.nodes().map(|(id, _)| id).eq(view.members.keys())
@@ -55,15 +61,24 @@ impl Consensus {
         view.map(drop).ok_or(ConsensusError::OutcomeUnknown)
     }
 
+    /// openraft would add or remove one voter in a single step. That step can commit without a
+    /// majority of the old voters, and one rolled-back disk would then hide it from their quorum.
+    fn build_joint_membership(&self, voters: &BTreeSet<NodeId>) -> Option<Membership> {
+        let current = self.context.stores.find_last_membership();
+        let [current_voters] = &current.get_joint_config()[..] else { return None };
+        let members: BTreeMap<_, _> = current.nodes().map(|(id, m)| (*id, m.clone())).collect();
+        Membership::new(vec![current_voters.clone(), voters.clone()], members).ok()
+    }
+
     /// On the leader, returns each other member that has answered within the leader lease, with the
     /// last log index that it has acknowledged.
     pub(crate) fn list_responsive_members(&self) -> BTreeMap<NodeId, Option<u64>> {
-        let Some(raft) = self.shared.get_raft() else {
+        let Some(raft) = self.context.get_raft() else {
             return BTreeMap::new();
         };
         let receiver = raft.metrics();
         let metrics = receiver.borrow_watched();
-        let lease = self.shared.config.raft.leader_lease;
+        let lease = self.context.config.raft.leader_lease;
         let heartbeats = metrics.heartbeat.iter().flatten();
         heartbeats
             .filter(|(id, time)| **id != metrics.id && time.is_some_and(|t| t.elapsed() < lease))
@@ -91,6 +106,7 @@ impl Consensus {
             let is_ready = self.describe_peer(&view.members[&id].address).await.is_ok_and(|peer| {
                 peer.view.node_id == id
                     && peer.may_campaign
+                    && peer.is_verified
                     && peer.member.is_voting
                     && peer.last_log_id.index() >= Some(applied_index)
             });
@@ -98,7 +114,7 @@ impl Consensus {
                 drop(raft.trigger().transfer_leader(id).await);
                 let elected =
                     self.wait_for_view(|view| view.term > term && view.leader_id.is_some());
-                let view = timeout(self.shared.config.raft.election_timeout * 2, elected).await;
+                let view = timeout(self.context.config.raft.election_timeout * 2, elected).await;
                 return view.is_ok_and(|view| view.leader_id == Some(id));
             }
         }

@@ -1,31 +1,35 @@
-//! The life cycle of the Raft instance, and the [`ClusterView`] that follows it.
+//! The life cycle of the Raft instance.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_types::NodeId;
-use openraft::Instant;
 use openraft::async_runtime::watch::WatchReceiver;
-use openraft::{ServerState, SnapshotPolicy};
-use tokio::time::{sleep, timeout};
+use openraft::{Instant, ServerState, SnapshotPolicy};
+use tokio::sync::Notify;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::handle::Shared;
-use super::log_copy::LogTail;
-use super::network::RaftNetwork;
-use super::replication::MAX_ENTRIES_PER_MESSAGE;
-use super::storage::generate_node_id;
-use super::types::{Membership, Raft, RaftInstant, RaftMetrics};
+use super::context::Context;
+use super::discovery::Discovery;
+use super::election::ElectionTimer;
+use super::formation::acquire_cluster_id;
+use super::storage::{generate_node_id, raise_term};
+use super::transport::{MAX_ENTRIES_PER_MESSAGE, RaftNetwork, Receiver};
+use super::types::{Raft, RaftInstant, RaftMetrics};
 use super::{ClusterView, Role};
 use crate::RaftConfig;
 
+/// A log id holds only a term and an index. A disk that is trusted wrongly therefore skips at least
+/// this many terms, so that the entries of a forked history differ from those that it has lost.
+const MIN_SKIPPED_TERM_COUNT: u64 = 1_000_000;
+
 enum StopReason {
-    /// The node's disk was rolled back, so its id is no longer valid (I12).
+    /// The node's disk was rolled back, so its id is no longer valid.
     IdRetired,
     /// openraft never steps down by itself, and its heartbeats could still suppress elections. This
     /// also ends a failed transfer, during which the leader sends no heartbeat.
-    MajorityLost,
-    /// Only a peer's entries can lift this node to its vote floor (I12).
-    LogTailFetched(LogTail),
+    QuorumLost,
+    DiskTrusted,
+    HistoryForked,
     Failed(String),
 }
 
@@ -41,7 +45,7 @@ fn build_openraft_config(config: &RaftConfig) -> Result<openraft::Config, openra
         enable_pre_vote: Some(true),
         // In 0.10.2 a restored leader skips the pre-vote.
         enable_leader_restore: Some(false),
-        // Only the retention floor truncates the log (I8).
+        // The log is truncated only once a majority has checkpointed its tasks.
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
         // Each message of a snapshot has its own timeout.
@@ -54,12 +58,21 @@ fn build_openraft_config(config: &RaftConfig) -> Result<openraft::Config, openra
     .validate()
 }
 
-impl Shared {
-    pub async fn supervise_raft(self: &Arc<Self>) {
-        self.acquire_cluster_id().await;
-        if !self.stores.has_new_identity {
-            self.establish_vote_floor().await;
-        }
+pub(super) struct Supervisor {
+    context: Arc<Context>,
+    discovery: Arc<Discovery>,
+    receiver: Arc<Receiver>,
+    trust_requested: Notify,
+}
+
+impl Supervisor {
+    pub fn new(context: Arc<Context>, discovery: Arc<Discovery>, receiver: Arc<Receiver>) -> Self {
+        Self { context, discovery, receiver, trust_requested: Notify::new() }
+    }
+
+    /// Runs Raft, and restarts it when it stops. Returns only if the node's history has forked.
+    pub async fn supervise_raft(&self) {
+        acquire_cluster_id(&self.context, &self.discovery).await;
         loop {
             let reason = match self.start_raft().await {
                 Ok(raft) => self.run_raft(&raft).await,
@@ -68,90 +81,113 @@ impl Shared {
             self.stop_raft().await;
             match reason {
                 StopReason::IdRetired => self.replace_node_id().await,
-                StopReason::MajorityLost => tracing::warn!("stepped down: no majority answers"),
-                StopReason::LogTailFetched(tail) => self.adopt_log_tail(tail).await,
+                StopReason::QuorumLost => tracing::warn!("stepped down: no quorum answers"),
+                StopReason::DiskTrusted => self.trust_disk().await,
+                StopReason::HistoryForked => return,
                 StopReason::Failed(error) => {
                     tracing::error!(%error, "Raft stopped; restarting it");
-                    sleep(self.config.raft.election_timeout).await;
+                    sleep(self.context.config.raft.election_timeout).await;
                 }
             }
         }
     }
 
     pub async fn stop_raft(&self) {
-        let raft = self.raft.write().take();
-        self.publish_stored_view();
+        let raft = self.context.raft.write().take();
+        self.context.views.publish_stored_view(&self.context.stores);
         if let Some(raft) = raft {
             drop(raft.shutdown().await);
         }
     }
 
-    /// Publishes the view of a node whose Raft instance is not running.
-    pub fn publish_stored_view(&self) {
-        let (node_id, vote) =
-            self.stores.log.read_log(|log| (log.header.identity.node_id, log.header.vote));
-        let term = vote.map_or(0, |vote| vote.leader_id.term);
-        let membership = self.stores.find_last_membership();
-        let is_voter = membership.voter_ids().any(|id| id == node_id);
-        let role = if is_voter { Role::Follower } else { Role::Learner };
-        self.publish_view(ClusterView { node_id, role, term, ..Default::default() }, &membership);
+    /// Makes this node verified without evidence, shortly after the call.
+    pub fn request_trust(&self) {
+        self.trust_requested.notify_one();
     }
 
-    /// Dials the member `node_id` at `address` until the log records another address for it. If
-    /// most members move at once, they must reach each other before they can change the log.
-    /// While there is a leader, it decides instead, and refuses a second copy of a running node.
-    pub fn learn_address(&self, node_id: NodeId, address: &str) {
-        let _guard = self.recorded_members.lock();
-        let mut view = self.get_view();
-        if view.leader_id.is_none()
-            && view.members.get(&node_id).is_some_and(|member| member.address != address)
-        {
-            Arc::make_mut(&mut view)
-                .members
-                .entry(node_id)
-                .and_modify(|m| m.address = address.into());
-            self.view.send_replace(view);
-        }
-    }
-
-    async fn start_raft(self: &Arc<Self>) -> Result<Raft, String> {
-        let identity = self.stores.log.get_identity();
-        let config = build_openraft_config(&self.config.raft).map_err(|error| error.to_string())?;
-        let state_machine = self.stores.state.acquire_state_machine(identity.cluster_id).await;
-        self.stores.align_log_with_state().await;
-        let (network, log) = (RaftNetwork::new(self.clone()), self.stores.log.clone());
+    async fn start_raft(&self) -> Result<Raft, String> {
+        let Context { config, stores, .. } = &*self.context;
+        let identity = stores.log.get_identity();
+        let config = build_openraft_config(&config.raft).map_err(|error| error.to_string())?;
+        let state_machine = stores.state.acquire_state_machine(identity.cluster_id).await;
+        stores.align_log_with_state().await;
+        let network = RaftNetwork::new(self.context.clone(), self.receiver.snapshots.clone());
+        let log = stores.log.clone();
         let raft = Raft::new(identity.node_id, Arc::new(config), network, log, state_machine)
             .await
             .map_err(|error| error.to_string())?;
-        *self.raft.write() = Some(raft.clone());
+        *self.context.raft.write() = Some(raft.clone());
         Ok(raft)
     }
 
     async fn run_raft(&self, raft: &Raft) -> StopReason {
-        let mut retired_id = self.retired_id.subscribe();
+        let mut retired_id = self.context.retired_id.subscribe();
+        let timer = ElectionTimer::new(&self.context, &self.discovery, &self.receiver.votes);
         tokio::select! {
             biased;
+            _ = self.context.fork.wait() => StopReason::HistoryForked,
             _ = retired_id.wait_for(|id| *id == Some(*raft.node_id())) => StopReason::IdRetired,
+            () = self.trust_requested.notified() => StopReason::DiskTrusted,
             reason = self.follow_metrics(raft) => reason,
-            Some(tail) = self.lower_vote_floor() => StopReason::LogTailFetched(tail),
-            () = self.run_election_timer(raft) => StopReason::Failed("the election timer stopped".to_owned()),
+            () = self.maintain_quorum(raft) => StopReason::QuorumLost,
+            () = timer.run_campaigns(raft) => StopReason::Failed("the election timer stopped".to_owned()),
         }
     }
 
     /// Keeps the log and the task state: under a new id they are those of a learner that is behind.
     async fn replace_node_id(&self) {
-        let node_id = generate_node_id(&self.runtime);
+        let Context { runtime, stores, views, .. } = &*self.context;
+        let node_id = generate_node_id(runtime);
         tracing::warn!(node_id, "the disk holds an old state; rejoining under a new id");
-        let update = self.stores.log.update_log(|log| {
+        let update = stores.log.update_log(|log| {
             log.header.identity.node_id = node_id;
             log.header.identity.is_admitted = false;
         });
         update.await;
-        self.publish_stored_view();
+        stores.log.mark_verified("its new id has made no promise");
+        views.publish_stored_view(stores);
+    }
+
+    async fn trust_disk(&self) {
+        let log = &self.context.stores.log;
+        let random_count = self.context.runtime.random.generate_u64() % MIN_SKIPPED_TERM_COUNT;
+        let skipped_count = MIN_SKIPPED_TERM_COUNT + random_count;
+        log.update_log(|log| raise_term(log, log.header.get_term() + skipped_count)).await;
+        log.mark_verified("an operator trusts it");
+    }
+
+    /// While this node leads, proposes the entries that verify restarted voters. Returns once the
+    /// replies have formed no quorum for two election timeouts, although openraft counts a majority.
+    async fn maintain_quorum(&self, raft: &Raft) {
+        let Context { config, quorum, views, .. } = &*self.context;
+        loop {
+            let term = views.wait_for_view(|view| view.role == Role::Leader).await.term;
+            let mut ticks = interval(config.raft.heartbeat_interval);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            // The start and the time of each round that no quorum has confirmed yet, oldest first.
+            let mut rounds = std::collections::VecDeque::new();
+            while views.get_view().get_leading_term() == Some(term) {
+                let confirmed = quorum.review_leadership(term);
+                rounds.retain(|(sequence, _)| Some(*sequence) > confirmed);
+                rounds.push_back((quorum.next_sequence(), RaftInstant::now()));
+                // A leader that was paused has sent no message, so the rounds are counted too.
+                let max_wait = config.raft.election_timeout * 2;
+                if rounds[0].1.elapsed() >= max_wait
+                    && config.raft.heartbeat_interval * rounds.len() as u32 >= max_wait
+                {
+                    return;
+                }
+                if quorum.needs_new_entry() {
+                    // The entry stays in the log when the wait for its commit is canceled.
+                    drop(timeout(config.raft.heartbeat_interval, raft.write_blank()).await);
+                }
+                ticks.tick().await;
+            }
+        }
     }
 
     async fn follow_metrics(&self, raft: &Raft) -> StopReason {
-        let election_timeout = self.config.raft.election_timeout;
+        let election_timeout = self.context.config.raft.election_timeout;
         let mut receiver = raft.metrics();
         let mut leading_since = None;
         // The metrics are placeholders until the core has handled its first request.
@@ -171,7 +207,7 @@ impl Shared {
                 }
                 let silence = measure_silence(&metrics, leading_since.map(|(_, since)| since));
                 if role == Role::Leader && silence >= election_timeout * 2 {
-                    return StopReason::MajorityLost;
+                    return StopReason::QuorumLost;
                 }
                 let leader_id = metrics.current_leader.filter(|_| silence < election_timeout);
                 if leader_id.is_some() {
@@ -184,48 +220,12 @@ impl Shared {
                     leader_id,
                     ..Default::default()
                 };
-                self.publish_view(view, metrics.membership_config.membership());
+                self.context.views.publish_view(view, metrics.membership_config.membership());
             }
             if let Ok(Err(error)) = timeout(wake_interval, receiver.changed()).await {
                 return StopReason::Failed(error.to_string());
             }
         }
-    }
-
-    /// Completes `view` with `membership`, and publishes it if it differs from the current view.
-    fn publish_view(&self, mut view: ClusterView, membership: &Membership) {
-        let mut recorded_members = self.recorded_members.lock();
-        let current = self.get_view();
-        let summarize = |view: &ClusterView| (view.node_id, view.role, view.term, view.leader_id);
-        if summarize(&view) == summarize(&current)
-            && membership.nodes().eq(&*recorded_members)
-            && *membership.get_joint_config() == current.voter_sets
-        {
-            return;
-        }
-        view.members = membership.nodes().map(|(id, member)| (*id, member.clone())).collect();
-        let previous_members = std::mem::replace(&mut *recorded_members, view.members.clone());
-        for (id, member) in &mut view.members {
-            if *id == view.node_id {
-                member.address = self.config.get_own_address().to_owned();
-            } else if previous_members.get(id).is_some_and(|old| old.address == member.address) {
-                member.address = current.members[id].address.clone();
-            }
-        }
-        view.voter_sets = membership.get_joint_config().clone();
-        if view.leader_id.is_some() != current.leader_id.is_some() {
-            *self.leaderless_since.lock() =
-                view.leader_id.is_none().then(tokio::time::Instant::now);
-        }
-        tracing::info!(
-            role = ?view.role,
-            term = view.term,
-            leader = view.get_leader().map(|leader| &leader.name),
-            voter_count = membership.voter_ids().count(),
-            member_count = view.members.len(),
-            "cluster view changed"
-        );
-        self.view.send_replace(Arc::new(view));
     }
 }
 

@@ -15,7 +15,7 @@ pub struct Member {
     pub address: String,
     /// Whether the member asks to vote. [`ClusterView::is_voter`] tells whether it does.
     pub is_voting: bool,
-    /// The names that the member would found a cluster with if its disk were empty (I10). `None`
+    /// The names that the member would found a cluster with if its disk were empty. `None`
     /// if it uses `--join`.
     pub founding_peers: Option<BTreeSet<String>>,
     /// The newest engine version that the member implements.
@@ -48,7 +48,7 @@ pub enum Role {
 /// Leadership and membership as this node sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterView {
-    /// This node's Raft id. It changes when the node rejoins after a rollback (I12).
+    /// This node's Raft id. It changes when the node rejoins after a rollback.
     pub node_id: NodeId,
     pub role: Role,
     pub term: u64,
@@ -56,7 +56,7 @@ pub struct ClusterView {
     /// or when this node leads and no majority has answered for that long.
     pub leader_id: Option<NodeId>,
     /// Voters and learners of the newest membership entry in the log. Two ids share a name while
-    /// one replaces the other (I11). Lacks `node_id` until this node has joined. A member that has
+    /// one replaces the other. Lacks `node_id` until this node has joined. A member that has
     /// moved appears with its new address as soon as this node learns it.
     pub members: BTreeMap<NodeId, Member>,
     /// One set, or two during a joint configuration.

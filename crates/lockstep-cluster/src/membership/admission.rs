@@ -23,7 +23,7 @@ struct RequestAdmission {
 #[derive(Serialize, Deserialize)]
 enum Admission {
     Admitted,
-    /// Another id has replaced this one, so the node runs on an old disk (I12).
+    /// Another id has replaced this one, so the node runs on an old disk.
     Replaced,
     Refused(String),
 }
@@ -50,7 +50,10 @@ impl Node {
         loop {
             let view = self.consensus.get_view();
             self.consensus.record_admission().await;
-            if self.consensus.is_recorded(view.node_id, &member) && view.leader_id.is_some() {
+            if self.consensus.is_id_retired() {
+                self.consensus.retire_id(view.node_id);
+            } else if self.consensus.is_recorded(view.node_id, &member) && view.leader_id.is_some()
+            {
                 let is_waiting = member.is_voting && !view.is_voter(view.node_id);
                 let blocker = is_waiting.then(|| find_growth_blocker(&view, view.node_id));
                 self.consensus.set_membership_blocker(blocker.flatten());
@@ -133,7 +136,7 @@ impl Node {
     }
 
     /// While this node leads, tells unresponsive members its address, and removes each learner whose
-    /// node runs under another member's id. Never returns.
+    /// node runs under another learner's id. Never returns.
     pub(crate) async fn run_member_probes(&self) {
         loop {
             sleep(self.config.maintenance_interval * 5).await;
@@ -146,6 +149,8 @@ impl Node {
                     && peer.view.node_id != *id
                     && view.find_member_ids(&member.name).contains(&peer.view.node_id)
                     && !view.is_voter(*id)
+                    // The learner has retired the voter of its name for good.
+                    && !view.is_voter(peer.view.node_id)
                 {
                     let _guard = self.membership_lock.lock().await;
                     let change = MembershipChange::RemoveLearners(BTreeSet::from([*id]));

@@ -17,6 +17,10 @@ impl Node {
     pub(crate) fn register_membership_services(self: &Arc<Self>) {
         self.register_admission_service();
         self.register_handover_services();
+        let node = self.clone();
+        self.endpoint.register_service(move |voters::CheckFreshness| {
+            std::future::ready(node.replica.leases.is_fresh())
+        });
         self.register_leader_service::<operator::RemoveMember>();
         self.register_leader_service::<operator::TransferLeadership>();
     }

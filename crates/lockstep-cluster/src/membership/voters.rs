@@ -4,13 +4,25 @@ use std::collections::BTreeSet;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lockstep_runtime::{Lane, Request};
 use lockstep_tasks::Command;
 use lockstep_types::NodeId;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Node;
 use crate::consensus::{ClusterView, ConsensusError, MembershipChange};
 use crate::leader_call::AttemptError;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct CheckFreshness;
+
+impl Request for CheckFreshness {
+    /// Whether the receiver holds a usable read lease.
+    type Response = bool;
+    const SERVICE: &'static str = "membership.check_freshness";
+    const LANE: Lane = Lane::Control;
+}
 
 fn collect_voters(view: &ClusterView) -> BTreeSet<NodeId> {
     view.voter_sets.iter().flatten().copied().collect()
@@ -76,12 +88,9 @@ impl Node {
             if voters == current_voters || voters.is_empty() {
                 continue;
             }
-            // A replacement improves on a dead id at once. An addition enlarges the majority, so
-            // the node first copies the index.
             let is_growth = voters.len() > current_voters.len();
-            if is_growth
-                && (find_growth_blocker(&view, id).is_some()
-                    || !self.replica.payload_keeper.holds_retained_state(id, caught_up_index).await)
+            if (is_growth && find_growth_blocker(&view, id).is_some())
+                || (!view.is_voter(id) && !self.is_ready_to_vote(&view, id, caught_up_index).await)
             {
                 continue;
             }
@@ -89,6 +98,13 @@ impl Node {
             return self.change_voters(term, voters, view.is_voter(id), deadline).await;
         }
         Ok(())
+    }
+
+    /// A voter counts toward the majority that keeps the data, so a learner first copies the index.
+    async fn is_ready_to_vote(&self, view: &ClusterView, id: NodeId, log_index: u64) -> bool {
+        let (address, timeout) = (&view.members[&id].address, self.config.raft.call_timeout);
+        self.endpoint.call(address, &CheckFreshness, timeout).await == Ok(true)
+            && self.replica.payload_keeper.holds_retained_state(id, log_index).await
     }
 
     /// Completes a change that has reached its joint configuration, and aborts any other. The

@@ -3,6 +3,7 @@
 mod backups;
 mod batches;
 mod cluster;
+mod disk_trust;
 mod documents;
 mod features;
 mod indexes;
@@ -347,6 +348,9 @@ fn add_cluster_routes(table: &mut RouteTable) {
         .with_summary("Move leadership to `target`, or to the most up-to-date voter")
         .with_body::<cluster::LeaderTransfer>()
         .with_response::<cluster::NewLeader>();
+    table.add("POST /cluster/trust-disk", ClusterUpdate, call!(disk_trust::trust_disk))
+        .with_summary("Declare that this node's disk was not restored from an old image")
+        .with_response::<disk_trust::TrustedNode>();
     table.add("POST /cluster/fail-task", ClusterUpdate, call!(cluster::fail_task))
         .with_summary("Fail an unfinished task on every replica")
         .with_status(StatusCode::NO_CONTENT)

@@ -56,6 +56,11 @@ impl Clock for SystemClock {
         let time = rustix::time::clock_gettime(ClockId::Monotonic);
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
+
+    fn get_boot_id(&self) -> Option<u128> {
+        let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
+    }
 }
 
 struct SystemRandom;

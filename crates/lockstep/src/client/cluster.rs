@@ -37,6 +37,12 @@ pub enum ClusterCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
+    /// Declare that the disk of the node at --url is not an old image, so that a bare majority
+    /// accepts writes again after a reboot. If it is one, acknowledged tasks are lost.
+    TrustDisk {
+        #[command(flatten)]
+        connection: ConnectionOptions,
+    },
     /// Found a new cluster from a stopped node, after a majority is lost for good.
     Recover(Box<RecoveryOptions>),
     /// Fail an unfinished task on every replica, so that later tasks can be applied.
@@ -96,6 +102,17 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
                 .call_route(Method::POST, "/cluster/transfer-leader", Some(json!({"target": name})))
                 .await?;
             writeln!(output, "The leader is {}.", result["leader"].as_str().unwrap_or_default())?;
+        }
+        ClusterCommand::TrustDisk { connection } => {
+            ensure!(connection.urls.len() == 1, "--url must name exactly one node");
+            let result = Client::new(connection)?
+                .call_route(Method::POST, "/cluster/trust-disk", None)
+                .await?;
+            writeln!(
+                output,
+                "The disk of {} is trusted.",
+                result["name"].as_str().unwrap_or_default()
+            )?;
         }
         ClusterCommand::Recover(options) => recover_cluster(*options).await?,
         ClusterCommand::FailTask { task_uid, connection } => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use comfy_table::Table;
 use indicatif::{DecimalBytes, HumanDuration};
 use lockstep_cluster::ClusterStatus;
+use lockstep_cluster::consensus::Role;
 use lockstep_cluster::replica::{ApplierPhase, CatchUpStage, ReplicaStatus};
 
 fn format_task_uid(uid: Option<u64>) -> String {
@@ -79,9 +80,19 @@ pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> i
                     [replica.index_bytes, replica.payload_bytes, replica.disk_free_bytes]
                         .map(|bytes| DecimalBytes(bytes).to_string()),
                 );
-                row.push(describe_activity(replica));
+                row.push(match (&member.storage_error, member.is_verified) {
+                    (Some(error), _) => format!("failing: {error}"),
+                    (None, Some(false)) if member.role != Role::Learner => {
+                        format!("{}, disk unverified", describe_activity(replica))
+                    }
+                    (None, _) => describe_activity(replica),
+                });
             }
-            None => row.extend(["-", "-", "-", "-", "-", "-", "unreachable"].map(String::from)),
+            None => {
+                row.extend(["-"; 6].map(String::from));
+                let error = member.storage_error.as_ref();
+                row.push(error.map_or("unreachable".into(), |error| format!("failing: {error}")));
+            }
         }
         table.add_row(row);
     }
@@ -93,7 +104,12 @@ pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> i
         DecimalBytes(replication.retained_bytes),
         DecimalBytes(replication.retention_budget_bytes)
     )?;
+    let reboot_warning = (node.quorum.is_one_reboot_from_outage)
+        .then(|| "after one more reboot, writes would wait for a missing voter".to_owned());
     for (label, message) in [
+        ("Writes wait for", &node.quorum.waiting_for),
+        ("Quorum", &reboot_warning),
+        ("Forked history", &node.forked_history),
         ("Oldest unfinished batch", &replication.blockers.batch),
         ("Retention floor", &replication.blockers.retention_floor),
         ("Membership", &node.membership_blocker),

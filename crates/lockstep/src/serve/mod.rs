@@ -1,6 +1,7 @@
 //! `lockstep serve`: wires one node together, runs it and shuts it down.
 
 mod allocator;
+mod disk_trust;
 mod options;
 pub mod recovery;
 mod system_limits;
@@ -34,7 +35,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         peer_address,
         cluster_secret,
         mut http,
-        cluster,
+        mut cluster,
         engine,
         shutdown_delay_ms,
         drain_timeout,
@@ -48,6 +49,9 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     let mut hangup = listen_for_hangup()?;
     // Background threads can write until the process exits, so only the exit releases the lock.
     std::mem::forget(lock_data_directory(&cluster.data_directory)?);
+    disk_trust::move_forked_state(&cluster.data_directory)?;
+    cluster.runtime_directory =
+        disk_trust::prepare_runtime_directory(cluster.runtime_directory, &cluster.data_directory)?;
 
     system_limits::restrict_subdirectories(&cluster.data_directory);
     let termination = listen_for_termination()?;
@@ -75,6 +79,15 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
             lockstep_runtime::system::create_runtime(peer_listener, cluster_secret.as_deref())?;
         anyhow::Ok(Node::start(cluster, runtime, engine.clone()).await?)
     })?;
+    let forked_node = node.clone();
+    cluster_runtime.spawn(async move {
+        forked_node.consensus().wait_for_fork().await;
+        tracing::error!(
+            "{:#}",
+            disk_trust::restart_after_fork(&forked_node.config().data_directory)
+        );
+        std::process::exit(1)
+    });
     let supervised_node = node.clone();
     cluster_runtime.spawn(async move {
         let panic_message = supervised_node.wait_for_panic().await;

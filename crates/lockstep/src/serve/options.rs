@@ -35,6 +35,10 @@ pub struct ServeOptions {
     /// Directory of this node's log, tasks, payloads and indexes
     #[arg(long, value_name = "DIR", default_value = "lockstep-data")]
     data_dir: PathBuf,
+    /// Directory that a reboot empties, by which a restarted node verifies its disk [default:
+    /// $RUNTIME_DIRECTORY, or else a private directory in /dev/shm]
+    #[arg(long, value_name = "DIR")]
+    runtime_dir: Option<PathBuf>,
     /// Address to bind for clients
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7700", value_parser = resolve_address)]
     http_addr: SocketAddr,
@@ -183,6 +187,7 @@ impl ServeOptions {
             cluster: ClusterConfig {
                 join_addresses: self.join,
                 is_voting: !self.non_voting,
+                runtime_directory: self.runtime_dir,
                 ..ClusterConfig::new(self.name, self.data_dir, peers)
             },
             ..NodeConfig::default()

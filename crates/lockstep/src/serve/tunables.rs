@@ -103,8 +103,6 @@ define_tunables! {
         "How long a follower refuses votes after a heartbeat; must exceed the round trip";
     election_timeout_ms(1) => cluster.raft.election_timeout:
         "Time without a heartbeat after which a follower campaigns";
-    vote_floor_timeout_ms(1) => cluster.raft.vote_floor_timeout:
-        "How long a starting node waits for its peers before it trusts its own disk";
     write_timeout_ms(1) => cluster.write_timeout:
         "How long a write is retried after its upload";
     read_barrier_timeout_ms(1) => cluster.read_barrier_timeout:

@@ -3,7 +3,7 @@
 
 use anyhow::{Result, ensure};
 use lockstep_verify::history::Availability;
-use lockstep_verify::{Client, Cluster, Method, Workload, WorkloadOptions, wait_until};
+use lockstep_verify::{Cluster, Method, Workload, WorkloadOptions, wait_until};
 use serde_json::{Value, json};
 
 use crate::catalog::{DOCUMENTS_PATH, generate_parts};
@@ -67,11 +67,9 @@ async fn rolled_back_nodes_catch_up() -> Result<()> {
 }
 
 /// Three nodes acknowledge writes that the other two miss. One of the three is then rolled back,
-/// and forms a majority with the two that are behind. Returns a client of the rolled-back node,
-/// which starts with `arguments`, and the uid of a task that the two have missed.
-async fn roll_back_beside_lagging_nodes(
-    arguments: &[&str],
-) -> Result<(Cluster, Workload, Client, u64)> {
+/// and forms a majority with the two that are behind.
+#[tokio::test]
+async fn rolled_back_node_elects_no_leader_that_lacks_acknowledged_tasks() -> Result<()> {
     let (mut cluster, workload) = start_cluster_with_history().await?;
     let leader = cluster.wait_for_leader().await?;
     let others = cluster.list_other_nodes(&[leader]);
@@ -82,13 +80,8 @@ async fn roll_back_beside_lagging_nodes(
     cluster.wait_until_all_vote().await?;
     cluster.kill_nodes(lagging_nodes);
     workload.wait_for_writes(20).await?;
-    let missed_uid = cluster
-        .get_client(leader)
-        .submit_task(Method::POST, "/indexes", &json!({"uid": "missed"}))
-        .await?;
 
     cluster.roll_back_disk(node, &image)?;
-    cluster.add_arguments(node, arguments);
     cluster.kill_nodes(&current_nodes);
     // The current nodes answer the rolled-back node, but can neither campaign nor reach the others.
     cluster.partition_nodes(&current_nodes, lagging_nodes);
@@ -96,29 +89,11 @@ async fn roll_back_beside_lagging_nodes(
     cluster.list_nodes().into_iter().try_for_each(|node| cluster.start_node(node))?;
     let client = cluster.get_client(node);
     wait_for_status_field(&cluster, node, "/id").await?;
-    Ok((cluster, workload, client, missed_uid))
-}
-
-#[tokio::test]
-async fn rolled_back_node_elects_no_leader_that_lacks_acknowledged_tasks() -> Result<()> {
-    // The node copies a peer's log only after four election timeouts.
-    let (mut cluster, workload, client, _) =
-        roll_back_beside_lagging_nodes(&["--election-timeout-ms", "20000"]).await?;
-    // Three refusals outlast the time after which the lagging nodes trust their disks.
+    // Three refusals outlast the timeout after which a majority plus one voter is a quorum.
     for _ in 0..3 {
         let response = client.send_json(Method::POST, "/indexes", &json!({"uid": "lost"})).await?;
         assert_eq!(response.get_error_code(), "no_quorum", "{response:?}");
     }
-    cluster.verify_workload(workload).await.map(drop)
-}
-
-#[tokio::test]
-async fn rolled_back_node_copies_the_log_of_a_peer_that_cannot_win() -> Result<()> {
-    let (mut cluster, workload, client, missed_uid) = roll_back_beside_lagging_nodes(&[]).await?;
-    let submit_task =
-        async || client.submit_task(Method::POST, "/indexes", &json!({"uid": "later"})).await;
-    let task_uid = wait_until("a write is acknowledged", submit_task).await?;
-    assert!(task_uid > missed_uid, "task {task_uid} does not follow task {missed_uid}");
     cluster.verify_workload(workload).await.map(drop)
 }
 
@@ -194,7 +169,7 @@ async fn all_nodes_are_killed_at_once() -> Result<()> {
         cluster.kill_nodes(&cluster.list_nodes());
         cluster.recover_all()?;
     }
-    // A bare majority cannot complete the vote floor, and resumes after its timeout.
+    // The markers verify the disks of a bare majority.
     workload.wait_for_writes(20).await?;
     cluster.kill_nodes(&cluster.list_nodes());
     (0..3).try_for_each(|node| cluster.start_node(node))?;

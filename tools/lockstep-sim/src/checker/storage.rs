@@ -163,7 +163,10 @@ impl Checker {
         let Some(node) = host.get_node() else { return false };
         let node_id = node.consensus().get_view().node_id;
         let is_voter = self.storage.voter_sets.iter().all(|voters| voters.contains(&node_id));
+        let members = &self.newest_view.members;
         is_voter == host.config.is_voting
+            && members.values().filter(|member| member.name == host.config.name).count() == 1
+            && node.consensus().get_quorum_status().is_verified
             && node.replica().leases.is_fresh()
             && Some(node.consensus().get_applied().index) > host.damaged_at_index
             && self.storage.list_retained_payloads().all(|payload| holds_payload(host, payload))

@@ -94,6 +94,18 @@ impl DiskImage {
         }
     }
 
+    /// Replaces everything but the files under `kept_directory` with `image`.
+    pub fn restore_image(&mut self, mut image: DiskImage, kept_directory: &str) {
+        image.names.retain(|path, _| !path.starts_with(kept_directory));
+        for (path, inode) in self.names.iter().filter(|(path, _)| path.starts_with(kept_directory))
+        {
+            let new_inode = image.files.last_key_value().map_or(0, |(inode, _)| inode + 1);
+            image.files.insert(new_inode, self.files[inode].clone());
+            image.names.insert(path.clone(), new_inode);
+        }
+        *self = image;
+    }
+
     /// Flips a bit of a nonzero byte, since most of a database file is unused, in a file under
     /// `directory`. Returns the file's path.
     pub fn flip_bit(&mut self, directory: &str, random: &SeededRandom) -> Option<String> {
@@ -160,6 +172,8 @@ struct DiskState {
     quota_bytes: Option<u64>,
     /// During a failing disk fault, decides which writes and syncs fail.
     error_source: Option<SeededRandom>,
+    /// Whether every sync fails.
+    fails_syncs: bool,
     operations_until_crash: Option<u64>,
     /// The image at the scheduled crash. The process runs on until the end of its step, but its
     /// writes, messages and responses are discarded.
@@ -174,6 +188,14 @@ impl DiskState {
                 Err(io::Error::other("simulated I/O error"))
             }
             _ => Ok(()),
+        }
+    }
+
+    fn inject_sync_error(&self) -> io::Result<()> {
+        if self.fails_syncs {
+            Err(io::Error::other("simulated sync error"))
+        } else {
+            self.inject_error()
         }
     }
 
@@ -212,6 +234,10 @@ impl SimulatedDisk {
 
     pub fn set_error_source(&self, random: Option<SeededRandom>) {
         self.0.lock().error_source = random;
+    }
+
+    pub fn set_sync_failure(&self, fails_syncs: bool) {
+        self.0.lock().fails_syncs = fails_syncs;
     }
 
     /// `None` restores the whole capacity.
@@ -267,7 +293,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        self.0.lock().inject_error()?;
+        self.0.lock().inject_sync_error()?;
         let directory = convert_path(path);
         let image = &mut self.begin_operation().image;
         image.check_directory(&directory)?;
@@ -352,7 +378,7 @@ impl DiskFile for SimulatedFile {
 
     fn sync_data(&self) -> io::Result<()> {
         let mut state = self.disk.begin_operation();
-        state.inject_error()?;
+        state.inject_sync_error()?;
         let file = state.image.files.entry(self.inode).or_default();
         for change in file.unsynced_changes.drain(..) {
             change.apply_to(&mut file.durable_content);

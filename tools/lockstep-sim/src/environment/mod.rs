@@ -60,6 +60,7 @@ pub struct SimulatedClock(Mutex<ClockState>);
 #[derive(Default)]
 struct ClockState {
     boot_time: Duration,
+    reboot_count: u128,
     /// The relative error of the clock's rate.
     drift: f64,
     wall_offset_micros: i64,
@@ -79,6 +80,7 @@ impl SimulatedClock {
     /// Restarts the boot time, as a reboot does, and keeps the wall time.
     pub fn reset_boot_time(&self) {
         let state = &mut *self.0.lock();
+        state.reboot_count += 1;
         state.wall_offset_micros += std::mem::take(&mut state.boot_time).as_micros() as i64;
     }
 }
@@ -95,6 +97,10 @@ impl Clock for SimulatedClock {
         let mut state = self.0.lock();
         state.boot_time += Duration::from_nanos(10);
         state.boot_time
+    }
+
+    fn get_boot_id(&self) -> Option<u128> {
+        Some(self.0.lock().reboot_count)
     }
 }
 

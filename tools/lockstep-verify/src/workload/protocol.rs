@@ -41,7 +41,7 @@ pub fn build_write(
         }
         Operation::ReplaceWithInvalidId { ids } => {
             let mut documents = generate_documents(ids, Document::generate_full);
-            documents.push(json!({"id": "invalid id"}));
+            documents.push(json!({"id": "invalid#id"}));
             build_upload(Method::POST).json(&documents)
         }
         Operation::Delete { ids } => {

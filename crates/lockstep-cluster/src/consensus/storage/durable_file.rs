@@ -12,11 +12,14 @@ use std::time::Duration;
 use lockstep_runtime::{OpenMode, Priority, Runtime};
 use lockstep_tasks::RecordChange;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use super::record_file::{RecordFile, Records, StoreError};
+use super::record_file::{RecordFile, Records, StoreError, StoreKind};
 use crate::{ClusterConfig, StartError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A commit that takes longer is reported as an error until it ends.
+const BLOCKED_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const RESERVE_FILE: &str = "raft/reserve";
 /// The reserve file is created only while this multiple of its size is free.
 const RESERVE_HEADROOM_FACTOR: u64 = 4;
@@ -28,25 +31,49 @@ pub struct DurableFile {
     /// `None` once closed.
     file: Arc<Mutex<Option<RecordFile>>>,
     error: Mutex<Option<String>>,
+    commit_started_at: Mutex<Option<Instant>>,
 }
 
 impl DurableFile {
-    pub fn new(config: &ClusterConfig, runtime: &Runtime, relative_path: &str) -> Self {
-        let path = config.data_directory.join(relative_path);
-        let file =
-            RecordFile::new(runtime.disk.clone(), path.clone(), config.raft.store_cache_bytes);
+    pub fn new(config: &ClusterConfig, runtime: &Runtime, kind: StoreKind) -> Self {
+        let path = config.data_directory.join(kind.relative_path);
+        let file = RecordFile::new(
+            kind,
+            runtime.disk.clone(),
+            path.clone(),
+            config.raft.store_cache_bytes,
+        );
         Self {
             runtime: runtime.clone(),
             path,
             reserve_path: config.data_directory.join(RESERVE_FILE),
             file: Arc::new(Mutex::new(Some(file))),
             error: Mutex::default(),
+            commit_started_at: Mutex::default(),
         }
     }
 
-    /// Returns the error on which a write is being retried.
+    /// Returns the error on which a write is being retried, or reports a write that blocks.
     pub fn get_error(&self) -> Option<String> {
-        self.error.lock().clone()
+        self.error.lock().clone().or_else(|| {
+            let is_blocked =
+                self.commit_started_at.lock().as_ref()?.elapsed() > BLOCKED_COMMIT_TIMEOUT;
+            let path = self.path.display();
+            is_blocked
+                .then(|| format!("a write to {path} has blocked for {BLOCKED_COMMIT_TIMEOUT:?}"))
+        })
+    }
+
+    /// Returns whether the file on disk is damaged. The next commit then rewrites it from memory.
+    pub async fn find_damage(&self) -> Result<bool, String> {
+        match self.run_operation(RecordFile::verify_file).await {
+            Ok(()) => Ok(false),
+            Err(error) if error.is_damage() => {
+                tracing::error!(path = %self.path.display(), %error, "the scrub found a damaged store");
+                Ok(true)
+            }
+            Err(error) => Err(format!("cannot read {}: {error}", self.path.display())),
+        }
     }
 
     /// Runs `operation` once, outside the async executor.
@@ -106,19 +133,37 @@ impl DurableFile {
         changes: Vec<RecordChange>,
         dump_records: impl FnOnce() -> F,
     ) {
-        let changes = Arc::new(changes);
+        self.commit_changes_then(changes, dump_records, || Ok(())).await;
+    }
+
+    /// Like [`Self::commit_changes`], and then runs the blocking `on_commit` until it succeeds.
+    pub async fn commit_changes_then<F: Future<Output = Records>>(
+        &self,
+        changes: Vec<RecordChange>,
+        dump_records: impl FnOnce() -> F,
+        on_commit: impl Fn() -> io::Result<()> + Clone + Send + 'static,
+    ) {
+        let (mut changes, mut dump_records) = (Some(Arc::new(changes)), Some(dump_records));
         loop {
-            let changes = changes.clone();
-            match self.run_operation(move |file| file.commit_changes(&changes)).await {
-                Ok(()) => return self.clear_error(),
-                Err(StoreError::Io(error)) if error.kind() != io::ErrorKind::NotFound => {
-                    self.wait_for_retry(error.into()).await;
+            let (job_changes, on_commit) = (changes.clone(), on_commit.clone());
+            let commit = self.run_operation(move |file| {
+                if let Some(changes) = job_changes {
+                    file.commit_changes(&changes)?;
                 }
-                Err(error) => {
+                Ok(on_commit()?)
+            });
+            *self.commit_started_at.lock() = Some(Instant::now());
+            let result = commit.await;
+            *self.commit_started_at.lock() = None;
+            let Err(error) = result else { return self.clear_error() };
+            match dump_records.take_if(|_| error.is_damage()) {
+                Some(dump_records) => {
                     let path = self.path.display();
                     tracing::error!(%path, %error, "rewriting a store from memory");
-                    return self.replace_records(dump_records().await).await;
+                    self.replace_records(dump_records().await).await;
+                    changes = None;
                 }
+                None => self.wait_for_retry(error).await,
             }
         }
     }

@@ -7,26 +7,29 @@ use std::ops::Range;
 use lockstep_runtime::ClusterId;
 use lockstep_tasks::RecordChange;
 use lockstep_types::NodeId;
-use openraft::LogIdOptionExt;
+use lockstep_types::encoding::{decode_tagged, encode_tagged};
+use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
-use super::encode_value;
+use super::marker::LogPoint;
 use super::record_file::{Records, StoreError};
-use crate::consensus::types::{Entry, LogId, Vote};
+use crate::consensus::types::{Entry, LogId, Vote, build_log_id};
 
 /// Sorts after the entries, whose keys are their big-endian indexes.
 const HEADER_KEY: &[u8] = &[0xfe];
 /// Bounds the delay that a large purge adds to the appends in the same commit.
 const MAX_DELETIONS_PER_COMMIT: u64 = 1024;
+/// The number of terms for which a leader can tell whether a purged entry is in its history.
+const MAX_PURGED_TERM_COUNT: usize = 32;
 
-/// Stored with the log and the vote, so that a node which loses either also loses its id (I11).
+/// Stored with the log and the vote, so that a node which loses either also loses its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub name: String,
     pub node_id: NodeId,
     pub cluster_id: Option<ClusterId>,
     /// Whether the data directory held remains of a cluster when this id was generated. Such a
-    /// node never confirms that it is empty (I10).
+    /// node never confirms that it is empty when a cluster forms.
     pub has_earlier_data: bool,
     /// Whether `node_id` has been in a committed membership.
     pub is_admitted: bool,
@@ -38,11 +41,21 @@ pub struct LogHeader {
     pub vote: Option<Vote>,
     pub committed: Option<LogId>,
     pub purged: Option<LogId>,
+    /// The term and the index of the first known entry of each recent term among the purged entries.
+    pub purged_term_starts: Vec<(u64, u64)>,
+}
+
+impl LogHeader {
+    pub fn get_term(&self) -> u64 {
+        self.vote.map_or(0, |vote| vote.leader_id.term)
+    }
 }
 
 #[derive(Default)]
 pub struct Log {
     pub header: LogHeader,
+    /// Changes whenever the newest membership in the log may have changed.
+    pub membership_revision: u64,
     /// Encoded entries with consecutive indexes.
     entries: VecDeque<(LogId, Box<[u8]>)>,
     /// The indexes that the file holds once every change taken so far is committed.
@@ -59,12 +72,12 @@ impl Log {
         };
         let mut log = Self::default();
         for (_, value) in records.iter().filter(|(key, _)| *key != HEADER_KEY) {
-            log.append_entry(&postcard::from_bytes(value)?)
+            log.append_entry(&decode_tagged(value)?)
                 .map_err(|error| StoreError::Corrupt(error.to_string()))?;
         }
         log.stored_indexes = log.get_indexes();
         log.first_changed_index = None;
-        log.header = postcard::from_bytes(header)?;
+        log.header = decode_tagged(header)?;
         log.drop_purged_entries();
         Ok(Some(log))
     }
@@ -80,6 +93,26 @@ impl Log {
         self.entries.back().map(|(log_id, _)| *log_id).or(self.header.purged)
     }
 
+    pub fn get_point(&self) -> LogPoint {
+        let Identity { cluster_id, node_id, .. } = self.header.identity;
+        let (term, last_log_id) = (self.header.get_term(), self.get_last_log_id());
+        LogPoint { cluster_id, node_id, term, last_log_id }
+    }
+
+    /// Returns the first known entry of each recent term, purged or not, in log order.
+    pub fn list_term_starts(&self) -> Vec<LogId> {
+        let purged = self.header.purged_term_starts.iter();
+        let mut starts: Vec<_> = purged.map(|(term, index)| build_log_id(*term, *index)).collect();
+        starts.extend(self.header.purged);
+        let mut offset = 0;
+        while let Some((start, _)) = self.entries.get(offset) {
+            starts.push(*start);
+            offset = self.entries.partition_point(|(id, _)| id.leader_id <= start.leader_id);
+        }
+        starts.dedup_by_key(|start| start.leader_id);
+        starts
+    }
+
     /// Whether an entry or the purge marker has exactly `log_id`.
     pub fn contains_log_id(&self, log_id: LogId) -> bool {
         self.header.purged == Some(log_id)
@@ -89,7 +122,7 @@ impl Log {
     /// Returns the entries of `indexes` that the log holds.
     pub fn read_entries(&self, indexes: Range<u64>) -> impl DoubleEndedIterator<Item = Entry> {
         self.select_entries(indexes)
-            .map(|(_, bytes)| postcard::from_bytes(bytes).expect("this process encoded the entry"))
+            .map(|(_, bytes)| decode_tagged(bytes).expect("this process encoded the entry"))
     }
 
     /// Refuses a gap, which openraft 0.10.2 does not check for.
@@ -100,19 +133,28 @@ impl Log {
         {
             return Err(io::Error::other(format!("entry {index} follows entry {}", last.index)));
         }
-        self.entries.push_back((entry.log_id, encode_value(entry).into()));
+        self.entries.push_back((entry.log_id, encode_tagged(entry).into()));
+        self.membership_revision += u64::from(matches!(entry.payload, EntryPayload::Membership(_)));
         self.mark_changed(index);
         Ok(())
     }
 
     pub fn truncate_from(&mut self, index: u64) {
         while self.entries.pop_back_if(|(log_id, _)| log_id.index >= index).is_some() {}
+        self.membership_revision += 1;
         self.mark_changed(index);
     }
 
     pub fn purge_through(&mut self, log_id: LogId) {
         if log_id.index >= self.header.purged.next_index() {
+            // A snapshot skips entries whose terms this node has never seen.
+            let mut starts = self.list_term_starts();
+            starts.retain(|start| start.index <= log_id.index && self.contains_log_id(log_id));
+            let recent = &starts[starts.len().saturating_sub(MAX_PURGED_TERM_COUNT)..];
+            self.header.purged_term_starts =
+                recent.iter().map(|start| (start.leader_id.term, start.index)).collect();
             self.header.purged = Some(log_id);
+            self.membership_revision += 1;
             self.drop_purged_entries();
         }
     }
@@ -158,7 +200,7 @@ impl Log {
 
     /// Returns the records of the entries in `indexes`, and the header.
     fn build_records(&self, indexes: Range<u64>) -> impl Iterator<Item = RecordChange> {
-        let header = (HEADER_KEY.to_vec(), encode_value(&self.header));
+        let header = (HEADER_KEY.to_vec(), encode_tagged(&self.header));
         self.select_entries(indexes)
             .map(|(log_id, bytes)| (log_id.index.to_be_bytes().to_vec(), bytes.to_vec()))
             .chain([header])

@@ -8,10 +8,12 @@ use std::sync::Arc;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
+use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
 use super::durable_file::DurableFile;
 use super::log::{Identity, Log};
+use super::marker::Marker;
 use crate::consensus::types::{Entry, LogId, RaftTypes, Vote};
 
 type SyncCallback = Box<dyn FnOnce() + Send>;
@@ -19,16 +21,55 @@ type SyncCallback = Box<dyn FnOnce() + Send>;
 pub struct LogStore {
     pub(super) file: DurableFile,
     log: Mutex<Log>,
+    marker: Arc<Marker>,
+    /// The last entry of the newest commit.
+    synced_log_id: Mutex<Option<LogId>>,
     /// Each runs once all changes that preceded it are durable.
     callbacks: Mutex<Vec<SyncCallback>>,
     commit_requested: Notify,
     entries_changed: Notify,
+    committed: Notify,
 }
 
 impl LogStore {
-    pub(super) fn new(file: DurableFile, log: Log) -> Arc<Self> {
-        let (callbacks, commit_requested, entries_changed) = Default::default();
-        Arc::new(Self { file, log: Mutex::new(log), callbacks, commit_requested, entries_changed })
+    pub(super) fn new(file: DurableFile, log: Log, marker: Arc<Marker>) -> Arc<Self> {
+        Arc::new(Self {
+            file,
+            synced_log_id: log.get_last_log_id().into(),
+            log: Mutex::new(log),
+            marker,
+            callbacks: Mutex::default(),
+            commit_requested: Notify::new(),
+            entries_changed: Notify::new(),
+            committed: Notify::new(),
+        })
+    }
+
+    /// Whether this node has ruled out that its disk was restored from an old image.
+    pub fn is_verified(&self) -> bool {
+        self.marker.is_verified()
+    }
+
+    /// Whether this node is unverified, and knows that its disk is older than its marker was.
+    pub fn is_rolled_back(&self) -> bool {
+        self.marker.is_rolled_back()
+    }
+
+    pub fn mark_verified(&self, cause: &str) {
+        if self.marker.mark_verified() {
+            tracing::info!("this node's disk is verified: {cause}");
+            // The commit writes the marker.
+            self.commit_requested.notify_one();
+        }
+    }
+
+    pub fn get_synced_log_id(&self) -> Option<LogId> {
+        *self.synced_log_id.lock()
+    }
+
+    /// Completes when the next commit is durable.
+    pub fn wait_for_commit(&self) -> Notified<'_> {
+        self.committed.notified()
     }
 
     pub fn read_log<T>(&self, reader: impl FnOnce(&Log) -> T) -> T {
@@ -80,8 +121,17 @@ impl LogStore {
 
     /// Calls must not overlap.
     pub(super) async fn commit_changes(&self) {
-        let changes = self.log.lock().take_changes();
-        self.file.commit_changes(changes, || async { self.log.lock().take_all_records() }).await;
+        let (changes, point) = {
+            let mut log = self.log.lock();
+            (log.take_changes(), log.get_point())
+        };
+        let marker = self.marker.clone();
+        let dump_records = || async { self.log.lock().take_all_records() };
+        self.file
+            .commit_changes_then(changes, dump_records, move || marker.write_marker(point))
+            .await;
+        *self.synced_log_id.lock() = point.last_log_id;
+        self.committed.notify_waiters();
     }
 
     fn request_commit(&self, callback: SyncCallback) {

@@ -1,8 +1,11 @@
 //! The two durable stores of a node: the Raft log in `raft/` and the task state in `tasks/`.
 
+mod backend;
 mod durable_file;
 mod log;
 mod log_store;
+mod marker;
+mod migration;
 mod record_file;
 mod state_lock;
 mod state_store;
@@ -10,16 +13,20 @@ mod state_store;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use durable_file::{DurableFile, restore_reserve_file};
-use lockstep_runtime::Runtime;
+use lockstep_runtime::{Priority, Runtime};
 use lockstep_tasks::TaskState;
 use lockstep_types::NodeId;
+use lockstep_types::versions::{LOG_STORE, TASK_STORE};
 pub use log::{Identity, Log};
 use log_store::LogStore;
+use marker::Marker;
 use openraft::{EntryPayload, LogIdOptionExt};
+use record_file::StoreKind;
 pub use record_file::{Records, StoreError};
 use state_store::{AppliedState, StateStore};
 pub use state_store::{Snapshot, SnapshotData, StateMachine};
@@ -28,25 +35,35 @@ use super::Member;
 use super::types::{Entry, LogId, Membership, Vote, build_log_id};
 use crate::{ClusterConfig, StartError};
 
-const LOG_FILE: &str = "raft/log.redb";
-const STATE_FILE: &str = "tasks/state.redb";
+/// A dropped last commit makes the log an old image, which the quorum rule tolerates.
+const LOG_FILE: StoreKind = StoreKind {
+    relative_path: "raft/log.redb",
+    format: LOG_STORE,
+    migrate_records: migration::migrate_log,
+    uses_two_phase_commit: false,
+};
+/// The log is purged through the last commit of this file, so that commit must never be dropped.
+const STATE_FILE: StoreKind = StoreKind {
+    relative_path: "tasks/state.redb",
+    format: TASK_STORE,
+    migrate_records: migration::migrate_state,
+    uses_two_phase_commit: true,
+};
+/// Begins the name of a directory, inside the data directory, that holds a forked history.
+pub const FORK_DIRECTORY_PREFIX: &str = "forked-";
 const RESERVE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// No node has this id, so a vote for it grants nothing and excludes every other vote in its term.
-const ABSTENTION_ID: NodeId = 0;
-
-fn encode_value(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("postcard supports every stored type")
-}
+const NO_CANDIDATE_ID: NodeId = 0;
 
 pub fn generate_node_id(runtime: &Runtime) -> NodeId {
-    runtime.random.generate_u64().max(ABSTENTION_ID + 1)
+    runtime.random.generate_u64().max(NO_CANDIDATE_ID + 1)
 }
 
 /// Makes the node refuse votes up to `term`, and leaders below it.
 pub fn raise_term(log: &mut Log, term: u64) {
-    if log.header.vote.map_or(0, |vote| vote.leader_id.term) < term {
-        log.header.vote = Some(Vote::new(term, ABSTENTION_ID));
+    if log.header.get_term() < term {
+        log.header.vote = Some(Vote::new(term, NO_CANDIDATE_ID));
     }
 }
 
@@ -54,13 +71,11 @@ pub fn raise_term(log: &mut Log, term: u64) {
 pub struct Stores {
     pub log: Arc<LogStore>,
     pub state: Arc<StateStore>,
-    /// Whether this process generated the node's id, which therefore has never voted.
-    pub has_new_identity: bool,
 }
 
 impl Stores {
     /// Opens both stores and makes them consistent with each other. A node whose log is missing or
-    /// unusable gets a new id (I11). `has_other_data` tells whether payloads or indexes exist.
+    /// unusable gets a new id. `has_other_data` tells whether payloads or indexes exist.
     pub async fn open(
         config: &ClusterConfig,
         runtime: &Runtime,
@@ -102,12 +117,27 @@ impl Stores {
         }
         align_log(&mut log, applied);
 
-        let log = LogStore::new(log_file, log);
+        let marker = Arc::new(Marker::new(runtime, config.runtime_directory.clone()));
+        let (checked_marker, point) = (marker.clone(), log.get_point());
+        let check =
+            runtime.run_blocking(Priority::Foreground, move || checked_marker.verify_disk(point));
+        check.await.map_err(|error| StartError::Store {
+            path: config.runtime_directory.clone().unwrap_or_default(),
+            source: error.into(),
+        })?;
+        if marker.is_rolled_back() {
+            tracing::warn!(
+                "the disk is older than what this node had confirmed before it restarted"
+            );
+        }
+        let log = LogStore::new(log_file, log, marker.clone());
         if has_new_identity {
+            // A new id has made no promise that it could forget.
+            marker.mark_verified();
             log.commit_changes().await;
         }
         let state = StateStore::new(runtime.clone(), state_file, state);
-        Ok(Self { log, state, has_new_identity })
+        Ok(Self { log, state })
     }
 
     /// Persists changes to both stores. Never returns.
@@ -132,30 +162,49 @@ impl Stores {
         }
     }
 
+    /// Verifies both files on disk, and rewrites a damaged one from memory.
+    pub async fn scrub_files(&self) -> Result<(), String> {
+        if self.log.file.find_damage().await? {
+            self.log.sync_log().await;
+        }
+        self.state.scrub_file().await
+    }
+
     /// Returns the error on which a write is being retried.
     pub fn get_error(&self) -> Option<String> {
         self.log.file.get_error().or_else(|| self.state.file.get_error())
     }
 
+    /// Does not wait for the lock of the task state.
+    pub fn get_applied_log_id(&self) -> Option<LogId> {
+        let applied = *self.state.watch_applied().borrow();
+        (applied.index > 0).then(|| build_log_id(applied.term, applied.index))
+    }
+
     /// Returns the newest entry in the log or in the task state.
     pub fn get_last_log_id(&self) -> Option<LogId> {
-        let applied = *self.state.watch_applied().borrow();
-        let applied = (applied.index > 0).then(|| build_log_id(applied.term, applied.index));
+        let applied = self.get_applied_log_id();
         self.log.read_log(Log::get_last_log_id).max(applied)
     }
 
     /// Returns the newest membership in the log or in the task state.
     pub fn find_last_membership(&self) -> Membership {
-        let meta = self.state.read_state(|state| state.header.meta.clone());
-        self.find_logged_membership(meta.last_log_id.next_index()..u64::MAX)
-            .unwrap_or_else(|| meta.last_membership.membership().clone())
+        let (applied, unapplied) = self.find_memberships();
+        unapplied.map_or(applied, |(_, membership)| membership)
     }
 
-    /// Returns the last membership among the log entries in `indexes`.
-    pub fn find_logged_membership(&self, indexes: std::ops::Range<u64>) -> Option<Membership> {
+    /// Returns the applied membership, and the newest later one with its log index.
+    pub fn find_memberships(&self) -> (Membership, Option<(u64, Membership)>) {
+        let meta = self.state.read_state(|state| state.header.meta.clone());
+        let unapplied = self.find_logged_membership(meta.last_log_id.next_index()..u64::MAX);
+        (meta.last_membership.membership().clone(), unapplied)
+    }
+
+    /// Returns the last membership among the log entries in `indexes`, with its log index.
+    pub fn find_logged_membership(&self, indexes: Range<u64>) -> Option<(u64, Membership)> {
         self.log.read_log(|log| {
             log.read_entries(indexes).rev().find_map(|entry| match entry.payload {
-                EntryPayload::Membership(membership) => Some(membership),
+                EntryPayload::Membership(membership) => Some((entry.log_id.index, membership)),
                 _ => None,
             })
         })
@@ -175,6 +224,18 @@ impl Stores {
     }
 }
 
+/// Returns a report if the data directory keeps a history that has forked from the cluster's.
+pub async fn find_forked_history(config: &ClusterConfig, runtime: &Runtime) -> Option<String> {
+    let (disk, directory) = (runtime.disk.clone(), config.data_directory.clone());
+    let names = runtime.run_blocking(Priority::Foreground, move || disk.list_directory(&directory));
+    let name =
+        names.await.ok()?.into_iter().find(|name| name.starts_with(FORK_DIRECTORY_PREFIX))?;
+    Some(format!(
+        "{} holds a forked history, with tasks that the cluster lacks; recover them, then delete it",
+        config.data_directory.join(name).display()
+    ))
+}
+
 /// Makes the log continue from `applied`. A crash between a snapshot installation and its purge
 /// leaves a log that ends earlier or conflicts, and openraft 0.10.2 would keep the conflicting tail.
 fn align_log(log: &mut Log, applied: Option<LogId>) {
@@ -188,9 +249,15 @@ fn align_log(log: &mut Log, applied: Option<LogId>) {
     log.header.committed = log.header.committed.filter(|log_id| log.contains_log_id(*log_id));
 }
 
-/// Decodes the result of [`Consensus::export_task_state`](super::Consensus::export_task_state).
-pub fn decode_task_state(bytes: &[u8]) -> Result<TaskState, StoreError> {
-    Ok(AppliedState::from_records(&Records(bytes.to_vec().into()))?.tasks)
+/// Decodes the result of [`Consensus::export_task_state`](super::Consensus::export_task_state), which
+/// a release with the task store format `version` has written.
+pub fn decode_task_state(bytes: &[u8], version: u32) -> Result<TaskState, StoreError> {
+    let mut records = Records(bytes.to_vec().into());
+    match version {
+        1 => records = migration::migrate_state(&records)?,
+        _ => TASK_STORE.check_version(version)?,
+    }
+    Ok(AppliedState::from_records(&records)?.tasks)
 }
 
 /// Returns the task state of a stopped node after its whole log, for disaster recovery. That
@@ -208,7 +275,10 @@ pub async fn load_task_state(
     let applied = state.header.meta.last_log_id;
     if log.header.purged.next_index() > applied.next_index() {
         let source = StoreError::Corrupt("it lacks entries that the log has purged".into());
-        return Err(StartError::Store { path: config.data_directory.join(STATE_FILE), source });
+        return Err(StartError::Store {
+            path: config.data_directory.join(STATE_FILE.relative_path),
+            source,
+        });
     }
     align_log(&mut log, applied);
     for entry in log.read_entries(applied.next_index()..u64::MAX) {
@@ -238,8 +308,8 @@ pub async fn found_cluster(config: &ClusterConfig, runtime: &Runtime, tasks: Tas
     let mut log = Log::default();
     log.header.identity = identity;
     align_log(&mut log, Some(log_id));
-    for (path, records) in [(STATE_FILE, state.to_records()), (LOG_FILE, log.take_all_records())] {
-        let file = DurableFile::new(config, runtime, path);
+    for (kind, records) in [(STATE_FILE, state.to_records()), (LOG_FILE, log.take_all_records())] {
+        let file = DurableFile::new(config, runtime, kind);
         file.replace_records(records).await;
         file.close().await;
     }

@@ -4,23 +4,25 @@
 //! its key and content, and a summary record holds the sum of all checksums. A full read thereby
 //! detects an altered, missing or resurrected record.
 
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, io};
 
 use bytes::{BufMut, Bytes};
-use lockstep_runtime::{Disk, DiskFile, OpenMode};
+use lockstep_runtime::{Disk, OpenMode};
 use lockstep_tasks::RecordChange;
-use lockstep_types::FORMAT_VERSION;
-use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
+use lockstep_types::encoding::DecodeError;
+use lockstep_types::versions::{Format, UnsupportedVersion};
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use serde::{Deserialize, Serialize};
 
-use super::encode_value;
+use super::backend::{DiskBackend, OverlayBackend};
 
 const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
 /// Sorts last, so that it shares a page with the newest log entries.
 const SUMMARY_KEY: &[u8] = &[0xff];
+const VERIFICATION_CACHE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -28,13 +30,31 @@ pub enum StoreError {
     Io(#[from] io::Error),
     #[error("the file is corrupt: {0}")]
     Corrupt(String),
-    #[error("the file has format version {0}, but this build supports {FORMAT_VERSION}")]
-    FormatVersion(u32),
+    #[error(transparent)]
+    Unsupported(#[from] UnsupportedVersion),
+    /// The checksums match, so the file is kept.
+    #[error("this release cannot decode an intact record: {0}")]
+    Undecodable(String),
 }
 
-impl From<postcard::Error> for StoreError {
-    fn from(error: postcard::Error) -> Self {
-        Self::Corrupt(error.to_string())
+impl StoreError {
+    /// Whether the file has lost content. Any other error may end by itself.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Self::Io(error) => error.kind() == io::ErrorKind::NotFound,
+            Self::Corrupt(_) => true,
+            Self::Unsupported(_) | Self::Undecodable(_) => false,
+        }
+    }
+
+    pub fn from_decode_error(error: impl ToString) -> Self {
+        Self::Undecodable(error.to_string())
+    }
+}
+
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        Self::from_decode_error(error)
     }
 }
 
@@ -87,39 +107,86 @@ fn append_record(buffer: &mut Vec<u8>, key: &[u8], value: &[u8]) {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+/// Encoded by position in every version.
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Summary {
     format_version: u32,
     checksum_sum: u64,
 }
 
+/// What distinguishes the stores' files.
+#[derive(Clone, Copy)]
+pub struct StoreKind {
+    pub relative_path: &'static str,
+    pub format: Format,
+    /// Converts the records of format version 1.
+    pub migrate_records: fn(&Records) -> Result<Records, StoreError>,
+    /// With one phase, a commit takes one fsync instead of two, and redb takes a corrupt last commit
+    /// for an interrupted one and drops it.
+    pub uses_two_phase_commit: bool,
+}
+
 pub struct RecordFile {
+    kind: StoreKind,
     disk: Arc<dyn Disk>,
     path: PathBuf,
     cache_bytes: usize,
     /// `None` before the first use and after an error, because redb then refuses all further work.
     database: Option<Database>,
+    /// Set by [`Self::verify_file`] until the file is replaced.
+    damage: Option<String>,
 }
 
 impl RecordFile {
-    pub fn new(disk: Arc<dyn Disk>, path: PathBuf, cache_bytes: usize) -> Self {
-        Self { disk, path, cache_bytes, database: None }
+    pub fn new(kind: StoreKind, disk: Arc<dyn Disk>, path: PathBuf, cache_bytes: usize) -> Self {
+        Self { kind, disk, path, cache_bytes, database: None, damage: None }
     }
 
-    /// Returns all records in key order, verified and durable. Creates a missing file.
+    /// Returns all records in key order, verified and durable. Creates a missing file, and
+    /// migrates one of format version 1.
     pub fn read_records(&mut self) -> Result<Records, StoreError> {
         match self.use_database(read_verified_records) {
             Err(StoreError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
                 self.replace_records(&Records::default()).map(|()| Records::default())
             }
-            result => result,
+            Ok((1, records)) => {
+                let records = (self.kind.migrate_records)(&records)?;
+                tracing::info!(path = %self.path.display(), "migrating a store from format version 1");
+                self.replace_records(&records).map(|()| records)
+            }
+            Ok((version, records)) => {
+                Ok(self.kind.format.check_version(version).map(|()| records)?)
+            }
+            Err(error) => Err(error),
         }
+    }
+
+    /// Opens the file on disk as the next start would, without changing it, and compares it with
+    /// the open database. If it is damaged, every commit fails until the file is replaced.
+    pub fn verify_file(&mut self) -> Result<(), StoreError> {
+        let (disk, path) = (self.disk.clone(), self.path.clone());
+        let result = self.use_database(|database| {
+            let backend = OverlayBackend::new(disk.open_file(&path, OpenMode::Read)?)?;
+            let copy = open_database(backend, VERIFICATION_CACHE_BYTES)?;
+            match visit_verified_records(&copy, |_, _| {})? == read_summary(database)? {
+                true => Ok(()),
+                false => Err(StoreError::Corrupt("it lacks its last commit".to_owned())),
+            }
+        });
+        if let Some(error) = result.as_ref().err().filter(|error| error.is_damage()) {
+            self.damage = Some(error.to_string());
+        }
+        result
     }
 
     /// Stores `changes` atomically and durably. Repeating a failed call is safe.
     pub fn commit_changes(&mut self, changes: &[RecordChange]) -> Result<(), StoreError> {
+        if let Some(damage) = &self.damage {
+            return Err(StoreError::Corrupt(damage.clone()));
+        }
         let changes = changes.iter().map(|change| (&change.key[..], change.value.as_deref()));
-        self.use_database(|database| write_changes(database, changes))
+        let kind = self.kind;
+        self.use_database(|database| write_changes(kind, database, changes))
     }
 
     /// Atomically and durably replaces the file with one that holds only `records`.
@@ -129,13 +196,17 @@ impl RecordFile {
         let temporary_path = self.path.with_added_extension("tmp");
         self.disk.remove_file_if_present(&temporary_path)?;
         let database = self.open_database(&temporary_path)?;
-        if let Err(error) = write_changes(&database, records.iter().map(|(k, v)| (k, Some(v)))) {
+        // The file has no earlier commit to fall back to.
+        let kind = StoreKind { uses_two_phase_commit: true, ..self.kind };
+        if let Err(error) =
+            write_changes(kind, &database, records.iter().map(|(k, v)| (k, Some(v))))
+        {
             self.disk.remove_file_if_present(&temporary_path)?;
             return Err(error);
         }
         self.disk.rename_file(&temporary_path, &self.path)?;
         self.disk.sync_directory(self.get_directory())?;
-        self.database = Some(database);
+        (self.database, self.damage) = (Some(database), None);
         Ok(())
     }
 
@@ -200,12 +271,16 @@ impl RecordFile {
         let file = self.disk.open_file(path, OpenMode::OpenOrCreate)?;
         // openraft counts whatever it reads at startup as durable, even after a process crash.
         file.sync_data()?;
-        Database::builder()
-            .set_cache_size(self.cache_bytes)
-            .set_check_integrity_on_open(true)
-            .create_with_backend(DiskBackend(file))
-            .map_err(classify_error)
+        open_database(DiskBackend(file), self.cache_bytes)
     }
+}
+
+fn open_database(backend: impl StorageBackend, cache_bytes: usize) -> Result<Database, StoreError> {
+    Database::builder()
+        .set_cache_size(cache_bytes)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(backend)
+        .map_err(classify_error)
 }
 
 fn compute_checksum(key: &[u8], value: &[u8]) -> u64 {
@@ -227,24 +302,21 @@ fn verify_checksum<'a>(key: &[u8], stored: &'a [u8]) -> Result<(u64, &'a [u8]), 
         .ok_or_else(|| StoreError::Corrupt(format!("record {key:02x?} has a wrong checksum")))
 }
 
-fn decode_checksum_sum(stored: &[u8]) -> Result<u64, StoreError> {
-    let summary: Summary = postcard::from_bytes(verify_checksum(SUMMARY_KEY, stored)?.1)?;
-    match summary.format_version {
-        FORMAT_VERSION => Ok(summary.checksum_sum),
-        version => Err(StoreError::FormatVersion(version)),
-    }
+fn decode_summary(stored: &[u8]) -> Result<Summary, StoreError> {
+    postcard::from_bytes(verify_checksum(SUMMARY_KEY, stored)?.1)
+        .map_err(StoreError::from_decode_error)
 }
 
 fn write_changes<'a>(
+    kind: StoreKind,
     database: &Database,
     changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
 ) -> Result<(), StoreError> {
     let mut transaction = database.begin_write().map_err(classify_error)?;
-    // With one phase, redb treats a corrupt last commit as incomplete and silently drops it.
-    transaction.set_two_phase_commit(true);
+    transaction.set_two_phase_commit(kind.uses_two_phase_commit);
     let mut table = transaction.open_table(RECORDS).map_err(classify_error)?;
     let mut checksum_sum = match table.get(SUMMARY_KEY).map_err(classify_error)? {
-        Some(stored) => decode_checksum_sum(stored.value())?,
+        Some(stored) => decode_summary(stored.value())?.checksum_sum,
         None => 0,
     };
     for (key, value) in changes {
@@ -260,7 +332,8 @@ fn write_changes<'a>(
             checksum_sum = checksum_sum.wrapping_sub(verify_checksum(key, previous.value())?.0);
         }
     }
-    let summary = encode_value(&Summary { format_version: FORMAT_VERSION, checksum_sum });
+    let summary = Summary { format_version: kind.format.current, checksum_sum };
+    let summary = postcard::to_stdvec(&summary).expect("the summary has a known length");
     table
         .insert(SUMMARY_KEY, &add_checksum(SUMMARY_KEY, &summary).1[..])
         .map_err(classify_error)?;
@@ -268,51 +341,36 @@ fn write_changes<'a>(
     transaction.commit().map_err(classify_error)
 }
 
-fn read_verified_records(database: &Database) -> Result<Records, StoreError> {
+/// Returns the format version and the records.
+fn read_verified_records(database: &Database) -> Result<(u32, Records), StoreError> {
+    let mut buffer = Vec::new();
+    let summary = visit_verified_records(database, |k, v| append_record(&mut buffer, k, v))?;
+    Ok((summary.format_version, Records(buffer.into())))
+}
+
+fn read_summary(database: &Database) -> Result<Summary, StoreError> {
     let transaction = database.begin_read().map_err(classify_error)?;
     let table = transaction.open_table(RECORDS).map_err(classify_error)?;
     let summary = table.get(SUMMARY_KEY).map_err(classify_error)?;
-    let expected_sum = summary.map(|stored| decode_checksum_sum(stored.value())).transpose()?;
-    let mut buffer = Vec::new();
+    decode_summary(summary.ok_or(StoreError::Corrupt("it has no summary".into()))?.value())
+}
+
+fn visit_verified_records(
+    database: &Database,
+    mut visit: impl FnMut(&[u8], &[u8]),
+) -> Result<Summary, StoreError> {
+    let summary = read_summary(database)?;
+    let transaction = database.begin_read().map_err(classify_error)?;
+    let table = transaction.open_table(RECORDS).map_err(classify_error)?;
     let mut checksum_sum = 0u64;
     for record in table.range(..SUMMARY_KEY).map_err(classify_error)? {
         let (key, stored) = record.map_err(classify_error)?;
         let (checksum, value) = verify_checksum(key.value(), stored.value())?;
         checksum_sum = checksum_sum.wrapping_add(checksum);
-        append_record(&mut buffer, key.value(), value);
+        visit(key.value(), value);
     }
-    if expected_sum != Some(checksum_sum) {
+    if summary.checksum_sum != checksum_sum {
         return Err(StoreError::Corrupt("its records do not match its summary".to_owned()));
     }
-    Ok(Records(buffer.into()))
-}
-
-struct DiskBackend(Arc<dyn DiskFile>);
-
-impl fmt::Debug for DiskBackend {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("DiskBackend")
-    }
-}
-
-impl redb::StorageBackend for DiskBackend {
-    fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.get_size()?)
-    }
-
-    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read_exact_at(offset, buffer)?)
-    }
-
-    fn set_len(&self, size_bytes: u64) -> Result<(), BackendError> {
-        Ok(self.0.set_size(size_bytes)?)
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.sync_data()?)
-    }
-
-    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
-        Ok(self.0.write_all_at(offset, bytes)?)
-    }
+    Ok(summary)
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::{Stream, TryStreamExt};
 use lockstep_runtime::{ClusterId, Priority, Runtime};
 use lockstep_tasks::{Command, LogPosition, RecordChange, Reply, TaskOperation, TaskState};
+use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
@@ -18,7 +19,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, watch};
 
 use super::durable_file::DurableFile;
-use super::encode_value;
 use super::record_file::{Records, StoreError};
 use super::state_lock::{StateLock, leave_executor};
 use crate::consensus::types::{
@@ -46,11 +46,11 @@ pub struct StateHeader {
 impl StateHeader {
     fn from_records(records: &Records) -> Result<Self, StoreError> {
         let record = records.iter().find(|(key, _)| *key == HEADER_KEY);
-        Ok(record.map(|(_, value)| postcard::from_bytes(value)).transpose()?.unwrap_or_default())
+        Ok(record.map(|(_, value)| decode_tagged(value)).transpose()?.unwrap_or_default())
     }
 
     fn to_record(&self) -> RecordChange {
-        RecordChange { key: HEADER_KEY.into(), value: Some(encode_value(self)) }
+        RecordChange { key: HEADER_KEY.into(), value: Some(encode_tagged(self)) }
     }
 }
 
@@ -66,7 +66,7 @@ pub struct AppliedState {
 impl AppliedState {
     pub(super) fn from_records(records: &Records) -> Result<Self, StoreError> {
         let tasks = TaskState::from_records(records.iter().filter(|(key, _)| *key != HEADER_KEY))
-            .map_err(|error| StoreError::Corrupt(error.to_string()))?;
+            .map_err(StoreError::from_decode_error)?;
         Ok(Self { header: StateHeader::from_records(records)?, tasks, is_applying: false })
     }
 
@@ -206,6 +206,15 @@ impl StateStore {
             Err(_) => {}
         }
         result.map_err(io::Error::other)
+    }
+
+    /// Rewrites the file from memory if it is damaged.
+    pub(super) async fn scrub_file(&self) -> Result<(), String> {
+        let _file_guard = self.last_export.lock().await;
+        if self.file.find_damage().await? {
+            self.file.replace_records(self.dump_records().await).await;
+        }
+        Ok(())
     }
 
     pub(super) async fn run_writer(&self, sync_interval: Duration) {

@@ -107,7 +107,7 @@ async fn losing_the_task_store_after_a_purge_changes_the_node_id() {
     fixture.stores.log.update_log(|log| log.purge_through(build_log_id(1, 3))).await;
     let previous_id = fixture.stores.log.get_identity().node_id;
     let directory = fixture.close().await;
-    fs::remove_file(directory.path().join(STATE_FILE)).unwrap();
+    fs::remove_file(directory.path().join(STATE_FILE.relative_path)).unwrap();
     let fixture = Fixture::open(directory).await;
     let identity = fixture.stores.log.get_identity();
     assert!(identity.node_id != previous_id && identity.has_earlier_data);
@@ -118,7 +118,7 @@ async fn losing_the_task_store_after_a_purge_changes_the_node_id() {
 fn flipped_bit_is_detected_or_changes_no_record() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("records.redb");
-    let open_file = || RecordFile::new(Arc::new(SystemDisk), path.clone(), 1 << 20);
+    let open_file = || RecordFile::new(STATE_FILE, Arc::new(SystemDisk), path.clone(), 1 << 20);
     let mut file = open_file();
     file.read_records().unwrap();
     for key in 0..40u8 {

@@ -2,6 +2,7 @@
 //! test visits every reachable state, and then removes each rule of the protocol in turn to show
 //! that the model finds a counterexample without it.
 
+mod disk_trust;
 mod lease;
 mod registration;
 mod retention;

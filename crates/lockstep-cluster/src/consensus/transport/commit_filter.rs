@@ -10,7 +10,7 @@ use lockstep_tasks::Command;
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
 
-use super::types::{Entry, LogId, RaftTypes};
+use crate::consensus::types::{Entry, LogId, RaftTypes};
 
 /// The state of one replication stream.
 #[derive(Default)]
@@ -41,8 +41,8 @@ fn is_awaited(entry: &Entry) -> bool {
 mod tests {
     use lockstep_tasks::FinishBatch;
 
-    use super::super::types::{CommittedLeaderId, Vote};
     use super::*;
+    use crate::consensus::types::{CommittedLeaderId, Vote};
 
     fn create_log_id(index: u64) -> LogId {
         LogId::new(CommittedLeaderId::new(1), index)

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use lockstep_runtime::{Lane, Priority};
 use openraft::LogIdOptionExt;
 use openraft::errors::RPCError;
@@ -13,10 +13,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::handle::Shared;
-use super::network::{PeerClient, RaftMessage, Rejection, build_rpc_error};
-use super::storage::{Records, Snapshot, SnapshotData};
-use super::types::{LogId, Raft, RaftTypes, SnapshotMeta, Vote};
+use super::history::History;
+use super::message::{Peer, RaftMessage, Rejection, build_rpc_error, register_handler};
+use crate::consensus::context::Context;
+use crate::consensus::storage::{Records, Snapshot, SnapshotData};
+use crate::consensus::types::{LogId, Raft, RaftTypes, SnapshotMeta, Vote};
 
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// The slowest link that the timeout of a chunk allows for.
@@ -34,30 +35,12 @@ struct LogHold {
     expires_at: Instant,
 }
 
-#[derive(Default)]
-pub(super) struct SnapshotTransfers {
+pub struct SnapshotTransfers {
+    context: Arc<Context>,
     holds: Mutex<Vec<Weak<LogHold>>>,
     incoming: Mutex<Option<IncomingSnapshot>>,
     /// The transfer id and the result of the last installation. Locked during an installation.
     last_installation: tokio::sync::Mutex<Option<(u64, Vote)>>,
-}
-
-impl SnapshotTransfers {
-    /// Whether purging through `log_index` would remove an entry that follows an outgoing snapshot.
-    pub fn needs_entry(&self, log_index: u64) -> bool {
-        let holds = self.holds.lock();
-        let mut holds = holds.iter().filter_map(Weak::upgrade);
-        holds.any(|hold| hold.first_index <= log_index && Instant::now() < hold.expires_at)
-    }
-
-    fn hold_entries_from(&self, first_index: u64) -> Arc<LogHold> {
-        let hold =
-            Arc::new(LogHold { first_index, expires_at: Instant::now() + MAX_HOLD_DURATION });
-        let mut holds = self.holds.lock();
-        holds.retain(|hold| hold.strong_count() > 0);
-        holds.push(Arc::downgrade(&hold));
-        hold
-    }
 }
 
 struct IncomingSnapshot {
@@ -74,19 +57,6 @@ struct BeginSnapshot {
 impl RaftMessage for BeginSnapshot {
     type Reply = ();
     const SERVICE: &'static str = "raft.snapshot.begin";
-
-    async fn handle_message(self, shared: &Shared, _raft: Raft) -> Result<(), Rejection> {
-        let Self { transfer_id } = self;
-        if shared.snapshot_transfers.last_installation.try_lock().is_err() {
-            return Err(Rejection::InstallingSnapshot);
-        }
-        let mut incoming = shared.snapshot_transfers.incoming.lock();
-        if incoming.as_ref().is_none_or(|incoming| incoming.transfer_id != transfer_id) {
-            *incoming =
-                Some(IncomingSnapshot { transfer_id, chunks_by_offset: Default::default() });
-        }
-        Ok(())
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,14 +70,6 @@ impl RaftMessage for SnapshotChunk {
     type Reply = ();
     const SERVICE: &'static str = "raft.snapshot.chunk";
     const LANE: Lane = Lane::Bulk;
-
-    async fn handle_message(self, shared: &Shared, _raft: Raft) -> Result<(), Rejection> {
-        let mut incoming = shared.snapshot_transfers.incoming.lock();
-        let incoming =
-            incoming.as_mut().filter(|incoming| incoming.transfer_id == self.transfer_id);
-        incoming.ok_or(Rejection::InvalidMessage)?.chunks_by_offset.insert(self.offset, self.bytes);
-        Ok(())
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -116,24 +78,88 @@ struct InstallSnapshot {
     vote: Vote,
     meta: SnapshotMeta,
     hash: [u8; 32],
+    history: History,
 }
 
 impl RaftMessage for InstallSnapshot {
     /// `None` while an installation is in progress.
     type Reply = Option<Vote>;
     const SERVICE: &'static str = "raft.snapshot.install";
+}
 
-    async fn handle_message(self, shared: &Shared, raft: Raft) -> Result<Self::Reply, Rejection> {
-        let Self { transfer_id, vote, meta, hash } = self;
-        let Ok(mut last_installation) = shared.snapshot_transfers.last_installation.try_lock()
-        else {
+impl SnapshotTransfers {
+    pub(super) fn register(context: &Arc<Context>) -> Arc<Self> {
+        let (holds, incoming, last_installation) = Default::default();
+        let transfers =
+            Arc::new(Self { context: context.clone(), holds, incoming, last_installation });
+        register_handler(context, &transfers, Self::handle_begin);
+        register_handler(context, &transfers, Self::handle_chunk);
+        register_handler(context, &transfers, Self::handle_install);
+        transfers
+    }
+
+    /// Whether purging through `log_index` would remove an entry that follows an outgoing snapshot.
+    pub fn needs_entry(&self, log_index: u64) -> bool {
+        let holds = self.holds.lock();
+        let mut holds = holds.iter().filter_map(Weak::upgrade);
+        holds.any(|hold| hold.first_index <= log_index && Instant::now() < hold.expires_at)
+    }
+
+    fn hold_entries_from(&self, first_index: u64) -> Arc<LogHold> {
+        let hold =
+            Arc::new(LogHold { first_index, expires_at: Instant::now() + MAX_HOLD_DURATION });
+        let mut holds = self.holds.lock();
+        holds.retain(|hold| hold.strong_count() > 0);
+        holds.push(Arc::downgrade(&hold));
+        hold
+    }
+
+    async fn handle_begin(
+        self: Arc<Self>,
+        _raft: Raft,
+        message: BeginSnapshot,
+    ) -> Result<(), Rejection> {
+        let BeginSnapshot { transfer_id } = message;
+        if self.last_installation.try_lock().is_err() {
+            return Err(Rejection::InstallingSnapshot);
+        }
+        let mut incoming = self.incoming.lock();
+        if incoming.as_ref().is_none_or(|incoming| incoming.transfer_id != transfer_id) {
+            *incoming =
+                Some(IncomingSnapshot { transfer_id, chunks_by_offset: Default::default() });
+        }
+        Ok(())
+    }
+
+    async fn handle_chunk(
+        self: Arc<Self>,
+        _raft: Raft,
+        message: SnapshotChunk,
+    ) -> Result<(), Rejection> {
+        let mut incoming = self.incoming.lock();
+        let incoming =
+            incoming.as_mut().filter(|incoming| incoming.transfer_id == message.transfer_id);
+        incoming
+            .ok_or(Rejection::InvalidMessage)?
+            .chunks_by_offset
+            .insert(message.offset, message.bytes);
+        Ok(())
+    }
+
+    async fn handle_install(
+        self: Arc<Self>,
+        raft: Raft,
+        message: InstallSnapshot,
+    ) -> Result<Option<Vote>, Rejection> {
+        let InstallSnapshot { transfer_id, vote, meta, hash, history } = message;
+        history.check_applied_entries(&self.context, vote)?;
+        let Ok(mut last_installation) = self.last_installation.try_lock() else {
             return Ok(None);
         };
         if let Some((_, vote)) = last_installation.filter(|(id, _)| *id == transfer_id) {
             return Ok(Some(vote));
         }
-        let incoming = shared
-            .snapshot_transfers
+        let incoming = self
             .incoming
             .lock()
             .take_if(|incoming| incoming.transfer_id == transfer_id)
@@ -144,7 +170,7 @@ impl RaftMessage for InstallSnapshot {
             let bytes = incoming.chunks_by_offset.into_values().collect::<Vec<_>>().concat();
             (blake3::hash(&bytes) == hash).then(|| Records(bytes.into()))
         };
-        let records = shared.runtime.run_blocking(Priority::Foreground, assemble).await;
+        let records = self.context.runtime.run_blocking(Priority::Foreground, assemble).await;
         let records = records.ok_or(Rejection::InvalidMessage)?;
         let (log_index, size_bytes) = (meta.last_log_id.index(), records.0.len());
         tracing::info!(log_index, size_bytes, "installing a Raft snapshot");
@@ -154,30 +180,24 @@ impl RaftMessage for InstallSnapshot {
         *last_installation = Some((transfer_id, vote));
         Ok(Some(vote))
     }
-}
 
-impl Shared {
-    pub fn register_snapshot_service(self: &Arc<Self>) {
-        self.register_message::<BeginSnapshot>();
-        self.register_message::<SnapshotChunk>();
-        self.register_message::<InstallSnapshot>();
-    }
-}
-
-impl PeerClient {
     /// Sends the current content of the task store, which may be newer than `min_log_id`. The
     /// follower then ignores the entries that it already has.
-    pub async fn send_snapshot(
+    pub(super) async fn send_snapshot(
         &self,
+        peer: &Peer,
         vote: Vote,
         min_log_id: Option<LogId>,
     ) -> Result<SnapshotResponse<RaftTypes>, RPCError<RaftTypes>> {
-        let shared = &self.shared;
-        let config = &shared.config.raft;
-        let transfer_id = shared.runtime.random.generate_u64();
-        self.send_message(BeginSnapshot { transfer_id }, config.call_timeout).await?;
-        let hold = shared.snapshot_transfers.hold_entries_from(min_log_id.next_index());
-        let export = shared.stores.state.export_state(min_log_id).await.map_err(build_rpc_error)?;
+        let context = &self.context;
+        let history = History::from_log(context, vote.leader_id.term)
+            .ok_or_else(|| build_rpc_error(Rejection::NotRunning))?;
+        let config = &context.config.raft;
+        let transfer_id = context.runtime.random.generate_u64();
+        peer.send_message(BeginSnapshot { transfer_id }, config.call_timeout).await?;
+        let hold = self.hold_entries_from(min_log_id.next_index());
+        let export =
+            context.stores.state.export_state(min_log_id).await.map_err(build_rpc_error)?;
         let content = export.records.0.clone();
 
         let send_chunk = |offset: usize| {
@@ -186,7 +206,8 @@ impl PeerClient {
             let window_bytes = (bytes.len() * CONCURRENT_CHUNK_COUNT) as f64;
             let timeout = config.call_timeout
                 + Duration::from_secs_f64(window_bytes / MIN_TRANSFER_BYTES_PER_SECOND);
-            self.send_message(SnapshotChunk { transfer_id, offset: offset as u64, bytes }, timeout)
+            peer.send_message(SnapshotChunk { transfer_id, offset: offset as u64, bytes }, timeout)
+                .map_ok(drop)
         };
         futures::stream::iter((0..content.len()).step_by(config.snapshot_chunk_bytes))
             .map(send_chunk)
@@ -195,10 +216,11 @@ impl PeerClient {
             .await?;
 
         let compute_hash = move || *blake3::hash(&content).as_bytes();
-        let hash = shared.runtime.run_blocking(Priority::Foreground, compute_hash).await;
-        let message = InstallSnapshot { transfer_id, vote, meta: export.meta.clone(), hash };
+        let hash = context.runtime.run_blocking(Priority::Foreground, compute_hash).await;
+        let message =
+            InstallSnapshot { transfer_id, vote, meta: export.meta.clone(), hash, history };
         drop(export);
-        let follower_vote = self.wait_for_installation(message).await?;
+        let follower_vote = self.wait_for_installation(peer, message).await?;
         // The follower has yet to receive the entries after the snapshot.
         let grace_period = sleep(config.call_timeout);
         tokio::spawn(grace_period.map(move |()| drop(hold)));
@@ -208,12 +230,13 @@ impl PeerClient {
     /// Has no overall timeout, which would make a slow disk install one snapshot after another.
     async fn wait_for_installation(
         &self,
+        peer: &Peer,
         message: InstallSnapshot,
     ) -> Result<Vote, RPCError<RaftTypes>> {
-        let config = &self.shared.config.raft;
+        let config = &self.context.config.raft;
         let mut failed_poll_count = 0;
         loop {
-            match self.send_message(message.clone(), config.call_timeout).await {
+            match peer.send_message(message.clone(), config.call_timeout).await.map(|r| r.reply) {
                 Ok(Some(vote)) => return Ok(vote),
                 Ok(None) => failed_poll_count = 0,
                 Err(error) if failed_poll_count == MAX_FAILED_POLL_COUNT => return Err(error),

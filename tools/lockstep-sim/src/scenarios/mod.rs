@@ -1,14 +1,19 @@
 //! Scripted runs of five nodes with the default timeouts. They assert time bounds, which only a
-//! simulated clock makes independent of the machine's load.
+//! simulated clock makes independent of the machine's load. `RUST_LOG` prints their logs.
 
+mod disk_trust;
+mod latency;
 mod replica;
+mod stores;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use lockstep_cluster::{ClusterConfig, Node, RaftConfig, TaskRequest};
+use futures::{FutureExt, StreamExt};
+use lockstep_cluster::{ClusterConfig, Node, NodeStatus, RaftConfig, TaskRequest};
 use lockstep_payload::PayloadConfig;
 use lockstep_types::TaskUid;
+use parking_lot::Mutex;
 
 use crate::checker::Write;
 use crate::environment::SeededRandom;
@@ -26,6 +31,11 @@ const LEASE_DURATION: Duration = Duration::from_secs(2);
 
 /// Runs `scenario` with the indexes of the leader and of its followers, once for each seed.
 fn run_scenario(scenario: fn(&mut Simulation, usize, &[usize])) {
+    run_cluster(HOST_COUNT, scenario);
+}
+
+fn run_cluster(host_count: usize, scenario: fn(&mut Simulation, usize, &[usize])) {
+    std::env::var("RUST_LOG").iter().for_each(|filter| crate::install_logger(filter));
     for seed in 0..SEED_COUNT {
         let result = crate::run_isolated(seed, move || {
             let config = ClusterConfig {
@@ -38,7 +48,7 @@ fn run_scenario(scenario: fn(&mut Simulation, usize, &[usize])) {
                 ..ClusterConfig::new(String::new(), "/data".into(), Default::default())
             };
             let mut simulation =
-                Simulation::from_config(SeededRandom::new(seed), config, HOST_COUNT);
+                Simulation::from_config(SeededRandom::new(seed), config, host_count);
             simulation.wait_until(|simulation| {
                 let nodes = simulation.hosts.iter().map(|host| host.get_node());
                 nodes
@@ -47,7 +57,7 @@ fn run_scenario(scenario: fn(&mut Simulation, usize, &[usize])) {
             });
             simulation.time_completion(0);
             let leader = simulation.find_leader().expect("a task has just finished");
-            let followers: Vec<_> = (0..HOST_COUNT).filter(|index| *index != leader).collect();
+            let followers: Vec<_> = (0..host_count).filter(|index| *index != leader).collect();
             scenario(&mut simulation, leader, &followers);
         });
         result.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
@@ -69,6 +79,12 @@ impl Simulation {
         self.hosts[index].get_node().expect("the node is running")
     }
 
+    /// The status depends on the clock of the host's runtime.
+    fn get_status(&self, index: usize) -> NodeStatus {
+        let _context = self.get_process(index).executor.runtime.enter();
+        self.get_node(index).get_node_status()
+    }
+
     fn get_process(&self, index: usize) -> &Process {
         self.hosts[index].process.as_ref().expect("the process is running")
     }
@@ -83,6 +99,28 @@ impl Simulation {
     fn crash_host(&mut self, index: usize) {
         let outage = Outage { loses_power: true, duration: WAIT_TIMEOUT };
         self.hosts[index].stop_process(self.now, outage, &self.random);
+    }
+
+    /// Starts the stopped hosts `indexes`, and waits until their nodes run.
+    fn start_hosts(&mut self, indexes: &[usize]) {
+        indexes.iter().for_each(|index| self.hosts[*index].resume_at = self.now);
+        self.wait_until(|simulation| {
+            indexes.iter().all(|i| simulation.hosts[*i].get_node().is_some())
+        });
+    }
+
+    /// Runs the simulation until `operation` has completed on the host `index`.
+    fn call_node<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        index: usize,
+        operation: impl FnOnce(Arc<Node>) -> F,
+    ) -> T {
+        let output = Arc::new(Mutex::new(None));
+        let slot = output.clone();
+        self.hosts[index]
+            .spawn_operation(|node| operation(node).map(move |v| *slot.lock() = Some(v)));
+        self.wait_until(|_| output.lock().is_some());
+        output.lock().take().expect("the operation has completed")
     }
 
     /// Sends a write to the host `index`, and returns its task uid if writes are not reordered.
@@ -152,90 +190,4 @@ impl Simulation {
 fn list_links(index: usize) -> impl Iterator<Item = (usize, usize)> {
     let others = (0..HOST_COUNT).filter(move |other| *other != index);
     others.flat_map(move |other| [(index, other), (other, index)])
-}
-
-#[test]
-fn crashed_replica_delays_one_task_by_one_lease() {
-    run_scenario(|simulation, leader, followers| {
-        simulation.crash_host(followers[0]);
-        simulation.assert_single_delay(leader, LEASE_DURATION);
-    });
-}
-
-#[test]
-fn isolated_replica_delays_one_task_by_one_lease() {
-    run_scenario(|simulation, leader, followers| {
-        simulation.router.lock().blocked_links.extend(list_links(followers[0]));
-        simulation.assert_single_delay(leader, LEASE_DURATION);
-    });
-}
-
-#[test]
-fn new_leader_finishes_tasks_one_lease_after_its_election() {
-    run_scenario(|simulation, leader, followers| {
-        simulation.crash_host(leader);
-        simulation.wait_until(|simulation| simulation.find_leader().is_some());
-        simulation.assert_single_delay(followers[0], LEASE_DURATION);
-    });
-}
-
-#[test]
-fn stuck_majority_holds_its_searches_after_thirty_seconds() {
-    run_scenario(|simulation, leader, followers| {
-        followers[1..]
-            .iter()
-            .for_each(|index| simulation.get_process(*index).engine.set_batches_stalled(true));
-        simulation.assert_single_delay(leader, Duration::from_secs(30));
-    });
-}
-
-/// The leader sees a follower with 400 ms fsyncs as one whose replies are up to 2.4 s late.
-#[test]
-fn follower_with_late_replies_publishes_tasks_at_once() {
-    run_scenario(|simulation, _leader, followers| {
-        let links = list_links(followers[0]).filter(|(source, _)| *source == followers[0]);
-        let delays = links.map(|link| (link, Duration::from_millis(2200)));
-        simulation.router.lock().link_delays.extend(delays);
-        simulation.assert_normal_latency(followers[1], followers);
-    });
-}
-
-#[test]
-fn slow_leader_disk_delays_no_write() {
-    run_scenario(|simulation, leader, followers| {
-        *simulation.get_process(leader).executor.max_job_millis.lock() = 1600;
-        simulation.assert_normal_latency(followers[0], followers);
-    });
-}
-
-#[test]
-fn distant_leader_hands_over_within_four_seconds() {
-    run_scenario(|simulation, leader, followers| {
-        let delays = list_links(leader).map(|link| (link, Duration::from_millis(100)));
-        simulation.router.lock().link_delays.extend(delays);
-        let duration = simulation
-            .wait_until(|simulation| simulation.find_leader().is_some_and(|index| index != leader));
-        assert!(duration < Duration::from_secs(4), "the handover took {duration:?}");
-        simulation.time_completion(followers[0]);
-        simulation.assert_normal_latency(followers[0], followers);
-    });
-}
-
-/// The crashed member pins the retention floor, so only applying the task can release the payload.
-#[test]
-fn prepared_payload_is_released_while_it_is_retained() {
-    run_scenario(|simulation, leader, followers| {
-        simulation.wait_until(|simulation| {
-            simulation.get_node(leader).payloads().get_usage().payload_count == 0
-        });
-        simulation.crash_host(followers[0]);
-        let body_bytes = simulation.base_config.replica.min_preparation_bytes;
-        simulation.send_write(leader, body_bytes as usize);
-        let count_preparations =
-            |simulation: &Simulation| simulation.get_process(leader).engine.count_preparations();
-        simulation.wait_until(|simulation| count_preparations(simulation) == 1);
-        let duration = simulation.wait_until(|simulation| count_preparations(simulation) == 0);
-        assert!(duration < Duration::from_secs(4), "the release took {duration:?}");
-        assert_eq!(simulation.get_node(leader).payloads().get_usage().payload_bytes, body_bytes);
-    });
 }

@@ -1,0 +1,133 @@
+//! Explains why the cluster has no leader.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::context::Context;
+use super::discovery::{Discovery, NodeDescription};
+use super::{ClusterView, Member};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub struct QuorumStatus {
+    /// Whether this node has ruled out that its disk was restored from an old image.
+    pub is_verified: bool,
+    /// While there is no leader, the nodes or the command that writes wait for.
+    pub waiting_for: Option<String>,
+    /// Whether writes would stay stopped after one running voter reboots. Only the leader sets it.
+    pub is_one_reboot_from_outage: bool,
+}
+
+pub(super) struct QuorumMonitor {
+    context: Arc<Context>,
+    discovery: Arc<Discovery>,
+    waiting_for: Mutex<Option<String>>,
+}
+
+impl QuorumMonitor {
+    pub fn new(context: Arc<Context>, discovery: Arc<Discovery>) -> Self {
+        Self { context, discovery, waiting_for: Mutex::default() }
+    }
+
+    pub fn get_status(&self) -> QuorumStatus {
+        let view = self.context.get_view();
+        let is_at_risk = |term| self.context.quorum.is_one_reboot_from_outage(term);
+        QuorumStatus {
+            is_verified: self.context.stores.log.is_verified(),
+            waiting_for: self.waiting_for.lock().clone().filter(|_| view.leader_id.is_none()),
+            is_one_reboot_from_outage: view.get_leading_term().is_some_and(is_at_risk),
+        }
+    }
+
+    /// Never returns.
+    pub async fn run_probes(&self) {
+        let Context { config, views, .. } = &*self.context;
+        loop {
+            views.wait_for_view(|view| view.leader_id.is_none()).await;
+            sleep(config.raft.election_timeout).await;
+            let mut explanation = None;
+            if views.get_leaderless_duration() >= config.raft.election_timeout * 2 {
+                let peers = probe_peers(&self.discovery).await;
+                explanation = self.explain_wait(&views.get_view(), &peers);
+            }
+            let previous = std::mem::replace(&mut *self.waiting_for.lock(), explanation.clone());
+            if let Some(explanation) = explanation.filter(|new| Some(new) != previous.as_ref()) {
+                tracing::warn!("writes wait for {explanation}");
+            }
+        }
+    }
+
+    fn explain_wait(&self, view: &ClusterView, peers: &[NodeDescription]) -> Option<String> {
+        if view.leader_id.is_some() || peers.iter().any(|peer| peer.view.leader_id.is_some()) {
+            return None;
+        }
+        let own_name = &self.context.config.name;
+        let (mut silent, mut unverified, mut running_count) = (Vec::new(), Vec::new(), 0);
+        for (id, member) in list_required_members(view) {
+            let peer = peers.iter().find(|peer| peer.view.node_id == id);
+            let is_verified = match id == view.node_id {
+                true => Some(self.context.stores.log.is_verified()),
+                false => peer.map(|peer| peer.is_verified),
+            };
+            let is_replaced = member.name == *own_name
+                || peers.iter().any(|peer| peer.member.name == member.name);
+            running_count += usize::from(is_verified.is_some());
+            match is_verified {
+                Some(false) => unverified.push(&member.name),
+                None if !is_replaced => silent.push(&member.name),
+                _ => {}
+            }
+        }
+        let voter_count = view.voter_sets.iter().map(|voters| voters.len()).max()?;
+        let has_majority = running_count > voter_count / 2;
+        let (silent_names, unverified_names) = (format_names(&silent), format_names(&unverified));
+        Some(match (silent.is_empty(), has_majority && !unverified.is_empty()) {
+            (false, true) => format!(
+                "{silent_names} to answer, or for `lockstep cluster trust-disk` on \
+                 {unverified_names}, whose disk may be an old image"
+            ),
+            (false, false) => format!("{silent_names} to answer"),
+            (true, _) if has_majority => "an election among the running voters".to_owned(),
+            (true, _) => "`lockstep cluster recover`: most voters have lost their disks".to_owned(),
+        })
+    }
+}
+
+fn format_names(names: &[&String]) -> String {
+    let mut names: Vec<_> = names.iter().map(|name| format!("`{name}`")).collect();
+    names.sort();
+    names.dedup();
+    names.join(", ")
+}
+
+/// Returns the voters. The only voter of a cluster also needs the learners that ask to vote: its
+/// disk may predate their promotion, which no other voter could reveal.
+fn list_required_members(view: &ClusterView) -> impl Iterator<Item = (u64, &Member)> {
+    let has_one_voter = view.voter_sets.iter().flatten().count() == 1;
+    let members = view.members.iter().map(|(id, member)| (*id, member));
+    members.filter(move |(id, member)| view.is_voter(*id) || (has_one_voter && member.is_voting))
+}
+
+async fn probe_peers(discovery: &Discovery) -> Vec<NodeDescription> {
+    let replies = discovery.describe_peers(discovery.list_known_addresses());
+    let peers = replies.filter_map(|(_, reply)| std::future::ready(reply.ok()));
+    peers.filter(|peer| std::future::ready(peer.cluster_id.is_some())).collect().await
+}
+
+/// Whether the peers let an unverified node campaign. The quorum rule applies to the voters that the
+/// node's log lists, and an old image may list fewer than the cluster has.
+pub(super) async fn may_campaign_unverified(context: &Context, discovery: &Discovery) -> bool {
+    let peers = probe_peers(discovery).await;
+    let view = context.get_view();
+    let is_missing = |(id, member): (u64, &Member)| {
+        !view.is_voter(id) && peers.iter().all(|peer| peer.member.name != member.name)
+    };
+    let last_log_id = context.stores.get_last_log_id();
+    peers.iter().all(|peer| peer.applied_log_id <= last_log_id)
+        && !list_required_members(&view).any(is_missing)
+}

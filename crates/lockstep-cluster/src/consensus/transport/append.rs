@@ -1,0 +1,299 @@
+//! Pipelined `AppendEntries` messages.
+//!
+//! The leader sends a message without waiting for the replies to earlier ones, so a write never
+//! waits a round trip behind a `FinishBatch` entry or a commit notification. The transport may
+//! reorder messages, so the follower holds each one until its log has the preceding entry.
+
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+use futures::future::FutureExt;
+use futures::stream::{self, BoxStream, FuturesOrdered, Stream, StreamExt};
+use openraft::LogIdOptionExt;
+use openraft::errors::RPCError;
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::commit_filter::CommitFilter;
+use super::history::History;
+use super::message::{Peer, RaftMessage, Received, Rejection, build_rpc_error, register_handler};
+use crate::consensus::context::Context;
+use crate::consensus::quorum::{Introduction, Process, Round};
+use crate::consensus::types::{LogId, Raft, RaftTypes, Vote};
+
+pub const MAX_ENTRIES_PER_MESSAGE: usize = 300;
+/// No message is sent while this many entries are unacknowledged. A follower applies committed
+/// entries before it has synced them, so the limit covers the seconds by which a slow disk delays
+/// the replies. An empty message counts as one entry, and a full one as the whole limit: a follower
+/// that catches up gets one large message at a time, and heartbeats pass between.
+const MAX_PIPELINED_ENTRY_COUNT: usize = 2048;
+/// The reply to an append waits for up to two commits of the follower's log, and a timeout interrupts
+/// the stream. The transport detects a dead peer by itself.
+const APPEND_TIMEOUT_FACTOR: u32 = 4;
+
+type AppendRequest = AppendEntriesRequest<RaftTypes>;
+pub(super) type AppendResponse = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
+
+/// A term in which this node led, and the last entry that a follower acknowledged in it.
+pub(super) type Acknowledgement = Arc<Mutex<(u64, Option<LogId>)>>;
+
+#[derive(Serialize, Deserialize)]
+struct AppendEntries {
+    request: AppendRequest,
+    /// The last entry that the target had acknowledged to the sender before this message.
+    acknowledged: Option<LogId>,
+    /// Whether the message with the entry `request.prev_log_id` may still be in transit.
+    is_pipelined: bool,
+    /// Sent until the target has acknowledged an entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    history: Option<History>,
+    /// Sent while the target is unverified.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    introduction: Option<Introduction>,
+}
+
+/// The serializable form of [`AppendResult`].
+#[derive(Serialize, Deserialize)]
+enum AppendReply {
+    Matched(Option<LogId>),
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+impl RaftMessage for AppendEntries {
+    type Reply = AppendReply;
+    const SERVICE: &'static str = "raft.append";
+
+    fn get_round(&self) -> Option<(Round, u64)> {
+        Some((Round::Leadership, self.request.vote.leader_id.term))
+    }
+}
+
+pub(super) fn register_append_handler(context: &Arc<Context>) {
+    register_handler(context, context, handle_append);
+}
+
+async fn handle_append(
+    context: Arc<Context>,
+    raft: Raft,
+    message: AppendEntries,
+) -> Result<AppendReply, Rejection> {
+    let AppendEntries { request, acknowledged, is_pipelined, history, introduction } = message;
+    let Context { config, stores, quorum, .. } = &*context;
+    let expected_indexes = request.prev_log_id.next_index()..;
+    if request.entries.iter().zip(expected_indexes).any(|(e, index)| e.log_id.index != index) {
+        return Err(Rejection::InvalidMessage);
+    }
+    if let Some(history) = history {
+        history.check_applied_entries(&context, request.vote)?;
+    }
+    // Only a later leader may truncate acknowledged entries, so the vote is read second.
+    if stores.get_last_log_id() < acknowledged
+        && stores.log.read_log(|log| log.header.vote) <= Some(request.vote)
+    {
+        context.retired_id.send_replace(Some(*raft.node_id()));
+        return Err(Rejection::LogReverted);
+    }
+    if let Some(previous) = request.prev_log_id.filter(|_| is_pipelined) {
+        let arrival = stores.log.wait_for_entry(previous);
+        timeout(config.raft.call_timeout, arrival).await.map_err(|_| Rejection::InvalidMessage)?;
+    }
+    let (term, leader_commit) = (request.vote.leader_id.term, request.leader_commit);
+    Ok(match raft.append_entries(request).await.map_err(|_| Rejection::NotRunning)? {
+        Ok(log_id) => {
+            quorum.record_leader_contact();
+            let committed = log_id.min(leader_commit).filter(|id| id.leader_id.term == term);
+            if let Some(introduction) = introduction
+                && introduction.process_id == quorum.get_own_process().id
+                && committed > introduction.last_earlier_log_id
+            {
+                stores.log.mark_verified("it holds an entry that was committed after its start");
+            }
+            AppendReply::Matched(log_id)
+        }
+        // openraft would take a conflict after an acknowledgement for a reverted log.
+        Err(AppendError::Conflict { .. }) if is_pipelined => return Err(Rejection::InvalidMessage),
+        Err(AppendError::Conflict { log_id, hint }) => {
+            AppendReply::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+        }
+        Err(AppendError::HigherVote(vote)) => AppendReply::HigherVote(vote),
+    })
+}
+
+/// Sends either the entries or the heartbeats of a leader to one follower.
+pub(super) struct Replicator {
+    pub peer: Peer,
+    acknowledgement: Acknowledgement,
+    /// The earliest time of the next heartbeat to a read replica. `None` unless this sends heartbeats.
+    next_heartbeat_at: Option<Instant>,
+    /// Lets only one of several withheld acknowledgements send entries.
+    later_entries_lock: tokio::sync::Mutex<()>,
+}
+
+impl Replicator {
+    pub fn new(peer: Peer, acknowledgement: Acknowledgement, sends_heartbeats: bool) -> Self {
+        let next_heartbeat_at = sends_heartbeats.then(Instant::now);
+        Self { peer, acknowledgement, next_heartbeat_at, later_entries_lock: Default::default() }
+    }
+
+    /// Sends `requests` as they arrive, and yields their responses in the same order.
+    pub async fn replicate_entries(
+        &mut self,
+        requests: impl Stream<Item = AppendRequest> + Send + 'static,
+    ) -> BoxStream<'_, AppendResponse> {
+        self.limit_heartbeat_rate().await;
+        let client = &*self;
+        let mut requests = requests.then(|request| client.wait_for_commit(request)).boxed().fuse();
+        let mut responses = FuturesOrdered::new();
+        let mut pending_entry_count = 0;
+        let mut commit_filter = CommitFilter::default();
+        let poll_response = move |context: &mut std::task::Context<'_>| {
+            while pending_entry_count < MAX_PIPELINED_ENTRY_COUNT
+                && let Poll::Ready(Some(request)) = requests.poll_next_unpin(context)
+            {
+                // openraft matches responses by log id, so a dropped request needs none.
+                if !commit_filter.admit_request(&request) {
+                    continue;
+                }
+                let entry_count = match request.entries.len() {
+                    MAX_ENTRIES_PER_MESSAGE.. => MAX_PIPELINED_ENTRY_COUNT,
+                    count => count.max(1),
+                };
+                let response = client.send_entries(request, pending_entry_count > 0);
+                responses.push_back(response.map(move |response| (response, entry_count)));
+                pending_entry_count += entry_count;
+            }
+            match ready!(responses.poll_next_unpin(context)) {
+                Some((response, entry_count)) => {
+                    pending_entry_count -= entry_count;
+                    Poll::Ready(Some(response))
+                }
+                None if requests.is_done() => Poll::Ready(None),
+                None => Poll::Pending,
+            }
+        };
+        stream::poll_fn(poll_response).boxed()
+    }
+
+    /// Returns an acknowledgement only once openraft may count it toward a commit.
+    pub async fn send_entries(&self, request: AppendRequest, is_pipelined: bool) -> AppendResponse {
+        let vote = request.vote;
+        let (reply, process) = self.send_request(request, is_pipelined).await?;
+        Ok(match reply {
+            AppendReply::Matched(log_id) => {
+                // openraft commits nothing by the reply to a heartbeat.
+                if let Some(log_id) = log_id.filter(|_| self.next_heartbeat_at.is_none()) {
+                    self.withhold_acknowledgement(process, vote, log_id).await?;
+                }
+                Ok(log_id)
+            }
+            AppendReply::Conflict { log_id, hint } => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            AppendReply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
+    }
+
+    async fn send_request(
+        &self,
+        request: AppendRequest,
+        is_pipelined: bool,
+    ) -> Result<(AppendReply, Process), RPCError<RaftTypes>> {
+        let (peer, context) = (&self.peer, &self.peer.context);
+        // openraft sends the next heartbeat only after this one has ended.
+        let timeout = match request.entries.is_empty() && !is_pipelined {
+            true => context.config.raft.leader_lease,
+            false => context.config.raft.call_timeout * APPEND_TIMEOUT_FACTOR,
+        };
+        let term = request.vote.leader_id.term;
+        let (acknowledged_term, acknowledged) = *self.acknowledgement.lock();
+        let acknowledged = acknowledged.filter(|_| acknowledged_term == term);
+        let message = AppendEntries {
+            request,
+            acknowledged,
+            is_pipelined,
+            history: acknowledged.is_none().then(|| History::from_log(context, term)).flatten(),
+            introduction: context.quorum.get_introduction(peer.id),
+        };
+        let Received { reply, process, sent } = peer.send_message(message, timeout).await?;
+        let matched = match reply {
+            AppendReply::Matched(log_id) => log_id,
+            AppendReply::Conflict { .. } => None,
+            AppendReply::HigherVote(_) => return Ok((reply, process)),
+        };
+        let mut acknowledgement = self.acknowledgement.lock();
+        *acknowledgement = (term, matched).max(*acknowledgement);
+        context.quorum.record_grant((peer.id, process), (Round::Leadership, term), sent, matched);
+        Ok((reply, process))
+    }
+
+    /// An unverified follower may count only for a later entry than `log_id`, which openraft may not
+    /// send before it has this reply. So the later entries are sent from here meanwhile.
+    async fn withhold_acknowledgement(
+        &self,
+        process: Process,
+        vote: Vote,
+        log_id: LogId,
+    ) -> Result<(), RPCError<RaftTypes>> {
+        let Context { config, quorum, stores, .. } = &*self.peer.context;
+        let term = vote.leader_id.term;
+        let deadline = Instant::now() + config.raft.call_timeout * APPEND_TIMEOUT_FACTOR;
+        loop {
+            let release = quorum.wait_for_release((self.peer.id, process), term, log_id);
+            let Err(elapsed) = timeout(config.raft.heartbeat_interval, release).await else {
+                return Ok(());
+            };
+            let is_leading = stores.log.read_log(|log| log.header.vote == Some(vote));
+            let matched = quorum.get_matched(self.peer.id, process.id, term);
+            let Some(matched) = matched.filter(|_| is_leading && Instant::now() < deadline) else {
+                return Err(build_rpc_error(elapsed));
+            };
+            let indexes = matched.index + 1..matched.index + 1 + MAX_ENTRIES_PER_MESSAGE as u64;
+            let entries = stores.log.read_log(|log| {
+                let is_current = log.header.vote == Some(vote) && log.contains_log_id(matched);
+                Vec::from_iter(log.read_entries(indexes).take_while(|_| is_current))
+            });
+            if !entries.is_empty()
+                && let Ok(_guard) = self.later_entries_lock.try_lock()
+            {
+                let prev_log_id = Some(matched);
+                let request = AppendRequest { vote, prev_log_id, entries, leader_commit: None };
+                self.send_request(request, false).await?;
+            }
+        }
+    }
+
+    /// No quorum contains a read replica, so its messages yield to those of the voters.
+    fn is_read_replica(&self) -> bool {
+        let view = self.peer.context.get_view();
+        view.members.get(&self.peer.id).is_some_and(|member| !member.is_voting)
+            && !view.is_voter(self.peer.id)
+    }
+
+    /// Spares a read replica the heartbeat that openraft sends for each read index.
+    async fn limit_heartbeat_rate(&mut self) {
+        if let Some(due_at) = self.next_heartbeat_at.filter(|_| self.is_read_replica()) {
+            sleep_until(due_at).await;
+            let interval = self.peer.context.config.raft.heartbeat_interval * 2;
+            self.next_heartbeat_at = Some(Instant::now() + interval);
+        }
+    }
+
+    /// Gives a read replica each entry after its commit, in one message instead of two.
+    async fn wait_for_commit(&self, mut request: AppendRequest) -> AppendRequest {
+        let last = request.entries.last().map(|entry| entry.log_id);
+        if let Some(last) = last.filter(|_| self.is_read_replica()) {
+            let mut applied = self.peer.context.stores.state.watch_applied();
+            // A position of a later term may belong to a log that has replaced these entries.
+            let term = request.vote.leader_id.term;
+            let committed =
+                applied.wait_for(|position| position.term == term && position.index >= last.index);
+            if timeout(self.peer.context.config.raft.heartbeat_interval, committed).await.is_ok() {
+                request.leader_commit = request.leader_commit.max(Some(last));
+            }
+        }
+        request
+    }
+}

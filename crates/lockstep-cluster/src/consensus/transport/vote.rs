@@ -1,0 +1,144 @@
+//! Votes, pre-votes and leadership transfers.
+
+use std::sync::Arc;
+
+use openraft::Instant;
+use openraft::errors::RPCError;
+use openraft::raft::{
+    TransferLeaderError, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::message::{Peer, RaftMessage, Received, Rejection, build_rpc_error, register_handler};
+use crate::consensus::context::Context;
+use crate::consensus::quorum::Round;
+use crate::consensus::types::{Raft, RaftInstant, RaftTypes};
+
+#[derive(Serialize, Deserialize)]
+struct RequestVote {
+    request: VoteRequest<RaftTypes>,
+    is_pre_vote: bool,
+}
+
+impl RaftMessage for RequestVote {
+    type Reply = VoteResponse<RaftTypes>;
+    const SERVICE: &'static str = "raft.vote";
+
+    fn get_round(&self) -> Option<(Round, u64)> {
+        let round = if self.is_pre_vote { Round::PreVote } else { Round::Vote };
+        Some((round, self.request.vote.leader_id.term))
+    }
+}
+
+impl RaftMessage for TransferLeaderRequest<RaftTypes> {
+    type Reply = TransferLeaderResponse<RaftTypes>;
+    const SERVICE: &'static str = "raft.transfer_leader";
+}
+
+/// When this node last supported another candidate.
+#[derive(Clone, Copy, Default)]
+pub struct LastGrants {
+    pub pre_vote: Option<RaftInstant>,
+    pub vote: Option<RaftInstant>,
+}
+
+pub struct VoteHandler {
+    context: Arc<Context>,
+    last_grants: Mutex<LastGrants>,
+    /// The newest term in which this node may have granted a vote. A candidate whose disk was rolled
+    /// back can campaign in one term twice, and openraft would elect it twice.
+    last_granted_term: tokio::sync::Mutex<u64>,
+}
+
+impl VoteHandler {
+    pub(super) fn register(context: &Arc<Context>) -> Arc<Self> {
+        let handler = Arc::new(Self {
+            context: context.clone(),
+            last_grants: Mutex::default(),
+            last_granted_term: context.stores.log.read_log(|log| log.header.get_term()).into(),
+        });
+        register_handler(context, &handler, Self::handle_vote);
+        register_handler(context, &handler, Self::handle_transfer);
+        handler
+    }
+
+    pub fn get_last_grants(&self) -> LastGrants {
+        *self.last_grants.lock()
+    }
+
+    async fn handle_vote(
+        self: Arc<Self>,
+        raft: Raft,
+        message: RequestVote,
+    ) -> Result<VoteResponse<RaftTypes>, Rejection> {
+        let RequestVote { request, is_pre_vote } = message;
+        if is_pre_vote {
+            // The candidate that has this node's vote may have won, and not yet sent a heartbeat.
+            let lease = self.context.config.raft.leader_lease;
+            if self.get_last_grants().vote.is_some_and(|at| at.elapsed() < lease) {
+                return Err(Rejection::Declined);
+            }
+            let response = raft.pre_vote(request).await.map_err(|_| Rejection::NotRunning)?;
+            if response.vote_granted {
+                self.last_grants.lock().pre_vote = Some(RaftInstant::now());
+            }
+            return Ok(response);
+        }
+        let term = request.vote.leader_id.term;
+        let mut last_granted_term = self.last_granted_term.lock().await;
+        let mut response = raft.vote(request).await.map_err(|_| {
+            *last_granted_term = term.max(*last_granted_term);
+            Rejection::NotRunning
+        })?;
+        response.vote_granted &= term > *last_granted_term;
+        if response.vote_granted {
+            *last_granted_term = term;
+            self.last_grants.lock().vote = Some(RaftInstant::now());
+        }
+        Ok(response)
+    }
+
+    async fn handle_transfer(
+        self: Arc<Self>,
+        raft: Raft,
+        request: TransferLeaderRequest<RaftTypes>,
+    ) -> Result<TransferLeaderResponse<RaftTypes>, Rejection> {
+        let context = &self.context;
+        if request.to_node_id() == raft.node_id()
+            && !(context.may_campaign() && context.stores.log.is_verified())
+        {
+            return Err(Rejection::Declined);
+        }
+        // openraft waits only one lease for the log to sync, and the leader has already stopped.
+        let started_at = RaftInstant::now();
+        loop {
+            let reply = raft.handle_transfer_leader(request.clone()).await;
+            let is_syncing = matches!(reply, Ok(Err(TransferLeaderError::LogNotFlushed { .. })));
+            if !is_syncing || started_at.elapsed() >= context.config.raft.call_timeout {
+                return reply.map_err(|_| Rejection::NotRunning);
+            }
+        }
+    }
+}
+
+/// Returns a refusal at once, and a granted vote only once the granted votes form a quorum.
+pub(super) async fn request_vote(
+    peer: &Peer,
+    request: VoteRequest<RaftTypes>,
+    is_pre_vote: bool,
+) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
+    let Context { config, quorum, .. } = &*peer.context;
+    let call_timeout =
+        if is_pre_vote { config.raft.election_timeout } else { config.raft.call_timeout };
+    let message = RequestVote { request, is_pre_vote };
+    let (round, term) = message.get_round().expect("a vote belongs to a round");
+    let Received { reply, process, sent } = peer.send_message(message, call_timeout).await?;
+    if reply.vote_granted {
+        quorum.record_grant((peer.id, process), (round, term), sent, None);
+        let grants = quorum.wait_for_grants(round, term, 0);
+        timeout(call_timeout, grants).await.map_err(build_rpc_error)?;
+    }
+    Ok(reply)
+}

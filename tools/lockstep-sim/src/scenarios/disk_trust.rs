@@ -1,0 +1,292 @@
+//! Reboots, old images and empty disks. The checker fails a run that loses a committed entry.
+
+use std::time::Duration;
+
+use super::{HOST_COUNT, SMALL_BODY_BYTES, WAIT_TIMEOUT, list_links, run_cluster, run_scenario};
+use crate::config::{RUNTIME_DIRECTORY, create_peers, format_host_name};
+use crate::environment::DiskImage;
+use crate::host::{Host, Outage};
+use crate::simulation::Simulation;
+
+/// Longer than the timeout after which a majority plus one voter is a quorum.
+const LONG_WAIT: Duration = Duration::from_secs(15);
+
+impl Simulation {
+    fn save_image(&self, index: usize) -> DiskImage {
+        let mut image = self.hosts[index].disk.lock_image().clone();
+        image.lose_power(&self.random);
+        image
+    }
+
+    /// Reboots the host from `image`, and leaves it stopped.
+    fn restore_image(&mut self, index: usize, image: DiskImage) {
+        self.crash_host(index);
+        self.replace_disk(index, image);
+    }
+
+    fn replace_disk(&mut self, index: usize, image: DiskImage) {
+        self.hosts[index].disk.lock_image().restore_image(image, RUNTIME_DIRECTORY);
+        self.hosts[index].was_damaged = true;
+    }
+
+    fn kill_process(&mut self, index: usize) {
+        let outage = Outage { loses_power: false, duration: WAIT_TIMEOUT };
+        self.hosts[index].stop_process(self.now, outage, &self.random);
+    }
+
+    fn is_verified(&self, index: usize) -> bool {
+        self.get_status(index).quorum.is_verified
+    }
+
+    fn get_waiting_status(&self, index: usize) -> String {
+        self.get_status(index).quorum.waiting_for.unwrap_or_default()
+    }
+
+    fn assert_no_leader(&mut self, duration: Duration) {
+        self.run_steps(duration, |simulation| assert_eq!(simulation.find_leader(), None));
+    }
+
+    /// Returns the time until a leader has finished a new task.
+    fn time_recovery(&mut self) -> Duration {
+        let duration = self.wait_until(|simulation| simulation.find_leader().is_some());
+        duration + self.time_completion(self.find_leader().unwrap())
+    }
+
+    fn wait_for_voters(&mut self, indexes: &[usize]) {
+        self.wait_until(|simulation| {
+            indexes.iter().all(|index| {
+                let Some(node) = simulation.hosts[*index].get_node() else { return false };
+                let view = node.consensus().get_view();
+                node.consensus().get_quorum_status().is_verified
+                    && view.members.len() == indexes.len()
+                    && view.voter_sets == [view.members.keys().copied().collect()]
+                    && view.is_voter(view.node_id)
+            })
+        });
+    }
+
+    /// Adds a host that joins through host 0.
+    fn add_joining_host(&mut self) {
+        let index = self.hosts.len();
+        let mut config = self.base_config.clone();
+        (config.name, config.peers) = (format_host_name(index), create_peers([index]));
+        config.join_addresses = vec![format_host_name(0)];
+        self.hosts.push(Host::new(index, config, self.now));
+        self.hosts[index].clock.advance_time(self.now);
+    }
+
+    /// Commits a task without `lagging`, then stops all hosts and rolls `rolled_back` back.
+    fn hide_task(&mut self, leader: usize, rolled_back: &[usize], lagging: &[usize]) {
+        let images: Vec<_> = rolled_back.iter().map(|index| self.save_image(*index)).collect();
+        lagging.iter().for_each(|index| self.kill_process(*index));
+        self.time_completion(leader);
+        (0..self.hosts.len()).for_each(|index| self.kill_process(index));
+        rolled_back.iter().zip(images).for_each(|(index, image)| self.restore_image(*index, image));
+    }
+}
+
+#[test]
+fn old_image_elects_no_leader_with_voters_that_missed_a_task() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.hide_task(leader, &followers[1..2], &followers[2..]);
+        simulation.start_hosts(&followers[1..]);
+        simulation.assert_no_leader(LONG_WAIT);
+        let status = simulation.get_waiting_status(followers[2]);
+        let names_host = |index: &usize| status.contains(&format!("`n{index}`"));
+        assert!([leader, followers[0], followers[1]].iter().all(names_host), "{status}");
+        assert!(status.contains("trust-disk") && !names_host(&followers[2]), "{status}");
+        simulation.start_hosts(&[leader]);
+        simulation.time_recovery();
+    });
+}
+
+/// Seed 4896 of an earlier protocol, in which two rolled-back voters vouched for each other.
+#[test]
+fn two_old_images_are_no_quorum_while_the_intact_voter_is_briefly_down() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.hide_task(leader, &followers[..2], &followers[2..]);
+        simulation.start_hosts(followers);
+        simulation.assert_no_leader(Duration::from_secs(9));
+        simulation.start_hosts(&[leader]);
+        simulation.time_recovery();
+    });
+}
+
+#[test]
+fn marker_reveals_an_old_image_and_trust_is_refused() {
+    run_scenario(|simulation, leader, followers| {
+        let image = simulation.save_image(followers[1]);
+        followers[2..].iter().for_each(|index| simulation.kill_process(*index));
+        simulation.time_completion(leader);
+        (0..HOST_COUNT).for_each(|index| simulation.kill_process(index));
+        simulation.replace_disk(followers[1], image);
+        simulation.start_hosts(&followers[1..]);
+        assert!(!simulation.is_verified(followers[1]) && simulation.is_verified(followers[2]));
+        let result = simulation
+            .call_node(followers[1], |node| async move { node.consensus().trust_disk().await });
+        assert!(result.unwrap_err().message.contains("would lose tasks"));
+        simulation.assert_no_leader(LONG_WAIT);
+    });
+}
+
+#[test]
+fn restarted_process_completes_a_bare_majority_within_five_seconds() {
+    run_scenario(|simulation, leader, followers| {
+        followers[..2].iter().for_each(|index| simulation.crash_host(*index));
+        simulation.time_completion(leader);
+        simulation.wait_until(|simulation| {
+            simulation.get_status(leader).quorum.is_one_reboot_from_outage
+        });
+        simulation.kill_process(leader);
+        simulation.start_hosts(&[leader]);
+        let duration = simulation.time_recovery();
+        assert!(duration < Duration::from_secs(5), "writes resumed after {duration:?}");
+    });
+}
+
+#[test]
+fn rebooted_member_of_a_bare_majority_waits_for_an_operator() {
+    run_scenario(|simulation, leader, followers| {
+        let status = simulation.get_status(leader).quorum;
+        assert!(!status.is_one_reboot_from_outage);
+        followers[..3].iter().for_each(|index| simulation.crash_host(*index));
+        simulation.start_hosts(&followers[2..3]);
+        let committed_index = simulation.checker.lock().get_committed_index();
+        let barrier = simulation.call_node(leader, |node| async move {
+            let term = node.consensus().get_view().term;
+            node.consensus().confirm_leadership(term).await
+        });
+        assert!(barrier.is_err(), "an unverified bare majority confirmed the leader");
+        simulation.wait_until(|simulation| simulation.find_leader().is_none());
+        simulation.assert_no_leader(LONG_WAIT);
+        assert_eq!(simulation.checker.lock().get_committed_index(), committed_index);
+        let trust = |node: std::sync::Arc<lockstep_cluster::Node>| async move {
+            node.consensus().trust_disk().await
+        };
+        simulation.call_node(followers[2], trust).unwrap();
+        simulation.time_recovery();
+    });
+}
+
+#[test]
+fn five_voters_resume_at_once_after_a_power_loss_and_four_after_ten_seconds() {
+    run_scenario(|simulation, _leader, followers| {
+        let all = Vec::from_iter(0..HOST_COUNT);
+        all.iter().for_each(|index| simulation.crash_host(*index));
+        simulation.start_hosts(&all);
+        let duration = simulation.time_recovery();
+        assert!(duration < Duration::from_secs(5), "five voters resumed after {duration:?}");
+        simulation.wait_for_voters(&all);
+
+        all.iter().for_each(|index| simulation.crash_host(*index));
+        simulation.start_hosts(followers);
+        simulation.assert_no_leader(Duration::from_millis(9500));
+        let duration = simulation.time_recovery();
+        assert!(duration < Duration::from_secs(6), "four voters resumed after {duration:?}");
+    });
+}
+
+#[test]
+fn empty_machines_answer_for_their_former_ids_after_a_power_loss() {
+    run_scenario(|simulation, leader, followers| {
+        let all = Vec::from_iter(0..HOST_COUNT);
+        all.iter().for_each(|index| simulation.crash_host(*index));
+        for index in [leader, followers[0]] {
+            simulation.replace_disk(index, DiskImage::default());
+        }
+        simulation.start_hosts(&all);
+        let duration = simulation.time_recovery();
+        assert!(duration < Duration::from_secs(8), "writes resumed after {duration:?}");
+        simulation.wait_for_voters(&all);
+    });
+}
+
+#[test]
+fn empty_node_votes_only_once_it_is_fresh() {
+    run_scenario(|simulation, leader, followers| {
+        let index = followers[0];
+        simulation.restore_image(index, DiskImage::default());
+        simulation.start_hosts(&[index]);
+        simulation.get_process(index).engine.set_batches_stalled(true);
+        simulation.time_completion(leader);
+        simulation.run_steps(Duration::from_secs(3), |simulation| {
+            let view = simulation.get_node(index).consensus().get_view();
+            assert!(!view.is_voter(view.node_id));
+        });
+        simulation.kill_process(index);
+        simulation.start_hosts(&[index]);
+        simulation.wait_for_voters(&Vec::from_iter(0..HOST_COUNT));
+    });
+}
+
+/// The leader holds the acknowledgement of a voter that is then rolled back. That voter must not
+/// elect a leader with the two that lack the entry, while the leader commits it with a fifth.
+#[test]
+fn acknowledgement_that_outlives_its_disk_loses_no_entry() {
+    run_scenario(|simulation, leader, followers| {
+        let image = simulation.save_image(followers[0]);
+        let slow_link = ((leader, followers[1]), Duration::from_millis(400));
+        simulation.router.lock().link_delays.extend([slow_link]);
+        let cut_links =
+            followers[2..].iter().flat_map(|index| [(leader, *index), (*index, leader)]);
+        simulation.router.lock().blocked_links.extend(cut_links);
+        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        simulation.wait_until(|simulation| {
+            let status = simulation.get_node(followers[0]).consensus().get_log_status();
+            status.last_index > Some(simulation.checker.lock().get_committed_index())
+                || simulation.checker.lock().get_task_count() > task_uid
+        });
+        simulation.run_steps(Duration::from_millis(50), |_| {});
+        simulation.restore_image(followers[0], image);
+        let isolated = [leader, followers[1]].into_iter().flat_map(list_links);
+        let is_inner = |link: &(usize, usize)| {
+            [link.0, link.1].iter().all(|i| [leader, followers[1]].contains(i))
+        };
+        simulation.router.lock().blocked_links.extend(isolated.filter(|link| !is_inner(link)));
+        simulation.start_hosts(&followers[..1]);
+        simulation.wait_until(|simulation| simulation.find_leader().is_none());
+        simulation.assert_no_leader(LONG_WAIT);
+    });
+}
+
+/// Seed 10665 of an earlier protocol: two of three new voters were only half of the four old ones.
+#[test]
+fn voter_change_needs_a_majority_of_the_old_voters() {
+    run_cluster(4, |simulation, leader, followers| {
+        let name = format_host_name(followers[0]);
+        simulation.hosts[leader]
+            .spawn_operation(|node| async move { node.remove_member(&name).await });
+        let get_voter_sets = |simulation: &Simulation| {
+            simulation.get_node(leader).consensus().get_view().voter_sets.clone()
+        };
+        let original_sets = get_voter_sets(simulation);
+        simulation.wait_until(|simulation| get_voter_sets(simulation) != original_sets);
+        assert_eq!(get_voter_sets(simulation).first(), original_sets.first());
+    });
+}
+
+/// Seed 708 of an earlier protocol: an image that predates the promotion of the other voters.
+#[test]
+fn old_image_of_the_only_voter_waits_for_its_learners() {
+    run_cluster(1, |simulation, _leader, _followers| {
+        (0..2).for_each(|_| simulation.add_joining_host());
+        // Growth is refused until the founder uses `--join`.
+        simulation.wait_until(|simulation| {
+            simulation.get_node(0).consensus().get_view().members.len() == 3
+        });
+        simulation.time_completion(0);
+        let image = simulation.save_image(0);
+        simulation.hosts[0].config.join_addresses = vec![format_host_name(1)];
+        simulation.kill_process(0);
+        simulation.start_hosts(&[0]);
+        simulation.wait_for_voters(&[0, 1, 2]);
+        simulation.time_recovery();
+
+        (1..3).for_each(|index| simulation.kill_process(index));
+        simulation.restore_image(0, image);
+        simulation.start_hosts(&[0]);
+        simulation.assert_no_leader(LONG_WAIT);
+        simulation.start_hosts(&[1, 2]);
+        simulation.wait_for_voters(&[0, 1, 2]);
+    });
+}

@@ -1,0 +1,92 @@
+//! The delay that one slow, distant or failed node causes.
+
+use std::time::Duration;
+
+use super::{LEASE_DURATION, list_links, run_scenario};
+use crate::simulation::Simulation;
+
+#[test]
+fn crashed_replica_delays_one_task_by_one_lease() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.crash_host(followers[0]);
+        simulation.assert_single_delay(leader, LEASE_DURATION);
+    });
+}
+
+#[test]
+fn isolated_replica_delays_one_task_by_one_lease() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.router.lock().blocked_links.extend(list_links(followers[0]));
+        simulation.assert_single_delay(leader, LEASE_DURATION);
+    });
+}
+
+#[test]
+fn new_leader_finishes_tasks_one_lease_after_its_election() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.crash_host(leader);
+        simulation.wait_until(|simulation| simulation.find_leader().is_some());
+        simulation.assert_single_delay(followers[0], LEASE_DURATION);
+    });
+}
+
+#[test]
+fn stuck_majority_holds_its_searches_after_thirty_seconds() {
+    run_scenario(|simulation, leader, followers| {
+        followers[1..]
+            .iter()
+            .for_each(|index| simulation.get_process(*index).engine.set_batches_stalled(true));
+        simulation.assert_single_delay(leader, Duration::from_secs(30));
+    });
+}
+
+/// The leader sees a follower with 400 ms fsyncs as one whose replies are up to 2.4 s late.
+#[test]
+fn follower_with_late_replies_publishes_tasks_at_once() {
+    run_scenario(|simulation, _leader, followers| {
+        let links = list_links(followers[0]).filter(|(source, _)| *source == followers[0]);
+        let delays = links.map(|link| (link, Duration::from_millis(2200)));
+        simulation.router.lock().link_delays.extend(delays);
+        simulation.assert_normal_latency(followers[1], followers);
+    });
+}
+
+#[test]
+fn slow_leader_disk_delays_no_write() {
+    run_scenario(|simulation, leader, followers| {
+        *simulation.get_process(leader).executor.max_job_millis.lock() = 1600;
+        simulation.assert_normal_latency(followers[0], followers);
+    });
+}
+
+#[test]
+fn distant_leader_hands_over_within_four_seconds() {
+    run_scenario(|simulation, leader, followers| {
+        let delays = list_links(leader).map(|link| (link, Duration::from_millis(100)));
+        simulation.router.lock().link_delays.extend(delays);
+        let duration = simulation
+            .wait_until(|simulation| simulation.find_leader().is_some_and(|index| index != leader));
+        assert!(duration < Duration::from_secs(4), "the handover took {duration:?}");
+        simulation.time_completion(followers[0]);
+        simulation.assert_normal_latency(followers[0], followers);
+    });
+}
+
+/// The crashed member pins the retention floor, so only applying the task can release the payload.
+#[test]
+fn prepared_payload_is_released_while_it_is_retained() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.wait_until(|simulation| {
+            simulation.get_node(leader).payloads().get_usage().payload_count == 0
+        });
+        simulation.crash_host(followers[0]);
+        let body_bytes = simulation.base_config.replica.min_preparation_bytes;
+        simulation.send_write(leader, body_bytes as usize);
+        let count_preparations =
+            |simulation: &Simulation| simulation.get_process(leader).engine.count_preparations();
+        simulation.wait_until(|simulation| count_preparations(simulation) == 1);
+        let duration = simulation.wait_until(|simulation| count_preparations(simulation) == 0);
+        assert!(duration < Duration::from_secs(4), "the release took {duration:?}");
+        assert_eq!(simulation.get_node(leader).payloads().get_usage().payload_bytes, body_bytes);
+    });
+}

@@ -1,0 +1,82 @@
+//! Faults of the Raft log and the task store on running nodes.
+
+use std::time::Duration;
+
+use lockstep_runtime::{Disk, OpenMode};
+
+use super::{HOST_COUNT, run_scenario};
+use crate::simulation::Simulation;
+
+const STORE_PATHS: [&str; 2] = ["/data/raft/log.redb", "/data/tasks/state.redb"];
+
+/// Damages both stores of every node, scrubs them, and requires that a restart changes no id.
+fn assert_scrub_repairs(simulation: &mut Simulation, damage_file: fn(&dyn Disk, &str)) {
+    let all = Vec::from_iter(0..HOST_COUNT);
+    let list_ids = |simulation: &Simulation| {
+        Vec::from_iter(
+            all.iter().map(|index| simulation.get_node(*index).consensus().get_view().node_id),
+        )
+    };
+    // Nothing writes to the stores of an idle cluster.
+    simulation.run_steps(Duration::from_secs(8), |_| {});
+    let expected_ids = list_ids(simulation);
+    for &index in &all {
+        STORE_PATHS.iter().for_each(|path| damage_file(&simulation.hosts[index].disk, path));
+        let scrub = simulation
+            .call_node(index, |node| async move { node.consensus().scrub_stores().await });
+        assert_eq!(scrub, Ok(()));
+    }
+    all.iter().for_each(|index| simulation.crash_host(*index));
+    simulation.start_hosts(&all);
+    assert_eq!(list_ids(simulation), expected_ids);
+    simulation.wait_until(|simulation| simulation.find_leader().is_some());
+    simulation.time_completion(0);
+}
+
+#[test]
+fn scrub_rewrites_deleted_stores() {
+    run_scenario(|simulation, _, _| {
+        assert_scrub_repairs(simulation, |disk, path| disk.remove_file(path.as_ref()).unwrap());
+    });
+}
+
+#[test]
+fn scrub_rewrites_corrupt_stores() {
+    run_scenario(|simulation, _, _| {
+        assert_scrub_repairs(simulation, |disk, path| {
+            let file = disk.open_file(path.as_ref(), OpenMode::OpenOrCreate).unwrap();
+            file.write_all_at(0, b"damage").and_then(|()| file.sync_data()).unwrap();
+        });
+    });
+}
+
+#[test]
+fn failed_syncs_on_all_nodes_stop_no_search_and_need_no_restart() {
+    run_scenario(|simulation, leader, _| {
+        simulation.hosts.iter().for_each(|host| host.disk.set_sync_failure(true));
+        simulation.run_steps(Duration::from_secs(12), |simulation| {
+            assert!(
+                (0..HOST_COUNT).all(|i| simulation.get_process(i).engine.get_version().is_some())
+            );
+        });
+        assert!(simulation.get_status(leader).storage_error.is_some());
+        simulation.hosts.iter().for_each(|host| host.disk.set_sync_failure(false));
+        simulation.run_steps(Duration::from_secs(2), |_| {});
+        simulation.time_completion(leader);
+    });
+}
+
+#[test]
+fn leader_whose_disk_blocks_reports_it_and_hands_over() {
+    run_scenario(|simulation, leader, followers| {
+        *simulation.get_process(leader).executor.max_job_millis.lock() = 1 << 30;
+        simulation.send_write(followers[0], super::SMALL_BODY_BYTES);
+        let duration = simulation.wait_until(|simulation| {
+            followers.iter().any(|i| {
+                simulation.get_node(*i).consensus().get_view().get_leading_term().is_some()
+            })
+        });
+        assert!(duration < Duration::from_secs(8), "the handover took {duration:?}");
+        simulation.wait_until(|s| s.get_status(leader).storage_error.is_some());
+    });
+}
