@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lockstep_payload::PayloadConfig;
 use lockstep_tasks::DEFAULT_MAX_TASK_HISTORY;
+use lockstep_types::ENGINE_VERSION;
 
 use crate::replica::ReplicaConfig;
 
@@ -34,6 +35,8 @@ pub struct ClusterConfig {
     pub maintenance_interval: Duration,
     /// Finished tasks beyond this count are pruned while this node leads.
     pub max_task_history: u64,
+    /// The newest cluster version that this node declares to support.
+    pub max_cluster_version: u32,
     pub raft: RaftConfig,
     pub payload: PayloadConfig,
     pub replica: ReplicaConfig,
@@ -54,6 +57,7 @@ impl ClusterConfig {
             membership_timeout: Duration::from_secs(30),
             maintenance_interval: Duration::from_millis(200),
             max_task_history: DEFAULT_MAX_TASK_HISTORY,
+            max_cluster_version: ENGINE_VERSION,
             raft: RaftConfig::default(),
             payload: PayloadConfig::default(),
             replica: ReplicaConfig::default(),

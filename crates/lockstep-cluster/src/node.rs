@@ -16,6 +16,7 @@ use crate::backup::OpenBackups;
 use crate::components::ReplicaComponents;
 use crate::consensus::{ClusterView, Consensus, StoreError};
 use crate::leader_call::RecentAttempts;
+use crate::membership::run_version_changes;
 use crate::replica::ApplierPhase;
 use crate::write::PayloadIds;
 
@@ -108,6 +109,7 @@ impl Node {
         node.spawn_task(async |node| node.run_admission_requests().await);
         node.spawn_task(async |node| node.run_member_probes().await);
         node.spawn_task(async |node| node.run_voter_changes().await);
+        node.spawn_task(async |node| run_version_changes(&node.config, &node.consensus).await);
         node.spawn_task(async |node| node.run_leader_watchdog().await);
         node.spawn_task(async |node| node.run_backup_expiry().await);
         Ok(node)
@@ -203,7 +205,10 @@ impl Node {
         let mut views = self.consensus.watch_view();
         views.mark_changed();
         while views.changed().await.is_ok() {
-            set_payload_members(&self.payloads, &self.consensus.get_view());
+            let view = self.consensus.get_view();
+            set_payload_members(&self.payloads, &view);
+            let members = view.members.values().map(|m| (m.name.as_str(), m.address.as_str()));
+            self.endpoint.set_members(&self.config.name, members);
         }
     }
 }

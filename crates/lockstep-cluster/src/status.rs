@@ -33,6 +33,8 @@ pub struct NodeStatus {
     pub role: Role,
     pub leader: Option<String>,
     pub term: u64,
+    /// Rises once every member runs a release that supports a newer one.
+    pub cluster_version: u32,
     pub last_applied_task_uid: Option<TaskUid>,
     pub last_registered_task_uid: Option<TaskUid>,
     pub log: LogStatus,
@@ -111,6 +113,7 @@ impl Node {
             role: view.role,
             leader: view.get_leader().map(|leader| leader.name.clone()),
             term: view.term,
+            cluster_version: self.read_state(TaskState::cluster_version),
             last_applied_task_uid: replica.last_applied_task_uid,
             last_registered_task_uid: self.read_state(TaskState::last_task_uid),
             log: self.consensus.get_log_status(),

@@ -80,7 +80,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     for id in 0..REPLICA_COUNT {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         addresses.insert(id, listener.local_addr()?.to_string());
-        let mut runtime = create_runtime(listener, Some("benchmark"))?;
+        let secrets = lockstep_runtime::system::ClusterSecrets::default();
+        secrets.set_secrets(&["benchmark"])?;
+        let mut runtime = create_runtime(listener, Some(secrets))?;
         runtime.network = Arc::new(LimitedNetwork {
             inner: runtime.network,
             bytes_per_second: megabytes_per_second * 1e6,

@@ -1,9 +1,10 @@
 //! Typed calls between nodes.
 //!
-//! A request is a [`Header`] in postcard, whose first field is the protocol version, followed by the
-//! body in the tagged encoding. A response is a tagged `Result<Response, Refusal>`.
+//! A request is a [`Header`] in postcard, which begins with the range of protocol versions that the
+//! sender speaks, followed by the body in the tagged encoding. A response is a tagged
+//! `Result<Response, Refusal>`. Nodes talk if their ranges overlap: a reader skips unknown fields.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,12 +12,16 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use lockstep_types::encoding::{append_tagged, decode_tagged, encode_tagged};
-use lockstep_types::versions::PEER_PROTOCOL;
-use parking_lot::RwLock;
+use lockstep_types::versions::{Format, PEER_PROTOCOL};
+use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{Lane, Network, NetworkError, RequestHandler, Runtime};
+
+/// How often a node dials an address again at which another node than the expected one answers.
+const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The random identity that a cluster takes when it forms.
 pub type ClusterId = u128;
@@ -28,15 +33,18 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The unique name of the service, such as `raft.vote`.
     const SERVICE: &'static str;
     const LANE: Lane;
-    /// If `false`, either side may still lack a cluster id. Two different ids are always refused.
+    /// If `false`, either side may still lack a cluster id, and whichever node is at the address
+    /// answers. Two different ids are always refused.
     const REQUIRES_CLUSTER_ID: bool = true;
 }
 
 /// The reason why a peer ran no handler for a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("the peer has format version {expected}, the request has {received}")]
-    FormatVersion { expected: u32, received: u32 },
+    #[error("{0}")]
+    ProtocolVersion(String),
+    #[error("the node at this address is `{actual}`, expected `{expected}`")]
+    WrongNode { expected: String, actual: String },
     #[error("the peer has cluster id {expected:032x}, the request has {received:032x}")]
     WrongCluster { expected: ClusterId, received: ClusterId },
     #[error("the peer or the caller has no cluster id yet")]
@@ -60,15 +68,6 @@ pub enum CallError {
 }
 
 impl CallError {
-    /// Whether the peer runs, and has another cluster secret, cluster id or protocol version.
-    pub fn is_rejection(&self) -> bool {
-        matches!(
-            self,
-            Self::Network(NetworkError::Rejected(_))
-                | Self::Refused(Refusal::WrongCluster { .. } | Refusal::FormatVersion { .. })
-        )
-    }
-
     /// Whether the peer's handler may have run, or may still run.
     pub fn may_have_executed(&self) -> bool {
         !matches!(
@@ -80,13 +79,36 @@ impl CallError {
             ) | Self::Refused(_)
         )
     }
+
+    /// Whether the peer runs and denies that this node belongs to its cluster. A peer with another
+    /// protocol version does not: it is being upgraded.
+    pub fn is_rejection(&self) -> bool {
+        matches!(
+            self,
+            Self::Network(NetworkError::Rejected(_)) | Self::Refused(Refusal::WrongCluster { .. })
+        )
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Header<'a> {
-    format_version: u32,
+    /// The oldest and the newest version.
+    protocol_range: (u32, u32),
     cluster_id: Option<ClusterId>,
     service: &'a str,
+    /// The name of the member that the sender expects at the address, if it knows one.
+    target_name: Option<&'a str>,
+}
+
+/// Fails unless this build speaks a protocol version from `oldest` to `newest`.
+pub(crate) fn check_protocol_range(oldest: u32, newest: u32) -> Result<(), String> {
+    let Format { oldest_readable, current, .. } = PEER_PROTOCOL;
+    (oldest <= current && oldest_readable <= newest).then_some(()).ok_or_else(|| {
+        format!(
+            "the other node speaks peer protocol version {newest}, and this one speaks versions \
+             {oldest_readable} to {current}"
+        )
+    })
 }
 
 type Dispatch = Result<BoxFuture<'static, Bytes>, Refusal>;
@@ -95,6 +117,11 @@ type Service = Arc<dyn Fn(&[u8]) -> Dispatch + Send + Sync>;
 #[derive(Default)]
 struct Registry {
     cluster_id: RwLock<Option<ClusterId>>,
+    own_name: RwLock<Option<String>>,
+    /// The member at each address.
+    peer_names: RwLock<BTreeMap<String, String>>,
+    /// When the connections to each address were last closed, because another node answered.
+    reconnected_at: Mutex<BTreeMap<String, Instant>>,
     /// Each service with its `REQUIRES_CLUSTER_ID`.
     services: RwLock<BTreeMap<&'static str, (Service, bool)>>,
 }
@@ -122,6 +149,25 @@ impl Endpoint {
         *self.registry.cluster_id.write() = Some(cluster_id);
     }
 
+    /// Ties each address to a member, so that a call which reaches another node is refused and
+    /// reconnects. `members` yields names and addresses.
+    pub fn set_members<'a>(
+        &self,
+        own_name: &str,
+        members: impl Iterator<Item = (&'a str, &'a str)>,
+    ) {
+        let mut names_by_address = BTreeMap::<_, BTreeSet<_>>::new();
+        for (name, address) in members {
+            names_by_address.entry(address.to_owned()).or_default().insert(name.to_owned());
+        }
+        self.network.set_peer_addresses(names_by_address.keys().cloned().collect());
+        *self.registry.own_name.write() = Some(own_name.to_owned());
+        // Two members share an address while one has taken over the other's.
+        let names = names_by_address.into_iter().filter(|(_, names)| names.len() == 1);
+        *self.registry.peer_names.write() =
+            names.filter_map(|(address, mut names)| Some((address, names.pop_first()?))).collect();
+    }
+
     /// Serves `R` with `handler`, replacing any earlier handler. Each request runs in its own
     /// task, to completion even if the caller has timed out.
     pub fn register_service<R, F, Fut>(&self, handler: F)
@@ -144,12 +190,7 @@ impl Endpoint {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Response, CallError> {
-        let header = Header {
-            format_version: PEER_PROTOCOL.current,
-            cluster_id: self.get_cluster_id(),
-            service: R::SERVICE,
-        };
-        let mut message = postcard::to_stdvec(&header).expect("the header has a known length");
+        let mut message = self.encode_header::<R>(address);
         append_tagged(request, &mut message);
         let call = self.network.call(address, R::LANE, message.into());
         let response = tokio::time::timeout(timeout, call)
@@ -157,7 +198,30 @@ impl Endpoint {
             .map_err(|_| CallError::Timeout(timeout))??;
         let result: Result<R::Response, Refusal> = decode_tagged(&response)
             .map_err(|error| CallError::MalformedResponse(error.to_string()))?;
+        if let Err(refusal @ Refusal::WrongNode { .. }) = &result {
+            self.reconnect_address(address, refusal);
+        }
         Ok(result?)
+    }
+
+    fn encode_header<R: Request>(&self, address: &str) -> Vec<u8> {
+        let peer_names = self.registry.peer_names.read();
+        let header = Header {
+            protocol_range: (PEER_PROTOCOL.oldest_readable, PEER_PROTOCOL.current),
+            cluster_id: self.get_cluster_id(),
+            service: R::SERVICE,
+            target_name: peer_names.get(address).filter(|_| R::REQUIRES_CLUSTER_ID).map(|n| &n[..]),
+        };
+        postcard::to_stdvec(&header).expect("the header has a known length")
+    }
+
+    fn reconnect_address(&self, address: &str, refusal: &Refusal) {
+        let mut reconnected_at = self.registry.reconnected_at.lock();
+        if reconnected_at.get(address).is_none_or(|time| time.elapsed() >= RECONNECT_INTERVAL) {
+            reconnected_at.insert(address.to_owned(), Instant::now());
+            tracing::warn!(address, "{refusal}; resolving the address again");
+            self.network.close_connections(address);
+        }
     }
 
     /// Drops every handler, and so the reference cycles between the endpoint and its services.
@@ -168,16 +232,19 @@ impl Endpoint {
 
 impl Registry {
     fn dispatch_request(&self, request: &[u8]) -> Dispatch {
-        let (received, _) = decode_header::<u32>(request)?;
-        if PEER_PROTOCOL.check_version(received).is_err() {
-            return Err(Refusal::FormatVersion { expected: PEER_PROTOCOL.current, received });
-        }
+        let ((oldest, newest), _) = decode_header(request)?;
+        check_protocol_range(oldest, newest).map_err(Refusal::ProtocolVersion)?;
         let (header, body) = decode_header::<Header>(request)?;
         let cluster_ids = self.cluster_id.read().zip(header.cluster_id);
         if let Some((expected, received)) = cluster_ids
             && expected != received
         {
             return Err(Refusal::WrongCluster { expected, received });
+        }
+        if let Some((expected, actual)) = header.target_name.zip(self.own_name.read().as_deref())
+            && expected != actual
+        {
+            return Err(Refusal::WrongNode { expected: expected.into(), actual: actual.into() });
         }
         let entry = self.services.read().get(header.service).cloned();
         let (service, requires_cluster_id) =

@@ -32,8 +32,8 @@ pub enum NetworkError {
     /// The request did not reach the peer, and never will.
     #[error("peer is unreachable: {0}")]
     Unreachable(String),
-    /// The handshake showed another cluster secret or protocol version. The request was not sent.
-    #[error("the peer rejects this node: {0}")]
+    /// The peer runs, and has no cluster secret in common with this node. The request was not sent.
+    #[error("{0}")]
     Rejected(String),
     /// The peer may have received the request, or may still receive it.
     #[error("connection to the peer was lost: {0}")]
@@ -58,4 +58,10 @@ pub trait Network: Send + Sync + 'static {
 
     /// Starts passing incoming requests to `handler`.
     fn set_handler(&self, handler: Arc<dyn RequestHandler>);
+
+    /// Names the addresses that must stay callable while host names cannot be resolved.
+    fn set_peer_addresses(&self, _addresses: Vec<String>) {}
+
+    /// Makes later calls to `address` resolve it and connect again.
+    fn close_connections(&self, _address: &str) {}
 }

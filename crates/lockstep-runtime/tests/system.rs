@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lockstep_runtime::system::{SystemDisk, create_runtime};
+use lockstep_runtime::system::{ClusterSecrets, SystemDisk, create_runtime};
 use lockstep_runtime::{
     CallError, Disk, Endpoint, Lane, NetworkError, OpenMode, Priority, Refusal, Request, Runtime,
 };
@@ -30,6 +30,7 @@ struct TestNode {
     runtime: Runtime,
     endpoint: Endpoint,
     address: String,
+    secrets: ClusterSecrets,
     request_count: Arc<AtomicU64>,
 }
 
@@ -37,7 +38,9 @@ impl TestNode {
     fn start(secret: Option<&str>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = format!("localhost:{}", listener.local_addr().unwrap().port());
-        let runtime = create_runtime(listener, secret).unwrap();
+        let secrets = ClusterSecrets::default();
+        secrets.set_secrets(secret.as_slice()).unwrap();
+        let runtime = create_runtime(listener, Some(secrets.clone())).unwrap();
         let endpoint = Endpoint::new(&runtime);
         endpoint.set_cluster_id(7);
         let request_count = Arc::new(AtomicU64::new(0));
@@ -47,7 +50,7 @@ impl TestNode {
             async { request.0 }
         });
         endpoint.register_service(|request: Echo<true>| async { request.0 });
-        Self { runtime, endpoint, address, request_count }
+        Self { runtime, endpoint, address, secrets, request_count }
     }
 
     async fn call_echo(&self, address: &str) -> Result<Bytes, CallError> {
@@ -76,9 +79,48 @@ async fn wrong_or_missing_secret_is_refused() {
         let (client, server) = (TestNode::start(client_secret), TestNode::start(server_secret));
         let error = client.call_echo(&server.address).await.unwrap_err();
         assert!(error.to_string().contains("cluster secret"), "{error}");
-        assert!(!error.may_have_executed());
+        assert!(!error.may_have_executed() && error.is_rejection());
         assert_eq!(server.request_count.load(Ordering::Relaxed), 0);
     }
+}
+
+#[tokio::test]
+async fn secret_rotates_node_by_node_without_a_failed_call() {
+    let nodes = [TestNode::start(Some("old")), TestNode::start(Some("old"))];
+    for secrets in [&["new", "old"][..], &["new"]] {
+        for node in &nodes {
+            assert!(node.secrets.set_secrets(secrets).unwrap());
+            nodes[0].call_echo(&nodes[1].address).await.unwrap();
+            nodes[1].call_echo(&nodes[0].address).await.unwrap();
+        }
+    }
+    let error = TestNode::start(Some("old")).call_echo(&nodes[0].address).await.unwrap_err();
+    assert!(error.is_rejection(), "{error}");
+}
+
+/// The proxy stands for a host name whose record changes after the first connection.
+#[tokio::test]
+async fn call_that_reaches_another_member_is_refused_and_reconnects() {
+    let [client, wrong, expected] = [(); 3].map(|()| TestNode::start(None));
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = proxy.local_addr().unwrap().to_string();
+    for (name, node) in [("client", &client), ("wrong", &wrong), ("expected", &expected)] {
+        node.endpoint.set_members(name, [("expected", address.as_str())].into_iter());
+    }
+    let targets = [wrong.address.clone(), expected.address.clone()];
+    tokio::spawn(async move {
+        for target in targets {
+            let (mut incoming, _) = proxy.accept().await.unwrap();
+            let mut outgoing = TcpStream::connect(target).await.unwrap();
+            tokio::spawn(async move {
+                tokio::io::copy_bidirectional(&mut incoming, &mut outgoing).await
+            });
+        }
+    });
+    let error = client.call_echo(&address).await.unwrap_err();
+    assert!(matches!(error, CallError::Refused(Refusal::WrongNode { .. })), "{error}");
+    assert_eq!(wrong.request_count.load(Ordering::Relaxed), 0);
+    assert_eq!(client.call_echo(&address).await.unwrap(), "hello");
 }
 
 #[tokio::test]
@@ -91,16 +133,16 @@ async fn wrong_cluster_id_is_refused() {
 }
 
 #[tokio::test]
-async fn unknown_format_version_is_refused_by_name() {
+async fn unknown_protocol_version_is_refused_by_name() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         let (mut stream, _) = listener.accept().await.unwrap();
-        stream.write_all(b"LOCKSTEP\x63\0\0\0\0\x02").await.unwrap();
+        stream.write_all(b"LOCKSTEP\x63\0\x63\0\0\x02").await.unwrap();
         stream.read_to_end(&mut Vec::new()).await
     });
     let error = TestNode::start(None).call_echo(&address).await.unwrap_err();
-    assert!(error.to_string().contains("format version 99"), "{error}");
+    assert!(error.to_string().contains("protocol version 99") && !error.is_rejection(), "{error}");
 }
 
 #[tokio::test]

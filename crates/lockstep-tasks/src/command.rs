@@ -54,6 +54,11 @@ pub enum Command {
         #[serde(default)]
         authorizing_key_uid: Option<String>,
     },
+    /// Enables the log entries, settings and indexing behavior of `version`, which every member
+    /// supports. Has no effect if the cluster version is already as high.
+    RaiseClusterVersion {
+        version: u32,
+    },
     /// Sets the duration of the read leases that leaders grant.
     SetLeaseDuration {
         millis: u64,

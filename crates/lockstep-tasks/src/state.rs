@@ -21,6 +21,8 @@ use crate::{
 
 /// The first byte of a record key names its table.
 const HEADER_TAG: u8 = 0;
+/// The version of a new cluster, and of one that was migrated from format version 1.
+const FIRST_CLUSTER_VERSION: u32 = 2;
 
 /// Lists the tables of a [`TaskState`] with their tags, by shared or mutable reference.
 macro_rules! list_tables {
@@ -65,6 +67,7 @@ pub(crate) struct Header {
     pub membership_epoch: u64,
     pub retention: Retention,
     pub lease_duration_millis: Option<u64>,
+    pub cluster_version: u32,
     pub api_key_revision: u64,
     pub has_created_default_keys: bool,
     pub recent_api_key_replies: VecDeque<(u128, Reply)>,
@@ -104,6 +107,10 @@ impl TaskState {
             Command::UpdateApiKey { request_id, timestamp, change, authorizing_key_uid } => {
                 Ok(self.update_api_key_once(request_id, timestamp, change, authorizing_key_uid))
             }
+            Command::RaiseClusterVersion { version } => {
+                self.header.cluster_version = version.max(self.header.cluster_version);
+                Ok(Reply::Applied)
+            }
             Command::SetLeaseDuration { millis } => {
                 self.header.lease_duration_millis = Some(millis);
                 Ok(Reply::Applied)
@@ -127,6 +134,11 @@ impl TaskState {
         let next_uid = self.header.next_task_uid;
         let gap = self.header.skipped_task_uids.last().filter(|gap| gap.end == next_uid);
         gap.map_or(next_uid, |gap| gap.start).checked_sub(1)
+    }
+
+    /// Gates log entries, settings and indexing behavior. New batches have it as their engine version.
+    pub fn cluster_version(&self) -> u32 {
+        self.header.cluster_version.max(FIRST_CLUSTER_VERSION)
     }
 
     /// `None` until a leader has logged one.

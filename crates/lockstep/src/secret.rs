@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 
 /// Returns the value of `--{flag}` or the content of `--{flag}-file`, without surrounding
 /// whitespace or a byte order mark.
-fn load_secret(flag: &str, value: Option<&str>, file: Option<&Path>) -> Result<Option<String>> {
+pub fn load_secret(flag: &str, value: Option<&str>, file: Option<&Path>) -> Result<Option<String>> {
     let text = match (value, file) {
         (Some(value), _) => value.to_owned(),
         (None, Some(file)) => std::fs::read_to_string(file)
@@ -49,25 +49,5 @@ impl PreviousMasterKeyOptions {
     pub fn load_key(&self) -> Result<Option<String>> {
         let file = self.previous_master_key_file.as_deref();
         load_secret("previous-master-key", self.previous_master_key.as_deref(), file)
-    }
-}
-
-#[derive(clap::Args)]
-pub struct ClusterSecretOptions {
-    /// Secret with which peers authenticate each other and encrypt. Must be equal on all nodes
-    #[arg(long, value_name = "SECRET", allow_hyphen_values = true)]
-    cluster_secret: Option<String>,
-    /// File that holds the cluster secret
-    #[arg(long, value_name = "FILE", conflicts_with = "cluster_secret")]
-    cluster_secret_file: Option<PathBuf>,
-}
-
-impl ClusterSecretOptions {
-    pub fn load_secret(&self) -> Result<Option<String>> {
-        load_secret(
-            "cluster-secret",
-            self.cluster_secret.as_deref(),
-            self.cluster_secret_file.as_deref(),
-        )
     }
 }

@@ -24,9 +24,9 @@ mod workload;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::{fmt, panic};
 use std::sync::Once;
 use std::time::Duration;
+use std::{fmt, panic};
 
 use tracing_subscriber::fmt::format::Writer;
 

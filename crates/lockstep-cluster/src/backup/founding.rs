@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lockstep_payload::{PayloadError, PayloadStore};
 use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_tasks::TaskState;
-use lockstep_types::{AppliedPosition, ENGINE_VERSION, IndexEngine, TaskUid, VerifiedPayload};
+use lockstep_types::{AppliedPosition, IndexEngine, TaskUid, VerifiedPayload};
 
 use super::{BackupDirectory, BackupError, to_file};
 use crate::consensus::{decode_task_state, found_cluster, load_task_state};
@@ -147,7 +147,7 @@ impl StoppedNode {
         state.skip_task_uids(
             next_task_uid,
             self.runtime.clock.get_wall_time_micros(),
-            ENGINE_VERSION,
+            state.cluster_version(),
         );
         let report = RecoveryReport {
             last_task_uid: state.last_task_uid(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_types::{ENGINE_VERSION, NodeId};
+use lockstep_types::NodeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ pub struct Member {
     /// The names that the member would found a cluster with if its disk were empty. `None`
     /// if it uses `--join`.
     pub founding_peers: Option<BTreeSet<String>>,
-    /// The newest engine version that the member implements.
+    /// The newest cluster version that the member supports.
     pub engine_version: u32,
 }
 
@@ -30,7 +30,7 @@ impl Member {
             address: config.get_own_address().to_owned(),
             is_voting: config.is_voting,
             founding_peers: may_found.then(|| config.peers.keys().cloned().collect()),
-            engine_version: ENGINE_VERSION,
+            engine_version: config.max_cluster_version,
         }
     }
 }

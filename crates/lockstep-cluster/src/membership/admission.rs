@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lockstep_runtime::{Lane, Request};
+use lockstep_tasks::TaskState;
 use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -97,8 +98,19 @@ impl Node {
                  data directory and `--join`"
             )));
         }
-        let is_known =
-            is_member || !previous_ids.is_empty() || self.config.peers.contains_key(name);
+        let cluster_version = self.read_state(TaskState::cluster_version);
+        if member.engine_version < cluster_version {
+            return Ok(Admission::Refused(format!(
+                "the cluster has version {cluster_version}, and `{name}` supports versions up to {}",
+                member.engine_version
+            )));
+        }
+        let is_founder =
+            view.members.values().flat_map(|m| &m.founding_peers).any(|p| p.contains(name));
+        let is_known = is_member
+            || !previous_ids.is_empty()
+            || is_founder
+            || self.config.peers.contains_key(name);
         if !is_known && member.founding_peers.is_some() {
             return Ok(Admission::Refused(format!(
                 "the cluster has no member named `{name}`; to add one, start it with `--join`"

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
-use crate::consensus::ClusterView;
+use crate::consensus::{ClusterView, Member};
 
 /// A measurement is the minimum of this many samples, which excludes scheduling delays.
 const SAMPLE_COUNT: usize = 3;
@@ -102,6 +102,8 @@ impl Node {
                     ("most voters cannot connect to this node", None, UNREACHABLE_CHECK_COUNT)
                 } else if let Some(id) = self.find_better_connected_voter(&view).await {
                     ("another voter reaches more voters", Some(id), COMPARISON_CHECK_COUNT)
+                } else if let Some(id) = self.find_more_dialable_voter(&view).await {
+                    ("more members can connect to another voter", Some(id), COMPARISON_CHECK_COUNT)
                 } else if let Some(id) = self.find_faster_voter(&view).await {
                     ("another voter reaches a majority faster", Some(id), COMPARISON_CHECK_COUNT)
                 } else {
@@ -164,6 +166,39 @@ impl Node {
         let (counts, own_count) = join(counts, self.count_reachable_voters()).await;
         let (count, id) = counts.into_iter().flatten().max()?;
         (count > own_count).then_some(id)
+    }
+
+    /// A member that cannot dial the leader forwards no write and renews no lease.
+    async fn find_more_dialable_voter(&self, view: &ClusterView) -> Option<NodeId> {
+        let responsive = self.consensus.list_responsive_members();
+        let members =
+            Vec::from_iter(view.members.iter().filter(|(id, _)| responsive.contains_key(id)));
+        let silent = members
+            .iter()
+            .filter(|(id, _)| !self.replica.finisher.has_recent_request(view.term, **id));
+        let silent = Vec::from_iter(silent.copied());
+        let own_count = self.count_failed_dials(&silent, self.config.get_own_address()).await;
+        if own_count == 0 {
+            return None;
+        }
+        let own_reachable_count = self.count_reachable_voters().await;
+        let candidates =
+            members.iter().filter(|(id, _)| view.is_voter(**id)).map(|(id, member)| async {
+                let timeout = self.config.raft.call_timeout;
+                let reachable = self.endpoint.call(&member.address, &CountReachableVoters, timeout);
+                let (reachable, count) =
+                    join(reachable, self.count_failed_dials(&members, &member.address)).await;
+                (reachable.ok()? >= own_reachable_count && count < own_count)
+                    .then_some((count, **id))
+            });
+        Some(join_all(candidates).await.into_iter().flatten().min()?.1)
+    }
+
+    /// Returns how many of `members` answer that they cannot call `address`.
+    async fn count_failed_dials(&self, members: &[(&NodeId, &Member)], address: &str) -> usize {
+        let (request, timeout) = (ProbeAddress(address.to_owned()), self.config.raft.call_timeout);
+        let probes = members.iter().map(|(_, m)| self.endpoint.call(&m.address, &request, timeout));
+        join_all(probes).await.into_iter().filter(|reply| *reply == Ok(false)).count()
     }
 
     async fn count_reachable_voters(&self) -> usize {

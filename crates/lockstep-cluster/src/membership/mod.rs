@@ -7,9 +7,12 @@
 mod admission;
 mod handover;
 mod operator;
+mod version;
 mod voters;
 
 use std::sync::Arc;
+
+pub(crate) use version::run_version_changes;
 
 use crate::Node;
 

@@ -18,9 +18,11 @@ use tokio::sync::{SetOnce, mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
-use super::connection::{self, BoxStream, Frame, HANDSHAKE_TIMEOUT, MIN_IDLE_TIMEOUT_SECONDS};
+use super::connection::{self, Frame, MIN_IDLE_TIMEOUT_SECONDS};
+use super::handshake::{HandshakeError, Session, Side, open_session};
+use super::resolver::Resolver;
 use super::server::Server;
-use super::tls::PeerTls;
+use super::tls::{ClusterSecrets, PeerTls};
 use crate::{Lane, Network, NetworkError, RequestHandler};
 
 /// Allows one retransmission of the SYN, and bounds the outage after a partition heals.
@@ -42,18 +44,29 @@ fn get_max_connection_count(lane: Lane) -> usize {
 
 pub(super) struct TcpNetwork {
     server: Server,
-    tls: Option<PeerTls>,
+    secrets: ClusterSecrets,
+    resolver: Arc<Resolver>,
+    refresh_task: AbortHandle,
     pools: Mutex<HashMap<(String, Lane), Pool>>,
     next_call_id: AtomicU64,
 }
 
+/// A connection that leaves its pool closes when its last call ends.
 type Pool = Vec<Connection>;
+
+impl Drop for TcpNetwork {
+    fn drop(&mut self) {
+        self.refresh_task.abort();
+    }
+}
 
 #[derive(Clone)]
 struct Connection {
     requests: mpsc::Sender<Frame>,
     state: Arc<ConnectionState>,
     task: AbortHandle,
+    /// The secrets of this node when the connection was opened.
+    secrets: Arc<[PeerTls]>,
 }
 
 #[derive(Default)]
@@ -90,8 +103,13 @@ impl Drop for PendingCall {
 }
 
 impl TcpNetwork {
-    pub fn new(server: Server, tls: Option<PeerTls>) -> Self {
-        Self { server, tls, pools: Mutex::default(), next_call_id: AtomicU64::new(1) }
+    pub fn new(server: Server, secrets: ClusterSecrets) -> Self {
+        let resolver = Arc::new(Resolver::default());
+        let refreshed = resolver.clone();
+        let refresh_task =
+            tokio::spawn(async move { refreshed.run_refreshes().await }).abort_handle();
+        let (pools, next_call_id) = (Mutex::default(), AtomicU64::new(1));
+        Self { server, secrets, resolver, refresh_task, pools, next_call_id }
     }
 
     /// Registers a call on the least busy connection of its pool, or on a new one.
@@ -102,12 +120,15 @@ impl TcpNetwork {
         responder: oneshot::Sender<Result<Bytes, NetworkError>>,
     ) -> PendingCall {
         let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
+        let secrets = self.secrets.get_secrets();
         let mut pools = self.pools.lock();
         let pool = pools.entry((address.to_owned(), lane)).or_default();
         loop {
             // A task that has panicked is finished without having closed its call table.
             pool.retain(|connection| {
-                !connection.task.is_finished() && !connection.state.calls.lock().is_closed
+                !connection.task.is_finished()
+                    && Arc::ptr_eq(&connection.secrets, &secrets)
+                    && !connection.state.calls.lock().is_closed
             });
             let is_full = pool.len() >= get_max_connection_count(lane);
             let least_busy = pool
@@ -116,7 +137,7 @@ impl TcpNetwork {
                 .min_by_key(|(call_count, _)| *call_count)
                 .filter(|(call_count, _)| *call_count == 0 || is_full);
             let Some((_, connection)) = least_busy else {
-                pool.push(self.open_connection(address, lane));
+                pool.push(self.open_connection(address, lane, secrets.clone()));
                 continue;
             };
             let mut calls = connection.state.calls.lock();
@@ -127,12 +148,13 @@ impl TcpNetwork {
         }
     }
 
-    fn open_connection(&self, address: &str, lane: Lane) -> Connection {
+    fn open_connection(&self, address: &str, lane: Lane, secrets: Arc<[PeerTls]>) -> Connection {
         let (requests, outgoing) = connection::create_frame_queue();
         let state = Arc::new(ConnectionState::default());
+        let (resolver, address) = (self.resolver.clone(), address.to_owned());
         let task =
-            run_connection(address.to_owned(), lane, self.tls.clone(), state.clone(), outgoing);
-        Connection { requests, state, task: tokio::spawn(task).abort_handle() }
+            run_connection(resolver, address, lane, secrets.clone(), state.clone(), outgoing);
+        Connection { requests, state, task: tokio::spawn(task).abort_handle(), secrets }
     }
 }
 
@@ -154,17 +176,29 @@ impl Network for TcpNetwork {
     fn set_handler(&self, handler: Arc<dyn RequestHandler>) {
         self.server.set_handler(handler);
     }
+
+    fn set_peer_addresses(&self, addresses: Vec<String>) {
+        for address in self.resolver.set_peer_addresses(addresses) {
+            let resolver = self.resolver.clone();
+            tokio::spawn(async move { resolver.look_up_address(&address).await });
+        }
+    }
+
+    fn close_connections(&self, address: &str) {
+        self.pools.lock().retain(|(pool_address, _), _| pool_address != address);
+    }
 }
 
 async fn run_connection(
+    resolver: Arc<Resolver>,
     address: String,
     lane: Lane,
-    tls: Option<PeerTls>,
+    secrets: Arc<[PeerTls]>,
     state: Arc<ConnectionState>,
     outgoing: mpsc::Receiver<Frame>,
 ) {
-    let result = match connect_stream(&address, lane, tls).await {
-        Ok((stream, idle_timeout)) => {
+    let result = match connect_stream(&resolver, &address, lane, &secrets).await {
+        Ok(Session { stream, idle_timeout, .. }) => {
             let _ = state.handshake.set(Ok(()));
             connection::exchange_frames(stream, idle_timeout, outgoing, |frame| {
                 if let Some(responder) = state.calls.lock().responders.remove(&frame.call_id) {
@@ -174,18 +208,20 @@ async fn run_connection(
             .await
         }
         Err(error) => {
-            let _ = state.handshake.set(Err(match error.kind() {
-                io::ErrorKind::ConnectionRefused => NetworkError::ConnectionRefused,
-                io::ErrorKind::InvalidData => NetworkError::Rejected(error.to_string()),
+            let _ = state.handshake.set(Err(match &error {
+                HandshakeError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                    NetworkError::ConnectionRefused
+                }
+                HandshakeError::WrongSecret(cause) => NetworkError::Rejected(cause.clone()),
                 _ => NetworkError::Unreachable(error.to_string()),
             }));
-            if error.kind() == io::ErrorKind::InvalidData {
+            if !matches!(error, HandshakeError::Io(_)) {
                 tracing::warn!(%address, %error, "peer handshake failed");
                 tokio::time::sleep(INCOMPATIBLE_PEER_DELAY).await;
             } else {
                 tokio::time::sleep(RECONNECT_DELAY).await;
             }
-            Err(error)
+            Err(io::Error::other(error))
         }
     };
     let mut calls = state.calls.lock();
@@ -199,33 +235,21 @@ async fn run_connection(
 }
 
 async fn connect_stream(
+    resolver: &Resolver,
     address: &str,
     lane: Lane,
-    tls: Option<PeerTls>,
-) -> io::Result<(BoxStream, Duration)> {
-    let attempts: Vec<_> = tokio::net::lookup_host(address)
-        .await?
-        .map(|socket_address| Box::pin(TcpStream::connect(socket_address)))
-        .collect();
-    if attempts.is_empty() {
-        return Err(io::Error::other(format!("`{address}` resolves to no address")));
-    }
-    let (mut stream, _) = timeout(CONNECT_TIMEOUT, futures::future::select_ok(attempts)).await??;
+    secrets: &[PeerTls],
+) -> Result<Session, HandshakeError> {
+    let socket_addresses = resolver.resolve_address(address).await?;
+    let attempts =
+        socket_addresses.into_iter().map(|address| Box::pin(TcpStream::connect(address)));
+    let connection = timeout(CONNECT_TIMEOUT, futures::future::select_ok(attempts));
+    let (stream, _) = connection.await.map_err(io::Error::from)??;
     // Without a listener, a loopback port in the ephemeral range can connect to itself.
     if stream.local_addr()? == stream.peer_addr()? {
-        return Err(io::ErrorKind::ConnectionRefused.into());
+        return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
     }
     let idle_timeout_seconds =
         if lane == Lane::Bulk { BULK_IDLE_TIMEOUT_SECONDS } else { MIN_IDLE_TIMEOUT_SECONDS };
-    let handshake = async {
-        let idle_timeout =
-            connection::exchange_preambles(&mut stream, tls.is_some(), idle_timeout_seconds)
-                .await?;
-        let stream: BoxStream = match &tls {
-            Some(tls) => tls.connect_stream(stream).await?,
-            None => Box::new(stream),
-        };
-        Ok((stream, idle_timeout))
-    };
-    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    open_session(stream, Side::Caller, secrets, idle_timeout_seconds).await
 }

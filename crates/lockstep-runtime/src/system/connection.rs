@@ -1,8 +1,5 @@
-//! The wire format of a peer connection, common to both of its ends.
-//!
-//! Each end first sends a preamble: the magic bytes, its format version, whether it uses TLS, and
-//! the idle timeout that it asks for. Frames follow, inside TLS if that is enabled: a `u32` body
-//! length, a `u64` call id and the body, in little-endian order. Call id 0 is a keepalive.
+//! The frames of a peer connection, common to both of its ends: a `u32` body length, a `u64` call id
+//! and the body, in little-endian order. Call id 0 is a keepalive.
 //!
 //! An end that receives no byte for the idle timeout closes the connection. Without that, TCP's
 //! retransmission backoff would prolong a partition by up to its own length.
@@ -12,19 +9,15 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use lockstep_types::FORMAT_VERSION;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::MAX_MESSAGE_BYTES;
 
-pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const MIN_IDLE_TIMEOUT_SECONDS: u8 = 2;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 const KEEPALIVE_CALL_ID: u64 = 0;
-const MAGIC: &[u8; 8] = b"LOCKSTEP";
 const FRAME_HEADER_BYTES: usize = 12;
 const BUFFER_BYTES: usize = 16 << 10;
 const QUEUE_FRAME_COUNT: usize = 64;
@@ -40,34 +33,6 @@ pub(super) struct Frame {
 
 pub(super) fn create_frame_queue() -> (mpsc::Sender<Frame>, mpsc::Receiver<Frame>) {
     mpsc::channel(QUEUE_FRAME_COUNT)
-}
-
-/// Returns the longer of the two ends' idle timeouts, or `InvalidData` for an incompatible peer.
-pub(super) async fn exchange_preambles(
-    stream: &mut TcpStream,
-    uses_tls: bool,
-    idle_timeout_seconds: u8,
-) -> io::Result<Duration> {
-    stream.set_nodelay(true)?;
-    let mut preamble = MAGIC.to_vec();
-    preamble.put_u32_le(FORMAT_VERSION);
-    preamble.extend([u8::from(uses_tls), idle_timeout_seconds]);
-    stream.write_all(&preamble).await?;
-    stream.read_exact(&mut preamble).await?;
-
-    let Some(mut fields) = preamble.strip_prefix(MAGIC) else {
-        return Err(create_protocol_error("the other end is not a Lockstep peer port".into()));
-    };
-    let version = fields.get_u32_le();
-    if version != FORMAT_VERSION {
-        return Err(create_protocol_error(format!(
-            "the peer has format version {version}, this node has {FORMAT_VERSION}"
-        )));
-    }
-    if fields.get_u8() != u8::from(uses_tls) {
-        return Err(create_protocol_error("only one of the nodes has a cluster secret".into()));
-    }
-    Ok(Duration::from_secs(fields.get_u8().max(idle_timeout_seconds).into()))
 }
 
 /// Sends the frames of `outgoing` and passes received frames to `on_frame`. Returns `Ok` when
@@ -140,13 +105,9 @@ async fn read_bytes(
 
 pub(super) fn check_message_length(length: usize) -> io::Result<()> {
     if length > MAX_MESSAGE_BYTES {
-        return Err(create_protocol_error(format!(
+        return Err(io::Error::other(format!(
             "a message of {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES} bytes"
         )));
     }
     Ok(())
-}
-
-fn create_protocol_error(message: String) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, message)
 }

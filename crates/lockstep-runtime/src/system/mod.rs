@@ -3,6 +3,8 @@
 mod client;
 mod connection;
 mod disk;
+mod handshake;
+mod resolver;
 mod server;
 mod thread_pool;
 mod tls;
@@ -15,6 +17,7 @@ pub use disk::SystemDisk;
 use lockstep_types::TimestampMicros;
 use rustix::time::ClockId;
 use thread_pool::ThreadPool;
+pub use tls::ClusterSecrets;
 
 use crate::{BlockingExecutor, Clock, Priority, Random, Runtime};
 
@@ -22,19 +25,19 @@ const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Creates the runtime of a real node, inside the tokio runtime that will drive its sockets.
 ///
-/// `listener` accepts peer connections. With a `cluster_secret`, peers authenticate each other and
-/// encrypt with TLS keys derived from it; without one, traffic is plain TCP.
+/// `listener` accepts peer connections. With `secrets`, peers authenticate each other and
+/// encrypt with TLS keys derived from them; without, traffic is plain TCP.
 pub fn create_runtime(
     listener: std::net::TcpListener,
-    cluster_secret: Option<&str>,
+    secrets: Option<ClusterSecrets>,
 ) -> io::Result<Runtime> {
-    let tls = cluster_secret.map(tls::PeerTls::derive).transpose().map_err(io::Error::other)?;
-    let server = server::Server::start(listener, tls.clone())?;
+    let secrets = secrets.unwrap_or_default();
+    let server = server::Server::start(listener, secrets.clone())?;
     Ok(Runtime {
         clock: Arc::new(SystemClock),
         random: Arc::new(SystemRandom),
         disk: Arc::new(SystemDisk),
-        network: Arc::new(client::TcpNetwork::new(server, tls)),
+        network: Arc::new(client::TcpNetwork::new(server, secrets)),
         executor: Arc::new(SystemExecutor {
             foreground: ThreadPool::new("foreground", shorten_time_slice, IDLE_THREAD_TIMEOUT),
             background: ThreadPool::new("background", lower_thread_priority, IDLE_THREAD_TIMEOUT),

@@ -8,11 +8,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::connection::{self, BoxStream, Frame, HANDSHAKE_TIMEOUT, MIN_IDLE_TIMEOUT_SECONDS};
-use super::tls::PeerTls;
+use super::connection::{self, Frame, MIN_IDLE_TIMEOUT_SECONDS};
+use super::handshake::{HandshakeError, Session, Side, open_session};
+use super::tls::ClusterSecrets;
 use crate::RequestHandler;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long the calls on a connection may continue after its secret was removed.
+const REMOVED_SECRET_TIMEOUT: Duration = Duration::from_secs(30);
 
 type HandlerSlot = Option<Arc<dyn RequestHandler>>;
 
@@ -23,11 +26,12 @@ pub(super) struct Server {
 }
 
 impl Server {
-    pub fn start(listener: std::net::TcpListener, tls: Option<PeerTls>) -> io::Result<Self> {
+    pub fn start(listener: std::net::TcpListener, secrets: ClusterSecrets) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
         let (handler, receiver) = watch::channel(None);
-        let accept_task = tokio::spawn(accept_connections(listener, tls, receiver)).abort_handle();
+        let accept_task =
+            tokio::spawn(accept_connections(listener, secrets, receiver)).abort_handle();
         Ok(Self { handler, accept_task })
     }
 
@@ -44,7 +48,7 @@ impl Drop for Server {
 
 async fn accept_connections(
     listener: TcpListener,
-    tls: Option<PeerTls>,
+    secrets: ClusterSecrets,
     mut handler: watch::Receiver<HandlerSlot>,
 ) {
     if handler.wait_for(Option::is_some).await.is_err() {
@@ -54,9 +58,9 @@ async fn accept_connections(
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
-                let (tls, handler) = (tls.clone(), handler.clone());
+                let (secrets, handler) = (secrets.clone(), handler.clone());
                 connections.spawn(async move {
-                    if let Err(error) = serve_connection(stream, tls, handler).await {
+                    if let Err(error) = serve_connection(stream, secrets, handler).await {
                         tracing::debug!(%address, %error, "incoming peer connection closed");
                     }
                 });
@@ -71,30 +75,30 @@ async fn accept_connections(
 }
 
 async fn serve_connection(
-    mut stream: TcpStream,
-    tls: Option<PeerTls>,
+    stream: TcpStream,
+    secrets: ClusterSecrets,
     handler: watch::Receiver<HandlerSlot>,
-) -> io::Result<()> {
-    let handshake = async {
-        let idle_timeout =
-            connection::exchange_preambles(&mut stream, tls.is_some(), MIN_IDLE_TIMEOUT_SECONDS)
-                .await?;
-        let stream: BoxStream = match &tls {
-            Some(tls) => tls.accept_stream(stream).await?,
-            None => Box::new(stream),
-        };
-        io::Result::Ok((stream, idle_timeout))
-    };
-    let (stream, idle_timeout) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+) -> Result<(), HandshakeError> {
+    let Session { stream, idle_timeout, secret_id } =
+        open_session(stream, Side::Acceptor, &secrets.get_secrets(), MIN_IDLE_TIMEOUT_SECONDS)
+            .await?;
     let (responses, outgoing) = connection::create_frame_queue();
-    connection::exchange_frames(stream, idle_timeout, outgoing, |Frame { call_id, body }| {
-        let Some(handler) = handler.borrow().clone() else { return };
-        let responses = responses.clone();
-        tokio::spawn(async move {
-            let body = handler.handle_request(body).await;
-            // An error means that the connection has closed, which the caller observes too.
-            let _ = responses.send(Frame { call_id, body }).await;
+    let exchange =
+        connection::exchange_frames(stream, idle_timeout, outgoing, |Frame { call_id, body }| {
+            let Some(handler) = handler.borrow().clone() else { return };
+            let responses = responses.clone();
+            tokio::spawn(async move {
+                let body = handler.handle_request(body).await;
+                // An error means that the connection has closed, which the caller observes too.
+                let _ = responses.send(Frame { call_id, body }).await;
+            });
         });
-    })
-    .await
+    let revocation = async {
+        secrets.wait_for_removal(secret_id).await;
+        tokio::time::sleep(REMOVED_SECRET_TIMEOUT).await;
+    };
+    tokio::select! {
+        result = exchange => Ok(result?),
+        () = revocation => Ok(()),
+    }
 }

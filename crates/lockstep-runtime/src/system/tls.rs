@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_rustls::rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::version::TLS13;
@@ -19,18 +20,57 @@ use super::connection::BoxStream;
 
 const CERTIFICATE_NAME: &str = "peer.lockstep.invalid";
 const KEY_DERIVATION_CONTEXT: &str = "lockstep 2027-01 peer TLS Ed25519 key";
+const ID_DERIVATION_CONTEXT: &str = "lockstep 2027-01 cluster secret id";
 
 /// The PKCS #8 encoding of an Ed25519 private key, up to its 32-byte seed (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-#[derive(Clone)]
+/// The cluster secrets of a node, preferred first. Two nodes connect if they have one in common, or
+/// both have none. Clones share the list.
+#[derive(Clone, Default)]
+pub struct ClusterSecrets(watch::Sender<Arc<[PeerTls]>>);
+
+impl ClusterSecrets {
+    /// Applies to new connections at once. Connections that use a removed secret close once their
+    /// calls have had time to finish. Returns whether the list has changed.
+    pub fn set_secrets(&self, secrets: &[impl AsRef<str>]) -> io::Result<bool> {
+        let ids = secrets.iter().map(|secret| derive_secret_id(secret.as_ref()));
+        if ids.eq(self.0.borrow().iter().map(|tls| tls.id)) {
+            return Ok(false);
+        }
+        let derived = secrets.iter().map(|secret| PeerTls::derive(secret.as_ref()));
+        self.0.send_replace(derived.collect::<Result<_, _>>().map_err(io::Error::other)?);
+        Ok(true)
+    }
+
+    pub(super) fn get_secrets(&self) -> Arc<[PeerTls]> {
+        self.0.borrow().clone()
+    }
+
+    /// Completes once a connection that was authenticated by `secret_id` would be refused.
+    pub(super) async fn wait_for_removal(&self, secret_id: Option<u64>) {
+        let is_removed = |secrets: &Arc<[PeerTls]>| match secret_id {
+            Some(id) => secrets.iter().all(|secret| secret.id != id),
+            None => !secrets.is_empty(),
+        };
+        drop(self.0.subscribe().wait_for(is_removed).await);
+    }
+}
+
+fn derive_secret_id(secret: &str) -> u64 {
+    let key = blake3::derive_key(ID_DERIVATION_CONTEXT, secret.as_bytes());
+    u64::from_le_bytes(*key.first_chunk().expect("a key has 32 bytes"))
+}
+
 pub(super) struct PeerTls {
+    /// Names the secret in a preamble. It reveals no more than the public key does.
+    pub id: u64,
     acceptor: TlsAcceptor,
     connector: TlsConnector,
 }
 
 impl PeerTls {
-    pub fn derive(cluster_secret: &str) -> Result<Self, Box<dyn Error + Send + Sync>> {
+    fn derive(cluster_secret: &str) -> Result<Self, Box<dyn Error + Send + Sync>> {
         let seed = blake3::derive_key(KEY_DERIVATION_CONTEXT, cluster_secret.as_bytes());
         let key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &seed].concat());
         let key_pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
@@ -53,22 +93,16 @@ impl PeerTls {
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![certificate], key.into())?;
-        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        let id = derive_secret_id(cluster_secret);
+        Ok(Self { id, acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
 
     pub async fn accept_stream(&self, stream: TcpStream) -> io::Result<BoxStream> {
-        Ok(Box::new(self.acceptor.accept(stream).await.map_err(explain_handshake_error)?))
+        Ok(Box::new(self.acceptor.accept(stream).await?))
     }
 
     pub async fn connect_stream(&self, stream: TcpStream) -> io::Result<BoxStream> {
         let name = ServerName::try_from(CERTIFICATE_NAME).map_err(io::Error::other)?;
-        Ok(Box::new(self.connector.connect(name, stream).await.map_err(explain_handshake_error)?))
+        Ok(Box::new(self.connector.connect(name, stream).await?))
     }
-}
-
-fn explain_handshake_error(error: io::Error) -> io::Error {
-    if error.kind() != io::ErrorKind::InvalidData {
-        return error;
-    }
-    io::Error::new(error.kind(), format!("the peer has a different cluster secret (TLS: {error})"))
 }

@@ -106,6 +106,11 @@ pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> i
     )?;
     let reboot_warning = (node.quorum.is_one_reboot_from_outage)
         .then(|| "after one more reboot, writes would wait for a missing voter".to_owned());
+    let leader = members.iter().find(|member| member.role == Role::Leader);
+    let leader_replica = leader.and_then(|leader| leader.replication.replica.as_ref());
+    for (name, condition) in leader_replica.iter().flat_map(|replica| &replica.impaired_members) {
+        writeln!(output, "Member {name}: {}", format!("{condition:?}").to_lowercase())?;
+    }
     for (label, message) in [
         ("Writes wait for", &node.quorum.waiting_for),
         ("Quorum", &reboot_warning),

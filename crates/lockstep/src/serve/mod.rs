@@ -1,6 +1,7 @@
 //! `lockstep serve`: wires one node together, runs it and shuts it down.
 
 mod allocator;
+mod cluster_secret;
 mod disk_trust;
 mod options;
 pub mod recovery;
@@ -75,8 +76,10 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         .enable_all()
         .build()?;
     let node = cluster_runtime.block_on(async {
-        let runtime =
-            lockstep_runtime::system::create_runtime(peer_listener, cluster_secret.as_deref())?;
+        let runtime = lockstep_runtime::system::create_runtime(
+            peer_listener,
+            Some(cluster_secret.watch_secrets()?),
+        )?;
         anyhow::Ok(Node::start(cluster, runtime, engine.clone()).await?)
     })?;
     let forked_node = node.clone();

@@ -11,10 +11,11 @@ use lockstep_http::{HttpConfig, TlsFiles};
 use lockstep_index::EngineOptions;
 use lockstep_types::MemoryBudget;
 
+use super::cluster_secret::ClusterSecretOptions;
 use super::system_limits::get_default_memory_budget_bytes;
 use super::tunables::Tunables;
 use crate::logging::LogOptions;
-use crate::secret::{ClusterSecretOptions, MasterKeyOptions, PreviousMasterKeyOptions};
+use crate::secret::{MasterKeyOptions, PreviousMasterKeyOptions};
 
 /// The default peer port is the HTTP port plus this.
 pub const PEER_PORT_OFFSET: u16 = 100;
@@ -79,7 +80,7 @@ pub struct ServeOptions {
 pub(super) struct NodeConfig {
     pub http_address: SocketAddr,
     pub peer_address: SocketAddr,
-    pub cluster_secret: Option<String>,
+    pub cluster_secret: ClusterSecretOptions,
     pub http: HttpConfig,
     pub cluster: ClusterConfig,
     pub engine: EngineOptions,
@@ -93,7 +94,7 @@ impl Default for NodeConfig {
         Self {
             http_address: (Ipv4Addr::LOCALHOST, 0).into(),
             peer_address: (Ipv4Addr::LOCALHOST, 0).into(),
-            cluster_secret: None,
+            cluster_secret: ClusterSecretOptions::default(),
             http: HttpConfig::default(),
             cluster: ClusterConfig::new(String::new(), PathBuf::new(), BTreeMap::new()),
             engine: EngineOptions::default(),
@@ -163,13 +164,13 @@ impl ServeOptions {
     pub(super) fn build_config(self) -> Result<NodeConfig> {
         let (peer_address, peers) = self.resolve_peers()?;
         let (http_address, master_key) = (self.http_addr, self.master_key.load_key()?);
-        let cluster_secret = self.cluster_secret.load_secret()?;
+        let has_cluster_secret = !self.cluster_secret.load_secrets()?.is_empty();
         ensure!(
             http_address.ip().is_loopback() || master_key.is_some(),
             "--http-addr {http_address} is not a loopback address, so --master-key is required"
         );
         ensure!(
-            peer_address.ip().is_loopback() || cluster_secret.is_some(),
+            peer_address.ip().is_loopback() || has_cluster_secret,
             "--peer-addr {peer_address} is not a loopback address, so --cluster-secret is required"
         );
         let previous_master_key = self.previous_master_key.load_key()?;
@@ -182,7 +183,7 @@ impl ServeOptions {
         let mut config = NodeConfig {
             http_address,
             peer_address,
-            cluster_secret,
+            cluster_secret: self.cluster_secret,
             http: HttpConfig { master_key, previous_master_key, tls, ..HttpConfig::default() },
             cluster: ClusterConfig {
                 join_addresses: self.join,
@@ -194,6 +195,8 @@ impl ServeOptions {
         };
         config.cluster.replica.refuses_stale_reads = self.stale_reads == StaleReads::Refuse;
         self.tunables.apply_to(&mut config);
+        let version = &mut config.cluster.max_cluster_version;
+        *version = lockstep_types::ENGINE_VERSION.min(*version);
         let budget_bytes =
             config.memory_budget_bytes.unwrap_or_else(get_default_memory_budget_bytes);
         config.http.memory_budget = MemoryBudget::new(budget_bytes);

@@ -6,10 +6,12 @@
 mod catalog;
 mod deleted_parts;
 mod disaster_recovery;
+mod disk_trust;
 mod interrupted_uploads;
 mod lost_disks;
 mod membership;
 mod operator_reports;
+mod peer_connections;
 mod random_schedule;
 mod rejoining;
 mod replica_faults;

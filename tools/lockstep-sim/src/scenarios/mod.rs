@@ -3,6 +3,7 @@
 
 mod disk_trust;
 mod latency;
+mod membership;
 mod replica;
 mod stores;
 

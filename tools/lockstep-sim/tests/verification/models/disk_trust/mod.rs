@@ -202,7 +202,8 @@ impl State {
     /// The node `index` has the id `2 * index`, and its replacement has the next one.
     fn has_quorum(&self, bounds: &Bounds, round: usize, collector: usize) -> bool {
         // This check only saves time.
-        let grants = |node: &&Node| node.answers[round].iter().any(|answer| *answer > Answer::Replaced);
+        let grants =
+            |node: &&Node| node.answers[round].iter().any(|answer| *answer > Answer::Replaced);
         if self.nodes.iter().filter(grants).count() <= bounds.node_count / 2 {
             return false;
         }

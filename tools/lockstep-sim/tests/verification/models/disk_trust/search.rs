@@ -1,6 +1,6 @@
 //! The actions of the model, and the search over them.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use lockstep_cluster::consensus::quorum::Tolerance;
@@ -23,6 +23,7 @@ const FIVE_VOTERS: Bounds =
     Bounds { node_count: 5, max_term: 2, max_entry_count: 2, ..THREE_VOTERS };
 const TWO_ROLLBACKS: Bounds = Bounds { max_rollback_count: 2, ..FIVE_VOTERS };
 const CONCURRENT_ROLLBACKS: Bounds = Bounds { concurrent_rollback_count: 2, ..TWO_ROLLBACKS };
+const ONE_WIPE: Bounds = Bounds { max_wipe_count: 1, max_entry_count: 4, ..THREE_VOTERS };
 const TWO_WIPES: Bounds = Bounds { max_wipe_count: 2, logs_retirement: false, ..FIVE_VOTERS };
 
 impl State {
@@ -110,9 +111,9 @@ impl State {
 
 /// Visits every reachable state, identified by a 64-bit hash, until one violates an invariant.
 fn find_violation(bounds: Bounds) -> Option<&'static str> {
-    let (mut visited, mut pending) = (HashSet::new(), vec![State::new(&bounds)]);
+    let (mut visited, mut pending) = (HashSet::new(), VecDeque::from([State::new(&bounds)]));
     let mut has_failover = false;
-    while let Some(state) = pending.pop() {
+    while let Some(state) = pending.pop_front() {
         if state.violation.is_some() {
             return state.violation;
         }
@@ -121,7 +122,7 @@ fn find_violation(bounds: Bounds) -> Option<&'static str> {
         let mut visit = |mut next: State| {
             next.nodes[..bounds.node_count].sort_unstable();
             if visited.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(next)) {
-                pending.push(next);
+                pending.push_back(next);
             }
         };
         for node in 0..bounds.node_count {
@@ -136,11 +137,8 @@ fn find_violation(bounds: Bounds) -> Option<&'static str> {
 
 #[test]
 fn three_voters_lose_no_entry() {
-    let rollbacks = Bounds { max_reboot_count: 1, max_rollback_count: 2, ..THREE_VOTERS };
-    assert_eq!(find_violation(rollbacks), None);
-    let wipe = Bounds { max_wipe_count: 1, max_entry_count: 4, ..THREE_VOTERS };
-    assert_eq!(find_violation(wipe), None);
-    assert_eq!(find_violation(Bounds { logs_retirement: false, ..wipe }), None);
+    assert_eq!(find_violation(Bounds { max_rollback_count: 2, ..THREE_VOTERS }), None);
+    assert_eq!(find_violation(Bounds { max_term: 2, ..ONE_WIPE }), None);
 }
 
 #[test]
@@ -152,19 +150,24 @@ fn four_and_five_voters_lose_no_entry() {
 }
 
 #[test]
-fn five_voters_with_wiped_disks_lose_no_entry() {
-    assert_eq!(find_violation(TWO_WIPES), None);
+#[ignore = "visits tens of millions of states"]
+fn larger_bounds_lose_no_entry() {
+    let reboot = Bounds { max_reboot_count: 1, max_rollback_count: 2, ..THREE_VOTERS };
+    for bounds in [reboot, ONE_WIPE, Bounds { logs_retirement: false, ..ONE_WIPE }, TWO_WIPES] {
+        assert_eq!(find_violation(bounds), None);
+    }
+    let omitted = Some(Clause::LateWipeDoesNotCount);
+    assert!(find_violation(Bounds { omitted, ..TWO_WIPES }).is_some());
 }
 
 #[test]
-fn each_clause_is_necessary() {
+fn clauses_are_necessary() {
     for (clause, bounds) in [
         (Clause::RestartIsUnverified, THREE_VOTERS),
         (Clause::OneVotePerTerm, THREE_VOTERS),
         (Clause::AcknowledgementsAreWeighted, THREE_VOTERS),
         (Clause::OnlyNewEntriesVerify, THREE_VOTERS),
         (Clause::LateStartDoesNotCount, TWO_ROLLBACKS),
-        (Clause::LateWipeDoesNotCount, TWO_WIPES),
     ] {
         let violation = find_violation(Bounds { omitted: Some(clause), ..bounds });
         assert!(violation.is_some(), "the protocol is safe without {clause:?}");

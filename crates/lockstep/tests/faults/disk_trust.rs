@@ -1,0 +1,65 @@
+//! Reboots, `cluster trust-disk`, and the history that forks when it is used on an old image.
+
+use anyhow::{Result, ensure};
+use lockstep_verify::{Cluster, Method, wait_until};
+use serde_json::json;
+
+use crate::create_options;
+use crate::lost_disks::wait_for_status_field;
+
+#[tokio::test]
+async fn forked_history_is_moved_aside_and_fails_verification() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let intact = cluster.wait_for_leader().await?;
+    let [rolled_back, lagging] = cluster.list_other_nodes(&[intact])[..] else { unreachable!() };
+    let create_index = async |cluster: &Cluster, node: usize, uid: &str| {
+        cluster.get_client(node).run_task(Method::POST, "/indexes", &json!({"uid": uid})).await
+    };
+    create_index(&cluster, intact, "common").await?;
+    cluster.kill_node(rolled_back);
+    let image = cluster.create_image(rolled_back)?;
+    cluster.start_node(rolled_back)?;
+    cluster.wait_until_all_vote().await?;
+    cluster.kill_node(lagging);
+    let lost_uid = create_index(&cluster, intact, "lost").await?;
+    cluster.terminate_node(intact).await?;
+
+    // An empty runtime directory is what a reboot leaves.
+    cluster.roll_back_disk(rolled_back, &image)?;
+    let runtime_directory = cluster.get_scratch_directory().join("run");
+    cluster.add_arguments(rolled_back, &["--runtime-dir", &runtime_directory.to_string_lossy()]);
+    [rolled_back, lagging].into_iter().try_for_each(|node| cluster.start_node(node))?;
+    wait_until("the status names the command", async || {
+        let status = wait_for_status_field(&cluster, lagging, "/quorum/waitingFor").await?;
+        ensure!(status.to_string().contains("trust-disk"), "{status}");
+        Ok(())
+    })
+    .await?;
+    let url = cluster.get_client(rolled_back).url;
+    cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
+    cluster.wait_for_leader_among(&[rolled_back, lagging]).await?;
+    assert_eq!(create_index(&cluster, lagging, "forked").await?, lost_uid);
+
+    cluster.start_node(intact)?;
+    wait_until("the node reports the directory", async || {
+        let report = wait_for_status_field(&cluster, intact, "/forkedHistory").await?;
+        ensure!(report.to_string().contains("forked-"), "{report}");
+        Ok(())
+    })
+    .await?;
+    cluster.wait_until_all_vote().await?;
+    let client = cluster.get_client(lagging);
+    let verification = client.send_json(Method::POST, "/cluster/verify", &json!({})).await?.body;
+    assert_eq!(verification["verified"], false, "{verification}");
+
+    let is_fork = |path: &std::path::PathBuf| path.to_string_lossy().contains("forked-");
+    let entries = std::fs::read_dir(cluster.get_data_directory(intact))?.flatten();
+    let fork = entries.map(|entry| entry.path()).find(is_fork).expect("the node reported it");
+    let arguments = ["cluster", "recover", "--data-dir", &fork.to_string_lossy()];
+    let output = cluster.run_command(&arguments).await?;
+    assert!(output.contains(&format!("Recovered tasks up to {lost_uid}.")), "{output}");
+    std::fs::remove_dir_all(fork)?;
+    let verification = client.send_json(Method::POST, "/cluster/verify", &json!({})).await?.body;
+    assert_eq!(verification["verified"], true, "{verification}");
+    Ok(())
+}

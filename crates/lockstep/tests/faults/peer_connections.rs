@@ -1,0 +1,59 @@
+//! The rotation of the cluster secret, and a link that fails in one direction.
+
+use anyhow::{Result, ensure};
+use lockstep_verify::history::Availability;
+use lockstep_verify::{Cluster, WorkloadOptions, wait_until};
+
+use crate::create_options;
+
+#[tokio::test]
+async fn cluster_secret_rotates_under_load_without_a_restart() -> Result<()> {
+    let mut cluster = Cluster::create(create_options().with_node_count(3)).await?;
+    let directory = cluster.get_scratch_directory();
+    let get_path = |name: &str, node: usize| directory.join(format!("{name}-{node}"));
+    for node in cluster.list_nodes() {
+        std::fs::write(get_path("current", node), "old secret")?;
+        for (flag, name) in
+            [("--cluster-secret-file", "current"), ("--previous-cluster-secret-file", "previous")]
+        {
+            cluster.add_arguments(node, &[flag, &get_path(name, node).to_string_lossy()]);
+        }
+    }
+    cluster.verify_convergence().await?;
+    let workload = cluster.start_workload(WorkloadOptions::default()).await?;
+    let steps: [&dyn Fn(usize) -> std::io::Result<()>; 3] = [
+        &|node| std::fs::write(get_path("previous", node), "old secret"),
+        &|node| std::fs::write(get_path("current", node), "new secret"),
+        &|node| std::fs::remove_file(get_path("previous", node)),
+    ];
+    for (step_index, step) in steps.into_iter().enumerate() {
+        for node in cluster.list_nodes() {
+            step(node)?;
+            wait_until("the node reloads its secrets", async || {
+                let log = cluster.read_log(node)?;
+                ensure!(log.matches("reloaded the cluster secrets").count() > step_index);
+                Ok(())
+            })
+            .await?;
+            workload.wait_for_writes(5).await?;
+        }
+    }
+    for node in cluster.list_nodes() {
+        assert!(!cluster.read_log(node)?.contains("different cluster secret"));
+    }
+    // A node that has only the new secret is accepted.
+    cluster.restart_node(0)?;
+    cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn leader_that_one_follower_cannot_dial_hands_over() -> Result<()> {
+    let mut cluster = Cluster::start(create_options()).await?;
+    let workload = cluster.start_workload(WorkloadOptions::default()).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let others = cluster.list_other_nodes(&[leader]);
+    cluster.update_links(&others[..1], &[leader], |link| link.is_rejecting = true);
+    cluster.wait_for_leader_among(&others[1..]).await?;
+    workload.expect_availability(Availability::Majority, &[cluster.get_client(others[0])]).await?;
+    cluster.verify_workload(workload).await.map(drop)
+}

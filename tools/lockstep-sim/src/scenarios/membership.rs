@@ -1,0 +1,44 @@
+//! Rolling upgrades, and members that return.
+
+use std::time::Duration;
+
+use lockstep_tasks::TaskState;
+
+use super::{HOST_COUNT, run_scenario};
+use crate::simulation::Simulation;
+
+impl Simulation {
+    fn get_cluster_version(&self, index: usize) -> u32 {
+        self.get_node(index).read_state(TaskState::cluster_version)
+    }
+
+    /// Restarts the host as a release that supports `version`, and completes a task on it.
+    fn change_release(&mut self, index: usize, version: u32) {
+        self.hosts[index].config.max_cluster_version = version;
+        self.hosts[index].request_shutdown();
+        self.wait_until(|simulation| simulation.hosts[index].process.is_none());
+        self.start_hosts(&[index]);
+        self.time_completion(index);
+        self.run_steps(Duration::from_secs(1), |_| {});
+    }
+}
+
+#[test]
+fn cluster_version_rises_only_when_every_member_supports_it() {
+    run_scenario(|simulation, _, _| {
+        let old = simulation.get_cluster_version(0);
+        (0..HOST_COUNT - 1).for_each(|index| simulation.change_release(index, old + 1));
+        simulation.change_release(0, old);
+        simulation.change_release(HOST_COUNT - 1, old + 1);
+        assert_eq!(simulation.get_cluster_version(0), old);
+        simulation.change_release(0, old + 1);
+        assert!((0..HOST_COUNT).all(|index| simulation.get_cluster_version(index) == old + 1));
+
+        simulation.hosts[0].config.max_cluster_version = old;
+        simulation.hosts[0].request_shutdown();
+        simulation.wait_until(|simulation| simulation.hosts[0].process.is_none());
+        simulation.run_steps(Duration::from_secs(2), |simulation| {
+            assert!(simulation.hosts[0].get_node().is_none(), "the older release has started");
+        });
+    });
+}
