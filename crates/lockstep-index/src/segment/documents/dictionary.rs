@@ -1,32 +1,34 @@
 //! Compression of single documents with an OnPair dictionary (journal/document-store.md).
 //!
 //! A compressed document is a sequence of bit-packed token codes, padded to a whole byte. Each code
-//! is the longest token at its position, so the bytes depend only on the dictionary and the text.
+//! depends only on the dictionary and on the next `MAX_TOKEN_BYTES` bytes of the text.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
-use onpair::{Dictionary as _, DictionaryView, MAX_TOKEN_SIZE};
+use onpair::{Dictionary as _, DictionaryView};
 use parking_lot::Mutex;
 
-use super::token_trie::TokenTrie;
-use lockstep_codec::encoding::prefetch_range;
+use super::token_matcher::{MAX_CODE_BITS, MAX_TOKEN_BYTES, TokenMatcher, Window, truncate_window};
+use lockstep_codec::encoding::{prefetch_line, read_u64};
+use smallvec::SmallVec;
 
-/// 16-bit codes save 2% more space, with a dictionary four times as large to keep in cache.
-const MAX_CODE_BITS: u8 = 14;
+/// Texts that are compressed at a time, so that their cache misses overlap.
+const LANE_COUNT: usize = 8;
 
-/// Codes for which output is reserved at a time.
+/// Codes that are unpacked at a time. A multiple of 8, so that they fill whole bytes.
 const CODE_BATCH_LENGTH: usize = 128;
 
 pub(crate) struct Dictionary {
     /// Padded to a fixed stride, so that a token's address needs no load.
-    tokens: Vec<[u8; MAX_TOKEN_SIZE]>,
-    /// Each is at most `MAX_TOKEN_SIZE`.
+    tokens: Vec<[u8; MAX_TOKEN_BYTES]>,
+    /// Each is at most `MAX_TOKEN_BYTES`.
     token_lengths: Vec<u8>,
     /// At least 8, so that the padding of a document cannot hold a code.
     code_bits: usize,
     /// Built by the first compression.
-    trie: OnceLock<TokenTrie>,
+    matcher: OnceLock<TokenMatcher>,
 }
 
 impl Dictionary {
@@ -54,14 +56,15 @@ impl Dictionary {
         let (mut tokens, mut token_lengths) = (Vec::new(), Vec::new());
         while let Some((&length, rest)) = bytes.split_first() {
             let (token, mut padded);
-            ((token, bytes), padded) = (rest.split_at(length.into()), [0; MAX_TOKEN_SIZE]);
+            ((token, bytes), padded) = (rest.split_at(length.into()), [0; MAX_TOKEN_BYTES]);
             padded[..token.len()].copy_from_slice(token);
             tokens.push(padded);
             token_lengths.push(length);
         }
         tokens.shrink_to_fit();
         let code_bits = tokens.len().next_power_of_two().ilog2().max(8) as usize;
-        let dictionary = Arc::new(Self { tokens, token_lengths, code_bits, trie: OnceLock::new() });
+        let dictionary =
+            Arc::new(Self { tokens, token_lengths, code_bits, matcher: OnceLock::new() });
         open.retain(|_, dictionary| dictionary.strong_count() > 0);
         open.insert(hash, Arc::downgrade(&dictionary));
         dictionary
@@ -75,26 +78,80 @@ impl Dictionary {
         self.tokens.iter().zip(&self.token_lengths).map(|(token, &length)| &token[..length.into()])
     }
 
-    fn get_trie(&self) -> &TokenTrie {
-        self.trie.get_or_init(|| TokenTrie::new(self.iterate_tokens().zip(0..).collect()))
+    fn get_matcher(&self) -> &TokenMatcher {
+        let tokens = self.tokens.iter().zip(&self.token_lengths);
+        let tokens = tokens.map(|(&token, &length)| (Window::from_le_bytes(token), length.into()));
+        self.matcher.get_or_init(|| TokenMatcher::new(tokens))
     }
 
+    #[inline(always)]
     fn get_token_length(&self, code: u16) -> usize {
         self.token_lengths[usize::from(code)].into()
     }
 
-    /// Appends the compressed form of `text` to `output`.
-    pub fn compress_text(&self, mut text: &[u8], output: &mut Vec<u8>) {
-        let (trie, mut packer) = (self.get_trie(), CodePacker::new(self.code_bits, output));
-        while !text.is_empty() {
-            let code = trie.find_longest_token(text);
-            packer.push_code(code);
-            text = &text[self.get_token_length(code)..];
-        }
-        packer.finish();
+    /// Returns the code and the length of the token that starts each of `texts`.
+    #[inline(always)]
+    fn match_tokens<const COUNT: usize>(
+        &self,
+        matcher: &TokenMatcher,
+        texts: &[&[u8]; COUNT],
+    ) -> [(u16, usize); COUNT] {
+        let windows = std::array::from_fn(|lane| load_window(texts[lane]));
+        let candidates: [_; COUNT] = matcher.find_candidates(&windows);
+        std::array::from_fn(|lane| {
+            let (code, length) = (candidates[lane], self.get_token_length(candidates[lane]));
+            let token = Window::from_le_bytes(self.tokens[usize::from(code)]);
+            if token == truncate_window(windows[lane], length) && length <= texts[lane].len() {
+                (code, length)
+            } else {
+                (matcher.get_byte_code(windows[lane]), 1)
+            }
+        })
     }
 
-    /// Has the result of [`Self::compress_text`]. Takes the codes that a change cannot affect from
+    /// Returns the compressed forms of `texts`, and the range of each in them.
+    pub fn compress_texts(&self, texts: &[&[u8]]) -> (Vec<u8>, Vec<Range<usize>>) {
+        /// The work of a lane for which no text remains.
+        static FILLER: [u8; 256] = [0; 256];
+
+        let (matcher, mut output, mut ranges) =
+            (self.get_matcher(), Vec::new(), vec![0..0; texts.len()]);
+        let mut pending = texts.iter().copied().enumerate().filter(|(_, text)| !text.is_empty());
+        let (mut indexes, mut remaining) = ([None; LANE_COUNT], [&[][..]; LANE_COUNT]);
+        let mut codes: [Vec<u16>; LANE_COUNT] = Default::default();
+        loop {
+            for lane in 0..LANE_COUNT {
+                if remaining[lane].is_empty() {
+                    if let Some(index) = indexes[lane] {
+                        let (start, mut packer) =
+                            (output.len(), CodePacker::new(self.code_bits, &mut output));
+                        codes[lane].iter().for_each(|&code| packer.push_code(code));
+                        packer.finish();
+                        ranges[index] = start..output.len();
+                    }
+                    codes[lane].clear();
+                    (indexes[lane], remaining[lane]) = pending
+                        .next()
+                        .map_or((None, &FILLER[..]), |(index, text)| (Some(index), text));
+                }
+            }
+            if indexes == [None; LANE_COUNT] {
+                return (output, ranges);
+            }
+            let mut has_finished_lane = false;
+            while !has_finished_lane {
+                for (lane, (code, length)) in
+                    self.match_tokens(matcher, &remaining).into_iter().enumerate()
+                {
+                    codes[lane].push(code);
+                    remaining[lane] = &remaining[lane][length..];
+                    has_finished_lane |= remaining[lane].is_empty();
+                }
+            }
+        }
+    }
+
+    /// Appends the compressed form of `text`. Takes the codes that a change cannot affect from
     /// `old_codes`, the compressed form of `old_text`.
     pub fn recompress_text(
         &self,
@@ -108,9 +165,11 @@ impl Dictionary {
             old_text.as_rchunks().1.iter().rev(),
             text.as_rchunks().1.iter().rev(),
         );
-        let (trie, mut packer) = (self.get_trie(), CodePacker::new(self.code_bits, output));
-        let (mut old_codes, mut offset) = (self.iterate_codes(old_codes), 0);
-        while offset + MAX_TOKEN_SIZE <= prefix_length
+        let (matcher, mut packer) = (self.get_matcher(), CodePacker::new(self.code_bits, output));
+        let mut codes = SmallVec::<[u16; CODE_BATCH_LENGTH]>::new();
+        self.visit_codes(old_codes, |batch| codes.extend_from_slice(batch));
+        let (mut old_codes, mut offset) = (codes.iter().copied(), 0);
+        while offset + MAX_TOKEN_BYTES <= prefix_length
             && let Some(code) = old_codes.next()
         {
             packer.push_code(code);
@@ -122,53 +181,69 @@ impl Dictionary {
             if old_remaining > remaining {
                 old_remaining -= self.get_token_length(old_codes.next().expect("text remains"));
             } else {
-                let code = trie.find_longest_token(&text[text.len() - remaining..]);
+                let [(code, length)] =
+                    self.match_tokens(matcher, &[&text[text.len() - remaining..]]);
                 packer.push_code(code);
-                remaining -= self.get_token_length(code);
+                remaining -= length;
             }
         }
         old_codes.for_each(|code| packer.push_code(code));
         packer.finish();
     }
 
-    #[inline]
-    fn iterate_codes(&self, bytes: &[u8]) -> impl ExactSizeIterator<Item = u16> {
-        let (code_bits, mask) = (self.code_bits, (1 << self.code_bits) - 1);
-        (0..bytes.len() * 8 / code_bits).map(move |index| {
-            let rest = &bytes[index * code_bits / 8..];
-            let window = match rest.first_chunk() {
-                Some(&window) => u32::from_le_bytes(window),
-                None => rest.iter().rev().fold(0, |window, &byte| window << 8 | u32::from(byte)),
-            };
-            (window >> (index * code_bits % 8)) as u16 & mask
-        })
+    /// Calls `visit` with each batch of the codes in `bytes`.
+    #[inline(always)]
+    fn visit_codes(&self, bytes: &[u8], mut visit: impl FnMut(&[u16])) {
+        let (code_bits, mask) =
+            (self.code_bits.min(MAX_CODE_BITS.into()), (1 << self.code_bits) - 1);
+        let (mut padded, mut codes) = ([0; CODE_BATCH_LENGTH * 2], [0; CODE_BATCH_LENGTH]);
+        for batch in bytes.chunks(CODE_BATCH_LENGTH / 8 * code_bits) {
+            padded[..batch.len()].copy_from_slice(batch);
+            let count = batch.len() * 8 / code_bits;
+            for (group, index) in codes.as_chunks_mut::<4>().0.iter_mut().zip((0..count).step_by(4))
+            {
+                let window = read_u64(&padded, index * code_bits / 8) >> (index * code_bits % 8);
+                *group = std::array::from_fn(|index| (window >> (index * code_bits)) as u16 & mask);
+            }
+            visit(&codes[..count]);
+        }
     }
 
     /// Appends the text whose compressed form is `bytes` to `output`.
     pub fn decompress_text(&self, bytes: &[u8], output: &mut Vec<u8>) {
         let (tokens, token_lengths) = (&self.tokens[..], &self.token_lengths[..self.tokens.len()]);
-        let mut codes = self.iterate_codes(bytes);
-        while codes.len() > 0 {
-            output.reserve(CODE_BATCH_LENGTH * MAX_TOKEN_SIZE);
+        self.visit_codes(bytes, |codes| {
+            output.reserve(codes.len() * MAX_TOKEN_BYTES);
             let (text, mut length) = (output.spare_capacity_mut(), 0);
-            for code in codes.by_ref().take(CODE_BATCH_LENGTH).map(usize::from) {
-                text[length..][..MAX_TOKEN_SIZE].write_copy_of_slice(&tokens[code]);
-                length += usize::from(token_lengths[code]);
+            for &code in codes {
+                text[length..][..MAX_TOKEN_BYTES].write_copy_of_slice(&tokens[usize::from(code)]);
+                length += usize::from(token_lengths[usize::from(code)]);
             }
-            // SAFETY: `open` accepts no token that is longer than the `MAX_TOKEN_SIZE` bytes that
+            // SAFETY: `open` accepts no token that is longer than the `MAX_TOKEN_BYTES` bytes that
             // were written for it, and the lengths are on the heap.
             unsafe { output.set_len(output.len() + length) };
-        }
+        });
     }
 
     /// Starts loading the tokens of the compressed text `bytes`, which need not be valid.
     #[inline]
     pub fn prefetch_tokens(&self, bytes: &[u8]) {
-        for code in self.iterate_codes(bytes).map(usize::from) {
-            prefetch_range(self.tokens.as_flattened(), code * MAX_TOKEN_SIZE, 0);
-            prefetch_range(&self.token_lengths, code, 0);
-        }
+        self.visit_codes(bytes, |codes| {
+            for &code in codes {
+                prefetch_line(&self.tokens, code.into());
+                prefetch_line(&self.token_lengths, code.into());
+            }
+        });
     }
+}
+
+#[inline(always)]
+fn load_window(text: &[u8]) -> Window {
+    Window::from_le_bytes(text.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; MAX_TOKEN_BYTES];
+        padded[..text.len()].copy_from_slice(text);
+        padded
+    }))
 }
 
 fn serialize_tokens<'a>(tokens: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
@@ -235,6 +310,24 @@ mod tests {
     }
 
     #[test]
+    fn texts_compress_as_well_as_with_the_longest_tokens() {
+        let random = &mut StdRng::seed_from_u64(2);
+        let sample = Vec::from_iter((0..20_000).map(|_| generate_text(random)));
+        let dictionary = Dictionary::train(&sample);
+        let tokens = std::collections::HashSet::<_>::from_iter(dictionary.iterate_tokens());
+        let texts = Vec::from_iter(sample[..500].iter().map(Vec::as_slice));
+        let count_bytes = |mut text: &[u8]| {
+            let split_token = || {
+                let mut lengths = (1..=text.len().min(MAX_TOKEN_BYTES)).rev();
+                text.split_off(..lengths.find(|&length| tokens.contains(&text[..length]))?)
+            };
+            (std::iter::from_fn(split_token).count() * dictionary.code_bits).div_ceil(8)
+        };
+        let expected_bytes: usize = texts.iter().map(|text| count_bytes(text)).sum();
+        assert!(dictionary.compress_texts(&texts).0.len() <= expected_bytes * 101 / 100);
+    }
+
+    #[test]
     fn recompression_equals_compression_and_both_round_trip() {
         let random = &mut StdRng::seed_from_u64(1);
         for sample_length in [1, 30, 20_000] {
@@ -250,9 +343,10 @@ mod tests {
                     start..old_text.len().min(start + random.random_range(0..9)),
                     insertion,
                 );
-                let [mut old_codes, mut expected, mut actual, mut decoded] = Default::default();
-                dictionary.compress_text(&old_text, &mut old_codes);
-                dictionary.compress_text(&text, &mut expected);
+                let (compressed, ranges) = dictionary.compress_texts(&[&old_text, &[], &text]);
+                let [old_codes, expected] =
+                    [0, 2].map(|index| compressed[ranges[index].clone()].to_vec());
+                let [mut actual, mut decoded] = Default::default();
                 dictionary.recompress_text((&old_codes, &old_text), &text, &mut actual);
                 dictionary.decompress_text(&actual, &mut decoded);
                 assert_eq!((actual, decoded), (expected, text));

@@ -2,7 +2,7 @@
 
 mod dictionary;
 mod store;
-mod token_trie;
+mod token_matcher;
 
 pub(crate) use dictionary::Dictionary;
 pub(crate) use store::DocumentStore;

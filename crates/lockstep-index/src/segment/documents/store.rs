@@ -115,14 +115,28 @@ impl DocumentStore {
 /// The records of consecutive documents.
 pub(in crate::segment) struct RecordChunk<'a> {
     dictionary: Option<&'a Arc<Dictionary>>,
-    next_ordinal: u32,
+    first_ordinal: u32,
+    /// The records, except that a deferred document is its versions and its JSON.
     bytes: Vec<u8>,
     ends: Vec<usize>,
+    /// The documents that `compress_deferred` compresses together: the index of each in `ends`, and
+    /// the offset of its JSON.
+    deferred: Vec<(usize, usize)>,
 }
 
 impl<'a> RecordChunk<'a> {
     pub fn new(dictionary: Option<&'a Arc<Dictionary>>, first_ordinal: u32) -> Self {
-        Self { dictionary, next_ordinal: first_ordinal, bytes: Vec::new(), ends: Vec::new() }
+        Self {
+            dictionary,
+            first_ordinal,
+            bytes: Vec::new(),
+            ends: Vec::new(),
+            deferred: Vec::new(),
+        }
+    }
+
+    fn get_next_ordinal(&self) -> u32 {
+        self.first_ordinal + self.ends.len() as u32
     }
 
     /// Whether the records of `store` are compressed like those of this chunk.
@@ -132,8 +146,13 @@ impl<'a> RecordChunk<'a> {
 
     pub fn copy_document(&mut self, store: &DocumentStore, ordinal: u32) {
         debug_assert!(self.can_copy_from(store));
-        copy_record(store.locate_record(ordinal), ordinal, self.next_ordinal, &mut self.bytes);
-        self.finish_record();
+        copy_record(
+            store.locate_record(ordinal),
+            ordinal,
+            self.get_next_ordinal(),
+            &mut self.bytes,
+        );
+        self.ends.push(self.bytes.len());
     }
 
     /// `similar` is the record body and the JSON of a document with the same compression.
@@ -143,22 +162,49 @@ impl<'a> RecordChunk<'a> {
         versions: &[u8],
         similar: Option<(&[u8], &[u8])>,
     ) {
-        let text = document.as_bytes();
-        append_record(&mut self.bytes, self.next_ordinal, versions, |output| {
-            match (self.dictionary, similar) {
-                (Some(dictionary), Some(similar)) => {
-                    dictionary.recompress_text(similar, text, output)
-                }
-                (Some(dictionary), None) => dictionary.compress_text(text, output),
-                (None, _) => output.extend_from_slice(text),
+        let (text, ordinal) = (document.as_bytes(), self.get_next_ordinal());
+        match (self.dictionary, similar) {
+            (Some(dictionary), Some(similar)) => {
+                append_record(&mut self.bytes, ordinal, versions, |output| {
+                    dictionary.recompress_text(similar, text, output);
+                })
             }
-        });
-        self.finish_record();
+            (Some(_), None) => {
+                self.bytes.extend_from_slice(versions);
+                self.deferred.push((self.ends.len(), self.bytes.len()));
+                self.bytes.extend_from_slice(text);
+            }
+            (None, _) => append_record(&mut self.bytes, ordinal, versions, |output| {
+                output.extend_from_slice(text)
+            }),
+        }
+        self.ends.push(self.bytes.len());
     }
 
-    fn finish_record(&mut self) {
-        self.ends.push(self.bytes.len());
-        self.next_ordinal += 1;
+    /// Completes the chunk.
+    pub fn compress_deferred(mut self) -> Self {
+        let Some(dictionary) = self.dictionary.filter(|_| !self.deferred.is_empty()) else {
+            return self;
+        };
+        let texts =
+            self.deferred.iter().map(|&(index, start)| &self.bytes[start..self.ends[index]]);
+        let (compressed, ranges) = dictionary.compress_texts(&Vec::from_iter(texts));
+        let mut deferred = std::mem::take(&mut self.deferred).into_iter().zip(ranges).peekable();
+        let (mut bytes, mut start) = (Vec::with_capacity(compressed.len() * 9 / 8), 0);
+        for (index, end) in self.ends.iter_mut().enumerate() {
+            match deferred.next_if(|((deferred_index, _), _)| *deferred_index == index) {
+                Some(((_, text_start), range)) => {
+                    let (ordinal, versions) =
+                        (self.first_ordinal + index as u32, &self.bytes[start..text_start]);
+                    append_record(&mut bytes, ordinal, versions, |output| {
+                        output.extend_from_slice(&compressed[range])
+                    });
+                }
+                None => bytes.extend_from_slice(&self.bytes[start..*end]),
+            }
+            start = std::mem::replace(end, bytes.len());
+        }
+        Self { bytes, ..self }
     }
 }
 
@@ -176,6 +222,7 @@ impl<'a, 'store> DocumentWriter<'a, 'store> {
     }
 
     pub fn append_chunk(&mut self, chunk: &RecordChunk) -> io::Result<()> {
+        assert!(chunk.deferred.is_empty(), "the chunk is incomplete");
         let start = self.writer.append_bytes(&chunk.bytes)?;
         self.offsets.extend(chunk.ends.iter().map(|end| (start + end) as u64));
         Ok(())

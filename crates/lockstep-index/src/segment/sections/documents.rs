@@ -50,7 +50,7 @@ impl SectionFormat for DocumentStore {
                 keys.push(KeyEntry::new(hash_document_id(id), ordinal));
                 chunk.add_document(document, &versions, None);
             }
-            io::Result::Ok((chunk, keys))
+            io::Result::Ok((chunk.compress_deferred(), keys))
         };
         let mut writer = DocumentWriter::new(writer, source.document_count());
         let mut keys = Vec::with_capacity(source.document_count() as usize);
@@ -77,7 +77,7 @@ impl SectionFormat for DocumentStore {
                 let (input, input_ordinal) = source.locate_document(ordinal);
                 merge_document(input, input_ordinal, &mut chunk, &mut buffers);
             }
-            io::Result::Ok(chunk)
+            io::Result::Ok(chunk.compress_deferred())
         };
         let mut writer = DocumentWriter::new(writer, source.document_count());
         for ranges in split_into_chunks(source).chunks(CHUNKS_PER_WRITE) {
