@@ -9,6 +9,7 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
+use lockstep_parameters::{FromParameter, parse_body};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::Api;
@@ -16,8 +17,9 @@ use crate::admission::{Resource, SearchPermit, UsageGuard, get_key_share};
 use crate::auth::{Access, Action, Credential, redact_error, redact_tasks};
 use crate::body::{BodyReader, JSON_CONTENT_TYPE, match_content_type};
 use crate::compression::{Encoding, compress_response};
+use crate::config::MAX_REQUEST_BODY_BYTES;
 use crate::connections::{BusyGuard, ConnectionState};
-use crate::parameters::{Fields, Query, validate_index_uid};
+use crate::parameters::{Query, validate_index_uid};
 use crate::read::serve_read;
 use crate::response::{
     ApiResult, Response, api_error, build_empty_response, build_error_response, build_response,
@@ -140,9 +142,8 @@ impl Request {
         Ok(())
     }
 
-    /// Reads a JSON object body that may hold the fields of the route's request schema.
-    pub(crate) async fn read_fields(&mut self) -> ApiResult<Fields> {
-        Fields::parse(self.body.read_json().await?, &self.route.request_schema)
+    pub(crate) async fn read_parameters<T: FromParameter>(&mut self) -> ApiResult<T> {
+        parse_body(&self.body.read_json_text(MAX_REQUEST_BODY_BYTES).await?)
     }
 }
 

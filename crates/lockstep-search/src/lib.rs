@@ -22,8 +22,9 @@ pub use documents::{fetch_documents, get_document};
 pub use facet_search::execute_facet_search;
 pub use federation::execute_multi_search;
 pub use request::{
-    ExcludedAttributes, FacetSearchRequest, FetchRequest, Freshness, GetDocumentRequest,
-    IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest, Restrictions, SearchRequest,
+    DocumentId, ExcludedAttributes, FacetSearchRequest, FetchRequest, FilterJson, Freshness,
+    GetDocumentRequest, IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest, Restrictions,
+    SearchRequest,
 };
 pub use response_size::{MAX_RESPONSE_BYTES, limit_rendering_memory};
 pub use sample::run_sampled_queries;

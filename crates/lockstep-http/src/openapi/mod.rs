@@ -1,6 +1,6 @@
 //! The OpenAPI document, generated from the route table and the types that it names.
 
-pub(crate) mod read_bodies;
+pub(crate) mod responses;
 
 use schemars::generate::SchemaSettings;
 use schemars::{Schema, SchemaGenerator};

@@ -58,7 +58,7 @@ pub(super) fn resolve_options(
     mode: ReadMode,
 ) -> ApiResult<ReadOptions> {
     let resolve = |body_value: Option<u64>, name, header: &HeaderName| -> ApiResult<_> {
-        let query_value = request.query.parse_with(name, ErrorCode::BadRequest, parse_integer)?;
+        let query_value = request.query.read(name, ErrorCode::BadRequest)?;
         Ok(body_value.max(query_value).max(parse_max_value(&request.head.headers, header)?))
     };
     let [uid_name, timeout_name] = MIN_TASK_PARAMETERS;

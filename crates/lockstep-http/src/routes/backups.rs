@@ -23,8 +23,7 @@ pub(super) async fn open_backup(api: &Api, _: &mut Request, _: &Access) -> ApiRe
 pub(super) async fn read_file(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let id = parse_backup_id(request)?;
     let hash = request.query.get_text("file").unwrap_or_default().to_owned();
-    let offset =
-        request.query.parse_with("offset", ErrorCode::BadRequest, parse_integer)?.unwrap_or(0);
+    let offset = request.query.read("offset", ErrorCode::BadRequest)?.unwrap_or(0);
     let chunk = api.call_node(|node| async move { node.read_backup_file(id, &hash, offset).await });
     Ok(build_response(BINARY_CONTENT_TYPE, chunk.await?))
 }

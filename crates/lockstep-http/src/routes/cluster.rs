@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hyper::StatusCode;
+use lockstep_parameters::{Fields, Parameters};
 use lockstep_types::{ErrorCode, TaskUid};
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -46,9 +47,15 @@ pub(super) struct Verification {
     members: Vec<MemberVerification>,
 }
 
-#[derive(JsonSchema)]
+#[derive(Default)]
 pub(super) struct LeaderTransfer {
     target: Option<String>,
+}
+
+impl Parameters for LeaderTransfer {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add("target", &mut self.target, ErrorCode::BadRequest);
+    }
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -56,10 +63,16 @@ pub(super) struct NewLeader {
     leader: String,
 }
 
-#[derive(JsonSchema)]
-#[serde(rename_all = "camelCase")]
+#[derive(Default)]
 pub(super) struct TaskFailure {
     task_uid: TaskUid,
+}
+
+impl Parameters for TaskFailure {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        let code = ErrorCode::InvalidTaskUids;
+        fields.add("taskUid", &mut self.task_uid, code).require(ErrorCode::BadRequest);
+    }
 }
 
 pub(super) async fn check_health(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
@@ -143,8 +156,7 @@ pub(super) async fn remove_member(api: &Api, request: &mut Request, _: &Access) 
 }
 
 pub(super) async fn transfer_leadership(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
-    let mut fields = request.read_fields().await?;
-    let body = LeaderTransfer { target: fields.take_optional("target", ErrorCode::BadRequest)? };
+    let body: LeaderTransfer = request.read_parameters().await?;
     let leader = api
         .call_node(|node| async move { node.transfer_leadership(body.target.as_deref()).await })
         .await?;
@@ -152,14 +164,7 @@ pub(super) async fn transfer_leadership(api: &Api, request: &mut Request, _: &Ac
 }
 
 pub(super) async fn fail_task(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
-    let mut fields = request.read_fields().await?;
-    let body = TaskFailure {
-        task_uid: fields.take_required(
-            "taskUid",
-            ErrorCode::InvalidTaskUids,
-            ErrorCode::BadRequest,
-        )?,
-    };
+    let body: TaskFailure = request.read_parameters().await?;
     api.call_node(|node| async move { node.fail_task(body.task_uid).await }).await?;
     Ok(build_empty_response(StatusCode::NO_CONTENT))
 }

@@ -7,20 +7,18 @@ use hyper::Method;
 use hyper::header::CONTENT_TYPE;
 use lockstep_index::filter::parse_deletion_filter;
 use lockstep_index::{CharsetDecoder, parse_document_id};
-use lockstep_search::{FetchRequest, GetDocumentRequest};
+use lockstep_parameters::{Fields, Parameters};
+use lockstep_search::{FetchRequest, FilterJson, GetDocumentRequest};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
-use schemars::JsonSchema;
+use serde_json::json;
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::{Access, Action};
 use crate::body::{JSON_CONTENT_TYPE, match_content_type, parse_json};
 use crate::config::MAX_ID_LIST_BODY_BYTES;
 use crate::dispatch::Request;
-use crate::openapi::read_bodies::Filter;
-use crate::parameters::parse_boolean;
 use crate::read::{ReadContext, ReadPlan};
 use crate::response::{ApiResult, api_error, serialize_json};
 use crate::write::{submit_documents, submit_task};
@@ -30,10 +28,17 @@ const CSV_CONTENT_TYPE: &str = "text/csv";
 pub(super) const DOCUMENT_CONTENT_TYPES: &[&str] =
     &[JSON_CONTENT_TYPE, NDJSON_CONTENT_TYPE, CSV_CONTENT_TYPE];
 
-#[derive(JsonSchema)]
+#[derive(Default)]
 pub(super) struct FilterDeletion {
-    #[schemars(with = "Filter")]
-    filter: Value,
+    filter: FilterJson,
+}
+
+impl Parameters for FilterDeletion {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields
+            .add("filter", &mut self.filter, ErrorCode::InvalidDocumentFilter)
+            .require(ErrorCode::MissingDocumentFilter);
+    }
 }
 
 fn plan_fetch(mut fetch: FetchRequest) -> ApiResult<ReadPlan> {
@@ -117,8 +122,7 @@ pub(super) async fn write_documents(
             Cow::Owned(bytes) => bytes.into(),
         }
     });
-    let skip_creation =
-        request.query.parse_with("skipCreation", ErrorCode::InvalidSkipCreation, parse_boolean)?;
+    let skip_creation = request.query.read("skipCreation", ErrorCode::InvalidSkipCreation)?;
     let is_update = request.head.method == Method::PUT;
     let operation = IndexOperation::WriteDocuments {
         index_uid: request.index_uid.clone(),
@@ -159,14 +163,7 @@ pub(super) async fn delete_by_filter(
     request: &mut Request,
     access: &Access,
 ) -> ApiResult {
-    let mut fields = request.read_fields().await?;
-    let FilterDeletion { filter } = FilterDeletion {
-        filter: fields.take_required(
-            "filter",
-            ErrorCode::InvalidDocumentFilter,
-            ErrorCode::MissingDocumentFilter,
-        )?,
-    };
+    let FilterDeletion { filter: FilterJson(filter) } = request.read_parameters().await?;
     let parsed_filter = parse_deletion_filter(&filter)?;
     access
         .get_excluded_attributes()

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 
 use lockstep_index::IndexView;
+use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{ErrorCode, IndexOperation, IndexSwap};
 use schemars::JsonSchema;
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::Api;
 use crate::auth::Access;
 use crate::dispatch::Request;
-use crate::parameters::{Fields, Pagination};
+use crate::parameters::Pagination;
 use crate::read::{ReadContext, ReadPlan};
 use crate::response::{ApiResult, api_error};
 use crate::timestamp::{DateTimeText, format_timestamp};
@@ -27,27 +28,57 @@ pub(super) struct IndexObject {
     primary_key: Option<String>,
 }
 
-#[derive(JsonSchema)]
-#[serde(rename_all = "camelCase")]
+#[derive(Default)]
 pub(super) struct IndexCreation {
     uid: String,
     primary_key: Option<String>,
 }
 
-#[derive(JsonSchema)]
-#[serde(rename_all = "camelCase")]
+impl Parameters for IndexCreation {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields
+            .add("uid", &mut self.uid, ErrorCode::InvalidIndexUid)
+            .require(ErrorCode::MissingIndexUid);
+        fields.add("primaryKey", &mut self.primary_key, ErrorCode::InvalidIndexPrimaryKey);
+    }
+}
+
+#[derive(Default)]
 pub(super) struct IndexUpdate {
     primary_key: Option<String>,
-    /// Renames the index.
     uid: Option<String>,
 }
 
-#[derive(JsonSchema)]
+impl Parameters for IndexUpdate {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add("primaryKey", &mut self.primary_key, ErrorCode::InvalidIndexPrimaryKey);
+        fields.add("uid", &mut self.uid, ErrorCode::InvalidIndexUid).describe("Renames the index.");
+        fields.add_immutable("createdAt", ErrorCode::ImmutableIndexCreatedAt);
+        fields.add_immutable("updatedAt", ErrorCode::ImmutableIndexUpdatedAt);
+    }
+}
+
+#[derive(Default)]
 pub(super) struct SwapEntry {
-    #[schemars(length(equal = 2))]
-    indexes: Vec<String>,
-    /// Renames the first index to the second uid, which must be unused.
+    indexes: [String; 2],
     rename: Option<bool>,
+}
+
+impl Parameters for SwapEntry {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        let check_pair = |uids: Vec<String>| {
+            uids.try_into().map_err(|uids| {
+                format!("Two indexes must be given for each swap, but found `{uids:?}`.").into()
+            })
+        };
+        fields
+            .add_with("indexes", &mut self.indexes, ErrorCode::InvalidSwapIndexes, check_pair)
+            .require(ErrorCode::MissingSwapIndexes)
+            .describe("Two index uids.");
+        fields
+            .add("rename", &mut self.rename, ErrorCode::InvalidSwapRename)
+            .describe("Renames the first index to the second uid, which must be unused.");
+    }
 }
 
 fn render_index(uid: &str, index: &IndexView) -> IndexObject {
@@ -79,11 +110,7 @@ pub(super) fn parse_get_index(_: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
 }
 
 pub(super) async fn create_index(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
-    let mut fields = request.read_fields().await?;
-    let IndexCreation { uid: index_uid, primary_key } = IndexCreation {
-        uid: fields.take_required("uid", ErrorCode::InvalidIndexUid, ErrorCode::MissingIndexUid)?,
-        primary_key: fields.take_optional("primaryKey", ErrorCode::InvalidIndexPrimaryKey)?,
-    };
+    let IndexCreation { uid: index_uid, primary_key } = request.read_parameters().await?;
     access.check_body_index_uid(&index_uid)?;
     let details = json!({"primaryKey": primary_key});
     let operation = IndexOperation::CreateIndex { index_uid, primary_key };
@@ -91,20 +118,8 @@ pub(super) async fn create_index(api: &Api, request: &mut Request, access: &Acce
 }
 
 pub(super) async fn update_index(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
-    const IMMUTABLE_FIELDS: &[(&str, ErrorCode)] = &[
-        ("createdAt", ErrorCode::ImmutableIndexCreatedAt),
-        ("updatedAt", ErrorCode::ImmutableIndexUpdatedAt),
-    ];
-    let mut fields = Fields::parse_update(
-        request.body.read_json().await?,
-        &request.route.request_schema,
-        IMMUTABLE_FIELDS,
-    )?;
+    let IndexUpdate { primary_key, uid: new_index_uid } = request.read_parameters().await?;
     let index_uid = request.index_uid.clone();
-    let IndexUpdate { primary_key, uid: new_index_uid } = IndexUpdate {
-        primary_key: fields.take_optional("primaryKey", ErrorCode::InvalidIndexPrimaryKey)?,
-        uid: fields.take_optional("uid", ErrorCode::InvalidIndexUid)?,
-    };
     let mut details = json!({"primaryKey": primary_key});
     if let Some(new_index_uid) = &new_index_uid {
         access.check_body_index_uid(new_index_uid)?;
@@ -124,22 +139,7 @@ pub(super) async fn delete_index(api: &Api, request: &mut Request, _: &Access) -
 pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let mut swaps = Vec::new();
     let mut seen_uids = BTreeSet::new();
-    for entry in request.body.read_json::<Vec<Value>>().await? {
-        let mut fields = Fields::parse(entry, &request.route.request_schema["items"])?;
-        let SwapEntry { indexes: uids, rename } = SwapEntry {
-            indexes: fields.take_required(
-                "indexes",
-                ErrorCode::InvalidSwapIndexes,
-                ErrorCode::MissingSwapIndexes,
-            )?,
-            rename: fields.take_optional("rename", ErrorCode::InvalidSwapRename)?,
-        };
-        let pair: [String; 2] = uids.try_into().map_err(|uids| {
-            api_error!(
-                ErrorCode::InvalidSwapIndexes,
-                "Two indexes must be given for each swap, but found `{uids:?}`."
-            )
-        })?;
+    for SwapEntry { indexes: pair, rename } in request.read_parameters::<Vec<_>>().await? {
         for uid in &pair {
             access.check_body_index_uid(uid)?;
             if !seen_uids.insert(uid.clone()) {

@@ -3,9 +3,11 @@
 use std::cmp::Reverse;
 
 use hyper::StatusCode;
+use lockstep_parameters::{Fields, Parameters, Rejection, parse_body};
 use lockstep_search::ExcludedAttributes;
 use lockstep_tasks::{ApiKey, ApiKeyChange};
-use lockstep_types::{ErrorCode, TimestampMicros};
+use lockstep_types::ErrorCode::*;
+use lockstep_types::TimestampMicros;
 use schemars::JsonSchema;
 use serde::Serialize;
 use uuid::Uuid;
@@ -13,10 +15,9 @@ use uuid::Uuid;
 use super::tasks::respond_after_barrier;
 use crate::Api;
 use crate::auth::{Access, Action, derive_key_value, grants_index_action, is_valid_action_pattern};
-use crate::body::parse_json;
 use crate::config::MAX_KEY_BODY_BYTES;
 use crate::dispatch::Request;
-use crate::parameters::{Fields, Pagination, validate_index_uid};
+use crate::parameters::{Pagination, validate_index_uid};
 use crate::response::{ApiResult, api_error, build_empty_response, build_json_response};
 use crate::timestamp::{DateTimeText, format_timestamp, get_current_timestamp, parse_timestamp};
 
@@ -33,17 +34,6 @@ const DEFAULT_KEYS: [(&str, &str, &[&str]); 3] = [
         &["*"],
     ),
     ("Default Search API Key", "Use it to search from the frontend", &["search"]),
-];
-
-const IMMUTABLE_FIELDS: &[(&str, ErrorCode)] = &[
-    ("uid", ErrorCode::ImmutableApiKeyUid),
-    ("key", ErrorCode::ImmutableApiKeyKey),
-    ("actions", ErrorCode::ImmutableApiKeyActions),
-    ("indexes", ErrorCode::ImmutableApiKeyIndexes),
-    ("excludeAttributes", ErrorCode::ImmutableApiKeyExcludeAttributes),
-    ("expiresAt", ErrorCode::ImmutableApiKeyExpiresAt),
-    ("createdAt", ErrorCode::ImmutableApiKeyCreatedAt),
-    ("updatedAt", ErrorCode::ImmutableApiKeyUpdatedAt),
 ];
 
 #[derive(Serialize, JsonSchema)]
@@ -63,27 +53,50 @@ pub(super) struct KeyObject {
     updated_at: DateTimeText,
 }
 
-#[derive(JsonSchema)]
-#[serde(rename_all = "camelCase")]
-pub(super) struct KeyCreation {
-    description: Option<String>,
-    name: Option<String>,
-    uid: Option<Uuid>,
-    actions: Vec<String>,
-    /// Index uids, each with an optional trailing `*`.
-    indexes: Vec<String>,
-    /// Patterns of attributes that the holder cannot read. A leading `!` includes again.
-    exclude_attributes: Option<Vec<String>>,
-    /// An RFC 3339 date or date-time, or `null` for a key that does not expire.
-    #[schemars(required, extend("type" = ["string", "null"]))]
-    expires_at: Option<String>,
+#[derive(Default)]
+pub(super) struct KeyCreation(ApiKey);
+
+#[rustfmt::skip]
+impl Parameters for KeyCreation {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        let key = &mut self.0;
+        fields.add("description", &mut key.description, InvalidApiKeyDescription);
+        fields.add("name", &mut key.name, InvalidApiKeyName);
+        fields.add_with("uid", &mut key.uid, InvalidApiKeyUid, parse_uid)
+            .describe("A UUID. The default is random.");
+        fields.add("actions", &mut key.actions, InvalidApiKeyActions)
+            .require(MissingApiKeyActions);
+        fields.add("indexes", &mut key.indexes, InvalidApiKeyIndexes)
+            .require(MissingApiKeyIndexes)
+            .describe("Index uids, each with an optional trailing `*`.");
+        fields.add_with("excludeAttributes", &mut key.exclude_attributes, InvalidApiKeyExcludeAttributes, check_exclusions)
+            .describe("Patterns of attributes that the holder cannot read. A leading `!` includes again.");
+        fields.add_with("expiresAt", &mut key.expires_at, InvalidApiKeyExpiresAt, parse_expiry)
+            .require(MissingApiKeyExpiresAt)
+            .describe("An RFC 3339 date or date-time, or `null` for a key that does not expire.");
+    }
 }
 
 /// An absent field is unchanged, and `null` clears a field.
-#[derive(JsonSchema)]
+#[derive(Default)]
 pub(super) struct KeyUpdate {
     description: Option<Option<String>>,
     name: Option<Option<String>>,
+}
+
+impl Parameters for KeyUpdate {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add_some("description", &mut self.description, InvalidApiKeyDescription);
+        fields.add_some("name", &mut self.name, InvalidApiKeyName);
+        fields.add_immutable("uid", ImmutableApiKeyUid);
+        fields.add_immutable("key", ImmutableApiKeyKey);
+        fields.add_immutable("actions", ImmutableApiKeyActions);
+        fields.add_immutable("indexes", ImmutableApiKeyIndexes);
+        fields.add_immutable("excludeAttributes", ImmutableApiKeyExcludeAttributes);
+        fields.add_immutable("expiresAt", ImmutableApiKeyExpiresAt);
+        fields.add_immutable("createdAt", ImmutableApiKeyCreatedAt);
+        fields.add_immutable("updatedAt", ImmutableApiKeyUpdatedAt);
+    }
 }
 
 fn render_key(master_key: &str, key: &ApiKey) -> KeyObject {
@@ -139,7 +152,7 @@ fn find_key(api: &Api, uid_or_value: &str) -> ApiResult<ApiKey> {
         Err(_) => keyring.find_by_value_hash(&blake3::hash(uid_or_value.as_bytes())),
     };
     key.map(|key| key.definition.clone())
-        .ok_or_else(|| api_error!(ErrorCode::ApiKeyNotFound, "API key `{uid_or_value}` not found."))
+        .ok_or_else(|| api_error!(ApiKeyNotFound, "API key `{uid_or_value}` not found."))
 }
 
 /// Resolves the key that a change targets, in the current state if a leader is reachable.
@@ -150,11 +163,7 @@ async fn resolve_key_uid(api: &Api, uid_or_value: &str) -> ApiResult<String> {
 
 pub(super) async fn list_keys(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let master_key = api.authenticator.get_master_key()?;
-    let pagination = Pagination::parse(
-        &request.query,
-        ErrorCode::InvalidApiKeyOffset,
-        ErrorCode::InvalidApiKeyLimit,
-    )?;
+    let pagination = Pagination::parse(&request.query, InvalidApiKeyOffset, InvalidApiKeyLimit)?;
     ensure_default_keys(api, access).await?;
     respond_after_barrier(api, || {
         let mut keys: Vec<_> = api.authenticator.load_keyring().keys().cloned().collect();
@@ -170,21 +179,31 @@ pub(super) async fn get_key(api: &Api, request: &mut Request, _: &Access) -> Api
     respond_after_barrier(api, || Ok(render_key(master_key, &find_key(api, uid_or_value)?))).await
 }
 
-fn parse_expiry(text: String) -> ApiResult<TimestampMicros> {
-    parse_timestamp(&text).filter(|expiry| *expiry > get_current_timestamp()).ok_or_else(|| {
-        api_error!(
-            ErrorCode::InvalidApiKeyExpiresAt,
-            "Invalid value at `.expiresAt`: `{text}` is not an RFC 3339 date or date-time in the \
-             future."
-        )
-    })
+/// Returns an empty string for `null`.
+fn parse_uid(text: Option<String>) -> Result<String, Rejection> {
+    let uid = text.map(|text| Uuid::parse_str(&text)).transpose();
+    Ok(uid.map_err(|error| error.to_string())?.map(|uid| uid.to_string()).unwrap_or_default())
+}
+
+fn check_exclusions(patterns: Option<Vec<String>>) -> Result<Vec<String>, Rejection> {
+    let patterns = patterns.unwrap_or_default();
+    ExcludedAttributes::validate_patterns(&patterns)?;
+    Ok(patterns)
+}
+
+fn parse_expiry(text: Option<String>) -> Result<Option<TimestampMicros>, Rejection> {
+    let Some(text) = text else { return Ok(None) };
+    match parse_timestamp(&text) {
+        Some(expiry) if expiry > get_current_timestamp() => Ok(Some(expiry)),
+        _ => Err(format!("`{text}` is not an RFC 3339 date or date-time in the future.").into()),
+    }
 }
 
 fn validate_permissions(actions: &[String], indexes: &[String]) -> ApiResult<()> {
     for pattern in indexes.iter().filter(|pattern| *pattern != "*") {
         validate_index_uid(pattern.strip_suffix('*').unwrap_or(pattern)).map_err(|_| {
             api_error!(
-                ErrorCode::InvalidApiKeyIndexes,
+                InvalidApiKeyIndexes,
                 "Invalid value at `.indexes`: `{pattern}` is not an index uid with an optional \
                  trailing `*`."
             )
@@ -194,13 +213,13 @@ fn validate_permissions(actions: &[String], indexes: &[String]) -> ApiResult<()>
     for action in actions {
         if !is_valid_action_pattern(action) {
             return Err(api_error!(
-                ErrorCode::InvalidApiKeyActions,
+                InvalidApiKeyActions,
                 "Unknown value `{action}` at `.actions`."
             ));
         }
         if is_index_scoped && !grants_index_action(action) {
             return Err(api_error!(
-                ErrorCode::IndexScopedApiKeyWithGlobalAction,
+                IndexScopedApiKeyWithGlobalAction,
                 "The global action `{action}` requires `\"indexes\": [\"*\"]`."
             ));
         }
@@ -209,62 +228,19 @@ fn validate_permissions(actions: &[String], indexes: &[String]) -> ApiResult<()>
 }
 
 pub(super) async fn create_key(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
-    let body = parse_json(&request.body.read_json_text(MAX_KEY_BODY_BYTES).await?)?;
-    let mut fields = Fields::parse(body, &request.route.request_schema)?;
-    let KeyCreation { description, name, uid, actions, indexes, exclude_attributes, expires_at } =
-        KeyCreation {
-            uid: fields.take_optional("uid", ErrorCode::InvalidApiKeyUid)?,
-            name: fields.take_optional("name", ErrorCode::InvalidApiKeyName)?,
-            description: fields
-                .take_optional("description", ErrorCode::InvalidApiKeyDescription)?,
-            actions: fields.take_required(
-                "actions",
-                ErrorCode::InvalidApiKeyActions,
-                ErrorCode::MissingApiKeyActions,
-            )?,
-            indexes: fields.take_required(
-                "indexes",
-                ErrorCode::InvalidApiKeyIndexes,
-                ErrorCode::MissingApiKeyIndexes,
-            )?,
-            exclude_attributes: fields
-                .take_optional("excludeAttributes", ErrorCode::InvalidApiKeyExcludeAttributes)?,
-            expires_at: fields.take_required(
-                "expiresAt",
-                ErrorCode::InvalidApiKeyExpiresAt,
-                ErrorCode::MissingApiKeyExpiresAt,
-            )?,
-        };
-    validate_permissions(&actions, &indexes)?;
-    let exclude_attributes = exclude_attributes.unwrap_or_default();
-    ExcludedAttributes::validate_patterns(&exclude_attributes).map_err(|cause| {
-        let code = ErrorCode::InvalidApiKeyExcludeAttributes;
-        api_error!(code, "Invalid value at `.excludeAttributes`: {cause}.")
-    })?;
-    let uid = uid.unwrap_or_else(Uuid::new_v4).to_string();
-    let expires_at = expires_at.map(parse_expiry).transpose()?;
-    let key = ApiKey {
-        uid,
-        name,
-        description,
-        actions,
-        indexes,
-        exclude_attributes,
-        expires_at,
-        ..ApiKey::default()
-    };
+    let KeyCreation(mut key) = parse_body(&request.body.read_json_text(MAX_KEY_BODY_BYTES).await?)?;
+    validate_permissions(&key.actions, &key.indexes)?;
+    if key.uid.is_empty() {
+        key.uid = Uuid::new_v4().to_string();
+    }
     ensure_default_keys(api, access).await?;
     let key = commit_change(api, access, ApiKeyChange::Create(Box::new(key))).await?;
     Ok(build_json_response(StatusCode::CREATED, &key))
 }
 
 pub(super) async fn update_key(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
-    let body = parse_json(&request.body.read_json_text(MAX_KEY_BODY_BYTES).await?)?;
-    let mut fields = Fields::parse_update(body, &request.route.request_schema, IMMUTABLE_FIELDS)?;
-    let KeyUpdate { name, description } = KeyUpdate {
-        name: fields.take_if_present("name", ErrorCode::InvalidApiKeyName)?,
-        description: fields.take_if_present("description", ErrorCode::InvalidApiKeyDescription)?,
-    };
+    let body = request.body.read_json_text(MAX_KEY_BODY_BYTES).await?;
+    let KeyUpdate { name, description } = parse_body(&body)?;
     let uid = resolve_key_uid(api, &request.resource_id).await?;
     let mut key =
         commit_change(api, access, ApiKeyChange::Update { name, description, uid }).await?;

@@ -17,14 +17,19 @@ mod tasks;
 use hyper::StatusCode;
 use lockstep_cluster::ClusterStatus;
 use lockstep_index::SETTING_NAMES;
+use lockstep_parameters::{FromParameter, Parameters, list_names};
+use lockstep_search::{
+    DocumentId, FacetSearchRequest, FetchRequest, GetDocumentRequest, MultiSearchRequest,
+    SearchRequest,
+};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value};
 
 use crate::auth::Action::{self, *};
 use crate::body::JSON_CONTENT_TYPE;
 use crate::openapi::build_request_schema;
-use crate::openapi::read_bodies::*;
-use crate::parameters::{Page, Pagination, list_field_names};
+use crate::openapi::responses::*;
+use crate::parameters::{Page, Pagination};
 use crate::read::MIN_TASK_PARAMETERS;
 use crate::routing::Handler::{self, Constant, Read, Unsupported};
 use crate::routing::Route;
@@ -101,11 +106,18 @@ impl Route {
     }
 
     /// Accepts the fields of `T` as query parameters.
-    fn with_query_fields<T: JsonSchema>(&mut self) -> &mut Self {
-        self.with_query(&list_field_names(&build_request_schema(T::json_schema)))
+    fn with_query_fields<T: Parameters>(&mut self) -> &mut Self {
+        self.with_query(&Vec::from_iter(list_names::<T>().iter().map(String::as_str)))
     }
 
-    fn with_body<T: JsonSchema>(&mut self) -> &mut Self {
+    fn with_body<T: FromParameter>(&mut self) -> &mut Self {
+        self.content_types = &[JSON_CONTENT_TYPE];
+        self.request_schema = T::build_schema();
+        self
+    }
+
+    /// Describes a body whose members are not parameters.
+    fn with_json_body<T: JsonSchema>(&mut self) -> &mut Self {
         self.with_body_schema(T::json_schema)
     }
 
@@ -138,22 +150,19 @@ pub(crate) fn build_route_table() -> Vec<Route> {
 fn add_search_routes(table: &mut RouteTable) {
     table.add_to_index("POST /search", Search, Read(search::parse_search_body))
         .with_summary("Search an index")
-        .with_body::<SearchParameters>()
+        .with_body::<SearchRequest>()
         .with_response::<SearchResponse>();
     table.add_to_index("GET /search", Search, Read(search::parse_search_query))
         .with_summary("Search an index")
-        .with_query_fields::<SearchParameters>()
-        // Accepted only with a value that disables them.
-        .with_query(&["vector", "retrieveVectors", "hybridEmbedder", "hybridSemanticRatio", "locales"])
-        .with_query(&["personalizeUserContext", "showPerformanceDetails", "useNetwork"])
+        .with_query_fields::<SearchRequest>()
         .with_response::<SearchResponse>();
     table.add("POST /multi-search", Search, Read(search::parse_multi_search))
         .with_summary("Run several searches, or one federated search, on one version")
-        .with_body::<MultiSearchParameters>()
+        .with_body::<MultiSearchRequest>()
         .with_response::<MultiSearchResponse>();
     table.add_to_index("POST /facet-search", Search, Read(search::parse_facet_search))
         .with_summary("Search the values of a facet")
-        .with_body::<FacetSearchParameters>()
+        .with_body::<FacetSearchRequest>()
         .with_response::<FacetSearchResponse>();
     table.add("GET /search-log", ClusterGet, call!(search::get_search_log))
         .with_summary("List the node's recent slow searches, and those that found nothing")
@@ -166,16 +175,15 @@ fn add_document_routes(table: &mut RouteTable) {
     use documents::*;
     table.add_to_index("GET /documents", DocumentsGet, Read(parse_fetch_query))
         .with_summary("List documents")
-        .with_query_fields::<FetchParameters>()
-        .with_query(&["retrieveVectors"])
+        .with_query_fields::<FetchRequest>()
         .with_response::<Page<Document>>();
     table.add_to_index("POST /documents/fetch", DocumentsGet, Read(parse_fetch_body))
         .with_summary("List documents")
-        .with_body::<FetchParameters>()
+        .with_body::<FetchRequest>()
         .with_response::<Page<Document>>();
     table.add_to_index("GET /documents/{documentId}", DocumentsGet, Read(parse_get_document))
         .with_summary("Get a document")
-        .with_query(&["fields", "retrieveVectors"])
+        .with_query_fields::<GetDocumentRequest>()
         .with_response::<Document>();
     for (route, summary) in [
         ("POST /documents", "Add or replace documents"),
@@ -184,7 +192,7 @@ fn add_document_routes(table: &mut RouteTable) {
         table.add_to_index(route, DocumentsAdd, call!(write_documents))
             .with_task(summary)
             .with_query(&["primaryKey", "csvDelimiter", "customMetadata", "skipCreation"])
-            .with_body::<OneOrMany<Document>>()
+            .with_json_body::<OneOrMany<Document>>()
             .content_types = DOCUMENT_CONTENT_TYPES;
     }
     table.add_to_index("DELETE /documents", DocumentsDelete, call!(delete_all_documents))
@@ -364,12 +372,12 @@ fn add_unsupported_routes(table: &mut RouteTable) {
         .with_summary("Get the fixed state of Meilisearch's experimental features");
     table.add("PATCH /experimental-features", ExperimentalUpdate, call!(update_features))
         .with_summary("Accept only a patch that changes no feature")
-        .with_body::<JsonObject>();
+        .with_json_body::<JsonObject>();
     table.add("GET /network", NetworkGet, Constant(EMPTY_NETWORK))
         .with_summary("Get the empty sharding network");
     table.add("PATCH /network", NetworkUpdate, call!(update_network))
         .with_summary("Accept only a patch that keeps the network empty")
-        .with_body::<JsonObject>();
+        .with_json_body::<JsonObject>();
     table.add("GET /webhooks", WebhooksGet, Constant(r#"{"results":[]}"#))
         .with_summary("Get the empty list of webhooks");
     for (route, action, feature) in [

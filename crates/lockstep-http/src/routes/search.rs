@@ -16,7 +16,6 @@ use crate::Api;
 use crate::auth::Access;
 use crate::body::parse_json;
 use crate::dispatch::Request;
-use crate::parameters::parse_integer;
 use crate::read::{ReadContext, ReadPlan};
 use crate::response::{ApiResult, respond_ok};
 use crate::search_log::{ExecutedQuery, LoggedSearch, RecentSearches, RequestExcerpt};
@@ -183,7 +182,7 @@ pub(super) struct SearchLogObject {
 
 pub(super) async fn get_search_log(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     const DEFAULT_LIMIT: usize = 100;
-    let limit = request.query.parse_with("limit", ErrorCode::BadRequest, parse_integer)?;
+    let limit = request.query.read("limit", ErrorCode::BadRequest)?;
     let index_uid = request.query.get_text("indexUid");
     let select_entries = |searches: &RecentSearches| {
         let entries = searches.list_entries().into_iter();

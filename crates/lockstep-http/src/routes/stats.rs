@@ -8,7 +8,7 @@ use serde_json::{Map, Value, json};
 
 use crate::auth::Access;
 use crate::dispatch::Request;
-use crate::parameters::{Query, parse_boolean};
+use crate::parameters::Query;
 use crate::read::{ReadContext, ReadPlan};
 use crate::response::ApiResult;
 use crate::timestamp::format_timestamp;
@@ -22,11 +22,8 @@ struct StatsOptions {
 
 impl StatsOptions {
     fn parse(query: &Query) -> ApiResult<Self> {
-        let shows_internal_sizes = query.parse_with(
-            "showInternalDatabaseSizes",
-            ErrorCode::InvalidStatsShowInternalDatabaseSizes,
-            parse_boolean,
-        )?;
+        let shows_internal_sizes = query
+            .read("showInternalDatabaseSizes", ErrorCode::InvalidStatsShowInternalDatabaseSizes)?;
         let is_human_readable = query.parse_with(
             "sizeFormat",
             ErrorCode::InvalidStatsSizeFormat,

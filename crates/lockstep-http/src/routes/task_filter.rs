@@ -8,7 +8,7 @@ use strum::VariantNames;
 
 use crate::auth::Access;
 use crate::parameters::{
-    DEFAULT_PAGE_LIMIT, Query, format_names, parse_boolean, parse_integer, validate_index_uid,
+    DEFAULT_PAGE_LIMIT, Query, format_names, parse_integer, validate_index_uid,
 };
 use crate::response::ApiResult;
 use crate::timestamp::{parse_lower_bound, parse_timestamp};
@@ -46,10 +46,10 @@ const UNUSED_TASK_TYPES: &[&str] = &[
 ];
 
 pub(super) fn parse_page_request(query: &Query) -> ApiResult<PageRequest> {
-    let limit = query.parse_with("limit", ErrorCode::InvalidTaskLimit, parse_integer)?;
-    let reverse = query.parse_with("reverse", ErrorCode::InvalidTaskReverse, parse_boolean)?;
+    let limit = query.read("limit", ErrorCode::InvalidTaskLimit)?;
+    let reverse = query.read("reverse", ErrorCode::InvalidTaskReverse)?;
     Ok(PageRequest {
-        from: query.parse_with("from", ErrorCode::InvalidTaskFrom, parse_integer)?,
+        from: query.read("from", ErrorCode::InvalidTaskFrom)?,
         limit: limit.unwrap_or(DEFAULT_PAGE_LIMIT).min(MAX_PAGE_LIMIT),
         reverse: reverse.unwrap_or(false),
     })

@@ -2,11 +2,12 @@
 
 use lockstep_index::filter::Filter;
 use lockstep_index::is_valid_document_id;
+use lockstep_parameters::{Fields, FromParameter, Parameter, Parameters, parse_body, parse_query};
+use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
-use lockstep_types::{ApiError, ErrorCode};
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use super::parameter::{Parameter, visit_body, visit_query_pairs};
+use super::values::{check_names, parse_filter, parse_sort};
 use super::{ExcludedAttributes, Freshness, Pagination};
 use crate::ranking::SortCriterion;
 
@@ -21,12 +22,15 @@ pub struct GetDocumentRequest {
 impl GetDocumentRequest {
     /// Parses the decoded pairs of a query string.
     pub fn from_query_pairs(pairs: &[(String, String)]) -> Result<Self, ApiError> {
-        let mut request = FetchRequest::default();
-        visit_query_pairs(pairs, |parameter| match parameter.name {
-            "fields" | "retrieveVectors" => request.set_parameter(parameter),
-            _ => request.freshness.set_parameter(parameter, "fields"),
-        })?;
-        Ok(Self { freshness: request.freshness, fields: request.fields, ..Self::default() })
+        parse_query(pairs)
+    }
+}
+
+impl Parameters for GetDocumentRequest {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add_with("fields", &mut self.fields, InvalidDocumentFields, check_names);
+        self.freshness.declare_fields(fields);
+        fields.add_unsupported(&["retrieveVectors"]);
     }
 }
 
@@ -44,16 +48,12 @@ pub struct FetchRequest {
 
 impl FetchRequest {
     pub fn from_json(body: &[u8]) -> Result<Self, ApiError> {
-        let mut request = Self::default();
-        visit_body(body, |parameter| request.set_parameter(parameter))?;
-        Ok(request)
+        parse_body(body)
     }
 
     /// Parses the decoded pairs of a query string.
     pub fn from_query_pairs(pairs: &[(String, String)]) -> Result<Self, ApiError> {
-        let mut request = Self::default();
-        visit_query_pairs(pairs, |parameter| request.set_parameter(parameter))?;
-        Ok(request)
+        parse_query(pairs)
     }
 
     /// Hides `excluded` in the results, and refuses parameters that name one of them.
@@ -63,40 +63,42 @@ impl FetchRequest {
         self.excluded = excluded;
         Ok(())
     }
+}
 
-    fn set_parameter(&mut self, parameter: Parameter<'_>) -> Result<(), ApiError> {
-        match parameter.name {
-            "offset" => {
-                self.pagination.offset = Some(parameter.read_integer(InvalidDocumentOffset)?)
-            }
-            "limit" => self.pagination.limit = Some(parameter.read_integer(InvalidDocumentLimit)?),
-            "fields" => {
-                self.fields =
-                    parameter.read_optional(InvalidDocumentFields, Parameter::read_strings)?
-            }
-            "ids" => self.ids = parameter.read_optional(InvalidDocumentIds, read_ids)?,
-            "filter" => self.filter = parameter.read_filter(InvalidDocumentFilter)?,
-            "sort" => self.sort = parameter.read_sort(InvalidDocumentSort)?,
-            "retrieveVectors" => parameter.reject_if_enabled()?,
-            _ => self.freshness.set_parameter(parameter, "offset limit fields ids filter sort")?,
-        }
-        Ok(())
+#[rustfmt::skip]
+impl Parameters for FetchRequest {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add_some("offset", &mut self.pagination.offset, InvalidDocumentOffset);
+        fields.add_some("limit", &mut self.pagination.limit, InvalidDocumentLimit);
+        fields.add_with("fields", &mut self.fields, InvalidDocumentFields, check_names);
+        fields.add_with("ids", &mut self.ids, InvalidDocumentIds, |ids: Option<Vec<DocumentId>>| {
+            Ok(ids.map(|ids| ids.into_iter().map(|DocumentId(id)| id).collect()))
+        });
+        fields.add_with("filter", &mut self.filter, InvalidDocumentFilter, parse_filter(InvalidDocumentFilter));
+        fields.add_with("sort", &mut self.sort, InvalidDocumentSort, parse_sort(InvalidDocumentSort));
+        self.freshness.declare_fields(fields);
+        fields.add_unsupported(&["retrieveVectors"]);
     }
 }
 
-fn read_ids(parameter: Parameter<'_>, code: ErrorCode) -> Result<Vec<String>, ApiError> {
-    let read_id = |(index, value): (usize, Value)| match value {
-        Value::String(id) if is_valid_document_id(&id) => Ok(id),
-        Value::Number(number) if !number.is_f64() => Ok(number.to_string()),
-        _ => Err(ApiError::new(
-            code,
-            format!(
-                "In `.ids[{index}]`: Document identifier `{:.600}` is invalid. Expected an integer, \
-                 or a string of 1 to 511 bytes without control characters, `#`, `?`, `%` and the \
-                 path segments `.` and `..`.",
+pub struct DocumentId(String);
+
+impl FromParameter for DocumentId {
+    fn read(parameter: Parameter<'_>) -> Result<Self, ApiError> {
+        parameter.convert(|value| match value {
+            Value::String(id) if is_valid_document_id(&id) => Ok(Self(id)),
+            Value::Number(number) if !number.is_f64() => Ok(Self(number.to_string())),
+            _ => Err(format!(
+                "Document identifier `{:.600}` is invalid. Expected an integer, or a string of 1 \
+                 to 511 bytes without control characters, `#`, `?`, `%` and the path segments `.` \
+                 and `..`.",
                 value.to_string()
-            ),
-        )),
-    };
-    parameter.read_array(code, usize::MAX)?.into_iter().enumerate().map(read_id).collect()
+            )
+            .into()),
+        })
+    }
+
+    fn build_schema() -> Value {
+        json!({"type": ["integer", "string"]})
+    }
 }

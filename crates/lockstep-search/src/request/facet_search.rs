@@ -1,9 +1,9 @@
 //! The parameters of a search among the values of a facet.
 
+use lockstep_parameters::{Fields, Parameters, parse_body};
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
 
-use super::parameter::{Parameter, visit_body};
 use super::{Freshness, Restrictions, SearchRequest};
 
 /// Accepts every search parameter, because InstantSearch sends those of the current search.
@@ -19,37 +19,27 @@ pub struct FacetSearchRequest {
 
 impl FacetSearchRequest {
     pub fn from_json(body: &[u8]) -> Result<Self, ApiError> {
-        let mut request = Self::default();
-        let mut facet_name = None;
-        visit_body(body, |parameter| {
-            match parameter.name {
-                "facetName" => {
-                    facet_name = Some(parameter.read_string(InvalidFacetSearchFacetName)?)
-                }
-                "facetQuery" => {
-                    request.facet_query =
-                        parameter.read_optional(InvalidFacetSearchQuery, Parameter::read_string)?
-                }
-                "exhaustiveFacetCount" => {
-                    let code = InvalidFacetSearchExhaustiveFacetCount;
-                    request.is_exhaustive =
-                        parameter.read_optional(code, Parameter::read_boolean)?.unwrap_or(false);
-                }
-                "indexUid" => drop(parameter.read_string(InvalidIndexUid)?),
-                _ => request.search.set_parameter(parameter)?,
-            }
-            Ok(())
-        })?;
-        request.facet_name = facet_name.ok_or_else(|| {
-            ApiError::new(MissingFacetSearchFacetName, "Missing field `facetName`")
-        })?;
-        request.freshness = request.search.freshness;
-        Ok(request)
+        parse_body(body)
     }
 
     /// See [`SearchRequest::apply_restrictions`].
     pub fn apply_restrictions(&mut self, restrictions: Restrictions) -> Result<(), ApiError> {
         restrictions.excluded.check_path(&self.facet_name, InvalidFacetSearchFacetName)?;
         self.search.apply_restrictions(restrictions)
+    }
+}
+
+#[rustfmt::skip]
+impl Parameters for FacetSearchRequest {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add("facetName", &mut self.facet_name, InvalidFacetSearchFacetName)
+            .require(MissingFacetSearchFacetName);
+        fields.add("facetQuery", &mut self.facet_query, InvalidFacetSearchQuery);
+        fields.add_with("exhaustiveFacetCount", &mut self.is_exhaustive, InvalidFacetSearchExhaustiveFacetCount,
+            |is_exhaustive: Option<bool>| Ok(is_exhaustive == Some(true)));
+        fields.add("indexUid", &mut String::new(), InvalidIndexUid)
+            .describe("InstantSearch sends it. The path selects the index.");
+        self.search.declare_fields(fields);
+        self.freshness = self.search.freshness;
     }
 }

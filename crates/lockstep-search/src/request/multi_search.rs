@@ -1,9 +1,10 @@
 //! The parameters of a multi-search.
 
+use lockstep_parameters::{Fields, Members, Parameters, Rejection, parse_body};
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
 
-use super::parameter::{Parameter, visit_body};
+use super::values::{check_length, check_names};
 use super::{Freshness, Pagination, Restrictions, SearchRequest};
 
 /// Most queries in one multi-search.
@@ -20,7 +21,7 @@ pub struct MultiSearchRequest {
     pub(crate) federation: Option<Federation>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct IndexQuery {
     pub index_uid: String,
     pub request: SearchRequest,
@@ -66,59 +67,23 @@ impl MultiSearchRequest {
     }
 
     pub fn from_json(body: &[u8]) -> Result<Self, ApiError> {
-        let mut request = Self::default();
-        let mut queries = None;
-        visit_body(body, |parameter| {
-            match parameter.name {
-                "queries" => queries = Some(parameter.read_array(BadRequest, MAX_QUERY_COUNT)?),
-                "federation" if parameter.value.is_null() => {}
-                "federation" => {
-                    let federation = request.federation.insert(Federation::default());
-                    parameter
-                        .visit_members(BadRequest, |member| federation.set_parameter(member))?;
-                }
-                _ => request.freshness.set_parameter(parameter, "queries federation")?,
-            }
-            Ok(())
-        })?;
-        let queries =
-            queries.ok_or_else(|| ApiError::new(BadRequest, "Missing field `queries`"))?;
-        for (position, value) in queries.into_iter().enumerate() {
-            let path = format!(".queries[{position}]");
-            let query = IndexQuery::parse(&path, value)?;
-            query.check_federation(&path, request.federation.as_ref())?;
+        let mut request: Self = parse_body(body)?;
+        for (position, query) in request.queries.iter().enumerate() {
+            query.check_federation(position, request.federation.as_ref())?;
             let (combined, other) = (&mut request.freshness, query.request.freshness);
             combined.min_task_uid = combined.min_task_uid.max(other.min_task_uid);
             combined.min_task_timeout_ms =
                 combined.min_task_timeout_ms.max(other.min_task_timeout_ms);
-            request.queries.push(query);
         }
         Ok(request)
     }
 }
 
 impl IndexQuery {
-    fn parse(path: &str, value: serde_json::Value) -> Result<Self, ApiError> {
-        let (mut index_uid, mut request, mut weight) = (None, SearchRequest::default(), None);
-        Parameter::from_path(path, value).visit_members(BadRequest, |parameter| {
-            match parameter.name {
-                "indexUid" => index_uid = Some(parameter.read_string(InvalidIndexUid)?),
-                "federationOptions" if parameter.value.is_null() => {}
-                "federationOptions" => weight = Some(read_weight(parameter)?),
-                _ => request.set_parameter(parameter)?,
-            }
-            Ok(())
-        })?;
-        let index_uid = index_uid.ok_or_else(|| {
-            ApiError::new(MissingIndexUid, format!("Missing field `indexUid` inside `{path}`"))
-        })?;
-        Ok(Self { index_uid, request, weight })
-    }
-
     /// Rejects parameters that conflict with the presence or absence of `federation`.
     fn check_federation(
         &self,
-        path: &str,
+        position: usize,
         federation: Option<&Federation>,
     ) -> Result<(), ApiError> {
         let (code, cause) = match federation {
@@ -143,57 +108,74 @@ impl IndexQuery {
             ),
             _ => return Ok(()),
         };
-        Err(ApiError::new(code, format!("Inside `{path}`: {cause}")))
+        Err(ApiError::new(code, format!("Inside `.queries[{position}]`: {cause}")))
     }
 }
 
-fn read_weight(options: Parameter<'_>) -> Result<f64, ApiError> {
-    let mut weight = 1.0;
-    options.visit_members(BadRequest, |parameter| match parameter.name {
-        "weight" => {
-            let cause = "the value of `weight` is invalid, expected a positive float (>= 0.0).";
-            weight = parameter.read_float(InvalidMultiSearchWeight, f64::MAX, cause)?;
-            Ok(())
-        }
-        "remote" | "queryPosition" => parameter.reject_if_enabled(),
-        _ => Err(parameter.create_unknown_error("weight")),
-    })?;
-    Ok(weight)
+impl Parameters for MultiSearchRequest {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        let check_count = |queries| check_length(queries, MAX_QUERY_COUNT);
+        fields.add_with("queries", &mut self.queries, BadRequest, check_count).require(BadRequest);
+        fields
+            .add("federation", &mut self.federation, BadRequest)
+            .describe("Merges the hits of all queries into one list.");
+        self.freshness.declare_fields(fields);
+    }
 }
 
-impl Federation {
-    fn set_parameter(&mut self, parameter: Parameter<'_>) -> Result<(), ApiError> {
-        match parameter.name {
-            "offset" | "limit" | "page" | "hitsPerPage" => self.pagination.set_parameter(parameter),
-            "distinct" => {
-                self.distinct =
-                    parameter.read_optional(InvalidSearchDistinct, Parameter::read_string)?;
-                Ok(())
-            }
-            "facetsByIndex" => parameter.visit_members(InvalidMultiSearchFacetsByIndex, |member| {
-                let index_uid = member.name.to_owned();
-                let names = member
-                    .read_optional(InvalidMultiSearchFacetsByIndex, Parameter::read_strings)?;
-                self.facets_by_index.extend(names.map(|names| (index_uid, names)));
-                Ok(())
-            }),
-            "mergeFacets" if parameter.value.is_null() => Ok(()),
-            "mergeFacets" => {
-                let limit = self.merged_facet_limit.insert(usize::MAX);
-                parameter.visit_members(InvalidMultiSearchMergeFacets, |member| {
-                    if member.name != "maxValuesPerFacet" {
-                        return Err(member.create_unknown_error("maxValuesPerFacet"));
-                    }
-                    let code = InvalidMultiSearchMaxValuesPerFacet;
-                    *limit =
-                        member.read_optional(code, Parameter::read_integer)?.unwrap_or(usize::MAX);
-                    Ok(())
-                })
-            }
-            "showPerformanceDetails" | "personalize" => parameter.reject_if_enabled(),
-            _ => Err(parameter.create_unknown_error(
-                "offset limit page hitsPerPage distinct facetsByIndex mergeFacets",
-            )),
-        }
+impl Parameters for IndexQuery {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add("indexUid", &mut self.index_uid, InvalidIndexUid).require(MissingIndexUid);
+        let get_weight = |options: Option<FederationOptions>| {
+            Ok(options.map(|options| options.weight.unwrap_or(1.0)))
+        };
+        fields.add_with("federationOptions", &mut self.weight, BadRequest, get_weight);
+        self.request.declare_fields(fields);
     }
+}
+
+#[derive(Default)]
+struct FederationOptions {
+    weight: Option<f64>,
+}
+
+impl Parameters for FederationOptions {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        let cause = "the value of `weight` is invalid, expected a positive float (>= 0.0).";
+        let check_weight =
+            |weight| if weight >= 0.0 { Ok(Some(weight)) } else { Err(cause.into()) };
+        fields.add_with("weight", &mut self.weight, InvalidMultiSearchWeight, check_weight);
+        fields.add_unsupported(&["remote", "queryPosition"]);
+    }
+}
+
+#[derive(Default)]
+struct MergeFacets {
+    max_values_per_facet: Option<usize>,
+}
+
+impl Parameters for MergeFacets {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        let code = InvalidMultiSearchMaxValuesPerFacet;
+        fields.add("maxValuesPerFacet", &mut self.max_values_per_facet, code);
+    }
+}
+
+#[rustfmt::skip]
+impl Parameters for Federation {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        self.pagination.declare_fields(fields);
+        fields.add("distinct", &mut self.distinct, InvalidSearchDistinct);
+        fields.add_with("facetsByIndex", &mut self.facets_by_index, InvalidMultiSearchFacetsByIndex, list_facets);
+        fields.add_with("mergeFacets", &mut self.merged_facet_limit, InvalidMultiSearchMergeFacets,
+            |merge: Option<MergeFacets>| Ok(merge.map(|it| it.max_values_per_facet.unwrap_or(usize::MAX))));
+        fields.add_unsupported(&["showPerformanceDetails", "personalize"]);
+    }
+}
+
+fn list_facets(
+    Members(members): Members<Option<Vec<String>>>,
+) -> Result<Vec<(String, Vec<String>)>, Rejection> {
+    let check_member = |(uid, names)| Ok(check_names(names)?.map(|names| (uid, names)));
+    members.into_iter().filter_map(|member| check_member(member).transpose()).collect()
 }

@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use lockstep_index::filter::Filter;
+use lockstep_parameters::{Fields, Parameters, Rejection, parse_body, parse_query};
+use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
-use lockstep_types::{ApiError, ErrorCode};
 
-use super::parameter::{Parameter, visit_body, visit_query_pairs};
+use super::values::{check_names, parse_filter, parse_sort};
 use super::{DEFAULT_LIMIT, ExcludedAttributes, Freshness, Restrictions};
 use crate::ranking::{MatchingStrategy, SortCriterion};
 
@@ -14,11 +15,6 @@ use crate::ranking::{MatchingStrategy, SortCriterion};
 const MAX_QUERY_BYTES: usize = 16 << 10;
 /// Longest highlight tag or crop marker. The response repeats it for every match.
 const MAX_TAG_BYTES: usize = 1024;
-
-const PARAMETER_NAMES: &str = "q offset limit page hitsPerPage attributesToRetrieve \
-    attributesToCrop cropLength cropMarker attributesToHighlight highlightPreTag highlightPostTag \
-    showMatchesPosition filter sort distinct facets matchingStrategy attributesToSearchOn \
-    rankingScoreThreshold showRankingScore showRankingScoreDetails";
 
 /// A search in one index.
 #[derive(Clone, Debug, Default)]
@@ -66,16 +62,12 @@ pub(crate) struct Pagination {
 
 impl SearchRequest {
     pub fn from_json(body: &[u8]) -> Result<Self, ApiError> {
-        let mut request = Self::default();
-        visit_body(body, |parameter| request.set_parameter(parameter))?;
-        Ok(request)
+        parse_body(body)
     }
 
     /// Parses the decoded pairs of a query string.
     pub fn from_query_pairs(pairs: &[(String, String)]) -> Result<Self, ApiError> {
-        let mut request = Self::default();
-        visit_query_pairs(pairs, |parameter| request.set_parameter(parameter))?;
-        Ok(request)
+        parse_query(pairs)
     }
 
     pub fn query(&self) -> &str {
@@ -99,137 +91,93 @@ impl SearchRequest {
         self.restrictions = restrictions;
         Ok(())
     }
+}
 
-    pub(super) fn set_parameter(&mut self, parameter: Parameter<'_>) -> Result<(), ApiError> {
-        let read_list =
-            |parameter: Parameter<'_>, code| parameter.read_optional(code, Parameter::read_strings);
-        let options = &mut self.hit_options;
-        match parameter.name {
-            "q" if parameter.value.as_str().is_some_and(|query| query.len() > MAX_QUERY_BYTES) => {
-                let cause = format!("expected at most {MAX_QUERY_BYTES} bytes");
-                return Err(parameter.create_value_error(InvalidSearchQ, &cause));
-            }
-            "q" => {
-                self.query = parameter
-                    .read_optional(InvalidSearchQ, Parameter::read_string)?
-                    .unwrap_or_default()
-            }
-            "offset" | "limit" | "page" | "hitsPerPage" => {
-                self.pagination.set_parameter(parameter)?
-            }
-            "filter" => self.filter = parameter.read_filter(InvalidSearchFilter)?,
-            "sort" => self.sort = parameter.read_sort(InvalidSearchSort)?,
-            "distinct" => {
-                self.distinct =
-                    parameter.read_optional(InvalidSearchDistinct, Parameter::read_string)?
-            }
-            "facets" => self.facets = read_list(parameter, InvalidSearchFacets)?,
-            "matchingStrategy" => self.matching_strategy = read_matching_strategy(parameter)?,
-            "attributesToSearchOn" => {
-                self.attributes_to_search_on =
-                    read_list(parameter, InvalidSearchAttributesToSearchOn)?
-            }
-            "rankingScoreThreshold" => {
-                self.score_threshold =
-                    parameter.read_optional(InvalidSearchRankingScoreThreshold, read_threshold)?
-            }
-            "attributesToRetrieve" => {
-                options.attributes_to_retrieve =
-                    read_list(parameter, InvalidSearchAttributesToRetrieve)?
-            }
-            "attributesToHighlight" => {
-                options.attributes_to_highlight =
-                    read_list(parameter, InvalidSearchAttributesToHighlight)?
-            }
-            "attributesToCrop" => {
-                options.attributes_to_crop = read_list(parameter, InvalidSearchAttributesToCrop)?
-            }
-            "cropLength" => {
-                options.crop_length = Some(parameter.read_integer(InvalidSearchCropLength)?)
-            }
-            "cropMarker" => {
-                options.crop_marker = Some(read_tag(parameter, InvalidSearchCropMarker)?)
-            }
-            "highlightPreTag" => {
-                options.highlight_pre_tag = Some(read_tag(parameter, InvalidSearchHighlightPreTag)?)
-            }
-            "highlightPostTag" => {
-                options.highlight_post_tag =
-                    Some(read_tag(parameter, InvalidSearchHighlightPostTag)?)
-            }
-            "showMatchesPosition" => {
-                options.show_matches_position =
-                    parameter.read_boolean(InvalidSearchShowMatchesPosition)?
-            }
-            "showRankingScore" => {
-                options.show_ranking_score =
-                    parameter.read_boolean(InvalidSearchShowRankingScore)?
-            }
-            "showRankingScoreDetails" => {
-                options.show_ranking_score_details =
-                    parameter.read_boolean(InvalidSearchShowRankingScoreDetails)?
-            }
-            "hybrid"
-            | "hybridEmbedder"
-            | "hybridSemanticRatio"
-            | "vector"
-            | "retrieveVectors"
-            | "media"
-            | "personalize"
-            | "personalizeUserContext"
-            | "locales"
-            | "showPerformanceDetails"
-            | "inlineRule" => parameter.reject_if_enabled()?,
-            _ => self.freshness.set_parameter(parameter, PARAMETER_NAMES)?,
-        }
-        Ok(())
+#[rustfmt::skip]
+impl Parameters for SearchRequest {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add_with("q", &mut self.query, InvalidSearchQ, check_query);
+        self.pagination.declare_fields(fields);
+        fields.add_with("filter", &mut self.filter, InvalidSearchFilter, parse_filter(InvalidSearchFilter));
+        fields.add_with("sort", &mut self.sort, InvalidSearchSort, parse_sort(InvalidSearchSort))
+            .describe("Each criterion is `ATTRIBUTE:asc` or `ATTRIBUTE:desc`.");
+        fields.add("distinct", &mut self.distinct, InvalidSearchDistinct);
+        fields.add_with("facets", &mut self.facets, InvalidSearchFacets, check_names);
+        fields.add_with("matchingStrategy", &mut self.matching_strategy, InvalidSearchMatchingStrategy, parse_strategy)
+            .describe("`last`, `all` or `frequency`.");
+        fields.add_with("attributesToSearchOn", &mut self.attributes_to_search_on, InvalidSearchAttributesToSearchOn, check_names);
+        fields.add_with("rankingScoreThreshold", &mut self.score_threshold, InvalidSearchRankingScoreThreshold, check_threshold)
+            .describe("From 0 to 1.");
+        self.hit_options.declare_fields(fields);
+        self.freshness.declare_fields(fields);
+        fields.add_unsupported(&[
+            "hybrid", "hybridEmbedder", "hybridSemanticRatio", "vector", "retrieveVectors", "media",
+            "personalize", "personalizeUserContext", "showPerformanceDetails", "inlineRule", "locales",
+        ]);
     }
 }
 
-fn read_matching_strategy(parameter: Parameter<'_>) -> Result<MatchingStrategy, ApiError> {
-    match parameter.value.as_str() {
-        Some("last") => Ok(MatchingStrategy::Last),
-        Some("all") => Ok(MatchingStrategy::All),
-        Some("frequency") => Ok(MatchingStrategy::Frequency),
-        _ => Err(parameter.create_value_error(
-            InvalidSearchMatchingStrategy,
-            "expected one of `last`, `all`, `frequency`",
-        )),
+#[rustfmt::skip]
+impl Parameters for HitOptions {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add_with("attributesToRetrieve", &mut self.attributes_to_retrieve, InvalidSearchAttributesToRetrieve, check_names);
+        fields.add_with("attributesToHighlight", &mut self.attributes_to_highlight, InvalidSearchAttributesToHighlight, check_names);
+        fields.add_with("attributesToCrop", &mut self.attributes_to_crop, InvalidSearchAttributesToCrop, check_names);
+        fields.add_some("cropLength", &mut self.crop_length, InvalidSearchCropLength);
+        fields.add_with("cropMarker", &mut self.crop_marker, InvalidSearchCropMarker, check_tag);
+        fields.add_with("highlightPreTag", &mut self.highlight_pre_tag, InvalidSearchHighlightPreTag, check_tag);
+        fields.add_with("highlightPostTag", &mut self.highlight_post_tag, InvalidSearchHighlightPostTag, check_tag);
+        fields.add("showMatchesPosition", &mut self.show_matches_position, InvalidSearchShowMatchesPosition);
+        fields.add("showRankingScore", &mut self.show_ranking_score, InvalidSearchShowRankingScore);
+        fields.add("showRankingScoreDetails", &mut self.show_ranking_score_details, InvalidSearchShowRankingScoreDetails);
     }
 }
 
-fn read_threshold(parameter: Parameter<'_>, code: ErrorCode) -> Result<f64, ApiError> {
-    let cause = "the value of `rankingScoreThreshold` is invalid, expected a float between `0.0` \
-                 and `1.0`.";
-    parameter.read_float(code, 1.0, cause)
-}
-
-fn read_tag(parameter: Parameter<'_>, code: ErrorCode) -> Result<String, ApiError> {
-    if parameter.value.as_str().is_some_and(|tag| tag.len() > MAX_TAG_BYTES) {
-        return Err(
-            parameter.create_value_error(code, &format!("expected at most {MAX_TAG_BYTES} bytes"))
+impl Parameters for Pagination {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add_some("offset", &mut self.offset, InvalidSearchOffset);
+        fields.add_some("limit", &mut self.limit, InvalidSearchLimit);
+        fields.add("page", &mut self.page, InvalidSearchPage).describe(
+            "Starts at 1. With `page` or `hitsPerPage`, the response has an exact total.",
         );
+        fields.add("hitsPerPage", &mut self.hits_per_page, InvalidSearchHitsPerPage);
     }
-    parameter.read_string(code)
+}
+
+fn check_size(text: String, max_bytes: usize) -> Result<String, Rejection> {
+    if text.len() > max_bytes {
+        return Err(format!("expected at most {max_bytes} bytes").into());
+    }
+    Ok(text)
+}
+
+fn check_query(query: Option<String>) -> Result<String, Rejection> {
+    check_size(query.unwrap_or_default(), MAX_QUERY_BYTES)
+}
+
+fn check_tag(tag: String) -> Result<Option<String>, Rejection> {
+    check_size(tag, MAX_TAG_BYTES).map(Some)
+}
+
+fn parse_strategy(name: String) -> Result<MatchingStrategy, Rejection> {
+    match name.as_str() {
+        "last" => Ok(MatchingStrategy::Last),
+        "all" => Ok(MatchingStrategy::All),
+        "frequency" => Ok(MatchingStrategy::Frequency),
+        _ => Err("expected one of `last`, `all`, `frequency`".into()),
+    }
+}
+
+fn check_threshold(threshold: Option<f64>) -> Result<Option<f64>, Rejection> {
+    if threshold.is_some_and(|threshold| !(0.0..=1.0).contains(&threshold)) {
+        let cause = "the value of `rankingScoreThreshold` is invalid, expected a float between \
+                     `0.0` and `1.0`.";
+        return Err(cause.into());
+    }
+    Ok(threshold)
 }
 
 impl Pagination {
-    /// Reads `offset`, `limit`, `page` or `hitsPerPage`.
-    pub(super) fn set_parameter(&mut self, parameter: Parameter<'_>) -> Result<(), ApiError> {
-        match parameter.name {
-            "offset" => self.offset = Some(parameter.read_integer(InvalidSearchOffset)?),
-            "limit" => self.limit = Some(parameter.read_integer(InvalidSearchLimit)?),
-            "page" => {
-                self.page = parameter.read_optional(InvalidSearchPage, Parameter::read_integer)?
-            }
-            _ => {
-                self.hits_per_page =
-                    parameter.read_optional(InvalidSearchHitsPerPage, Parameter::read_integer)?
-            }
-        }
-        Ok(())
-    }
-
     /// Whether the request numbers its pages, and so needs an exact total.
     pub fn is_numbered(self) -> bool {
         self.page.is_some() || self.hits_per_page.is_some()

@@ -114,7 +114,7 @@ fn fetch_combines_ids_filter_and_fields() {
         json!({"results": [{"id": 2}, {"id": 29}], "offset": 0, "limit": 20, "total": 2})
     );
     for (body, code) in [
-        (json!({"ids": ["a b"]}), "invalid_document_ids"),
+        (json!({"ids": ["a#b"]}), "invalid_document_ids"),
         (json!({"filter": "name = 1"}), "invalid_document_filter"),
         (json!({"sort": ["name:asc"]}), "invalid_document_sort"),
     ] {

@@ -115,7 +115,7 @@ async fn call_search_routes(client: &mut ValidatingClient) -> Result<()> {
     assert_eq!(result["totalHits"], 2);
     client.call_route("GET /indexes/{indexUid}/search?q=oil", "", Value::Null).await?;
 
-    let facet = json!({"facetName": "shop", "facetQuery": "n", "exhaustiveFacetCount": true});
+    let facet = json!({"facetName": "shop", "facetQuery": "n", "exhaustiveFacetCount": true, "indexUid": "parts"});
     let body = merge_objects(&[&search, &facet]);
     let result = client.post_all_fields("/indexes/{indexUid}/facet-search", body).await?;
     assert_eq!(result["facetHits"][0]["count"], 1);

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value};
 
-pub(super) struct UnambiguousValue(pub Value);
+pub(crate) struct UnambiguousValue(pub Value);
 
 impl<'de> Deserialize<'de> for UnambiguousValue {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

@@ -1,6 +1,6 @@
-//! Schemas of the bodies that `lockstep-search` parses and writes without serde types.
+//! Schemas of the responses that `lockstep-search` writes without serde types.
 //!
-//! The API tests send every request field that is declared here, and validate the responses.
+//! The API tests validate real responses against them.
 
 #![allow(dead_code, reason = "these types only derive schemas")]
 
@@ -39,27 +39,6 @@ pub(crate) enum OneOrMany<T> {
 }
 
 #[derive(JsonSchema)]
-#[serde(untagged)]
-pub(crate) enum DocumentId {
-    Integer(i64),
-    String(String),
-}
-
-/// An expression, or an array whose elements must all match. An inner array matches if any of its
-/// expressions does.
-#[derive(JsonSchema)]
-pub(crate) struct Filter(OneOrMany<OneOrMany<String>>);
-
-#[derive(JsonSchema)]
-#[schemars(rename_all = "camelCase", transform = omit_nulls)]
-struct MinTask {
-    /// Reflect all tasks up to this uid, or answer 503 `min_task_not_applied`.
-    min_task_uid: Option<u64>,
-    /// How long to wait for `minTaskUid`.
-    min_task_timeout_ms: Option<u64>,
-}
-
-#[derive(JsonSchema)]
 #[schemars(rename_all = "camelCase", transform = omit_nulls)]
 struct PageSelection {
     offset: Option<usize>,
@@ -67,106 +46,6 @@ struct PageSelection {
     /// Starts at 1. With `page` or `hitsPerPage`, the response has an exact total.
     page: Option<usize>,
     hits_per_page: Option<usize>,
-}
-
-#[derive(JsonSchema)]
-#[serde(rename_all = "camelCase")]
-enum MatchingStrategy {
-    Last,
-    All,
-    Frequency,
-}
-
-#[derive(JsonSchema)]
-#[schemars(rename_all = "camelCase", transform = omit_nulls)]
-pub(crate) struct SearchParameters {
-    q: Option<String>,
-    attributes_to_retrieve: Option<Vec<String>>,
-    attributes_to_crop: Option<Vec<String>>,
-    crop_length: Option<usize>,
-    crop_marker: Option<String>,
-    attributes_to_highlight: Option<Vec<String>>,
-    highlight_pre_tag: Option<String>,
-    highlight_post_tag: Option<String>,
-    show_matches_position: Option<bool>,
-    filter: Option<Filter>,
-    /// Each criterion is `ATTRIBUTE:asc` or `ATTRIBUTE:desc`.
-    sort: Option<Vec<String>>,
-    distinct: Option<String>,
-    facets: Option<Vec<String>>,
-    matching_strategy: Option<MatchingStrategy>,
-    attributes_to_search_on: Option<Vec<String>>,
-    #[schemars(range(min = 0, max = 1))]
-    ranking_score_threshold: Option<f64>,
-    show_ranking_score: Option<bool>,
-    show_ranking_score_details: Option<bool>,
-    #[serde(flatten)]
-    page_selection: PageSelection,
-    #[serde(flatten)]
-    min_task: MinTask,
-}
-
-#[derive(JsonSchema)]
-#[schemars(transform = omit_nulls)]
-struct FederationOptions {
-    weight: Option<f64>,
-}
-
-#[derive(JsonSchema)]
-#[serde(rename_all = "camelCase")]
-struct IndexQuery {
-    index_uid: String,
-    federation_options: Option<FederationOptions>,
-    #[serde(flatten)]
-    search: SearchParameters,
-}
-
-#[derive(JsonSchema)]
-#[serde(rename_all = "camelCase")]
-struct MergeFacets {
-    max_values_per_facet: Option<usize>,
-}
-
-#[derive(JsonSchema)]
-#[schemars(rename_all = "camelCase", transform = omit_nulls)]
-struct Federation {
-    distinct: Option<String>,
-    facets_by_index: Option<BTreeMap<String, Vec<String>>>,
-    merge_facets: Option<MergeFacets>,
-    #[serde(flatten)]
-    page_selection: PageSelection,
-}
-
-#[derive(JsonSchema)]
-pub(crate) struct MultiSearchParameters {
-    queries: Vec<IndexQuery>,
-    /// Merges the hits of all queries into one list.
-    federation: Option<Federation>,
-    #[serde(flatten)]
-    min_task: MinTask,
-}
-
-#[derive(JsonSchema)]
-#[serde(rename_all = "camelCase")]
-pub(crate) struct FacetSearchParameters {
-    facet_name: String,
-    facet_query: Option<String>,
-    exhaustive_facet_count: Option<bool>,
-    #[serde(flatten)]
-    search: SearchParameters,
-}
-
-#[derive(JsonSchema)]
-#[schemars(transform = omit_nulls)]
-pub(crate) struct FetchParameters {
-    offset: Option<usize>,
-    limit: Option<usize>,
-    fields: Option<Vec<String>>,
-    ids: Option<Vec<DocumentId>>,
-    filter: Option<Filter>,
-    sort: Option<Vec<String>>,
-    #[serde(flatten)]
-    min_task: MinTask,
 }
 
 /// A range of bytes in a field's text.
@@ -230,6 +109,8 @@ struct SearchResult {
     facet_distribution: Option<FacetDistribution>,
     facet_stats: Option<BTreeMap<String, FacetStats>>,
     facets_by_index: Option<BTreeMap<String, IndexFacets>>,
+    /// Present with the header `Meili-Include-Metadata: true`. An array in a federated search.
+    metadata: Option<OneOrMany<Map<String, Value>>>,
     /// Present if the search exceeded its work budget.
     degraded: Option<bool>,
     processing_time_ms: u64,
