@@ -9,6 +9,7 @@ use lockstep_types::IndexEngine;
 use crate::ClusterConfig;
 use crate::apply::{Applier, Checkpointer, DigestVerifier, Preparer};
 use crate::background_tasks::BackgroundTasks;
+use crate::clock::ClusterClock;
 use crate::consensus::Consensus;
 use crate::inspection::Inspector;
 use crate::lease::{BatchFinisher, LeaseHolder};
@@ -19,7 +20,7 @@ use crate::scrub::Scrubber;
 use crate::snapshot::{SnapshotClient, SnapshotServer};
 
 pub struct ReplicaComponents {
-    context: Arc<ReplicaContext>,
+    pub(crate) context: Arc<ReplicaContext>,
     pub scrubber: Arc<Scrubber>,
     pub(crate) snapshot_server: Arc<SnapshotServer>,
     pub(crate) payload_keeper: Arc<PayloadKeeper>,
@@ -50,6 +51,7 @@ impl ReplicaComponents {
             data_directory: config.data_directory.clone(),
             max_task_history: config.max_task_history,
             started_at: runtime.clock.get_boot_time(),
+            clock: ClusterClock::new(&runtime, endpoint.clone(), consensus.clone()),
             runtime,
             endpoint,
             consensus,
@@ -97,6 +99,7 @@ impl ReplicaComponents {
         inspector.register_service();
 
         let tasks = BackgroundTasks::default();
+        tasks.spawn_task(context.clock.clone().run_sampler());
         tasks.spawn_task(applier.clone().run());
         tasks.spawn_task(verifier.run());
         tasks.spawn_task(peers.run());

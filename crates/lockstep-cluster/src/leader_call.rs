@@ -20,7 +20,7 @@ use crate::{ClusterConfig, Node};
 const MAX_DEADLINE_EXTENSIONS: u32 = 3;
 const ATTEMPT_IDS_PER_GENERATION: usize = 50_000;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum AttemptError {
     /// The attempt had no effect, because the node has lost its term or its majority.
     NotLeader,
@@ -69,6 +69,9 @@ pub(crate) trait LeaderRequest:
     fn estimate_extra_duration(&self, _config: &ClusterConfig) -> Duration {
         Duration::ZERO
     }
+
+    /// Runs on the caller before each attempt.
+    fn begin_attempt(&mut self, _node: &Node, _view: &ClusterView) {}
 
     /// Runs on the leader of `term`, to completion even if the caller has gone.
     fn execute_request(
@@ -186,10 +189,11 @@ impl Node {
 
     async fn send_attempt<R: LeaderRequest>(
         &self,
-        request: R,
+        mut request: R,
         view: &ClusterView,
         deadline: Instant,
     ) -> Result<R::Output, AttemptError> {
+        request.begin_attempt(self, view);
         let remaining_duration = deadline.saturating_duration_since(Instant::now());
         let response_margin = self.config.raft.election_timeout;
         let call_timeout =

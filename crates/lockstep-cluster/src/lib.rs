@@ -6,6 +6,7 @@
 mod apply;
 mod background_tasks;
 pub mod backup;
+mod clock;
 mod components;
 mod config;
 pub mod consensus;
@@ -26,5 +27,5 @@ mod write;
 pub use components::ReplicaComponents;
 pub use config::{ClusterConfig, RaftConfig};
 pub use node::{Node, StartError};
-pub use status::{ClusterStatus, MemberStatus, NodeStatus, PayloadStoreStatus};
-pub use write::TaskRequest;
+pub use status::{ClusterStatus, MemberStatus, NodeStatus, PayloadStoreStatus, QueuedWriteStatus};
+pub use write::{ClientState, HeldTask, TaskRequest};

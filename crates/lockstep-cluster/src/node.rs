@@ -18,7 +18,7 @@ use crate::consensus::{ClusterView, Consensus, StoreError};
 use crate::leader_call::RecentAttempts;
 use crate::membership::run_version_changes;
 use crate::replica::ApplierPhase;
-use crate::write::PayloadIds;
+use crate::write::{Registrar, register_write_services};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -37,7 +37,7 @@ pub struct Node {
     pub(crate) consensus: Consensus,
     pub(crate) payloads: PayloadStore,
     pub(crate) replica: ReplicaComponents,
-    pub(crate) payload_ids: Mutex<PayloadIds>,
+    pub(crate) registrar: Registrar,
     pub(crate) recent_attempts: Mutex<RecentAttempts>,
     /// Held by the leader throughout each membership change.
     pub(crate) membership_lock: tokio::sync::Mutex<()>,
@@ -86,6 +86,7 @@ impl Node {
             payloads.clone(),
             engine,
         );
+        let registrar = Registrar::new(config.clone(), &replica);
         let node = Arc::new_cyclic(|weak_self| Self {
             config,
             runtime,
@@ -93,19 +94,19 @@ impl Node {
             consensus,
             payloads,
             replica,
-            payload_ids: Mutex::default(),
+            registrar,
             recent_attempts: Mutex::default(),
             membership_lock: Default::default(),
             open_backups: OpenBackups::default(),
             background_tasks: BackgroundTasks::default(),
             weak_self: weak_self.clone(),
         });
-        node.register_write_services();
+        register_write_services(&node);
         node.register_read_barrier_service();
         node.register_membership_services();
         node.spawn_task(|node| node.consensus.clone().run());
         node.spawn_task(async |node| node.follow_membership().await);
-        node.spawn_task(async |node| node.run_write_maintenance().await);
+        node.spawn_task(async |node| node.registrar.run().await);
         node.spawn_task(async |node| node.run_admission_requests().await);
         node.spawn_task(async |node| node.run_member_probes().await);
         node.spawn_task(async |node| node.run_voter_changes().await);

@@ -65,6 +65,21 @@ pub struct MemberStatus {
     pub replication: MemberReplicaStatus,
 }
 
+/// A write that is being prepared, or waits for a conflicting one. It has no task uid yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub struct QueuedWriteStatus {
+    /// In hexadecimal.
+    pub request_id: String,
+    pub index_uids: Vec<String>,
+    pub r#type: String,
+    pub payload_bytes: u64,
+    pub custom_metadata: Option<String>,
+    /// The node that received the request.
+    pub node: String,
+    pub queued_ms: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct ClusterStatus {
@@ -73,6 +88,8 @@ pub struct ClusterStatus {
     /// Ordered by name.
     pub members: Vec<MemberStatus>,
     pub replication: ReplicationStatus,
+    /// Oldest first.
+    pub write_queue: Vec<QueuedWriteStatus>,
 }
 
 impl Node {
@@ -101,7 +118,26 @@ impl Node {
         });
         let mut members: Vec<_> = members.collect();
         members.sort_by(|left, right| left.name.cmp(&right.name));
-        ClusterStatus { node: self.build_node_status(&view), members, replication }
+        ClusterStatus {
+            node: self.build_node_status(&view),
+            members,
+            replication,
+            write_queue: self.list_queued_writes(),
+        }
+    }
+
+    fn list_queued_writes(&self) -> Vec<QueuedWriteStatus> {
+        let now = self.replica.context.clock.get_time_micros();
+        let build_status = |write: &lockstep_tasks::QueuedWrite| QueuedWriteStatus {
+            request_id: format!("{:032x}", write.request_id),
+            index_uids: write.index_uids.clone(),
+            r#type: <&str>::from(write.task_type).to_owned(),
+            payload_bytes: write.payload_bytes,
+            custom_metadata: write.custom_metadata.clone(),
+            node: write.submitter.clone(),
+            queued_ms: now.saturating_sub(write.queued_at) / 1000,
+        };
+        self.read_state(|state| state.queued_writes().map(build_status).collect())
     }
 
     fn build_node_status(&self, view: &ClusterView) -> NodeStatus {

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tokio::time::Instant;
 
+use crate::client_socket::ClientSocket;
+
 /// How long a new connection may take to send its first request before it can be evicted.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a connection that has served an authorized request must be idle to be evicted.
@@ -32,6 +34,7 @@ enum Activity {
 
 pub(crate) struct ConnectionState {
     pub socket: RawFd,
+    pub client_socket: ClientSocket,
     activity: Mutex<Activity>,
     abort_handle: AbortHandle,
 }
@@ -82,7 +85,12 @@ impl ConnectionTable {
     pub(crate) fn add_connection(&self, socket: RawFd) -> (ConnectionEntry, AbortRegistration) {
         let (abort_handle, registration) = AbortHandle::new_pair();
         let activity = Mutex::new(Activity::Unused { since: Instant::now() });
-        let state = Arc::new(ConnectionState { socket, activity, abort_handle });
+        let state = Arc::new(ConnectionState {
+            socket,
+            client_socket: ClientSocket::new(socket),
+            activity,
+            abort_handle,
+        });
         let key = self.0.lock().insert(state.clone());
         (ConnectionEntry { state, table: self.clone(), key }, registration)
     }

@@ -16,6 +16,7 @@ use crate::Api;
 use crate::admission::{Resource, SearchPermit, UsageGuard, get_key_share};
 use crate::auth::{Access, Action, Credential, redact_error, redact_tasks};
 use crate::body::{BodyReader, JSON_CONTENT_TYPE, match_content_type};
+use crate::client_socket::ClientSocket;
 use crate::compression::{Encoding, compress_response};
 use crate::config::MAX_REQUEST_BODY_BYTES;
 use crate::connections::{BusyGuard, ConnectionState};
@@ -76,6 +77,10 @@ impl Request {
 
     fn get_path_index_uid(&self) -> Option<&str> {
         Some(self.index_uid.as_str()).filter(|index_uid| !index_uid.is_empty())
+    }
+
+    pub(crate) fn get_client_socket(&self) -> Option<ClientSocket> {
+        self.connection.as_ref().map(|connection| connection.client_socket)
     }
 
     /// Checks the credential, and counts the request toward its key's share of the connections.

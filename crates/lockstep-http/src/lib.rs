@@ -6,6 +6,7 @@
 mod admission;
 mod auth;
 mod body;
+mod client_socket;
 mod compression;
 pub mod config;
 mod connections;

@@ -1,7 +1,9 @@
 //! Task submission (P1), with validation of document payloads while they stream to the cluster.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -19,6 +21,7 @@ use strum::VariantNames;
 
 use crate::Api;
 use crate::body::BodyReader;
+use crate::client_socket::ClientSocket;
 use crate::config::{MAX_CUSTOM_METADATA_BYTES, MAX_SMALL_BODY_BYTES};
 use crate::dispatch::Request;
 use crate::response::{ApiResult, api_error, build_json_response};
@@ -45,7 +48,14 @@ pub(crate) struct TaskSummary {
     custom_metadata: Option<String>,
 }
 
-fn build_task_request(request: &Request, operation: TaskOperation) -> ApiResult<TaskRequest> {
+/// A write, with what is needed to tell whether its client has given up.
+struct PendingWrite {
+    task: TaskRequest,
+    socket: Option<ClientSocket>,
+    arrived_at: Instant,
+}
+
+fn build_pending_write(request: &Request, operation: TaskOperation) -> ApiResult<PendingWrite> {
     let custom_metadata = request.query.parse_with(
         "customMetadata",
         ErrorCode::InvalidIndexCustomMetadata,
@@ -67,12 +77,16 @@ fn build_task_request(request: &Request, operation: TaskOperation) -> ApiResult<
                 ));
             }
         };
-    Ok(TaskRequest {
+    let task = TaskRequest {
         operation,
         custom_metadata,
         idempotency_key,
         authorizing_key_uid: request.credential.get_key_uid().map(str::to_owned),
-    })
+        client: Default::default(),
+    };
+    let socket = request.get_client_socket();
+    let arrived_at = socket.map_or_else(Instant::now, |socket| socket.get_arrival_time());
+    Ok(PendingWrite { task, socket, arrived_at })
 }
 
 /// Serializes `details` in at most `max_bytes` (I1). The largest fields go first: a string is
@@ -101,10 +115,19 @@ fn abbreviate_details(mut details: Value, max_bytes: usize) -> String {
     }
 }
 
+/// hyper drops a request's future when its client disconnects.
+struct DisconnectGuard(Arc<AtomicBool>);
+
+impl Drop for DisconnectGuard {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
 fn start_submission<D: FnOnce() -> Value + Send + 'static>(
     api: &Api,
     success_status: StatusCode,
-    task: TaskRequest,
+    PendingWrite { mut task, socket, arrived_at }: PendingWrite,
     payload: Option<BoxStream<'static, ApiResult<Bytes>>>,
     build_details: D,
 ) -> impl Future<Output = ApiResult> + use<D> {
@@ -113,9 +136,14 @@ fn start_submission<D: FnOnce() -> Value + Send + 'static>(
     let max_bytes = MAX_TASK_RECORD_BYTES.saturating_sub(used_bytes + TASK_RECORD_OVERHEAD_BYTES);
     let build_details_json = move || Some(abbreviate_details(build_details(), max_bytes));
     let custom_metadata = task.custom_metadata.clone();
-    let submission = api
-        .call_node(|node| async move { node.submit_task(task, payload, build_details_json).await });
+    task.client.is_disconnected = Arc::new(socket.is_some_and(|socket| socket.is_closed()).into());
+    let disconnect_guard = DisconnectGuard(task.client.is_disconnected.clone());
+    let submission = api.call_node(move |node| async move {
+        task.client.request_age = arrived_at.elapsed();
+        node.submit_task(task, payload, build_details_json).await
+    });
     async move {
+        let _guard = disconnect_guard;
         let task = submission.await?;
         let summary = TaskSummary {
             task_uid: task.uid,
@@ -137,9 +165,9 @@ pub(crate) async fn submit_task(
     payload: Option<Bytes>,
     details: Value,
 ) -> ApiResult {
-    let task = build_task_request(request, operation)?;
+    let write = build_pending_write(request, operation)?;
     let payload = payload.map(|bytes| futures::stream::iter([Ok(bytes)]).boxed());
-    start_submission(api, request.route.success_status, task, payload, || details).await
+    start_submission(api, request.route.success_status, write, payload, || details).await
 }
 
 /// A document payload that is being received and validated.
@@ -182,7 +210,7 @@ pub(crate) async fn submit_documents(
     operation: IndexOperation,
     format: DocumentFormat,
 ) -> ApiResult {
-    let task = build_task_request(request, TaskOperation::Index(operation))?;
+    let write = build_pending_write(request, TaskOperation::Index(operation))?;
     let declared_bytes = request.body.declared_bytes();
     let document_count = Arc::new(OnceLock::new());
     let mut upload = DocumentUpload {
@@ -202,7 +230,7 @@ pub(crate) async fn submit_documents(
     let (mut sender, receiver) = futures::channel::mpsc::channel(2);
     if document_count.get().is_some() {
         sender.close_channel();
-    } else if task.idempotency_key.is_none() {
+    } else if write.task.idempotency_key.is_none() {
         // A retry is exempt, because its task may already be registered.
         api.node.replica().retention.admit_write(declared_bytes)?;
     }
@@ -221,7 +249,7 @@ pub(crate) async fn submit_documents(
     let mut submission = pin!(start_submission(
         api,
         request.route.success_status,
-        task,
+        write,
         Some(payload),
         build_details
     ));

@@ -55,7 +55,7 @@ async fn time_write(store: &PayloadStore, id: PayloadId, chunks: Vec<Bytes>) -> 
     let started_at = Instant::now();
     let upload = store.stage_upload(futures::stream::iter(chunks)).await;
     let voters = [(0..REPLICA_COUNT).collect()];
-    store.store_on_majority(id, &upload.unwrap().descriptor, &voters).await.unwrap();
+    store.store_on_majority(id, &upload.unwrap().descriptor, &voters, false).await.unwrap();
     started_at.elapsed()
 }
 

@@ -46,11 +46,10 @@ pub(crate) struct ChunkLocation {
     pub relay_address: Option<String>,
 }
 
-/// Tells the origin that a member has the whole upload. Fails once the origin has released it.
+/// Fails once the origin has released the upload.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReportUpload {
     pub upload_id: UploadId,
-    pub member_id: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -76,6 +75,7 @@ pub(crate) struct StorePayload {
     pub member_id: NodeId,
     pub payload: PayloadRef,
     pub content: UploadContent,
+    pub may_use_reserve: bool,
 }
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]

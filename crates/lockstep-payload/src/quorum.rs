@@ -17,12 +17,14 @@ const NON_VOTER_DELAY: std::time::Duration = std::time::Duration::from_millis(1)
 
 impl PayloadStore {
     /// Stores `upload` as `id` on every member, and returns once a majority of each of
-    /// `voter_sets` has fsynced it (I6). After an error the caller closes `id`.
+    /// `voter_sets` has fsynced it (I6). After an error the caller closes `id`. `may_use_reserve` is
+    /// for deletions, which free space: it lets a small one be stored on a nearly full disk.
     pub async fn store_on_majority(
         &self,
         id: PayloadId,
         upload: &UploadDescriptor,
         voter_sets: &[BTreeSet<NodeId>],
+        may_use_reserve: bool,
     ) -> Result<PayloadRef, PayloadError> {
         let payload = PayloadRef { id, size_bytes: upload.size_bytes, hash: upload.hash };
         let members = self.get_members();
@@ -34,7 +36,12 @@ impl PayloadStore {
         targets.sort_by_key(|(id, _)| !voter_sets.iter().any(|voters| voters.contains(id)));
         for (member_id, address) in targets {
             candidates.insert(member_id);
-            let request = StorePayload { member_id, payload, content: upload.content.clone() };
+            let request = StorePayload {
+                member_id,
+                payload,
+                content: upload.content.clone(),
+                may_use_reserve,
+            };
             let (store, sender) = (self.clone(), sender.clone());
             let is_voter = voter_sets.iter().any(|voters| voters.contains(&member_id));
             // The task outlives this call, so that the minority receives the payload too.
@@ -117,7 +124,9 @@ impl PayloadStore {
                 let _permit = timeout(config.call_timeout, files.write_permits.acquire())
                     .await
                     .map_err(|_| PayloadError::Io("the disk's write queue is full".into()))?;
-                lock.write_small_payload(content, config.disk_reserve_bytes).await
+                let reserve_bytes =
+                    if request.may_use_reserve { 0 } else { config.disk_reserve_bytes };
+                lock.write_small_payload(content, reserve_bytes).await
             }
             UploadContent::Staged(announcement) => {
                 let file = self.join_upload(announcement);

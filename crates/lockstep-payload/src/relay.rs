@@ -6,7 +6,7 @@
 //! chunk at most once. A slow member asks late and so is last in the chain, and a dead member does
 //! not ask. A chunk that a relay does not deliver promptly is read from the origin.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
-use lockstep_types::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -45,7 +44,6 @@ pub(crate) struct StagedUpload {
 pub(crate) struct Tracker {
     /// The address of the member that last asked for the chunk at each offset.
     pub last_readers: BTreeMap<u64, String>,
-    pub complete_members: BTreeSet<NodeId>,
 }
 
 impl StagedUpload {
@@ -156,8 +154,7 @@ impl UploadCopy {
         })
         .await?;
         let config = &self.store.shared.config;
-        let member_id = self.store.get_members().local_id;
-        let report = ReportUpload { upload_id: *upload_id, member_id };
+        let report = ReportUpload { upload_id: *upload_id };
         loop {
             self.store.call_peer(origin_address, &report, config.call_timeout).await?;
             tokio::time::sleep(config.get_poll_interval()).await;

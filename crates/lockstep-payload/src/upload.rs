@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt};
-use lockstep_types::{ApiError, Digest};
+use lockstep_types::{ApiError, Digest, VerifiedPayload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
@@ -26,6 +26,14 @@ pub struct UploadDescriptor {
     pub(crate) content: UploadContent,
 }
 
+impl UploadDescriptor {
+    /// Returns `None` for a body that is too large to travel in its descriptor.
+    pub fn get_inline_content(&self) -> Option<VerifiedPayload> {
+        let UploadContent::Inline(bytes) = &self.content else { return None };
+        Some(VerifiedPayload { hash: self.hash, bytes: Arc::new(bytes.clone()) })
+    }
+}
+
 /// A staged body. Dropping it deletes the staged copies, but no payload stored from them.
 pub struct Upload {
     pub descriptor: UploadDescriptor,
@@ -33,7 +41,8 @@ pub struct Upload {
 }
 
 impl PayloadStore {
-    /// Consumes `body` in bounded memory. An error of the stream is returned unchanged.
+    /// Consumes `body` in bounded memory, and returns at its end, while members may still be
+    /// copying it. An error of the stream is returned unchanged.
     pub async fn stage_upload(
         &self,
         body: impl Stream<Item = Result<Bytes, ApiError>> + Send,
@@ -62,7 +71,7 @@ impl PayloadStore {
         let mut writer = self.create_staged_writer(config.disk_reserve_bytes);
         let (tracker, progress) = watch::channel(Tracker::default());
         let upload = StagedUpload::new(&writer, Some(tracker));
-        let release = self.publish_upload(&announcement, upload.clone(), progress.clone());
+        let release = self.publish_upload(&announcement, upload.clone(), progress);
         while !chunk.is_empty() {
             // Appends grow, because each waits for a thread, which takes long on a busy node.
             let next_bytes = (2 * chunk.len()).min(self.get_window_bytes() as usize);
@@ -74,9 +83,6 @@ impl PayloadStore {
         }
         let hash = writer.finish_file();
         let size_bytes = upload.file.get_written_bytes();
-        if size_bytes > self.get_window_bytes() {
-            self.wait_for_copies(progress).await;
-        }
         let content = UploadContent::Staged(announcement);
         Ok(Upload {
             descriptor: UploadDescriptor { size_bytes, hash, content },
@@ -109,17 +115,6 @@ impl PayloadStore {
         release
     }
 
-    /// Waits until most members have the upload or none makes progress, so that the deadline of
-    /// the registration need not cover the transfer.
-    async fn wait_for_copies(&self, mut tracker: watch::Receiver<Tracker>) {
-        let required_count = self.get_members().peer_addresses.len().div_ceil(2);
-        while tracker.borrow_and_update().complete_members.len() < required_count {
-            if timeout(self.shared.config.get_poll_interval(), tracker.changed()).await.is_err() {
-                return;
-            }
-        }
-    }
-
     pub(crate) async fn handle_locate(
         &self,
         request: LocateChunk,
@@ -143,10 +138,7 @@ impl PayloadStore {
     }
 
     pub(crate) async fn handle_report(&self, request: ReportUpload) -> Result<(), PayloadError> {
-        self.get_upload(request.upload_id)?.get_tracker()?.send_if_modified(|tracker| {
-            request.member_id.is_some_and(|member_id| tracker.complete_members.insert(member_id))
-        });
-        Ok(())
+        self.get_upload(request.upload_id)?.get_tracker().map(drop)
     }
 
     fn get_window_bytes(&self) -> u64 {

@@ -82,7 +82,7 @@ impl Cluster {
         upload: &Upload,
     ) -> Result<PayloadRef, PayloadError> {
         let voters = [self.addresses.keys().copied().collect()];
-        self.members[0].store.store_on_majority(id, &upload.descriptor, &voters).await
+        self.members[0].store.store_on_majority(id, &upload.descriptor, &voters, false).await
     }
 
     async fn store_everywhere(&self, content: &[u8]) -> PayloadRef {
@@ -164,7 +164,7 @@ async fn each_voter_set_needs_a_majority() {
         let voter_sets = [BTreeSet::from([0, 1, 2]), BTreeSet::from([2, 3, 4])];
         let store = &cluster.members[0].store;
         let id = create_id(size_bytes + 1);
-        let result = store.store_on_majority(id, &upload.descriptor, &voter_sets).await;
+        let result = store.store_on_majority(id, &upload.descriptor, &voter_sets, false).await;
         assert!(matches!(result, Err(PayloadError::NoMajority(_))), "{result:?}");
     }
 }

@@ -92,6 +92,10 @@ pub struct RegisterTask {
     /// Names the write's queue entry, if it has one.
     #[serde(default)]
     pub request_id: Option<RequestId>,
+    /// A queued write that the leader appended earlier without waiting for its result. This entry
+    /// is fenced if that write is still in the queue, so that it cannot pass it.
+    #[serde(default)]
+    pub preceding_request_id: Option<RequestId>,
     /// The API key of the request, unless that is the master key. The entry is rejected if the key
     /// no longer exists.
     #[serde(default)]
@@ -112,6 +116,7 @@ impl RegisterTask {
             idempotency_key,
             timestamp: 0,
             request_id: None,
+            preceding_request_id: None,
             authorizing_key_uid: None,
             engine_version: None,
         }
@@ -154,8 +159,8 @@ pub enum Reply {
     /// The new task, or the original one when the idempotency key was already used.
     Task(TaskSummary),
     ApiKey(Box<ApiKey>),
-    /// The payload id or membership epoch is outdated (I6). This entry registered nothing; the
-    /// write can be retried with a new payload id.
+    /// The payload id or the membership epoch is outdated, or the preceding write is unregistered.
+    /// This entry registered nothing; the write can be retried with a new payload id.
     PayloadFenced,
     Rejected(ApiError),
 }

@@ -10,20 +10,19 @@ use crate::{
 
 impl TaskState {
     pub(crate) fn register_task(&mut self, record: RegisterTask) -> Result<Reply, ApiError> {
-        // The leader appends conflicting writes in order without waiting for each to commit. So a
-        // change of voters fences a write without a payload too, and it cannot pass a fenced one.
-        let has_epoch = record.payload.is_some() || record.request_id.is_some();
-        let is_fenced = (has_epoch && record.membership_epoch != self.header.membership_epoch)
-            || record.payload.is_some_and(|payload| {
-                payload.id.term != self.header.term
-                    || self.get_payload_status(payload.id) != PayloadStatus::Pending
-            });
+        let is_fenced = record.payload.is_some_and(|payload| {
+            payload.id.term != self.header.term
+                || self.get_payload_status(payload.id) != PayloadStatus::Pending
+                || record.membership_epoch != self.header.membership_epoch
+        });
         // An id gets one attempt, so the payload of a duplicate or refused record is an orphan.
         if let Some(payload) = record.payload {
             self.close_payload_id(payload.id);
         }
         let original = self.find_idempotent_task(&record.idempotency_key);
-        if is_fenced && original == Ok(None) {
+        let is_out_of_order =
+            record.preceding_request_id.is_some_and(|id| self.is_write_queued(id));
+        if is_out_of_order || (is_fenced && original == Ok(None)) {
             return Ok(Reply::PayloadFenced);
         }
         let dequeued = record.request_id.map_or(Ok(()), |id| self.write_queue.remove_write(id));

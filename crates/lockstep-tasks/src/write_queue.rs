@@ -85,6 +85,10 @@ impl WriteQueue {
 }
 
 impl TaskState {
+    pub fn is_write_queued(&self, id: RequestId) -> bool {
+        self.write_queue.find_log_index(id).is_some()
+    }
+
     /// The queue, oldest first.
     pub fn queued_writes(&self) -> impl ExactSizeIterator<Item = &QueuedWrite> {
         self.write_queue.entries.values()

@@ -58,6 +58,7 @@ impl Log {
             },
             timestamp: 1000,
             request_id: None,
+            preceding_request_id: None,
             authorizing_key_uid: None,
             engine_version: None,
         }

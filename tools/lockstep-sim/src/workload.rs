@@ -134,6 +134,7 @@ fn start_write(simulation: &Simulation, host: &Host, operation: TaskOperation) {
         let body = format!("{PAYLOAD_MARKER}{write_id}").repeat(repeat_count);
         let request = TaskRequest {
             authorizing_key_uid: None,
+            client: Default::default(),
             operation,
             custom_metadata: Some(write_id.to_string()),
             idempotency_key: random.sample_bool(0.5).then(|| format!("key-{write_id}")),

@@ -11,5 +11,5 @@ mod verifier;
 
 pub(crate) use applier::Applier;
 pub(crate) use checkpointer::Checkpointer;
-pub(crate) use preparer::Preparer;
+pub(crate) use preparer::{Preparer, TaskCost};
 pub(crate) use verifier::DigestVerifier;

@@ -9,6 +9,7 @@ use lockstep_tasks::{Command, LogPosition, Reply, TaskState};
 use lockstep_types::{ApiError, ErrorCode, NodeId};
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
+use openraft::raft::ClientWriteResult;
 use openraft::{LinearizerOption, LogIdOptionExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,7 @@ use super::quorum::Round;
 use super::storage::{Stores, find_forked_history};
 use super::supervisor::Supervisor;
 use super::transport::Receiver;
-use super::types::{CommittedLeaderId, LogId, Raft};
+use super::types::{CommittedLeaderId, LogId, Raft, RaftTypes};
 use super::{ClusterView, LogStatus, Member, QuorumStatus};
 use crate::{ClusterConfig, StartError};
 
@@ -162,30 +163,37 @@ impl Consensus {
     /// Appends `command` if this node leads `term`, and waits until it is applied here. Fails with
     /// `OutcomeUnknown` if the node loses leadership or its majority first.
     pub async fn propose(&self, term: u64, command: Command) -> Result<Applied, ConsensusError> {
-        self.propose_with_successor(term, command, None).await
+        let result = async { self.append_commands(term, vec![command]).await?.remove(0).await };
+        self.run_while_leading(term, result).await.unwrap_or(Err(ConsensusError::OutcomeUnknown))
     }
 
-    /// Like [`Self::propose`], and appends `successor` directly behind `command`.
-    pub(crate) async fn propose_with_successor(
+    /// Appends `commands` behind those of every earlier call, and returns the future of each one's
+    /// result. The caller stops waiting for them once it no longer leads `term`.
+    pub(crate) async fn append_commands(
         &self,
         term: u64,
-        command: Command,
-        successor: Option<Command>,
-    ) -> Result<Applied, ConsensusError> {
+        commands: Vec<Command>,
+    ) -> Result<Vec<impl Future<Output = Result<Applied, ConsensusError>> + use<>>, ConsensusError>
+    {
         let raft = self.get_leading_raft(term)?;
-        let (responder, response) = ProgressResponder::complete_only();
-        let writes = [(command, Some(responder))].into_iter().chain(successor.map(|c| (c, None)));
-        let write = async {
-            raft.write_many(writes).with_leader(CommittedLeaderId::new(term)).await.ok()?;
-            response.await.ok()
-        };
-        match self.run_while_leading(term, write).await.flatten() {
-            Some(Ok(response)) => {
-                Ok(Applied { log_index: response.log_id.index, reply: response.data })
-            }
-            Some(Err(ClientWriteError::ForwardToLeader(_))) => Err(ConsensusError::NotLeader),
-            _ => Err(ConsensusError::OutcomeUnknown),
+        let (mut writes, mut results) = (Vec::new(), Vec::new());
+        for command in commands {
+            let (responder, response) =
+                ProgressResponder::<RaftTypes, ClientWriteResult<RaftTypes>>::complete_only();
+            writes.push((command, Some(responder)));
+            results.push(async {
+                match response.await {
+                    Ok(Ok(write)) => {
+                        Ok(Applied { log_index: write.log_id.index, reply: write.data })
+                    }
+                    Ok(Err(ClientWriteError::ForwardToLeader(_))) => Err(ConsensusError::NotLeader),
+                    _ => Err(ConsensusError::OutcomeUnknown),
+                }
+            });
         }
+        let append = raft.write_many(writes).with_leader(CommittedLeaderId::new(term));
+        append.await.map_err(|_| ConsensusError::OutcomeUnknown)?;
+        Ok(results)
     }
 
     /// Confirms with a majority that this node still led `term` when the call began, then waits

@@ -296,7 +296,7 @@ impl BatchFinisher {
                     results,
                     replay_revision: state.replay_revision(),
                     max_task_history: self.context.max_task_history,
-                    timestamp: self.context.runtime.clock.get_wall_time_micros(),
+                    timestamp: self.context.clock.get_time_micros(),
                 });
                 (entry.map(Command::FinishBatch), leader.finish_blocker.is_some())
             })

@@ -12,6 +12,7 @@ use lockstep_runtime::{CallError, DiskSpace, Endpoint, Priority, Request, Runtim
 use lockstep_types::{EngineError, IndexEngine, NodeId};
 
 use super::ReplicaConfig;
+use crate::clock::ClusterClock;
 use crate::consensus::{ClusterView, Consensus};
 
 pub(crate) struct ReplicaContext {
@@ -20,6 +21,7 @@ pub(crate) struct ReplicaContext {
     pub data_directory: PathBuf,
     pub max_task_history: u64,
     pub runtime: Runtime,
+    pub clock: Arc<ClusterClock>,
     pub endpoint: Endpoint,
     pub consensus: Consensus,
     pub payloads: PayloadStore,

@@ -167,7 +167,7 @@ impl RetentionPlanner {
                 reports,
                 budget_floor: find_budget_floor(state, budget_bytes),
                 pin_timeout: self.context.config.pin_timeout,
-                now: self.context.runtime.clock.get_wall_time_micros(),
+                now: self.context.clock.get_time_micros(),
             };
             (input, state.next_unfinished_batch_uid())
         });

@@ -25,7 +25,7 @@ impl LeaderRequest for SubmitCommand {
         // A leader that has just lost its majority then refuses the write instead of appending it.
         node.consensus.confirm_leadership(term).await?;
         if let Command::UpdateApiKey { timestamp, .. } = &mut self.0 {
-            *timestamp = node.runtime.clock.get_wall_time_micros();
+            *timestamp = node.replica.context.clock.get_time_micros();
         }
         match node.consensus.propose(term, self.0).await? {
             Applied { reply: Reply::Rejected(error), .. } => Err(AttemptError::Rejected(error)),

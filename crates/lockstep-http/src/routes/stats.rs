@@ -74,12 +74,16 @@ impl StatsOptions {
     }
 }
 
-/// Returns the indexes that have a registered task which the version does not include.
+/// Returns the indexes that have a queued write, or a task which the version does not include.
 fn find_pending_index_uids(context: &ReadContext) -> BTreeSet<String> {
     let first_pending_uid = context.version.position.map_or(0, |position| position.task_uid + 1);
     context.api.node.read_state(|state| {
         let tasks = state.get_replay_tasks_from(first_pending_uid);
-        tasks.filter_map(|task| Some(task.operation.as_ref()?.index_uid()?.to_owned())).collect()
+        let queued_uids = state.queued_writes().flat_map(|write| write.index_uids.clone());
+        tasks
+            .filter_map(|task| Some(task.operation.as_ref()?.index_uid()?.to_owned()))
+            .chain(queued_uids)
+            .collect()
     })
 }
 

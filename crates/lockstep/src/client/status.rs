@@ -39,7 +39,7 @@ fn describe_activity(replica: &ReplicaStatus) -> String {
 }
 
 pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
-    let ClusterStatus { node, members, replication } = status;
+    let ClusterStatus { node, members, replication, .. } = status;
     let leader = node.leader.as_deref().unwrap_or("none (writes are refused)");
     writeln!(
         output,

@@ -130,6 +130,7 @@ impl Simulation {
         let write_id = writes.add_write(|write_id| {
             let request = TaskRequest {
                 authorizing_key_uid: None,
+                client: Default::default(),
                 operation: create_document_write(VALID_INDEX),
                 custom_metadata: Some(write_id.to_string()),
                 idempotency_key: None,

@@ -1,0 +1,267 @@
+//! Has replicas index an expensive task before it is registered, so that applying it does not hold up
+//! the tasks behind it. For one replica, preparation is only a cache, and may fail or be skipped.
+
+mod crashes;
+mod round;
+
+use std::io::ErrorKind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use crashes::CrashCounter;
+use lockstep_payload::{PayloadError, UploadDescriptor};
+use lockstep_runtime::{Lane, Priority, Request};
+use lockstep_tasks::PayloadStatus;
+use lockstep_types::{
+    EngineError, IndexOperation, PayloadId, PayloadRef, TaskUid, VerifiedPayload, WriteSet,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::lease::LeaseHolder;
+use crate::replica::{
+    ApplierPhase, ReplicaContext, ReplicaState, count_registered_tasks, count_tasks,
+};
+
+const MIN_LARGE_TASK_BYTES: u64 = 8 << 20;
+
+/// The estimated work of applying a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum TaskCost {
+    /// Not worth preparing.
+    Small,
+    Medium,
+    /// May change a large part of its index.
+    Large,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Preparation {
+    operation: IndexOperation,
+    payload: PayloadRef,
+    /// The last registered task, which may change the settings that the preparation depends on.
+    preceding_task_uid: Option<TaskUid>,
+    cost: TaskCost,
+}
+
+impl Request for Preparation {
+    type Response = PreparationReply;
+    const SERVICE: &'static str = "replica.prepare";
+    const LANE: Lane = Lane::Control;
+}
+
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+enum PreparationReply {
+    Prepared,
+    /// The replica lacks the preceding task or the payload.
+    Skipped,
+    Failed(PreparationFailure),
+}
+
+impl PreparationReply {
+    fn into_failure(self) -> Option<PreparationFailure> {
+        if let Self::Failed(failure) = self { Some(failure) } else { None }
+    }
+}
+
+/// The client is told the first of these that occurred.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum PreparationFailure {
+    Crashed,
+    NoSpace,
+    Other(String),
+}
+
+pub(crate) struct Preparer {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+    leases: Arc<LeaseHolder>,
+    /// Kept until they are applied, because hashing 300 MB again would delay later tasks.
+    prepared_payloads: Mutex<Vec<(PayloadId, VerifiedPayload)>>,
+    crashes: Arc<CrashCounter>,
+}
+
+impl Preparer {
+    pub fn new(
+        context: Arc<ReplicaContext>,
+        state: Arc<ReplicaState>,
+        leases: Arc<LeaseHolder>,
+    ) -> Arc<Self> {
+        let path = context.data_directory.join("tasks").join("preparation-attempts");
+        let crashes = Arc::new(CrashCounter::new(context.runtime.clone(), path));
+        let preparer =
+            Arc::new(Self { context, state, leases, prepared_payloads: Mutex::default(), crashes });
+        preparer.context.register_service(&preparer, Self::handle_preparation);
+        preparer
+    }
+
+    pub async fn run_cleanup(self: Arc<Self>) {
+        loop {
+            self.discard_obsolete_preparations().await;
+            tokio::time::sleep(self.context.config.retention_interval).await;
+        }
+    }
+
+    /// The registered tasks that this replica has yet to apply, or 0 while it is restoring.
+    pub fn count_unapplied_tasks(&self) -> u64 {
+        let registered_count = self.context.consensus.read_state(count_registered_tasks);
+        let is_applying = self.state.get_phase() == ApplierPhase::Applying;
+        registered_count.saturating_sub(count_tasks(self.state.get_position()))
+            * u64::from(is_applying)
+    }
+
+    pub fn estimate_cost(&self, operation: &IndexOperation, upload: &UploadDescriptor) -> TaskCost {
+        let config = &self.context.config;
+        let task_bytes = match upload.get_inline_content() {
+            _ if config.preparation_timeout.is_zero() => return TaskCost::Small,
+            _ if matches!(operation, IndexOperation::UpdateSettings { .. }) => {
+                return TaskCost::Large;
+            }
+            Some(content) if operation.has_write_set() => {
+                // It takes microseconds, and the blocking pool may be occupied by a slow disk.
+                let estimate = || self.context.engine.estimate_task_bytes(operation, &content);
+                catch_unwind(AssertUnwindSafe(estimate)).unwrap_or(u64::MAX).max(upload.size_bytes)
+            }
+            // The cost of a deletion by filter, or of a full feed, does not show in its payload.
+            Some(_) => config.min_preparation_bytes.max(upload.size_bytes),
+            None => upload.size_bytes,
+        };
+        match task_bytes {
+            MIN_LARGE_TASK_BYTES.. => TaskCost::Large,
+            _ if task_bytes >= config.min_preparation_bytes => TaskCost::Medium,
+            _ => TaskCost::Small,
+        }
+    }
+
+    /// Returns the ids in `content` under the primary key that the registered tasks leave.
+    pub async fn read_write_set(
+        &self,
+        operation: &IndexOperation,
+        content: VerifiedPayload,
+    ) -> Option<WriteSet> {
+        if let Some(uid) = self.context.consensus.read_state(|state| state.last_task_uid())
+            && !self.state.wait_for_task(uid, self.context.config.lease_duration).await
+        {
+            return None;
+        }
+        let (operation, crashes) = (operation.clone(), self.crashes.clone());
+        let read = self.context.call_engine(Priority::Foreground, move |engine| {
+            let read = || engine.read_write_set(&operation, &content);
+            match (*content.bytes).as_ref().len() as u64 {
+                MIN_LARGE_TASK_BYTES.. => {
+                    crashes.run_attempt(content.hash, read).unwrap_or(Ok(None))
+                }
+                _ => read(),
+            }
+        });
+        read.await.ok()?
+    }
+
+    async fn handle_preparation(self: Arc<Self>, request: Preparation) -> PreparationReply {
+        let Preparation { operation, payload, preceding_task_uid, cost } = request;
+        if let Some(uid) = preceding_task_uid
+            && !self.wait_for_preceding_task(uid, cost == TaskCost::Large).await
+        {
+            return PreparationReply::Skipped;
+        }
+        let content = match self.read_payload(payload).await {
+            Ok(content) => content,
+            Err(PayloadError::NoSpace) => {
+                return PreparationReply::Failed(PreparationFailure::NoSpace);
+            }
+            Err(_) => return PreparationReply::Skipped,
+        };
+        // Recorded first, so that discarding an older payload with the same bytes spares it.
+        let entry = (payload.id, content.clone());
+        self.record_prepared_payload(&entry);
+        let crashes = self.crashes.clone();
+        let prepare = self.context.call_engine(Priority::Background, move |engine| {
+            crashes
+                .run_attempt(content.hash, || engine.prepare_task(&operation, &content))
+                .transpose()
+        });
+        let result = prepare.await;
+        // The payload may have been discarded before the engine began, which the engine ignores.
+        self.record_prepared_payload(&entry);
+        match result.inspect_err(|error| tracing::warn!(%error, %payload.id, "preparation failed"))
+        {
+            Ok(Some(())) => PreparationReply::Prepared,
+            Ok(None) => {
+                tracing::warn!(%payload.id, "not preparing a payload on which this node has crashed");
+                PreparationReply::Failed(PreparationFailure::Crashed)
+            }
+            Err(EngineError::Io(error))
+                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                PreparationReply::Failed(PreparationFailure::NoSpace)
+            }
+            Err(error) => PreparationReply::Failed(PreparationFailure::Other(error.to_string())),
+        }
+    }
+
+    fn record_prepared_payload(&self, entry: &(PayloadId, VerifiedPayload)) {
+        let mut prepared = self.prepared_payloads.lock();
+        if prepared.iter().all(|(id, _)| *id != entry.0) {
+            prepared.push(entry.clone());
+        }
+    }
+
+    /// A preparation against an older version makes the applier slower, so a backlog would feed
+    /// itself. A large task waits for as long as this replica is fresh and applying, which also
+    /// slows its sender. Any other task is left unprepared after one lease period.
+    async fn wait_for_preceding_task(&self, task_uid: TaskUid, is_large: bool) -> bool {
+        let deadline = Instant::now() + self.context.config.preparation_timeout;
+        loop {
+            if self.state.wait_for_task(task_uid, self.context.config.lease_duration).await {
+                return true;
+            }
+            let is_applying = self.state.get_phase() == ApplierPhase::Applying;
+            if !(is_large && is_applying && self.leases.is_fresh() && Instant::now() < deadline) {
+                return false;
+            }
+        }
+    }
+
+    pub async fn read_payload(&self, payload: PayloadRef) -> Result<VerifiedPayload, PayloadError> {
+        let prepared = self
+            .prepared_payloads
+            .lock()
+            .iter()
+            .find(|entry| entry.1.hash == payload.hash)
+            .cloned();
+        match prepared {
+            Some((_, content)) => Ok(content),
+            None => self.context.payloads.read_payload(payload).await,
+        }
+    }
+
+    /// Releases the preparations of payloads that are applied or never will be. Retention can keep
+    /// an applied payload for hours, and one of a few megabytes is on the heap.
+    async fn discard_obsolete_preparations(&self) {
+        let mut hashes = Vec::new();
+        let applied_task_count = count_tasks(self.state.get_position());
+        self.context.consensus.read_state(|state| {
+            let is_unapplied = |payload| {
+                let mut tasks = state.get_replay_tasks_from(applied_task_count);
+                tasks.any(|task| task.payload == Some(payload))
+            };
+            let mut prepared = self.prepared_payloads.lock();
+            let obsolete = prepared.extract_if(.., |(id, _)| match state.get_payload_status(*id) {
+                PayloadStatus::Pending => false,
+                PayloadStatus::Retained(payload) => !is_unapplied(payload),
+                PayloadStatus::Unreferenced => true,
+            });
+            hashes.extend(obsolete.map(|(_, content)| content.hash));
+            // A retry stores the same bytes under a new id.
+            hashes.retain(|hash| prepared.iter().all(|(_, content)| content.hash != *hash));
+        });
+        for hash in hashes {
+            let engine = self.context.engine.clone();
+            self.context
+                .runtime
+                .run_blocking(Priority::Background, move || engine.discard_preparation(hash))
+                .await;
+        }
+    }
+}

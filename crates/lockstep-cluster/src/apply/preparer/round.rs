@@ -1,0 +1,132 @@
+//! The leader's side of a preparation: it asks every member, and decides when to stop waiting.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lockstep_types::{ApiError, ErrorCode, IndexOperation, NodeId, PayloadRef};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Preparation, PreparationFailure, PreparationReply, Preparer, TaskCost};
+use crate::consensus::ClusterView;
+use crate::replica::join_member_names;
+
+/// How often the wait is reconsidered, since a dead replica's lease expires without an event.
+const HOLDER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Once a majority has prepared a task, the other lease holders get this much longer, plus the
+/// majority's time over `MINORITY_TIME_DIVISOR`. That covers the spread between equal machines.
+const MIN_MINORITY_TIME: Duration = Duration::from_millis(20);
+const MINORITY_TIME_DIVISOR: u32 = 4;
+
+/// The replies so far. `None` stands for a member that did not answer.
+type Replies = BTreeMap<NodeId, Option<PreparationReply>>;
+
+fn has_majority(view: &ClusterView, includes: impl Fn(&NodeId) -> bool) -> bool {
+    view.voter_sets
+        .iter()
+        .all(|voters| voters.iter().filter(|id| includes(id)).count() > voters.len() / 2)
+}
+
+impl Preparer {
+    /// Has all replicas prepare a stored payload before its `RegisterTask` is proposed. Fails if no
+    /// majority can. A replica that is too far behind to try does not count against the write.
+    pub async fn prepare_on_replicas(
+        &self,
+        operation: &IndexOperation,
+        payload: PayloadRef,
+        cost: TaskCost,
+    ) -> Result<(), ApiError> {
+        let deadline = Instant::now() + self.context.config.preparation_timeout;
+        loop {
+            let preceding_task_uid =
+                self.context.consensus.read_state(|state| state.last_task_uid());
+            let request =
+                Preparation { operation: operation.clone(), payload, preceding_task_uid, cost };
+            let Err(replies) = self.run_round(&request, deadline).await else { return Ok(()) };
+            match replies.into_values().flatten().filter_map(PreparationReply::into_failure).min() {
+                // A deletion frees space, so it runs without a preparation that does not fit.
+                Some(PreparationFailure::NoSpace) if is_deletion(operation) => return Ok(()),
+                Some(failure) => return Err(build_refusal(failure)),
+                None => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Fails with the replies once they leave no majority.
+    async fn run_round(&self, request: &Preparation, mut deadline: Instant) -> Result<(), Replies> {
+        let (view, started_at) = (self.context.consensus.get_view(), Instant::now());
+        let call_timeout = self.context.config.preparation_timeout + HOLDER_CHECK_INTERVAL;
+        let mut calls =
+            FuturesUnordered::from_iter(view.members.iter().map(|(id, member)| async {
+                (*id, self.context.endpoint.call(&member.address, request, call_timeout).await.ok())
+            }));
+        let mut replies = Replies::new();
+        loop {
+            let is_able = |id: &NodeId| {
+                matches!(
+                    replies.get(id),
+                    Some(Some(PreparationReply::Prepared | PreparationReply::Skipped))
+                )
+            };
+            if !has_majority(&view, |id| is_able(id) || !replies.contains_key(id)) {
+                return Err(replies);
+            }
+            let mut holders = self.leases.list_other_holders();
+            holders.extend(self.leases.is_fresh().then_some(view.node_id));
+            let pending = BTreeSet::from_iter(
+                view.members.keys().filter(|id| holders.contains(id) && !replies.contains_key(id)),
+            );
+            if has_majority(&view, is_able) {
+                if pending.is_empty() {
+                    return Ok(());
+                }
+                if replies.values().any(|reply| *reply == Some(PreparationReply::Prepared)) {
+                    let minority_time =
+                        MIN_MINORITY_TIME + started_at.elapsed() / MINORITY_TIME_DIVISOR;
+                    deadline = deadline.min(Instant::now() + minority_time);
+                }
+            }
+            if Instant::now() >= deadline {
+                let (members, elapsed) = (join_member_names(&view, pending), started_at.elapsed());
+                if request.cost == TaskCost::Large {
+                    tracing::info!(
+                        members,
+                        ?elapsed,
+                        "registering a task that some members have not prepared"
+                    );
+                }
+                return Ok(());
+            }
+            let check_time = deadline.min(Instant::now() + HOLDER_CHECK_INTERVAL);
+            replies.extend(timeout_at(check_time, calls.next()).await.ok().flatten());
+        }
+    }
+}
+
+fn is_deletion(operation: &IndexOperation) -> bool {
+    matches!(
+        operation,
+        IndexOperation::DeleteDocumentsById { .. } | IndexOperation::DeleteDocumentsByFilter { .. }
+    )
+}
+
+fn build_refusal(failure: PreparationFailure) -> ApiError {
+    let (code, cause) = match failure {
+        PreparationFailure::NoSpace => {
+            (ErrorCode::NoSpaceLeftOnDevice, "its result does not fit on their disks".to_owned())
+        }
+        PreparationFailure::Crashed => (
+            ErrorCode::PayloadTooLarge,
+            "they have repeatedly ended while indexing this payload, most likely for lack of \
+             memory. Send it in smaller parts, or give the nodes more memory"
+                .to_owned(),
+        ),
+        PreparationFailure::Other(cause) => (ErrorCode::NoQuorum, cause),
+    };
+    let message =
+        format!("The write was not registered, because too few voters can prepare it: {cause}.");
+    ApiError::new(code, message)
+}

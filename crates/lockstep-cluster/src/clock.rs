@@ -1,0 +1,150 @@
+//! The time of log entries, which no single wrong clock can move.
+//!
+//! Every node samples the clocks of the voters and extrapolates each sample on its own boot clock.
+//! The cluster time is the median. The samples also tell how long a request took to reach the leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lockstep_runtime::{Clock, Endpoint, Lane, Request, Runtime};
+use lockstep_types::{NodeId, TimestampMicros};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::consensus::{ClusterView, Consensus};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// Bounds the error of a sample.
+const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// Boot clocks drift apart, so an older sample measures no request's delay.
+const MAX_STAMP_SAMPLE_AGE: Duration = Duration::from_secs(30);
+/// A node's own clock is more precise than the samples, and is used while it is this near the median.
+const MAX_OWN_CLOCK_ERROR_MICROS: u64 = 1_000_000;
+
+/// A reading of one process's boot clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct BootTimestamp {
+    process_id: u64,
+    boot_time: Duration,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Reading {
+    wall_time: TimestampMicros,
+    timestamp: BootTimestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReadClock;
+
+impl Request for ReadClock {
+    type Response = Reading;
+    const SERVICE: &'static str = "clock.read";
+    const LANE: Lane = Lane::Control;
+}
+
+pub(crate) struct ClusterClock {
+    clock: Arc<dyn Clock>,
+    endpoint: Endpoint,
+    consensus: Consensus,
+    process_id: u64,
+    /// Each other voter's last reading, with the local boot time of its arrival.
+    samples: Mutex<BTreeMap<NodeId, (Reading, Duration)>>,
+}
+
+impl ClusterClock {
+    pub fn new(runtime: &Runtime, endpoint: Endpoint, consensus: Consensus) -> Arc<Self> {
+        let (clock, process_id) = (runtime.clock.clone(), runtime.random.generate_u64());
+        let this =
+            Arc::new(Self { clock, endpoint, consensus, process_id, samples: Mutex::default() });
+        let service = this.clone();
+        this.endpoint.register_service(move |ReadClock| std::future::ready(service.read_clock()));
+        this
+    }
+
+    fn read_clock(&self) -> Reading {
+        let (process_id, boot_time) = (self.process_id, self.clock.get_boot_time());
+        let timestamp = BootTimestamp { process_id, boot_time };
+        Reading { wall_time: self.clock.get_wall_time_micros(), timestamp }
+    }
+
+    /// The median wall time of this node and the voters. Of two medians it takes the lower one,
+    /// because the state machine corrects a timestamp that is too low, and none that is too high.
+    pub fn get_time_micros(&self) -> TimestampMicros {
+        let (own_time, now) = (self.clock.get_wall_time_micros(), self.clock.get_boot_time());
+        let mut times =
+            Vec::from_iter(self.samples.lock().values().map(|(reading, received_at)| {
+                reading.wall_time + now.saturating_sub(*received_at).as_micros() as u64
+            }));
+        times.push(own_time);
+        times.sort_unstable();
+        let median = times[(times.len() - 1) / 2];
+        if own_time.abs_diff(median) <= MAX_OWN_CLOCK_ERROR_MICROS { own_time } else { median }
+    }
+
+    /// Waits until [`Self::get_time_micros`] rests on a majority of the voters.
+    pub async fn wait_for_majority(&self) {
+        while !self.has_majority(&self.consensus.get_view()) {
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    fn has_majority(&self, view: &ClusterView) -> bool {
+        self.samples.lock().len() * 2 >= view.list_other_voters().count()
+    }
+
+    /// A lower bound of the leader's boot time now, for [`Self::measure_delay`].
+    pub fn estimate_leader_time(&self, view: &ClusterView) -> Option<BootTimestamp> {
+        if view.leader_id? == view.node_id {
+            return Some(self.read_clock().timestamp);
+        }
+        let (Reading { timestamp, .. }, received_at) =
+            *self.samples.lock().get(&view.leader_id?)?;
+        let age = self.clock.get_boot_time().saturating_sub(received_at);
+        let boot_time = timestamp.boot_time + age;
+        (age < MAX_STAMP_SAMPLE_AGE).then_some(BootTimestamp { boot_time, ..timestamp })
+    }
+
+    /// The time since `sent_at`, or zero if that refers to another process.
+    pub fn measure_delay(&self, sent_at: Option<BootTimestamp>) -> Duration {
+        let sent_at = sent_at.filter(|timestamp| timestamp.process_id == self.process_id);
+        sent_at.map_or(Duration::ZERO, |at| self.clock.get_boot_time().saturating_sub(at.boot_time))
+    }
+
+    pub async fn run_sampler(self: Arc<Self>) {
+        loop {
+            let view = self.consensus.get_view();
+            self.samples.lock().retain(|id, _| *id != view.node_id && view.is_voter(*id));
+            let sample_voters = async {
+                let voters = view.list_other_voters();
+                join_all(voters.map(|(id, member)| self.sample_voter(id, &member.address))).await;
+                sleep(if self.has_majority(&view) { SAMPLE_INTERVAL } else { RETRY_INTERVAL * 5 })
+                    .await;
+            };
+            let changed_view = self.consensus.wait_for_view(|current| {
+                current.voter_sets != view.voter_sets || current.leader_id != view.leader_id
+            });
+            tokio::select! {
+                biased;
+                _ = changed_view => {}
+                () = sample_voters => {}
+            }
+        }
+    }
+
+    async fn sample_voter(&self, id: NodeId, address: &str) {
+        let sent_at = self.clock.get_boot_time();
+        let response = self.endpoint.call(address, &ReadClock, MAX_SAMPLE_ROUND_TRIP).await;
+        let received_at = self.clock.get_boot_time();
+        // A paused process finds the response ready before it notices the timeout.
+        if let Ok(reading) = response
+            && received_at - sent_at <= MAX_SAMPLE_ROUND_TRIP
+        {
+            self.samples.lock().insert(id, (reading, received_at));
+        }
+    }
+}

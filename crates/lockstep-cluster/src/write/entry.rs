@@ -1,0 +1,203 @@
+//! The leader's state of one write, from its arrival until it is registered or refused.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::AbortHandle;
+use lockstep_tasks::{QueuedWrite, RegisterTask, RequestId};
+use lockstep_types::{ApiError, PayloadId, PayloadRef, TimestampMicros};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::messages::{Intent, Submission, WriteStatus};
+use super::order::{Position, Scope};
+use crate::apply::TaskCost;
+use crate::leader_call::AttemptError;
+
+/// The slowest rate at which a majority may fetch and sync a payload.
+const MIN_STORE_BYTES_PER_SECOND: f64 = 2e6;
+
+pub(super) type Outcome = Result<WriteStatus, AttemptError>;
+
+/// One attempt of a submitter.
+pub(super) struct Arrival {
+    pub submission: Submission,
+    pub cost: TaskCost,
+    /// On the boot clock.
+    pub arrived_at: Duration,
+    pub deadline: Instant,
+    pub responder: oneshot::Sender<Outcome>,
+}
+
+/// Dropping it cancels the job.
+pub(super) struct JobHandle(pub AbortHandle);
+
+impl Drop for JobHandle {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+pub(super) enum Stage {
+    /// The payload has no id. Holds the time at which storing it may begin.
+    Unstored(Instant),
+    Storing(PayloadId, #[expect(dead_code, reason = "held for its `Drop`")] JobHandle),
+    Unprepared,
+    Preparing(#[expect(dead_code, reason = "held for its `Drop`")] JobHandle),
+    Ready,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Listing {
+    Unlisted,
+    /// `QueueWrite` is appended.
+    Proposed,
+    Listed,
+    /// `CloseWrites` is appended. The write still blocks later ones until that is applied.
+    Closing,
+}
+
+pub(super) struct Entry {
+    pub position: Position,
+    pub work: Work,
+}
+
+pub(super) struct Work {
+    /// `None` for a write that an earlier leader listed, until it is submitted again.
+    pub submission: Option<Arc<Submission>>,
+    pub intent: Intent,
+    pub cost: TaskCost,
+    pub listing: Listing,
+    pub stage: Stage,
+    /// With the membership epoch in which its majority was counted.
+    pub payload: Option<(PayloadRef, u64)>,
+    pub arrived_at: Duration,
+    /// Until when storing the payload is retried.
+    pub store_deadline: Instant,
+    /// When a listed write is closed, unless its submitter repeats it.
+    pub close_at: Instant,
+    /// How often a settings change has invalidated the preparation, or this one has yielded.
+    pub restart_count: u32,
+    /// The outcome of a write that is being closed.
+    pub refusal: Option<ApiError>,
+    pub responders: Vec<oneshot::Sender<Outcome>>,
+}
+
+impl Entry {
+    /// An entry without a submission, which conflicts like the widest write of its type.
+    pub fn new(id: RequestId, index_uids: Vec<String>, scope: Scope, close_at: Instant) -> Self {
+        let work = Work {
+            submission: None,
+            intent: Intent::Register,
+            cost: TaskCost::Small,
+            listing: Listing::Unlisted,
+            stage: Stage::Ready,
+            payload: None,
+            arrived_at: Duration::ZERO,
+            store_deadline: close_at,
+            close_at,
+            restart_count: 0,
+            refusal: None,
+            responders: Vec::new(),
+        };
+        Self { position: Position::new(id, index_uids, scope, true), work }
+    }
+
+    pub fn from_queued_write(write: &QueuedWrite, close_at: Instant) -> Self {
+        let scope = Scope::new(write.task_type, false);
+        let mut entry = Self::new(write.request_id, write.index_uids.clone(), scope, close_at);
+        entry.work.listing = Listing::Listed;
+        entry
+    }
+
+    pub fn record_arrival(&mut self, arrival: Arrival, close_at: Instant) {
+        let Arrival { submission, cost, arrived_at, deadline, responder } = arrival;
+        let work = &mut self.work;
+        work.responders.retain(|responder| !responder.is_closed());
+        work.responders.push(responder);
+        work.close_at = close_at;
+        // A delayed `Hold` must not undo the decision that ended it.
+        if work.submission.is_none() || work.intent == Intent::Hold {
+            work.intent = submission.intent;
+        }
+        if work.submission.is_none() {
+            let operation = submission.get_index_operation();
+            let has_write_set = operation.is_some_and(|operation| operation.has_write_set());
+            let upload = submission.upload.as_ref();
+            self.position.scope =
+                Scope::new(submission.record.operation.task_type(), has_write_set);
+            self.position.is_slow = cost != TaskCost::Small
+                || work.listing != Listing::Unlisted
+                || work.intent != Intent::Register
+                || upload.is_some_and(|upload| upload.get_inline_content().is_none());
+            if upload.is_some() {
+                work.stage = Stage::Unstored(Instant::now());
+            }
+            (work.cost, work.arrived_at) = (cost, arrived_at);
+            work.submission = Some(Arc::new(submission));
+            work.set_store_deadline(deadline);
+        }
+    }
+}
+
+impl Work {
+    /// Extends `deadline` by the time that copying the payload may take.
+    pub fn set_store_deadline(&mut self, deadline: Instant) {
+        let size_bytes = self.submission.as_ref().map_or(0, |write| write.get_payload_bytes());
+        self.store_deadline =
+            deadline + Duration::from_secs_f64(size_bytes as f64 / MIN_STORE_BYTES_PER_SECOND);
+    }
+
+    /// Gives up the payload's id, which also makes the replicas discard its preparation.
+    pub fn restart_storing(&mut self, deadline: Instant) {
+        if self.payload.take().is_some() {
+            self.stage = Stage::Unstored(Instant::now());
+            self.set_store_deadline(deadline);
+        }
+    }
+
+    pub fn get_payload_id(&self) -> Option<PayloadId> {
+        match self.stage {
+            Stage::Storing(id, _) => Some(id),
+            _ => self.payload.map(|(payload, _)| payload.id),
+        }
+    }
+
+    pub fn has_preparation(&self) -> bool {
+        self.cost != TaskCost::Small
+            && self.payload.is_some()
+            && matches!(self.stage, Stage::Preparing(_) | Stage::Ready)
+    }
+
+    /// Returns the write's record if nothing but its order keeps it from being proposed.
+    pub fn build_record(&self, timestamp: TimestampMicros) -> Option<RegisterTask> {
+        let is_ready = matches!(self.stage, Stage::Ready)
+            && self.intent == Intent::Register
+            && self.listing != Listing::Closing;
+        let submission = self.submission.as_ref().filter(|_| is_ready)?;
+        let (payload, membership_epoch) = self.payload.unzip();
+        Some(RegisterTask {
+            payload,
+            membership_epoch: membership_epoch.unwrap_or(0),
+            timestamp,
+            request_id: Some(submission.request_id),
+            ..submission.record.clone()
+        })
+    }
+
+    pub fn build_queued_write(&self, queued_at: TimestampMicros) -> Option<QueuedWrite> {
+        self.submission.as_ref().map(|submission| QueuedWrite {
+            request_id: submission.request_id,
+            index_uids: submission.index_uids.clone(),
+            task_type: submission.record.operation.task_type(),
+            payload_bytes: submission.get_payload_bytes(),
+            custom_metadata: submission.record.custom_metadata.clone(),
+            submitter: submission.submitter.clone(),
+            queued_at,
+        })
+    }
+
+    pub fn send_outcome(&mut self, outcome: &Outcome) {
+        self.responders.drain(..).for_each(|responder| drop(responder.send(outcome.clone())));
+    }
+}

@@ -1,0 +1,151 @@
+//! The leader's side of writes: one task that receives them, and runs a [`Session`] while this node
+//! leads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lockstep_tasks::{Command, PayloadStatus, TaskState};
+use lockstep_types::{PayloadId, TimestampMicros};
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::entry::{Arrival, Outcome};
+use super::messages::{Submission, WriteStatus, get_poll_interval};
+use super::pause::{MAX_PAUSE, PauseDetector};
+use super::session::Session;
+use crate::apply::{Preparer, TaskCost};
+use crate::consensus::ConsensusError;
+use crate::leader_call::AttemptError;
+use crate::replica::ReplicaContext;
+use crate::retention::RetentionPlanner;
+use crate::{ClusterConfig, ReplicaComponents};
+
+/// The payload ids that this process has issued. A restarted process never resumes its term.
+#[derive(Default)]
+pub(super) struct PayloadIds {
+    next_sequence: u64,
+    /// Neither registered nor closed, as far as is known.
+    pending: BTreeSet<PayloadId>,
+}
+
+impl PayloadIds {
+    pub fn issue_id(&mut self, term: u64) -> PayloadId {
+        let id = PayloadId { term, sequence: self.next_sequence };
+        self.next_sequence += 1;
+        self.pending.insert(id);
+        id
+    }
+
+    /// The ids that the log has to close, so that their files become orphans.
+    pub fn list_unused_ids(
+        &mut self,
+        state: &TaskState,
+        used: &BTreeSet<PayloadId>,
+    ) -> Vec<PayloadId> {
+        self.pending.retain(|id| state.get_payload_status(*id) == PayloadStatus::Pending);
+        self.pending.difference(used).copied().collect()
+    }
+}
+
+pub(crate) struct Registrar {
+    pub(super) config: Arc<ClusterConfig>,
+    pub(super) context: Arc<ReplicaContext>,
+    pub(super) preparer: Arc<Preparer>,
+    pub(super) retention: Arc<RetentionPlanner>,
+    pub(super) pauses: PauseDetector,
+    sender: mpsc::UnboundedSender<Arrival>,
+    receiver: Mutex<mpsc::UnboundedReceiver<Arrival>>,
+}
+
+impl Registrar {
+    pub fn new(config: Arc<ClusterConfig>, replica: &ReplicaComponents) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        Self {
+            config,
+            context: replica.context.clone(),
+            preparer: replica.preparer.clone(),
+            retention: replica.retention.clone(),
+            pauses: PauseDetector::new(replica.context.runtime.clock.clone()),
+            sender,
+            receiver: Mutex::new(receiver),
+        }
+    }
+
+    /// Never returns.
+    pub async fn run(&self) {
+        futures::future::join(self.pauses.run(), self.run_sessions()).await;
+    }
+
+    async fn run_sessions(&self) {
+        let consensus = &self.context.consensus;
+        let (mut arrivals, mut payload_ids) = (self.receiver.lock().await, PayloadIds::default());
+        loop {
+            let term = tokio::select! {
+                biased;
+                view = consensus.wait_for_view(|view| view.is_active_leader(view.term)) => view.term,
+                Some(arrival) = arrivals.recv() => {
+                    drop(arrival.responder.send(Err(AttemptError::NotLeader)));
+                    continue;
+                }
+            };
+            let lead = async {
+                // Once this entry is applied, the state holds the outcome of every earlier proposal.
+                consensus.propose(term, Command::CloseWrites { request_ids: Vec::new() }).await?;
+                self.context.clock.wait_for_majority().await;
+                Session::new(self, term, &mut payload_ids).run(&mut arrivals).await
+            };
+            if let Some(Err::<(), ConsensusError>(error)) =
+                consensus.run_while_leading(term, lead).await
+            {
+                tracing::debug!(%error, "the registration of writes is interrupted");
+                while let Ok(arrival) = arrivals.try_recv() {
+                    drop(arrival.responder.send(Err(AttemptError::NotLeader)));
+                }
+                sleep(self.config.raft.heartbeat_interval / 5).await;
+            }
+        }
+    }
+
+    /// Runs one attempt. It ends when the write is decided, or has been listed for a poll interval.
+    pub(super) async fn handle_submission(
+        &self,
+        mut submission: Submission,
+        term: u64,
+        deadline: Instant,
+    ) -> Outcome {
+        let ReplicaContext { consensus, clock, .. } = &*self.context;
+        let arrived_at = self.context.get_time();
+        submission.is_abandoned |= clock.measure_delay(submission.sent_at) > MAX_PAUSE;
+        let (request_id, key) = (submission.request_id, submission.record.idempotency_key);
+        let cost = match submission.get_index_operation().zip(submission.upload.as_ref()) {
+            Some((operation, upload)) => self.preparer.estimate_cost(operation, upload),
+            None => TaskCost::Small,
+        };
+        let (responder, mut response) = oneshot::channel();
+        let arrival = Arrival { submission, cost, arrived_at, deadline, responder };
+        self.sender.send(arrival).map_err(|_| AttemptError::NotLeader)?;
+        let outcome = loop {
+            if let Ok(outcome) = timeout(get_poll_interval(&self.config), &mut response).await {
+                break outcome.unwrap_or(Err(AttemptError::OutcomeUnknown));
+            }
+            if consensus.read_state(|state| state.is_write_queued(request_id)) {
+                return Ok(WriteStatus::Queued);
+            }
+        };
+        if key.is_generated || !matches!(outcome, Err(AttemptError::Refused(_))) {
+            return outcome;
+        }
+        // A deposed leader may lack the task of an earlier request with the client's key.
+        consensus.confirm_leadership(term).await?;
+        match consensus.read_state(|state| state.find_idempotent_task(&key)) {
+            Ok(None) => outcome,
+            Ok(Some(task)) => Ok(WriteStatus::Registered(task)),
+            Err(error) => Ok(WriteStatus::Rejected(error)),
+        }
+    }
+
+    pub(super) fn build_start_batch(&self, timestamp: TimestampMicros) -> Command {
+        let engine_version = self.context.consensus.read_state(TaskState::cluster_version);
+        Command::StartBatch { timestamp, engine_version }
+    }
+}

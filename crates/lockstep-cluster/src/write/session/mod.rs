@@ -1,0 +1,281 @@
+//! The writes of one period of leadership, and the only source of their log entries. So the log has
+//! the entries in the order in which they were decided, and many can be in flight.
+//!
+//! This file reacts to arrivals and results. [`schedule`] decides what to do next.
+
+mod schedule;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{Aborted, BoxFuture, FutureExt};
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use lockstep_payload::PayloadError;
+use lockstep_tasks::{Command, MAX_QUEUED_WRITE_COUNT, Reply, RequestId, build_closed_write_error};
+use lockstep_types::{ApiError, ErrorCode, PayloadRef, WriteSet};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Instant, sleep};
+
+use super::batching::BatchPacer;
+use super::entry::{Arrival, Entry, Listing, Outcome, Stage};
+use super::messages::{Intent, WriteStatus, build_abandoned_error};
+use super::order::{Scope, WriteSetState};
+use super::registrar::{PayloadIds, Registrar};
+use crate::apply::TaskCost;
+use crate::consensus::{Applied, ConsensusError};
+use crate::leader_call::AttemptError;
+
+/// How long a new leader waits for the submitter of a write that an earlier leader listed.
+const RESUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a log entry was appended for.
+enum Proposal {
+    Queue(RequestId),
+    Register(RequestId),
+    Close(RequestId),
+    Other,
+}
+
+enum JobResult {
+    /// The payload, and the membership epoch in which its majority was counted.
+    Stored(Result<(PayloadRef, u64), PayloadError>),
+    Prepared(Result<(), ApiError>),
+    WriteSetRead(Option<WriteSet>),
+}
+
+pub(super) struct Session<'a> {
+    registrar: &'a Registrar,
+    term: u64,
+    payload_ids: &'a mut PayloadIds,
+    /// In order of arrival.
+    entries: Vec<Entry>,
+    jobs: FuturesUnordered<BoxFuture<'a, Result<(RequestId, JobResult), Aborted>>>,
+    /// To be appended next.
+    commands: Vec<(Command, Proposal)>,
+    proposals: FuturesOrdered<BoxFuture<'static, (Proposal, Result<Applied, ConsensusError>)>>,
+    /// The last listed write whose `RegisterTask` is in flight.
+    last_proposed_id: Option<RequestId>,
+    /// The errors of recently refused writes, for submitters that were between two attempts.
+    refusals: VecDeque<(RequestId, ApiError)>,
+    pacer: BatchPacer,
+    next_maintenance_at: Instant,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(registrar: &'a Registrar, term: u64, payload_ids: &'a mut PayloadIds) -> Self {
+        let close_at = Instant::now() + RESUBMISSION_TIMEOUT;
+        let entries = registrar.context.consensus.read_state(|state| {
+            state.queued_writes().map(|write| Entry::from_queued_write(write, close_at)).collect()
+        });
+        Self {
+            registrar,
+            term,
+            payload_ids,
+            entries,
+            jobs: FuturesUnordered::new(),
+            commands: Vec::new(),
+            proposals: FuturesOrdered::new(),
+            last_proposed_id: None,
+            refusals: VecDeque::new(),
+            pacer: BatchPacer::new(),
+            next_maintenance_at: Instant::now(),
+        }
+    }
+
+    /// Ends when a proposal fails, since the session then no longer knows the content of the log.
+    pub async fn run(
+        mut self,
+        arrivals: &mut UnboundedReceiver<Arrival>,
+    ) -> Result<(), ConsensusError> {
+        loop {
+            let delay = self.schedule_writes();
+            self.append_commands().await?;
+            tokio::select! {
+                biased;
+                Some((proposal, result)) = self.proposals.next() => {
+                    self.handle_reply(proposal, result?.reply);
+                }
+                Some(result) = self.jobs.next() => self.handle_job_result(result),
+                Some(arrival) = arrivals.recv() => self.handle_arrival(arrival),
+                () = sleep(delay) => {}
+            }
+            while let Some(Some((proposal, result))) = self.proposals.next().now_or_never() {
+                self.handle_reply(proposal, result?.reply);
+            }
+            while let Some(Some(result)) = self.jobs.next().now_or_never() {
+                self.handle_job_result(result);
+            }
+            while let Ok(arrival) = arrivals.try_recv() {
+                self.handle_arrival(arrival);
+            }
+        }
+    }
+
+    async fn append_commands(&mut self) -> Result<(), ConsensusError> {
+        if self.commands.is_empty() {
+            return Ok(());
+        }
+        let (commands, proposals): (Vec<_>, Vec<_>) = self.commands.drain(..).unzip();
+        let results = self.registrar.context.consensus.append_commands(self.term, commands).await?;
+        for (proposal, result) in proposals.into_iter().zip(results) {
+            self.proposals.push_back(result.map(|result| (proposal, result)).boxed());
+        }
+        Ok(())
+    }
+
+    fn find_offset(&self, id: RequestId) -> Option<usize> {
+        self.entries.iter().position(|entry| entry.position.id == id)
+    }
+
+    fn get_close_time(&self) -> Instant {
+        Instant::now() + self.registrar.config.replica.lease_duration
+    }
+
+    fn handle_arrival(&mut self, arrival: Arrival) {
+        let (id, close_at) = (arrival.submission.request_id, self.get_close_time());
+        let offset = match self.find_offset(id) {
+            Some(offset) => offset,
+            None => {
+                if let Some(outcome) = self.find_immediate_outcome(&arrival) {
+                    return drop(arrival.responder.send(outcome));
+                }
+                let index_uids = arrival.submission.index_uids.clone();
+                self.entries.push(Entry::new(id, index_uids, Scope::Index, close_at));
+                self.entries.len() - 1
+            }
+        };
+        self.entries[offset].record_arrival(arrival, close_at);
+        if self.entries[offset].work.intent == Intent::Abandon {
+            self.refuse_write(offset, build_closed_write_error());
+        }
+    }
+
+    /// Returns `None` if the write, which has no entry, gets one.
+    fn find_immediate_outcome(&self, arrival: &Arrival) -> Option<Outcome> {
+        let (Registrar { context, retention, .. }, submission) =
+            (self.registrar, &arrival.submission);
+        let key = &submission.record.idempotency_key;
+        match context.consensus.read_state(|state| state.find_idempotent_task(key)) {
+            Ok(Some(task)) => return Some(Ok(WriteStatus::Registered(task))),
+            Err(error) => return Some(Ok(WriteStatus::Rejected(error))),
+            Ok(None) => {}
+        }
+        let refusal = self.refusals.iter().find(|(id, _)| *id == submission.request_id);
+        if refusal.is_some() || submission.is_queued {
+            let error = refusal.map_or_else(build_closed_write_error, |(_, error)| error.clone());
+            return Some(Ok(WriteStatus::Rejected(error)));
+        }
+        let error = if submission.is_abandoned {
+            build_abandoned_error()
+        } else {
+            let size_bytes = submission.upload.as_ref()?.size_bytes;
+            retention.admit_write(size_bytes).err()?
+        };
+        // The outcome of another request with this key decides that of this one.
+        let mut others = self.entries.iter().filter_map(|entry| entry.work.submission.as_ref());
+        let is_undecided = others.any(|other| other.record.idempotency_key.key == key.key);
+        Some(Err(if is_undecided {
+            AttemptError::OutcomeUnknown
+        } else {
+            AttemptError::Refused(error)
+        }))
+    }
+
+    fn handle_reply(&mut self, proposal: Proposal, reply: Reply) {
+        let (Proposal::Queue(id) | Proposal::Register(id) | Proposal::Close(id)) = proposal else {
+            return;
+        };
+        if matches!(proposal, Proposal::Register(_)) {
+            self.last_proposed_id.take_if(|last_id| *last_id == id);
+        }
+        let close_at = self.get_close_time();
+        let Some(offset) = self.find_offset(id) else { return };
+        let Entry { position, work } = &mut self.entries[offset];
+        let status = match (proposal, reply) {
+            (_, Reply::Task(task)) => WriteStatus::Registered(task),
+            (_, Reply::Rejected(error)) => WriteStatus::Rejected(error),
+            (Proposal::Close(_), _) => {
+                WriteStatus::Rejected(work.refusal.take().expect("`refuse_write` sets the refusal"))
+            }
+            (Proposal::Register(_), _) => {
+                // The voters changed since the payload's majority, or a predecessor's, was counted.
+                position.is_proposed = false;
+                return work.restart_storing(Instant::now() + self.registrar.config.write_timeout);
+            }
+            _ => {
+                if work.listing == Listing::Proposed {
+                    (work.listing, work.close_at) = (Listing::Listed, close_at);
+                }
+                return;
+            }
+        };
+        if let WriteStatus::Rejected(error) = &status {
+            self.refusals.truncate(MAX_QUEUED_WRITE_COUNT);
+            self.refusals.push_front((id, error.clone()));
+        }
+        self.entries.remove(offset).work.send_outcome(&Ok(status));
+    }
+
+    fn handle_job_result(&mut self, result: Result<(RequestId, JobResult), Aborted>) {
+        let Ok((id, result)) = result else { return };
+        let Some(offset) = self.find_offset(id) else { return };
+        let Entry { position, work } = &mut self.entries[offset];
+        match result {
+            JobResult::WriteSetRead(write_set) => {
+                position.write_set = WriteSetState::Read(write_set)
+            }
+            JobResult::Stored(Ok(payload)) => {
+                work.payload = Some(payload);
+                work.stage =
+                    if work.cost == TaskCost::Small { Stage::Ready } else { Stage::Unprepared };
+            }
+            JobResult::Stored(Err(error)) => {
+                let retry_at = Instant::now() + self.registrar.config.raft.heartbeat_interval;
+                work.stage = Stage::Unstored(retry_at);
+                if error == PayloadError::NoSpace || retry_at >= work.store_deadline {
+                    self.refuse_write(offset, error.into());
+                }
+            }
+            JobResult::Prepared(Ok(())) => work.stage = Stage::Ready,
+            JobResult::Prepared(Err(error)) => self.refuse_write(offset, error),
+        }
+    }
+
+    /// Removes an unlisted write, and closes a listed one. Has no effect on a proposed write.
+    fn refuse_write(&mut self, offset: usize, error: ApiError) {
+        let Entry { position, work } = &mut self.entries[offset];
+        match work.listing {
+            _ if position.is_proposed => {}
+            Listing::Closing => {}
+            Listing::Unlisted => {
+                self.entries.remove(offset).work.send_outcome(&Err(AttemptError::Refused(error)));
+            }
+            Listing::Proposed | Listing::Listed => {
+                let index_uids = position.index_uids.join(", ");
+                tracing::info!(index_uids, %error, "closing a queued write");
+                (work.listing, work.refusal) = (Listing::Closing, Some(error));
+                work.stage = Stage::Unprepared;
+                let command = Command::CloseWrites { request_ids: vec![position.id] };
+                self.commands.push((command, Proposal::Close(position.id)));
+            }
+        }
+    }
+}
+
+impl Drop for Session<'_> {
+    /// The submitter of a proposed write gets no answer, which means that its outcome is unknown.
+    fn drop(&mut self) {
+        for entry in self.entries.iter_mut().filter(|entry| !entry.position.is_proposed) {
+            entry.work.send_outcome(&Err(AttemptError::NotLeader));
+        }
+    }
+}
+
+fn build_queue_full_error() -> ApiError {
+    let message = format!(
+        "The write was not registered: {MAX_QUEUED_WRITE_COUNT} writes are being prepared, or wait \
+         for one that changes the same documents. Retry later."
+    );
+    ApiError::new(ErrorCode::TooManyRequests, message)
+}

@@ -1,0 +1,259 @@
+//! One pass over the writes of a session: it proposes, lists, stores and prepares what it can.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, FutureExt, abortable};
+use lockstep_payload::PayloadError;
+use lockstep_tasks::{
+    Command, MAX_QUEUED_WRITE_COUNT, TaskType, UpdateRetention, build_closed_write_error,
+};
+use lockstep_types::TimestampMicros;
+use tokio::time::{Instant, timeout_at};
+
+use super::{JobResult, Proposal, Session, build_queue_full_error};
+use crate::apply::TaskCost;
+use crate::write::entry::{Entry, JobHandle, Listing, Stage};
+use crate::write::messages::{Intent, WriteStatus, build_abandoned_error};
+use crate::write::order::{Decision, Scope, WriteSetState, decide_writes};
+
+/// The delay of the next pass while a batch or a registration is being held back.
+const PACING_INTERVAL: Duration = Duration::from_millis(2);
+
+/// After this many repeated preparations a write keeps its stale one, so that it cannot starve.
+const MAX_RESTART_COUNT: u32 = 3;
+
+impl<'a> Session<'a> {
+    /// Returns the time after which the next pass is due, even if nothing happens.
+    pub(super) fn schedule_writes(&mut self) -> Duration {
+        let (config, context) = (&self.registrar.config, &self.registrar.context);
+        let timestamp = context.clock.get_time_micros();
+        self.refuse_expired_writes();
+        let is_throttled = self.pacer.is_throttled(self.registrar.preparer.count_unapplied_tasks());
+        let decisions = self.propose_ready_writes(timestamp, is_throttled);
+        let mut refused_offsets = Vec::new();
+        let mut listed_count =
+            self.entries.iter().filter(|entry| entry.work.listing != Listing::Unlisted).count();
+        for (offset, decision) in decisions.into_iter().enumerate() {
+            let Entry { position, work } = &mut self.entries[offset];
+            if position.is_proposed || work.listing == Listing::Closing {
+                continue;
+            }
+            if work.listing == Listing::Unlisted
+                && !decision.is_deferred
+                && (position.is_slow || decision.is_blocked)
+            {
+                if listed_count >= MAX_QUEUED_WRITE_COUNT {
+                    refused_offsets.push(offset);
+                    continue;
+                }
+                let write = work.build_queued_write(timestamp).expect("it arrived in this session");
+                (work.listing, listed_count) = (Listing::Proposed, listed_count + 1);
+                self.commands
+                    .push((Command::QueueWrite(write.into()), Proposal::Queue(position.id)));
+            }
+            self.advance_write(offset, decision);
+        }
+        for offset in refused_offsets.into_iter().rev() {
+            self.refuse_write(offset, build_queue_full_error());
+        }
+        self.run_maintenance();
+        let unfinished_count =
+            context.consensus.read_state(|state| state.count_unfinished_batches());
+        for _ in 0..self.pacer.take_due_batches(unfinished_count) {
+            self.commands.push((self.registrar.build_start_batch(timestamp), Proposal::Other));
+        }
+        match self.entries.is_empty() {
+            _ if is_throttled || self.pacer.unbatched_task_count > 0 => PACING_INTERVAL,
+            false => config.raft.heartbeat_interval,
+            true => config.maintenance_interval,
+        }
+    }
+
+    fn refuse_expired_writes(&mut self) {
+        let now = Instant::now();
+        for offset in (0..self.entries.len()).rev() {
+            let work = &self.entries[offset].work;
+            match work.listing {
+                Listing::Unlisted if self.registrar.pauses.has_paused_since(work.arrived_at) => {
+                    self.refuse_write(offset, build_abandoned_error());
+                }
+                Listing::Listed if now >= work.close_at => {
+                    self.refuse_write(offset, build_closed_write_error());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn propose_ready_writes(
+        &mut self,
+        timestamp: TimestampMicros,
+        is_throttled: bool,
+    ) -> Vec<Decision> {
+        let (mut positions, mut works): (Vec<_>, Vec<_>) =
+            self.entries.iter_mut().map(|entry| (&mut entry.position, &mut entry.work)).unzip();
+        decide_writes(&mut positions, |offset| {
+            let Some(mut record) = works[offset].build_record(timestamp).filter(|_| !is_throttled)
+            else {
+                return false;
+            };
+            let id = record.request_id.expect("`build_record` sets the id");
+            record.preceding_request_id = self.last_proposed_id;
+            if works[offset].listing != Listing::Unlisted {
+                self.last_proposed_id = Some(id);
+            }
+            if record.operation.task_type() == TaskType::SettingsUpdate {
+                let settings = works[offset].submission.clone().expect("it has a record");
+                for work in works.iter_mut().filter(|work| work.has_preparation()) {
+                    let other = work.submission.as_ref().expect("it is being prepared");
+                    if other.request_id != id
+                        && other.index_uids == settings.index_uids
+                        && work.restart_count < MAX_RESTART_COUNT
+                    {
+                        (work.stage, work.restart_count) =
+                            (Stage::Unprepared, work.restart_count + 1);
+                    }
+                }
+            }
+            self.pacer.record_registration();
+            self.commands.push((Command::RegisterTask(record.into()), Proposal::Register(id)));
+            true
+        })
+    }
+
+    /// Starts the next job of a write that is neither proposed nor being closed.
+    fn advance_write(&mut self, offset: usize, decision: Decision) {
+        let is_first = !(decision.is_deferred || decision.is_blocked || decision.follows_proposal);
+        if decision.needs_write_set {
+            self.start_reading_write_set(offset);
+        }
+        match self.entries[offset].work.stage {
+            Stage::Unstored(start_at) if start_at <= Instant::now() => self.start_storing(offset),
+            Stage::Unprepared if is_first => self.start_preparing(offset, decision.has_waiters),
+            _ => {}
+        }
+        let work = &mut self.entries[offset].work;
+        if is_first && work.intent == Intent::Hold && work.listing == Listing::Listed {
+            let uid = self.registrar.context.consensus.read_state(|state| state.last_task_uid());
+            work.send_outcome(&Ok(WriteStatus::Held(uid)));
+        }
+    }
+
+    /// Returns whether the write may be prepared now. Large writes and settings changes of one index
+    /// are prepared and registered one after the other, because revalidating one against another
+    /// would take seconds in the applier.
+    fn acquire_index(&mut self, offset: usize, has_waiters: bool) -> bool {
+        let Entry { position, work } = &self.entries[offset];
+        let (scope, cost) = (position.scope, work.cost);
+        let Some(owner_offset) = self.entries.iter().position(|other| {
+            other.work.cost == TaskCost::Large
+                && other.work.has_preparation()
+                && other.position.index_uids == position.index_uids
+        }) else {
+            return true;
+        };
+        let owner = &mut self.entries[owner_offset];
+        if owner.position.is_proposed || cost != TaskCost::Large {
+            return !owner.position.is_proposed;
+        }
+        let must_yield = has_waiters
+            && scope != Scope::Settings
+            && owner.position.scope == Scope::Settings
+            && owner.work.restart_count == 0;
+        if must_yield {
+            owner.work.restart_count += 1;
+            owner.work.restart_storing(Instant::now() + self.registrar.config.write_timeout);
+        }
+        must_yield
+    }
+
+    fn start_job(
+        &mut self,
+        offset: usize,
+        job: impl Future<Output = JobResult> + Send + 'a,
+    ) -> AbortHandle {
+        let id = self.entries[offset].position.id;
+        let (job, handle) = abortable(job.map(move |result| (id, result)));
+        self.jobs.push(job.boxed());
+        handle
+    }
+
+    fn start_storing(&mut self, offset: usize) {
+        let (context, work) = (&self.registrar.context, &self.entries[offset].work);
+        let submission = work.submission.clone().expect("a payload comes with its submission");
+        let (id, deadline) = (self.payload_ids.issue_id(self.term), work.store_deadline);
+        let store = async move {
+            let (epoch, voter_sets) = context.consensus.read_state(|state| {
+                (state.membership_epoch(), Vec::from_iter(state.get_required_voter_sets()))
+            });
+            let upload = submission.upload.as_ref().expect("the write has a payload");
+            let may_use_reserve =
+                submission.record.operation.task_type() == TaskType::DocumentDeletion;
+            let store =
+                context.payloads.store_on_majority(id, upload, &voter_sets, may_use_reserve);
+            let timeout_error = || PayloadError::NoMajority("storing it timed out".into());
+            Ok((timeout_at(deadline, store).await.map_err(|_| timeout_error())??, epoch))
+        };
+        let handle = JobHandle(self.start_job(offset, store.map(JobResult::Stored)));
+        self.entries[offset].work.stage = Stage::Storing(id, handle);
+    }
+
+    fn start_preparing(&mut self, offset: usize, has_waiters: bool) {
+        if !self.acquire_index(offset, has_waiters) {
+            return;
+        }
+        let (preparer, work) = (&self.registrar.preparer, &self.entries[offset].work);
+        let submission = work.submission.clone().expect("a payload comes with its submission");
+        let (cost, (payload, _)) = (work.cost, work.payload.expect("the payload is stored"));
+        let prepare = async move {
+            let operation = submission.get_index_operation().expect("it has a payload");
+            JobResult::Prepared(preparer.prepare_on_replicas(operation, payload, cost).await)
+        };
+        self.entries[offset].work.stage =
+            Stage::Preparing(JobHandle(self.start_job(offset, prepare)));
+    }
+
+    /// Does nothing while a large payload is still being stored.
+    fn start_reading_write_set(&mut self, offset: usize) {
+        let (preparer, Entry { position, work }) =
+            (&self.registrar.preparer, &mut self.entries[offset]);
+        let Some(submission) = work.submission.clone() else { return };
+        let inline_content =
+            submission.upload.as_ref().and_then(|upload| upload.get_inline_content());
+        let payload = work.payload.map(|(payload, _)| payload);
+        if inline_content.is_none() && payload.is_none() {
+            return;
+        }
+        position.write_set = WriteSetState::Reading;
+        let read = async move {
+            let content = match inline_content {
+                Some(content) => content,
+                None => preparer.read_payload(payload?).await.ok()?,
+            };
+            preparer.read_write_set(submission.get_index_operation()?, content).await
+        };
+        self.start_job(offset, read.map(JobResult::WriteSetRead));
+    }
+
+    /// Batches the tasks whose `StartBatch` was lost with an earlier leader, and closes payload ids
+    /// that no write uses any more.
+    fn run_maintenance(&mut self) {
+        if Instant::now() < self.next_maintenance_at {
+            return;
+        }
+        self.next_maintenance_at = Instant::now() + self.registrar.config.maintenance_interval;
+        let used_ids =
+            BTreeSet::from_iter(self.entries.iter().flat_map(|entry| entry.work.get_payload_id()));
+        let closed_payloads = self.registrar.context.consensus.read_state(|state| {
+            if self.proposals.is_empty() && self.commands.is_empty() {
+                self.pacer.unbatched_task_count = state.count_unbatched_tasks();
+            }
+            self.payload_ids.list_unused_ids(state, &used_ids)
+        });
+        if !closed_payloads.is_empty() {
+            let update = UpdateRetention { closed_payloads, ..Default::default() };
+            self.commands.push((Command::UpdateRetention(update), Proposal::Other));
+        }
+    }
+}
