@@ -85,6 +85,8 @@ pub struct ReadRequest {
     pub min_task_uid: Option<u64>,
     /// Whether the request has the header `Lockstep-Read: local`.
     pub is_local: bool,
+    /// Whether it has `Lockstep-Read: fresh`.
+    pub is_fresh_only: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,6 +150,10 @@ pub struct History {
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
     pub task_reads: Vec<Exchange<TaskListing>>,
+    /// The label of each write that `GET /cluster` listed as queued, and the time of that response.
+    pub queued_writes: Vec<(Timestamp, String)>,
+    /// From when on all peer links were intact, or not. Empty if that is unknown.
+    pub network_changes: Vec<(Timestamp, bool)>,
     pub expectations: Vec<Expectation>,
     /// Every wall clock offset that was set on any node, in seconds.
     pub clock_offsets: Vec<(Timestamp, i64)>,
@@ -175,6 +181,15 @@ impl History {
         let mut times: Vec<_> = acknowledgements.map(|(time, _)| time).collect();
         times.sort_unstable();
         times.windows(2).map(|pair| (pair[0], Duration::from_micros(pair[1] - pair[0]))).collect()
+    }
+
+    pub fn is_network_intact(&self, start: Timestamp, end: Timestamp) -> bool {
+        let first = self.network_changes.partition_point(|(time, _)| *time <= start).checked_sub(1);
+        first.is_some_and(|first| {
+            let mut changes =
+                self.network_changes[first..].iter().take_while(|(time, _)| *time <= end);
+            changes.all(|(_, is_intact)| *is_intact)
+        })
     }
 
     pub fn format_time(&self, timestamp: Timestamp) -> String {
@@ -211,6 +226,10 @@ impl Recorder {
 
     pub fn record_fault(&self, description: String) {
         self.lock_history().faults.push((self.get_time(), description));
+    }
+
+    pub fn record_network_change(&self, is_intact: bool) {
+        self.lock_history().network_changes.push((self.get_time(), is_intact));
     }
 
     pub fn record_clock_offset(&self, offset_seconds: i64) {

@@ -26,6 +26,6 @@ mod workload;
 
 pub use background::{DEFAULT_TIMEOUT, wait_until};
 pub use client::{Client, Response, is_task_finished, wait_for_convergence};
-pub use harness::{Cluster, ClusterOptions, DiskImage, LinkConditions};
+pub use harness::{Cluster, ClusterOptions, DiskImage, DiskOperation, LinkConditions};
 pub use reqwest::Method;
 pub use workload::{Workload, WorkloadOptions};

@@ -14,7 +14,7 @@ use strum::VariantArray;
 
 use crate::checker::Report;
 use crate::history::Availability;
-use crate::{Cluster, DiskImage, Method, Workload, WorkloadOptions, wait_until};
+use crate::{Cluster, DiskImage, DiskOperation, Method, Workload, WorkloadOptions, wait_until};
 
 const DATA_SUBDIRECTORIES: [&str; 4] = ["raft", "tasks", "payloads", "indexes"];
 /// Two nodes differ by less than the 24 hours for which idempotency keys are retained.
@@ -35,6 +35,7 @@ pub enum NodeFault {
     SkewClock,
     SlowDisk,
     FillDisk,
+    FailDisk,
     WipeDisk,
     RollBackDisk,
     FlipBits,
@@ -53,6 +54,8 @@ pub enum Round {
     KillAll,
     /// Every disk fills up, and then a node restarts.
     FillAllDisks,
+    /// Reads, writes or fsyncs fail on every disk at once, while all nodes verify their files.
+    FailAllDisks,
     /// Short overlapping crashes, pauses and link failures on any number of nodes.
     RapidFaults,
     /// Rapid faults while a minority recovers from empty or corrupt disks.
@@ -214,6 +217,16 @@ impl Schedule<'_> {
                 self.cluster.restart_node(nodes[0])?;
                 self.sleep_up_to(2000).await;
             }
+            Round::FailAllDisks => {
+                let operation = self.choose_item(DiskOperation::VARIANTS);
+                for &node in &nodes {
+                    self.cluster.fail_disk(node, operation)?;
+                }
+                let client = self.cluster.get_client(nodes[0]);
+                let verification = client.build_request(Method::POST, "/cluster/verify");
+                drop(verification.timeout(Duration::from_secs(3)).send().await);
+                self.sleep_up_to(6000).await;
+            }
             Round::Membership => self.change_membership(nodes[0]).await?,
             Round::TransferLeader => {
                 for &node in &nodes {
@@ -310,6 +323,10 @@ impl Schedule<'_> {
             }
             NodeFault::SlowDisk => self.cluster.slow_disk(node, delay)?,
             NodeFault::FillDisk => self.cluster.fill_disk(node)?,
+            NodeFault::FailDisk => {
+                let operation = self.choose_item(DiskOperation::VARIANTS);
+                self.cluster.fail_disk(node, operation)?;
+            }
             NodeFault::WipeDisk => {
                 self.cluster.wipe_disk(node)?;
                 self.cluster.start_node(node)?;

@@ -38,6 +38,8 @@ struct Renewal {
 pub(crate) struct LeaderNotice {
     /// When the request was sent. `None` before the first reply.
     pub requested_at: Option<Duration>,
+    /// When the last request that was granted was sent.
+    pub granted_at: Option<Duration>,
     /// Other nodes that hold a lease and keep up.
     pub holders: Vec<NodeId>,
     /// The local log may be behind it.
@@ -349,7 +351,9 @@ impl LeaseHolder {
         holders.retain(|id| {
             view.members.get(id).is_some_and(|member| member.name != self.context.name)
         });
+        let granted_at = reply.grant.map(|_| requested_at).or(self.notice.borrow().granted_at);
         self.notice.send_replace(LeaderNotice {
+            granted_at,
             requested_at: Some(requested_at),
             holders,
             finished_batch_count: reply.finished_batch_count,

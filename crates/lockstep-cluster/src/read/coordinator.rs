@@ -387,7 +387,8 @@ impl ReadCoordinator {
         let session_started_at = self.state.get_serving_state().session_started_at;
         let lacks_entries = || {
             let batch_count = count_batches(self.state.get_position());
-            consensus.read_state(|state| state.last_started_batch_uid()) >= Some(batch_count)
+            Some(consensus.get_applied().index) < consensus.get_stored_commit_index()
+                || consensus.read_state(|state| state.last_started_batch_uid()) >= Some(batch_count)
         };
         self.context.get_time() < session_started_at.max(self.context.started_at) + MAX_REPLAY_WAIT
             && matches!(self.state.get_phase(), ApplierPhase::Loading | ApplierPhase::Applying)

@@ -75,10 +75,12 @@ impl PeerMonitor {
         self.view.subscribe()
     }
 
-    /// Whether every peer has recently answered or timed out. If not, starts asking them.
+    /// Whether every peer has answered or timed out recently, and since this node's last grant. If not,
+    /// starts asking them.
     pub fn ensure_recent_round(&self) -> bool {
         let completed_round_at = self.view.borrow().completed_round_at;
-        let is_recent = completed_round_at.is_some_and(|time| self.is_recent(time));
+        let is_recent = completed_round_at.is_some_and(|time| self.is_recent(time))
+            && completed_round_at >= self.leases.get_notice().granted_at;
         if !is_recent {
             self.round_requested.notify_one();
         }

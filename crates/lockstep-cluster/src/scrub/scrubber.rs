@@ -172,7 +172,8 @@ impl Scrubber {
     /// Checks every store, whatever an earlier one gave, and returns the first error.
     async fn run_pass(&self, recomputes_digest: bool) -> ScrubResult {
         let index_result = self.scrub_index(recomputes_digest).await;
-        let other_results = [self.scrub_payloads().await];
+        let other_results =
+            [self.context.consensus.scrub_stores().await, self.scrub_payloads().await];
         self.state.update_counters(|counters| counters.scrub_count += 1);
         let position = index_result?;
         self.compare_samples().await?;

@@ -3,11 +3,13 @@
 
 #![cfg(target_os = "linux")]
 
+mod abandoned_writes;
 mod catalog;
 mod deleted_parts;
 mod disaster_recovery;
 mod disk_trust;
 mod interrupted_uploads;
+mod load_balancer;
 mod lost_disks;
 mod membership;
 mod operator_reports;

@@ -24,3 +24,8 @@ async fn random_faults_break_no_promise() -> Result<()> {
 async fn minority_refuses_writes_and_serves_stale_reads() -> Result<()> {
     run_rounds(&[Round::MajorityLoss], Duration::from_secs(1)).await
 }
+
+#[tokio::test]
+async fn errors_on_all_disks_at_once_break_no_promise() -> Result<()> {
+    run_rounds(&[Round::FailAllDisks], Duration::from_secs(20)).await
+}

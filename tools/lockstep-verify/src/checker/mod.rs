@@ -5,8 +5,10 @@
 
 mod availability;
 mod listings;
+mod ordering;
 mod reads;
 mod report;
+mod routing;
 #[cfg(test)]
 mod tests;
 mod writes;
@@ -39,6 +41,8 @@ pub fn check_history(history: &History) -> Report {
     checker.check_task_reads();
     let writes_by_uid = checker.check_writes();
     checker.check_reads(&writes_by_uid);
+    checker.check_write_order(&writes_by_uid);
+    checker.check_read_routing();
     checker.check_availability();
     checker.report
 }

@@ -16,6 +16,10 @@ pub enum Check {
     ExactlyOnce,
     /// P1: a write sent after a task was observed gets a higher uid.
     RealTimeOrder,
+    /// A write that `GET /cluster` listed as queued precedes conflicting writes that were sent later.
+    QueueOrder,
+    /// A write whose client had timed out is not registered after a later conflicting write.
+    AbandonedWrite,
     /// P1: a task's status and deletion count equal the model's.
     TaskOutcome,
     /// A repeated idempotency key returns the original 202, or 422 for another request.
@@ -38,11 +42,13 @@ pub enum Check {
     StalenessBound,
     /// P5: an answer with `stale: false` includes every task that was reported as finished.
     StaleFlag,
+    /// A node that reaches a lease holder gives no stale answer, except to a local read.
+    NewestState,
     /// A connected majority makes progress, and a minority serves stale reads.
     Progress,
     /// All nodes end with the same digest.
     Convergence,
-    /// Statuses, error codes, headers and `Lockstep-Read: local` follow the API.
+    /// Statuses, error codes, headers and `Lockstep-Read` follow the API.
     Contract,
 }
 

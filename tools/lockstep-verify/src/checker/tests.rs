@@ -35,7 +35,7 @@ fn create_read(second: u64, task_uid: u64, hits: &[(u64, u32)]) -> Read {
         staleness_ms: 7000,
     };
     let query = Query::Search(Search::default());
-    let request = ReadRequest { query, min_task_uid: None, is_local: true };
+    let request = ReadRequest { query, min_task_uid: None, is_local: true, is_fresh_only: false };
     Read { request, exchange: create_exchange(second, Ok(response)) }
 }
 
@@ -320,4 +320,48 @@ fn allows_min_task_refusal_only_after_timeout() {
             exchange.received_at = exchange.sent_at + duration;
         });
     }
+}
+
+#[test]
+fn write_that_was_queued_or_abandoned_must_not_follow_a_later_conflicting_one() {
+    // Task 2 replaces document 1 and is sent in second 0, before task 1 replaces documents 1 to 3.
+    let send_early = |history: &mut History, is_acknowledged: bool| {
+        let result = history.writes[2].attempts[0].result.clone();
+        let result = if is_acknowledged { result } else { Err(Failure::NoResponse) };
+        history.writes[2].attempts[0] = create_exchange(0, result);
+        history.writes[2].attempts[0].received_at =
+            if is_acknowledged { 2 * SECOND } else { SECOND / 2 };
+    };
+    assert_violations(&[], |history| send_early(history, true));
+    assert_violations(&[Check::AbandonedWrite], |history| send_early(history, false));
+    for (listed_at, expected) in [(SECOND - 1, &[Check::QueueOrder][..]), (SECOND, &[])] {
+        assert_violations(expected, |history| {
+            send_early(history, true);
+            history.queued_writes.push((listed_at, Write::format_label(2)));
+        });
+    }
+}
+
+#[test]
+fn stale_answer_is_wrong_while_a_connected_node_is_fresh() {
+    let add_fresh_node = |history: &mut History, tenths: std::ops::Range<u64>| {
+        history.network_changes.push((0, true));
+        history.reads[0].request.is_local = false;
+        for tenth in tenths {
+            let mut read = history.reads[1].clone();
+            (read.request.is_local, read.exchange.sent_at) = (false, tenth * SECOND / 10);
+            read.exchange.received_at = read.exchange.sent_at;
+            let response = read.exchange.result.as_mut().unwrap();
+            (response.is_stale, response.answering_node) = (false, "n1".to_owned());
+            history.reads.push(read);
+        }
+    };
+    assert_violations(&[Check::NewestState], |history| add_fresh_node(history, 80..110));
+    assert_violations(&[], |history| add_fresh_node(history, 90..110));
+    assert_violations(&[], |history| add_fresh_node(history, 80..100));
+    assert_violations(&[], |history| {
+        add_fresh_node(history, 80..110);
+        history.network_changes.extend([(SECOND, false), (7 * SECOND, true)]);
+    });
+    assert_violations(&[Check::Contract], |history| history.reads[0].request.is_fresh_only = true);
 }

@@ -1,4 +1,4 @@
-//! Empty, old, corrupt, full and slow disks.
+//! Empty, old, corrupt, full, slow and failing disks.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -15,6 +15,14 @@ use super::preload::Field;
 
 /// A copy of a node's data directory.
 pub struct DiskImage(TempDir);
+
+/// The values are the bits of `failing_operations` in `preload.c`.
+#[derive(Clone, Copy, Debug, strum::VariantArray)]
+pub enum DiskOperation {
+    Read = 1,
+    Write = 2,
+    Sync = 4,
+}
 
 impl Cluster {
     /// Kills `node` and deletes its data directory.
@@ -96,13 +104,20 @@ impl Cluster {
         self.nodes[node].preload.set_field(Field::SyncDelayMicroseconds, microseconds)
     }
 
+    /// Fails every `operation` of `node` on its data directory with EIO. Mapped reads still succeed.
+    pub fn fail_disk(&self, node: usize, operation: DiskOperation) -> Result<()> {
+        self.recorder.record_fault(format!("fail each {operation:?} of n{node}"));
+        self.nodes[node].preload.set_field(Field::FailingOperations, operation as i64)
+    }
+
     /// Returns the number of fsyncs of `node`, over all its runs.
     pub fn get_sync_count(&self, node: usize) -> Result<u64> {
         Ok(self.nodes[node].preload.get_field(Field::SyncCount)?.try_into()?)
     }
 
-    /// Removes the space limit and the fsync delay of `node`.
+    /// Removes the space limit, the errors and the fsync delay of `node`.
     pub fn restore_disk(&self, node: usize) -> Result<()> {
+        self.nodes[node].preload.set_field(Field::FailingOperations, 0)?;
         self.nodes[node].preload.set_field(Field::IsDiskLimited, 0)?;
         self.nodes[node].preload.set_field(Field::SyncDelayMicroseconds, 0)
     }

@@ -24,7 +24,7 @@ use reqwest::Method;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::task::JoinSet;
 
-pub use self::disk_faults::DiskImage;
+pub use self::disk_faults::{DiskImage, DiskOperation};
 pub use self::network::LinkConditions;
 use self::network::Network;
 use self::preload::Preload;

@@ -15,6 +15,7 @@ impl Cluster {
         let mut change = LinkConditions::default();
         update(&mut change);
         self.recorder.record_fault(format!("links {sources:?} -> {destinations:?}: {change:?}"));
+        self.recorder.record_network_change(false);
         for &from in sources {
             for &to in destinations.iter().filter(|&&to| to != from) {
                 self.network.update_link(from, to, &update);
@@ -54,6 +55,7 @@ impl Cluster {
     pub fn heal_network(&self) {
         self.recorder.record_fault("heal the network".to_owned());
         self.network.reset_links();
+        self.recorder.record_network_change(true);
     }
 
     /// Returns the number of bytes that `node` has received from its peers, over all its runs.

@@ -1,6 +1,6 @@
 /* LD_PRELOAD library that injects faults into an unmodified node without privileges: a wall
- * clock offset or error, a limit on free disk space and slow fsync. It also gives the node's outgoing
- * connections a distinct source address, by which the proxies identify the dialing node. */
+ * clock offset or error, a limit on free disk space, I/O errors and slow fsync. It also gives the
+ * node's outgoing connections a distinct source address, by which the proxies identify it. */
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -32,7 +32,11 @@ struct control {
     _Atomic int64_t free_bytes;
     _Atomic int64_t should_fail_wall_clock_read;
     _Atomic int64_t sync_count;
+    _Atomic int64_t failing_operations;
 };
+
+/* Keep in sync with `DiskOperation` in disk_faults.rs. */
+enum operation { READ = 1, WRITE = 2, SYNC = 4 };
 
 static struct control default_control;
 static struct control *control = &default_control;
@@ -80,6 +84,28 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
+/* Returns true and sets EIO if `operation` fails on `fd`. Only the data directory, which lies beside
+ * the control file, is affected. */
+static bool is_failing(int fd, enum operation operation) {
+    if (!(control->failing_operations & operation)) return false;
+    const char *control_path = getenv("FAULT_CONTROL_FILE");
+    char link[32], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) < 0 ||
+        strncmp(path, control_path, strrchr(control_path, '/') + 1 - control_path))
+        return false;
+    errno = EIO;
+    return true;
+}
+
+ssize_t read(int fd, void *buffer, size_t length) {
+    return is_failing(fd, READ) ? -1 : NEXT(read)(fd, buffer, length);
+}
+
+ssize_t pread64(int fd, void *buffer, size_t length, off64_t offset) {
+    return is_failing(fd, READ) ? -1 : NEXT(pread64)(fd, buffer, length, offset);
+}
+
 static void delay_sync(void) {
     control->sync_count++;
     if (control->sync_delay_microseconds) usleep(control->sync_delay_microseconds);
@@ -87,12 +113,12 @@ static void delay_sync(void) {
 
 int fsync(int fd) {
     delay_sync();
-    return NEXT(fsync)(fd);
+    return is_failing(fd, SYNC) ? -1 : NEXT(fsync)(fd);
 }
 
 int fdatasync(int fd) {
     delay_sync();
-    return NEXT(fdatasync)(fd);
+    return is_failing(fd, SYNC) ? -1 : NEXT(fdatasync)(fd);
 }
 
 static int64_t round_to_blocks(int64_t size) {
@@ -109,8 +135,9 @@ static int64_t get_limited_size(int fd) {
 }
 
 /* Charges the growth caused by writing `length` bytes at `offset` (-1: the file position).
- * Returns false and sets ENOSPC if it exceeds `free_bytes`. */
+ * Returns false and sets ENOSPC if it exceeds `free_bytes`, or EIO if writes fail. */
 static bool reserve_space(int fd, int64_t offset, int64_t length) {
+    if (is_failing(fd, WRITE)) return false;
     int64_t size = get_limited_size(fd);
     if (size < 0) return true;
     if (offset < 0) offset = lseek(fd, 0, fcntl(fd, F_GETFL) & O_APPEND ? SEEK_END : SEEK_CUR);
@@ -140,7 +167,7 @@ int fallocate(int fd, int mode, off_t offset, off_t length) {
 }
 
 int posix_fallocate(int fd, off_t offset, off_t length) {
-    return reserve_space(fd, offset, length) ? NEXT(posix_fallocate)(fd, offset, length) : ENOSPC;
+    return reserve_space(fd, offset, length) ? NEXT(posix_fallocate)(fd, offset, length) : errno;
 }
 
 /* Sparse growth is charged at once, because later writes into the hole are not. */

@@ -21,6 +21,7 @@ pub(super) enum Field {
     FreeBytes,
     ShouldFailWallClockRead,
     SyncCount,
+    FailingOperations,
 }
 
 /// Values take effect immediately and persist across restarts of the node.

@@ -44,6 +44,9 @@ pub struct WorkloadOptions {
     /// Fraction of writes that swap, clear, delete or configure an index.
     #[arg(long, default_value_t = Self::default().index_operation_probability)]
     pub index_operation_probability: f64,
+    /// Fraction of writes that are sent as SDKs do: with no idempotency key, and again elsewhere after 3 s.
+    #[arg(long, default_value_t = Self::default().sdk_probability)]
+    pub sdk_probability: f64,
 }
 
 impl Default for WorkloadOptions {
@@ -55,6 +58,7 @@ impl Default for WorkloadOptions {
             bulk_probability: 0.01,
             bulk_document_count: 4000,
             index_operation_probability: 0.05,
+            sdk_probability: 0.2,
         }
     }
 }
@@ -74,7 +78,9 @@ impl Workload {
         recorder: Arc<Recorder>,
         options: WorkloadOptions,
     ) -> Result<Self> {
-        for probability in [options.bulk_probability, options.index_operation_probability] {
+        for probability in
+            [options.bulk_probability, options.index_operation_probability, options.sdk_probability]
+        {
             ensure!(
                 (0.0..=1.0).contains(&probability),
                 "probability {probability} is not in 0..=1"
@@ -101,8 +107,13 @@ impl Workload {
         );
         workload.spawn_generator(options.writes_per_second, random, move |sessions, mut random| {
             let (index, operation) = generator::generate_write(&mut random, &options);
+            let is_sdk_write =
+                operation.has_metadata() && random.random_bool(options.sdk_probability);
             async move {
-                let task_uid = sessions.send_write(&mut random, index, operation).await;
+                let task_uid = match is_sdk_write {
+                    true => sessions.send_sdk_write(&mut random, index, operation).await,
+                    false => sessions.send_write_and_race_it(&mut random, index, operation).await,
+                };
                 match (task_uid, random.random_range(0..20)) {
                     (Some(task_uid), 0..5) => sessions.follow_task(&mut random, task_uid).await,
                     (_, 5) => sessions.repeat_write(&mut random).await,
@@ -138,6 +149,11 @@ impl Workload {
             running.join_all().await;
         };
         self.generators.spawn_on(generate_sessions, RUNTIME.handle());
+    }
+
+    /// Sends the writes of `sdk_probability` through a load balancer from now on.
+    pub fn route_sdk_writes_through(&self, proxy: Client) {
+        self.sessions.proxy.get_or_init(|| proxy);
     }
 
     /// Returns the recorder, for assertions on the history so far.
@@ -205,7 +221,7 @@ async fn read_final_state(sessions: &Sessions, client: &Client) -> Result<FinalS
     let min_task_uid = digest["lastAppliedTaskUid"].as_u64();
     for index in 0..INDEX_COUNT {
         let query = Query::AllDocuments { index };
-        let request = ReadRequest { query, min_task_uid, is_local: true };
+        let request = ReadRequest { query, min_task_uid, is_local: true, is_fresh_only: false };
         ensure!(sessions.send_read(client, request).await, "cannot read index {index}");
     }
     Ok(FinalState {

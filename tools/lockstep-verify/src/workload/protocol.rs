@@ -107,6 +107,9 @@ pub fn build_read(client: &Client, request: &ReadRequest) -> RequestBuilder {
     if request.is_local {
         builder = builder.header("Lockstep-Read", "local");
     }
+    if request.is_fresh_only {
+        builder = builder.header("Lockstep-Read", "fresh");
+    }
     builder
 }
 

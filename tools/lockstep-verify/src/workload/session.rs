@@ -1,7 +1,7 @@
 //! The request sequences of simulated clients. Every request is recorded.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,10 +14,13 @@ use super::generator::generate_query;
 use super::protocol;
 use crate::client::{Client, Response, is_task_finished};
 use crate::history::{Acknowledgement, Exchange, Failure, Read, ReadRequest, Recorder, Write};
-use crate::model::{Operation, Query};
+use crate::model::{HOT_DOCUMENT_COUNT, Operation, Query};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const SDK_TIMEOUT: Duration = Duration::from_secs(3);
+const SDK_ATTEMPT_COUNT: usize = 3;
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const TASK_POLL_COUNT: u32 = 10;
 
@@ -25,13 +28,20 @@ const TASK_POLL_COUNT: u32 = 10;
 pub struct Sessions {
     pub clients: watch::Receiver<Vec<Client>>,
     pub recorder: Arc<Recorder>,
+    pub proxy: OnceLock<Client>,
     next_write_id: AtomicU64,
     highest_acknowledged_uid: AtomicU64,
 }
 
 impl Sessions {
     pub fn new(clients: watch::Receiver<Vec<Client>>, recorder: Arc<Recorder>) -> Self {
-        Self { clients, recorder, next_write_id: 0.into(), highest_acknowledged_uid: 0.into() }
+        Self {
+            clients,
+            recorder,
+            proxy: OnceLock::new(),
+            next_write_id: 0.into(),
+            highest_acknowledged_uid: 0.into(),
+        }
     }
 
     fn choose_client(&self, random: &mut StdRng) -> Client {
@@ -91,6 +101,95 @@ impl Sessions {
         operation: Operation,
     ) -> Option<u64> {
         let id = self.next_write_id.fetch_add(1, Ordering::Relaxed);
+        self.send_write_with_id(random, id, index, operation).await
+    }
+
+    /// Like [`Self::send_write`]. As soon as a large upload is listed as queued, also sends a change
+    /// of one of its documents, which must not overtake it.
+    pub async fn send_write_and_race_it(
+        &self,
+        random: &mut StdRng,
+        index: usize,
+        operation: Operation,
+    ) -> Option<u64> {
+        let ids = match &operation {
+            Operation::Replace { ids } | Operation::UpdatePrices { ids }
+                if ids.len() > HOT_DOCUMENT_COUNT as usize =>
+            {
+                vec![ids[0]]
+            }
+            _ => return self.send_write(random, index, operation).await,
+        };
+        let id = self.next_write_id.fetch_add(1, Ordering::Relaxed);
+        let (observer, mut other_random) = (self.choose_client(random), StdRng::from_rng(random));
+        let mut upload = std::pin::pin!(self.send_write_with_id(random, id, index, operation));
+        tokio::select! {
+            task_uid = &mut upload => task_uid,
+            () = self.wait_until_queued(&observer, Write::format_label(id)) => {
+                let change = self.send_write(&mut other_random, index, Operation::Delete { ids });
+                tokio::join!(upload, change).0
+            }
+        }
+    }
+
+    async fn wait_until_queued(&self, client: &Client, label: String) {
+        loop {
+            sleep(QUEUE_POLL_INTERVAL).await;
+            let status = client.get_json("/cluster").await.unwrap_or_default();
+            let mut entries = status["writeQueue"].as_array().into_iter().flatten();
+            if entries.any(|entry| entry["customMetadata"] == label) {
+                return self
+                    .recorder
+                    .lock_history()
+                    .queued_writes
+                    .push((self.recorder.get_time(), label));
+            }
+        }
+    }
+
+    /// Sends a write as the SDKs do. Without an idempotency key, each attempt is a write of its own.
+    pub async fn send_sdk_write(
+        &self,
+        random: &mut StdRng,
+        index: usize,
+        operation: Operation,
+    ) -> Option<u64> {
+        for _ in 0..SDK_ATTEMPT_COUNT {
+            let id = self.next_write_id.fetch_add(1, Ordering::Relaxed);
+            let client = self.proxy.get().cloned().unwrap_or_else(|| self.choose_client(random));
+            let request =
+                protocol::build_write(&client, id, index, &operation).timeout(SDK_TIMEOUT);
+            let mut attempt =
+                self.send_request(&client, request, protocol::parse_acknowledgement).await;
+            // A load balancer's own error says nothing about the write.
+            if matches!(&attempt.result, Err(Failure::Status { code, .. }) if code.is_empty() && self.proxy.get().is_some())
+            {
+                attempt.result = Err(Failure::NoResponse);
+            }
+            let task_uid = attempt.result.as_ref().ok().map(|response| response.task_uid);
+            let write = Write {
+                id,
+                index,
+                operation: operation.clone(),
+                attempts: vec![attempt],
+                key_reuse: None,
+            };
+            self.recorder.lock_history().writes.push(write);
+            if let Some(task_uid) = task_uid {
+                self.highest_acknowledged_uid.fetch_max(task_uid, Ordering::Relaxed);
+                return Some(task_uid);
+            }
+        }
+        None
+    }
+
+    async fn send_write_with_id(
+        &self,
+        random: &mut StdRng,
+        id: u64,
+        index: usize,
+        operation: Operation,
+    ) -> Option<u64> {
         let has_key = !operation.has_metadata() || random.random();
         let mut write = Write { id, index, operation, attempts: Vec::new(), key_reuse: None };
         let first = self.send_attempt(random, &write, &write.operation, has_key).await;
@@ -132,7 +231,12 @@ impl Sessions {
     /// reported finished. These are the moments at which P3 and P5 are most likely to break.
     pub async fn follow_task(&self, random: &mut StdRng, task_uid: u64) {
         let query = generate_query(random);
-        let request = ReadRequest { query, min_task_uid: None, is_local: random.random() };
+        let request = ReadRequest {
+            query,
+            min_task_uid: None,
+            is_local: random.random(),
+            is_fresh_only: false,
+        };
         let (reader, poller) = (self.choose_client(random), self.choose_client(random));
         let read_after_finish = async {
             for poll_index in 0..TASK_POLL_COUNT {
@@ -182,10 +286,12 @@ impl Sessions {
         }
         // Some requests name a task that may not exist yet.
         let uid = self.highest_acknowledged_uid.load(Ordering::Relaxed) + random.random_range(0..2);
+        let mode = random.random_range(0..10);
         let request = ReadRequest {
             query: generate_query(random),
             min_task_uid: random.random_bool(0.2).then_some(uid),
-            is_local: random.random_bool(0.3),
+            is_local: mode < 3,
+            is_fresh_only: mode == 3,
         };
         self.send_read(&client, request).await;
     }

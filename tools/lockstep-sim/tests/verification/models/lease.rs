@@ -1,4 +1,4 @@
-//! Read leases (I13): one replica that may restart once, two successive leaders, two batches, and
+//! Read leases and holds: one replica that may restart once, two successive leaders, two batches, and
 //! discrete time without drift. The deposed leader never learns that it was deposed.
 
 use super::{Protocol, Rules, check_protocol, require};
@@ -14,6 +14,8 @@ enum Rule {
     MeasureFromRequest,
     GrantCarriesDecidedBatches,
     ReportsBelongToSessions,
+    HoldCountsOnceAcknowledged,
+    HoldOutlastsRenewals,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -26,6 +28,8 @@ enum Action {
     Grant,
     ReceiveGrant,
     ReceiveReport { session: usize },
+    SendHold,
+    ReceiveHold,
     Decide,
     Commit,
     Elect,
@@ -48,6 +52,7 @@ enum Request {
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
 struct Leader {
     lease_ticks: [u8; 2],
+    /// Batches that are reported as published or as held.
     reported_counts: [u8; 2],
     decided_count: u8,
 }
@@ -79,8 +84,19 @@ impl Protocol for State {
 
     fn list_actions() -> Vec<Action> {
         use Action::*;
-        let mut actions =
-            vec![Tick, Publish, Restart, SendRequest, Grant, ReceiveGrant, Decide, Commit, Elect];
+        let mut actions = vec![
+            Tick,
+            Publish,
+            Restart,
+            SendRequest,
+            Grant,
+            ReceiveGrant,
+            Decide,
+            Commit,
+            Elect,
+            SendHold,
+            ReceiveHold,
+        ];
         actions.extend([0, 1].map(|term| Confirm { term }));
         actions.extend([0, 1].map(|session| ReceiveReport { session }));
         actions
@@ -99,8 +115,12 @@ impl Protocol for State {
                 require(self.published_counts[self.session] < BATCH_COUNT)?;
                 self.published_counts[self.session] += 1;
             }
-            (Action::Restart, _) => {
+            (Action::Restart, _) if self.session == 0 => {
                 (self.session, self.lease_ticks, self.request) = (1, 0, Request::None);
+                // A delayed report of the old session may carry its holds.
+                self.published_counts[0] =
+                    self.published_counts[0].max(std::mem::take(&mut self.required_count));
+                self.request_ticks = 0;
             }
             (Action::SendRequest, _) => {
                 (self.request, self.request_ticks) = (Request::Sent, LEASE_TICKS);
@@ -120,14 +140,29 @@ impl Protocol for State {
                 self.request = Request::Granted { required_count };
             }
             (Action::ReceiveGrant, Request::Granted { required_count }) => {
-                (self.request, self.required_count) = (Request::None, required_count);
+                let held_count = if rules.contains(Rule::HoldOutlastsRenewals) {
+                    self.required_count
+                } else {
+                    0
+                };
+                (self.request, self.required_count) =
+                    (Request::None, required_count.max(held_count));
                 let is_from_request = rules.contains(Rule::MeasureFromRequest);
                 self.lease_ticks = if is_from_request { self.request_ticks } else { LEASE_TICKS };
             }
             (Action::ReceiveReport { session }, _) => {
                 let is_separate = rules.contains(Rule::ReportsBelongToSessions);
                 let owner = if is_separate { session } else { self.session };
-                leader.reported_counts[owner] = self.published_counts[session];
+                let held_count = if session == self.session { self.required_count } else { 0 };
+                let count = self.published_counts[session].max(held_count);
+                leader.reported_counts[owner] = leader.reported_counts[owner].max(count);
+            }
+            (Action::SendHold, _) if !rules.contains(Rule::HoldCountsOnceAcknowledged) => {
+                leader.reported_counts[self.session] = BATCH_COUNT;
+            }
+            // A request of either leader can arrive at any time.
+            (Action::ReceiveHold, _) if self.required_count < BATCH_COUNT => {
+                self.required_count += 1
             }
             (Action::Decide, _) => {
                 let has_reported = leader.reported_counts.map(|count| count > leader.decided_count);
@@ -143,6 +178,11 @@ impl Protocol for State {
                 self.leaders[1].decided_count = self.finished_count;
             }
             _ => return None,
+        }
+        // The deposed leader commits nothing, so only its grants matter.
+        if self.term == 1 {
+            self.leaders[0] =
+                Leader { decided_count: self.leaders[0].decided_count, ..Leader::default() };
         }
         Some(())
     }

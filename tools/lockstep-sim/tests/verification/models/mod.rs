@@ -4,6 +4,8 @@
 
 mod disk_trust;
 mod lease;
+mod lease_duration;
+mod read_routing;
 mod registration;
 mod retention;
 

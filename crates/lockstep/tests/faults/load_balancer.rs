@@ -1,0 +1,100 @@
+//! `deploy/haproxy.cfg` with a real HAProxy, which must be installed.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lockstep_verify::{Client, Cluster, Method, WorkloadOptions, wait_until};
+use serde_json::{Value, json};
+use tokio::process::{Child, Command};
+
+use crate::abandoned_writes::pause_follower_and_leader;
+use crate::create_options;
+
+const CONFIGURATION: &str = include_str!("../../../../deploy/haproxy.cfg");
+const DOCUMENTS_PATH: &str = "/indexes/parts/documents";
+
+/// Starts HAProxy with the addresses of `cluster`. Dropping the child kills it.
+async fn start_haproxy(cluster: &Cluster) -> Result<(Child, Client)> {
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let mut configuration = CONFIGURATION.replace("bind :7700", &format!("bind {address}"));
+    for (number, client) in (1..).zip(cluster.list_clients()) {
+        let node_address = client.url.trim_start_matches("http://");
+        configuration =
+            configuration.replace(&format!("node{number}.example.com:7700"), node_address);
+    }
+    ensure!(!configuration.contains(":7700"), "an address was not replaced");
+    let path = cluster.get_scratch_directory().join("haproxy.cfg");
+    std::fs::write(&path, configuration)?;
+    let log = std::fs::File::create(cluster.get_log_directory().join("haproxy.log"))?;
+    let mut command = Command::new("haproxy");
+    let child = command.arg("-f").arg(path).stderr(log).kill_on_drop(true).spawn();
+    let child = child.context("cannot start `haproxy`; install it and put it in PATH")?;
+    let client = Client::new("haproxy", &format!("http://{address}"), None)?;
+    wait_until("HAProxy answers", async || client.get_json("/health").await).await?;
+    Ok((child, client))
+}
+
+async fn search_part(client: &Client) -> Result<Value> {
+    let query = json!({"q": "recalled"});
+    client.send_json(Method::POST, "/indexes/parts/search", &query).await?.into_success()
+}
+
+/// Searches on eight connections until `is_finished` accepts an answer. Every search must succeed.
+async fn search_until(client: &Client, is_finished: impl Fn(&Value) -> bool) -> Result<()> {
+    let search_repeatedly = async |_| {
+        while !is_finished(&search_part(client).await?) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        anyhow::Ok(())
+    };
+    let searches = futures::future::try_join_all((0..8).map(search_repeatedly));
+    tokio::time::timeout(lockstep_verify::DEFAULT_TIMEOUT, searches).await??;
+    Ok(())
+}
+
+#[tokio::test]
+async fn isolated_node_shows_no_deleted_part_and_three_nodes_may_fail() -> Result<()> {
+    let mut cluster = Cluster::start(create_options()).await?;
+    let (_haproxy, proxy) = start_haproxy(&cluster).await?;
+    for is_leader in [false, true] {
+        proxy
+            .run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": 1, "name": "recalled hose"}]))
+            .await?;
+        lockstep_verify::wait_for_convergence(&cluster.list_clients()).await?;
+        let leader = cluster.wait_for_leader().await?;
+        let node = if is_leader { leader } else { cluster.list_other_nodes(&[leader])[0] };
+        cluster.isolate_nodes(&[node]);
+        let writer = cluster.get_client(cluster.list_other_nodes(&[node])[0]);
+        writer
+            .run_task(Method::POST, &format!("{DOCUMENTS_PATH}/delete-batch"), &json!([1]))
+            .await?;
+        for _ in 0..20 {
+            search_until(&proxy, |answer| {
+                assert_eq!((&answer["hits"], &answer["stale"]), (&json!([]), &json!(false)));
+                true
+            })
+            .await?;
+        }
+        // Without the load balancer, the node passes its health check and shows the part.
+        let isolated = cluster.get_client(node);
+        isolated.get_json("/health").await?;
+        assert_eq!(search_part(&isolated).await?["hits"][0]["id"], 1);
+        cluster.recover_all()?;
+    }
+    lockstep_verify::wait_for_convergence(&cluster.list_clients()).await?;
+    cluster.kill_nodes(&[0, 1, 2]);
+    search_until(&proxy, |answer| answer["stale"] == true).await?;
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn writes_that_time_out_behind_haproxy_undo_no_later_write() -> Result<()> {
+    let mut cluster = Cluster::start(create_options()).await?;
+    let (_haproxy, proxy) = start_haproxy(&cluster).await?;
+    let workload = cluster
+        .start_workload(WorkloadOptions { sdk_probability: 0.8, ..Default::default() })
+        .await?;
+    workload.route_sdk_writes_through(proxy);
+    pause_follower_and_leader(&mut cluster, workload).await
+}

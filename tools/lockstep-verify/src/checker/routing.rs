@@ -1,0 +1,63 @@
+//! A search gets the newest state that its node can reach.
+
+use std::collections::BTreeMap;
+
+use super::{Check, Checker};
+use crate::history::Timestamp;
+
+/// A node knows of a lease holder that has been fresh for this long.
+const DISCOVERY_MICROS: u64 = 1_500_000;
+/// A longer gap between a node's answers may be a pause that outlasts a peer's probe.
+const MAX_ANSWER_GAP_MICROS: u64 = 400_000;
+/// Connections recover within this time after a network fault has ended.
+const RECONNECTION_MICROS: u64 = 5_000_000;
+
+/// Whether the ascending `times` cover `start..end` without a long gap.
+fn is_covered(times: &[Timestamp], start: Timestamp, end: Timestamp) -> bool {
+    let first = times.partition_point(|time| *time <= start).checked_sub(1);
+    let last = times.partition_point(|time| *time < end);
+    first.and_then(|first| times.get(first..=last)).is_some_and(|times| {
+        times.windows(2).all(|pair| pair[1] - pair[0] <= MAX_ANSWER_GAP_MICROS)
+    })
+}
+
+impl Checker<'_> {
+    /// Rejects a stale answer of a node that was connected to a node with fresh answers.
+    pub(super) fn check_read_routing(&mut self) {
+        let history = self.history;
+        let answers = || {
+            history
+                .reads
+                .iter()
+                .filter_map(|read| Some((read, read.exchange.result.as_ref().ok()?)))
+        };
+        let mut fresh_times = BTreeMap::<&str, Vec<Timestamp>>::new();
+        for (read, response) in answers() {
+            let exchange = &read.exchange;
+            if !response.is_stale
+                && exchange.received_at - exchange.sent_at <= MAX_ANSWER_GAP_MICROS / 4
+            {
+                fresh_times.entry(&response.answering_node).or_default().push(exchange.sent_at);
+            }
+        }
+        fresh_times.values_mut().for_each(|times| times.sort_unstable());
+        for (read, _) in answers().filter(|(_, response)| response.is_stale) {
+            let exchange = &read.exchange;
+            if read.request.is_fresh_only {
+                self.reject_exchange(Check::Contract, exchange, "a `fresh` read was stale".into());
+            }
+            let (start, end) =
+                (exchange.sent_at.saturating_sub(DISCOVERY_MICROS), exchange.received_at);
+            let is_connected =
+                history.is_network_intact(start.saturating_sub(RECONNECTION_MICROS), end);
+            if is_connected
+                && !read.request.is_local
+                && let Some((holder, _)) =
+                    fresh_times.iter().find(|(_, times)| is_covered(times, start, end))
+            {
+                let reason = format!("the answer was stale while {holder} gave fresh ones");
+                self.reject_exchange(Check::NewestState, exchange, reason);
+            }
+        }
+    }
+}
