@@ -24,6 +24,7 @@ pub mod text;
 mod totals;
 mod update;
 mod version;
+mod versioning;
 
 pub use document::*;
 pub use engine::{Engine, EngineOptions};
@@ -37,7 +38,8 @@ pub use payload::{
 };
 pub use segment::{FloorTable, SegmentView};
 pub use settings::*;
-pub use version::{DocumentAddress, IndexStats, IndexView, Version};
+pub use version::{DocumentAddress, IndexStats, IndexTable, IndexView, Version};
+pub use versioning::validate_version;
 
 /// Immutable shared bytes with a stable address and no particular alignment.
 pub type Blob = bytes::Bytes;

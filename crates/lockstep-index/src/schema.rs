@@ -47,6 +47,18 @@ impl Schema {
             || self.settings.searchable_attributes.iter().any(|path| is_path_within(path, name))
     }
 
+    /// Whether changing the top-level field `name` from the JSON `old_value`, if it had one, to
+    /// `new_value` changes the text section.
+    pub fn changes_text(
+        &self,
+        _primary_key: &str,
+        name: &str,
+        _old_value: Option<&str>,
+        _new_value: &str,
+    ) -> bool {
+        self.affects_text(name)
+    }
+
     /// Whether both schemas build the same text sections.
     pub fn has_same_text(&self, other: &Self) -> bool {
         let [left, right] = [&self.settings, &other.settings].map(|settings| {

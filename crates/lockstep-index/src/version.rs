@@ -1,16 +1,20 @@
 //! Immutable views of the index state. A task copies the views that it changes and shares the rest.
 
+mod table;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_types::{ApiError, AppliedPosition, Digest, ErrorCode, TaskUid, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
+pub use self::table::IndexTable;
 use crate::schema::Schema;
 use crate::segment::{FloorTable, GroupId, IndexDictionary, SegmentBuilder, hash_document_id};
 use crate::storage::FileStore;
 use crate::text::{SynonymMap, Tokenizer};
 use crate::totals::Totals;
+use crate::versioning::VersionState;
 use crate::{SegmentView, Settings, extract_document_id};
 
 /// The state of all indexes after one batch.
@@ -18,7 +22,7 @@ use crate::{SegmentView, Settings, extract_document_id};
 pub struct Version {
     /// `None` before the first batch.
     pub position: Option<AppliedPosition>,
-    pub indexes: BTreeMap<String, Arc<IndexView>>,
+    pub indexes: IndexTable,
 }
 
 impl Version {
@@ -31,18 +35,12 @@ impl Version {
 
     /// Whether a merge is planned and not yet installed.
     pub fn has_pending_merges(&self) -> bool {
-        self.indexes.values().any(|index| !index.pending_merges.is_empty())
+        self.indexes.iterate_merging().next().is_some()
     }
 
-    /// Hashes the uid, primary key, settings and documents of every index (I15).
+    /// The state digest, which replicas compare after every batch.
     pub(crate) fn compute_digest(&self) -> Digest {
-        let mut hasher = blake3::Hasher::new();
-        for (uid, index) in &self.indexes {
-            let documents = (index.document_count(), index.metadata.totals.hash_sum);
-            let summary = (uid, index.primary_key(), index.schema.hash.as_bytes(), documents);
-            hasher.update(&postcard::to_stdvec(&summary).expect("the summary has a known length"));
-        }
-        Digest(hasher.finalize().into())
+        self.indexes.compute_digest()
     }
 }
 
@@ -74,6 +72,7 @@ pub(crate) struct IndexMetadata {
     /// The document at position `n` of the next payload gets this sequence plus `n`.
     pub next_sequence: u64,
     pub totals: Totals,
+    pub versions: VersionState,
     /// The live documents that each group had when its last merge was planned, or when it began.
     pub group_sizes: BTreeMap<GroupId, u64>,
 }

@@ -8,7 +8,7 @@ use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::hits::{AttributeSet, write_attributes};
 use crate::json::{write_member, write_separator};
-use crate::paging::{count_candidates, find_page};
+use crate::paging::{count_below, count_candidates, find_page};
 use crate::response_size::check_response_size;
 use crate::search::check_sortable;
 use crate::{FetchRequest, GetDocumentRequest};
@@ -39,7 +39,7 @@ pub fn get_document(
     Ok(())
 }
 
-/// Appends a page of documents to `output`. Ties follow the order of the last full write.
+/// Appends a page of documents to `output`. Ties follow the order of first insertion.
 pub fn fetch_documents(
     version: &Version,
     index_uid: &str,
@@ -52,12 +52,24 @@ pub fn fetch_documents(
     check_sortable(index.settings(), &request.sort, ErrorCode::InvalidDocumentSort)?;
     let selection = select_documents(index, request)?;
     let segments = index.segments().iter();
-    let candidates: Vec<_> = match selection {
+    let mut candidates: Vec<_> = match selection {
         Some(bitmaps) => segments.zip(bitmaps.into_iter().map(Cow::Owned)).collect(),
         None => segments.map(|segment| (segment, Cow::Borrowed(segment.live()))).collect(),
     };
     let total = count_candidates(&candidates);
-    let page = find_page(candidates, &request.sort, request.pagination.get_hit_range(total));
+    if let Some(cursor) = &request.after {
+        let first_sequence = parse_cursor(index, request, cursor)?;
+        for (segment, documents) in &mut candidates {
+            documents.to_mut().remove_range(..count_below(segment, first_sequence));
+        }
+    }
+    let remaining_count = count_candidates(&candidates);
+    let range = request.pagination.get_hit_range(remaining_count);
+    // The document after the page is where the next one starts.
+    let mut page =
+        find_page(candidates, &request.sort, range.start..remaining_count.min(range.end + 1));
+    let next = page.drain(range.len()..).next();
+    let next = next.map(|(segment, ordinal)| format_cursor(index, segment.get_sequence(ordinal)));
 
     let attribute_sets = [
         AttributeSet::ALL.exclude(&request.excluded),
@@ -77,8 +89,31 @@ pub fn fetch_documents(
     write_member(output, "offset", &request.pagination.offset.unwrap_or(0));
     write_member(output, "limit", &request.pagination.get_page_size());
     write_member(output, "total", &total);
+    write_member(output, "next", &next);
     output.push(b'}');
     Ok(())
+}
+
+/// A cursor is the creation time of the index and a sequence, which are equal on every replica.
+fn format_cursor(index: &IndexView, sequence: u64) -> String {
+    format!("{:x}-{sequence:x}", index.created_at())
+}
+
+/// Returns the sequence at which a listing continues.
+fn parse_cursor(index: &IndexView, request: &FetchRequest, cursor: &str) -> Result<u64, ApiError> {
+    let parse_number = |text| u64::from_str_radix(text, 16).ok();
+    let parts = cursor
+        .split_once('-')
+        .and_then(|(left, right)| parse_number(left).zip(parse_number(right)));
+    let problem = match parts {
+        None => "is not the `next` of an earlier page",
+        Some(_) if !request.sort.is_empty() => {
+            "cannot be combined with `sort`, because a write can move a document across the cursor. Use `offset`"
+        }
+        Some((created_at, sequence)) if created_at == index.created_at() => return Ok(sequence),
+        Some(_) => "belongs to an index that was swapped or deleted. Restart the listing",
+    };
+    Err(ApiError::new(ErrorCode::InvalidDocumentAfter, format!("The parameter `after` {problem}.")))
 }
 
 /// Returns the documents of each segment that `ids` and `filter` select, or `None` for all.

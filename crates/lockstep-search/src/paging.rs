@@ -124,16 +124,17 @@ impl<'a> Window<'a> {
     }
 }
 
+/// Returns how many ordinals of `segment` have a sequence below `sequence`.
+pub(crate) fn count_below(segment: &SegmentView, sequence: u64) -> u32 {
+    let is_below = |count| segment.get_sequence(count as u32 - 1) < sequence;
+    find_largest(segment.document_count().into(), is_below) as u32
+}
+
 /// Finds the start of the page by binary search over sequences, so its depth does not matter.
 fn find_page_by_sequence<'a>(
     candidates: &[Candidates<'a>],
     range: Range<usize>,
 ) -> Vec<(&'a SegmentView, u32)> {
-    let count_below = |segment: &SegmentView, sequence: u64| {
-        find_largest(segment.document_count().into(), |count| {
-            segment.get_sequence(count as u32 - 1) < sequence
-        }) as u32
-    };
     let last_sequences = candidates
         .iter()
         .filter_map(|(segment, documents)| Some(segment.get_sequence(documents.maximum()?)));

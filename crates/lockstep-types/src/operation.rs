@@ -94,7 +94,30 @@ pub enum IndexOperation {
 impl IndexOperation {
     /// Whether the task changes only the documents whose ids are in its payload.
     pub fn has_write_set(&self) -> bool {
-        matches!(self, Self::WriteDocuments { .. } | Self::DeleteDocumentsById { .. })
+        matches!(
+            self,
+            Self::WriteDocuments { full_feed: None, .. } | Self::DeleteDocumentsById { .. }
+        )
+    }
+
+    /// Whether the task writes documents, or deletes those that its payload selects.
+    pub fn changes_documents(&self) -> bool {
+        matches!(
+            self,
+            Self::WriteDocuments { .. }
+                | Self::DeleteDocumentsById { .. }
+                | Self::DeleteDocumentsByFilter { .. }
+        )
+    }
+
+    /// The `version` parameter of a write or deletion.
+    pub fn get_version(&self) -> Option<&str> {
+        match self {
+            Self::WriteDocuments { version, .. }
+            | Self::DeleteDocumentsById { version, .. }
+            | Self::DeleteDocumentsByFilter { version, .. } => version.as_deref(),
+            _ => None,
+        }
     }
 
     /// Every index that the task may change, create or remove.

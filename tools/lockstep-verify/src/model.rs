@@ -169,7 +169,7 @@ pub enum Outcome {
 #[derive(Default)]
 struct Index {
     is_configured: bool,
-    /// Keyed by the sequence number of the last full write, which is the order of ties.
+    /// Keyed by the sequence number of the first insertion, which is the order of ties.
     documents: BTreeMap<u64, Document>,
     sequences_by_id: HashMap<u32, u64>,
     next_sequence: u64,
@@ -177,10 +177,8 @@ struct Index {
 
 impl Index {
     fn replace_document(&mut self, document: Document) {
-        if let Some(sequence) = self.sequences_by_id.insert(document.id, self.next_sequence) {
-            self.documents.remove(&sequence);
-        }
-        self.documents.insert(self.next_sequence, document);
+        let sequence = *self.sequences_by_id.entry(document.id).or_insert(self.next_sequence);
+        self.documents.insert(sequence, document);
         self.next_sequence += 1;
     }
 

@@ -48,6 +48,14 @@ struct PageSelection {
     hits_per_page: Option<usize>,
 }
 
+#[derive(JsonSchema)]
+pub(crate) struct DocumentPage {
+    #[serde(flatten)]
+    page: crate::parameters::Page<Document>,
+    /// The `after` parameter of the next page, or `null` on the last one.
+    next: Option<String>,
+}
+
 /// A range of bytes in a field's text.
 #[derive(JsonSchema)]
 #[schemars(transform = omit_nulls)]

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
 use lockstep_index::filter::parse_deletion_filter;
-use lockstep_index::{CharsetDecoder, parse_document_id};
+use lockstep_index::{CharsetDecoder, parse_document_id, validate_version};
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_search::{FetchRequest, FilterJson, GetDocumentRequest};
 use lockstep_tasks::TaskOperation;
-use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
-use serde_json::json;
+use lockstep_types::{DocumentFormat, ErrorCode, FullFeed, IndexOperation, WriteMethod};
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::{Access, Action};
@@ -27,6 +27,12 @@ pub(super) const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
 const CSV_CONTENT_TYPE: &str = "text/csv";
 pub(super) const DOCUMENT_CONTENT_TYPES: &[&str] =
     &[JSON_CONTENT_TYPE, NDJSON_CONTENT_TYPE, CSV_CONTENT_TYPE];
+
+const DEFAULT_MAX_DELETED_FRACTION: f64 = 0.2;
+
+/// The task record holds these parameters, and is limited to 2 KiB.
+const MAX_FEED_FILTER_BYTES: usize = 1024;
+const MAX_VERSION_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(super) struct FilterDeletion {
@@ -109,6 +115,58 @@ fn parse_document_format(request: &Request) -> ApiResult<DocumentFormat> {
     }
 }
 
+fn copy_limited_text(text: &str, max_bytes: usize) -> Result<String, String> {
+    (text.len() <= max_bytes)
+        .then(|| text.to_owned())
+        .ok_or_else(|| format!("the limit is {max_bytes} bytes"))
+}
+
+fn parse_version_parameter(request: &Request) -> ApiResult<Option<String>> {
+    let version =
+        request.query.parse_with("version", ErrorCode::InvalidDocumentVersion, |text| {
+            copy_limited_text(text, MAX_VERSION_BYTES)
+        })?;
+    version.as_deref().map(validate_version).transpose()?;
+    Ok(version)
+}
+
+fn check_deletion_filter(filter: &Value, access: &Access) -> ApiResult<()> {
+    let filter = parse_deletion_filter(filter)?;
+    access.get_excluded_attributes().check_filter(&filter, ErrorCode::InvalidDocumentFilter)
+}
+
+fn parse_full_feed(request: &Request, access: &Access) -> ApiResult<Option<FullFeed>> {
+    let query = &request.query;
+    let deletes_missing = query.read::<bool>("deleteMissing", ErrorCode::InvalidDeleteMissing)?;
+    let filter = query.parse_with("filter", ErrorCode::InvalidDocumentFilter, |text| {
+        copy_limited_text(text, MAX_FEED_FILTER_BYTES)
+    })?;
+    let fraction =
+        query.parse_with("maxDeletedFraction", ErrorCode::InvalidMaxDeletedFraction, |text| {
+            let fraction =
+                text.parse().ok().filter(|fraction: &f64| (0.0..=1.0).contains(fraction));
+            fraction.ok_or_else(|| format!("expected a number from 0 to 1, but found `{text}`"))
+        })?;
+    if deletes_missing != Some(true) {
+        return match (filter, fraction) {
+            (None, None) => Ok(None),
+            _ => Err(api_error!(
+                ErrorCode::InvalidDeleteMissing,
+                "The parameters `filter` and `maxDeletedFraction` require `deleteMissing=true`."
+            )),
+        };
+    }
+    if !access.allows_action(Action::DocumentsDelete) {
+        return Err(api_error!(
+            ErrorCode::InvalidApiKey,
+            "`deleteMissing` requires a key with the action `documents.delete`."
+        ));
+    }
+    filter.iter().try_for_each(|filter| check_deletion_filter(&filter.as_str().into(), access))?;
+    let fraction = fraction.unwrap_or(DEFAULT_MAX_DELETED_FRACTION);
+    Ok(Some(FullFeed { filter, max_deleted_millionths: (fraction * 1e6).round() as u32 }))
+}
+
 pub(super) async fn write_documents(
     api: &Api,
     request: &mut Request,
@@ -131,8 +189,8 @@ pub(super) async fn write_documents(
         primary_key: request.query.get_text("primaryKey").map(str::to_owned),
         skip_creation: skip_creation.unwrap_or(false),
         allow_index_creation: access.allows_action(Action::IndexesCreate),
-        full_feed: None,
-        version: None,
+        full_feed: parse_full_feed(request, access)?,
+        version: parse_version_parameter(request)?,
     };
     submit_documents(api, request, operation, format).await
 }
@@ -141,8 +199,10 @@ async fn submit_id_list(api: &Api, request: &mut Request, ids_json: Bytes) -> Ap
     let ids: Vec<&RawValue> = parse_json(&ids_json)?;
     ids.iter().try_for_each(|id| parse_document_id(id.get()).map(drop))?;
     let id_count = ids.len();
-    let operation =
-        IndexOperation::DeleteDocumentsById { index_uid: request.index_uid.clone(), version: None };
+    let operation = IndexOperation::DeleteDocumentsById {
+        index_uid: request.index_uid.clone(),
+        version: parse_version_parameter(request)?,
+    };
     let details =
         json!({"providedIds": id_count, "deletedDocuments": null, "originalFilter": null});
     submit_task(api, request, TaskOperation::Index(operation), Some(ids_json), details).await
@@ -164,14 +224,11 @@ pub(super) async fn delete_by_filter(
     access: &Access,
 ) -> ApiResult {
     let FilterDeletion { filter: FilterJson(filter) } = request.read_parameters().await?;
-    let parsed_filter = parse_deletion_filter(&filter)?;
-    access
-        .get_excluded_attributes()
-        .check_filter(&parsed_filter, ErrorCode::InvalidDocumentFilter)?;
+    check_deletion_filter(&filter, access)?;
     let filter_json = filter.to_string();
     let operation = IndexOperation::DeleteDocumentsByFilter {
         index_uid: request.index_uid.clone(),
-        version: None,
+        version: parse_version_parameter(request)?,
     };
     let details =
         json!({"providedIds": 0, "deletedDocuments": null, "originalFilter": filter_json});

@@ -176,11 +176,11 @@ fn add_document_routes(table: &mut RouteTable) {
     table.add_to_index("GET /documents", DocumentsGet, Read(parse_fetch_query))
         .with_summary("List documents")
         .with_query_fields::<FetchRequest>()
-        .with_response::<Page<Document>>();
+        .with_response::<DocumentPage>();
     table.add_to_index("POST /documents/fetch", DocumentsGet, Read(parse_fetch_body))
         .with_summary("List documents")
         .with_body::<FetchRequest>()
-        .with_response::<Page<Document>>();
+        .with_response::<DocumentPage>();
     table.add_to_index("GET /documents/{documentId}", DocumentsGet, Read(parse_get_document))
         .with_summary("Get a document")
         .with_query_fields::<GetDocumentRequest>()
@@ -192,6 +192,7 @@ fn add_document_routes(table: &mut RouteTable) {
         table.add_to_index(route, DocumentsAdd, call!(write_documents))
             .with_task(summary)
             .with_query(&["primaryKey", "csvDelimiter", "customMetadata", "skipCreation"])
+            .with_query(&["deleteMissing", "filter", "maxDeletedFraction", "version"])
             .with_json_body::<OneOrMany<Document>>()
             .content_types = DOCUMENT_CONTENT_TYPES;
     }
@@ -200,14 +201,14 @@ fn add_document_routes(table: &mut RouteTable) {
         .with_query(&["customMetadata"]);
     table.add_to_index("DELETE /documents/{documentId}", DocumentsDelete, call!(delete_document))
         .with_task("Delete a document")
-        .with_query(&["customMetadata"]);
+        .with_query(&["customMetadata", "version"]);
     table.add_to_index("POST /documents/delete-batch", DocumentsDelete, call!(delete_by_ids))
         .with_task("Delete the documents in a JSON array of ids")
-        .with_query(&["customMetadata"])
+        .with_query(&["customMetadata", "version"])
         .with_body::<Vec<DocumentId>>();
     table.add_to_index("POST /documents/delete", DocumentsDelete, call!(delete_by_filter))
         .with_task("Delete the documents that match a filter")
-        .with_query(&["customMetadata"])
+        .with_query(&["customMetadata", "version"])
         .with_body::<FilterDeletion>();
 }
 

@@ -8,7 +8,7 @@ use super::Checkpointer;
 use super::manifest::list_sections;
 use crate::Version;
 use crate::storage::{create_corruption_error, is_corruption};
-use crate::totals::{Totals, TotalsDelta};
+use crate::totals::Totals;
 
 /// Bytes read between two sleeps.
 const THROTTLE_STEP_BYTES: usize = 1 << 20;
@@ -64,18 +64,11 @@ impl Scrubber {
 
     /// Recomputes each index's part of the digest from its documents.
     pub fn verify_documents(&mut self, version: &Version) -> io::Result<()> {
-        let buffer = &mut Vec::new();
         for (uid, index) in &version.indexes {
-            let mut delta = TotalsDelta::default();
-            for segment in index.segments() {
-                for ordinal in segment.live().iter() {
-                    let document = segment.read_document(ordinal, buffer);
-                    delta.add_document(document);
-                    self.throttle_reads(document.len());
-                }
-            }
-            let mut totals = Totals::default();
-            totals.apply_delta(&delta);
+            let primary_key = index.primary_key().unwrap_or_default();
+            let totals = Totals::compute(index.segments(), primary_key, |length| {
+                self.throttle_reads(length)
+            });
             if totals != index.metadata.totals {
                 return Err(create_corruption_error(format!(
                     "the documents of index `{uid}` do not match its digest"

@@ -75,11 +75,11 @@ fn has_key(member: &str, key: &str) -> bool {
 
 /// Merges the top-level fields of `patch` into `document`. An existing field keeps its position,
 /// and new fields follow in the order of `patch`. `on_change` receives each field that differs
-/// from the document, and whether it is new.
+/// from the document, with its previous value.
 pub(crate) fn apply_patch<'a>(
     document: &mut String,
     patch: &'a str,
-    mut on_change: impl FnMut(RawField<'a>, bool),
+    mut on_change: impl FnMut(RawField<'a>, Option<&str>),
 ) {
     let mut unmatched: SmallVec<[Option<RawField>; 4]> = iterate_fields(patch).map(Some).collect();
     let mut unmatched_count = unmatched.len();
@@ -105,7 +105,7 @@ pub(crate) fn apply_patch<'a>(
             unmatched_count -= 1;
             let stored_value = &member[field.key.len() + r#""":"#.len()..];
             if field.value != stored_value {
-                on_change(field, false);
+                on_change(field, Some(stored_value));
                 replacements.push((value_end - stored_value.len()..value_end, field.value));
             }
         }
@@ -113,9 +113,52 @@ pub(crate) fn apply_patch<'a>(
     drop(members);
     replace_ranges(document, &replacements);
     for field in unmatched.into_iter().flatten() {
-        on_change(field, true);
+        on_change(field, None);
         push_field(document, field);
     }
+}
+
+/// Calls `visit` with each field of `new` that differs from `old`, and with its old value. Returns
+/// `false` as soon as `visit` does, or if `apply_patch` cannot turn `old` into `new` because it
+/// has other keys or another order.
+pub(crate) fn visit_changed_fields<'a>(
+    old: &str,
+    new: &'a str,
+    mut visit: impl FnMut(RawField<'a>, Option<&str>) -> bool,
+) -> bool {
+    // Begins with the delimiter before the next old member.
+    let mut remaining = old;
+    for member in iterate_members(new) {
+        if let Some(rest) = remaining[1..].strip_prefix(member)
+            && rest.starts_with([',', '}'])
+        {
+            remaining = rest;
+            continue;
+        }
+        let old_member = iterate_members(remaining).next();
+        remaining = &remaining[old_member.map_or(0, |member| member.len() + 1)..];
+        let (old_field, field) =
+            (old_member.and_then(RawField::from_member), RawField::from_member(member));
+        let has_old_key = |field: &RawField| old_field.is_none_or(|old| old.key == field.key);
+        if !field
+            .filter(has_old_key)
+            .is_some_and(|field| visit(field, old_field.map(|old| old.value)))
+        {
+            return false;
+        }
+    }
+    remaining.len() <= "{}".len()
+}
+
+/// Returns the JSON of the first value at the dotted `path`, whose dots may belong to keys.
+pub(crate) fn find_nested_value<'a>(object: &'a str, path: &str) -> Option<&'a str> {
+    iterate_fields(object).find_map(|field| match path.strip_prefix(&*field.name())? {
+        "" => Some(field.value),
+        suffix if field.value.starts_with('{') => {
+            find_nested_value(field.value, suffix.strip_prefix('.')?)
+        }
+        _ => None,
+    })
 }
 
 /// Adds a last field to a complete object that lacks it.

@@ -12,7 +12,7 @@ mod path;
 mod primary_key;
 
 pub use fields::{RawField, iterate_fields, iterate_members, unescape_string};
-pub(crate) use fields::{apply_patch, push_field};
+pub(crate) use fields::{apply_patch, find_nested_value, push_field, visit_changed_fields};
 pub use flatten::{FlatDocument, FlatElement, FlatField, FlatValue, Flattener};
 pub(crate) use normalize::{Normalizer, SyntaxError, find_string_end, is_json_number};
 pub use path::*;

@@ -56,7 +56,7 @@ fn format_excerpt(text: &str) -> String {
 }
 
 /// Collects every value at the dotted `path`, whose dots may belong to keys.
-pub(crate) fn collect_nested_values<'a>(object: &'a str, path: &str, values: &mut Vec<&'a str>) {
+fn collect_nested_values<'a>(object: &'a str, path: &str, values: &mut Vec<&'a str>) {
     for field in iterate_fields(object) {
         let name = field.name();
         if name == path {

@@ -14,7 +14,7 @@ use lockstep_runtime::Disk;
 use lockstep_runtime::system::SystemDisk;
 use lockstep_types::{
     AppliedPosition, BatchInput, BatchResult, Checkpoint, Digest, ENGINE_VERSION, EngineError,
-    IndexEngine, IndexFile, IndexOperation, MemoryBudget, TaskInput, VerifiedPayload,
+    IndexEngine, IndexFile, IndexOperation, MemoryBudget, TaskInput, VerifiedPayload, WriteSet,
 };
 use parking_lot::Mutex;
 use rayon::ThreadPool;
@@ -26,7 +26,7 @@ use crate::merge::MergeScheduler;
 use crate::priority::{PoolThreads, create_foreground_pool};
 use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
-use crate::update::TaskApplier;
+use crate::update::{TaskApplier, estimate_input_bytes, read_write_set};
 use crate::{MergePolicy, StorageLimits, Version, catch_failures};
 
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
@@ -196,6 +196,7 @@ impl Engine {
         let mut outcomes = Vec::with_capacity(batch.tasks.len());
         for task in &batch.tasks {
             let preparation = preparer.cache.take_preparation(task);
+            let is_small = is_small_task(&version, task);
             let applier = TaskApplier {
                 files,
                 merge_policy: &self.options.merge_policy,
@@ -203,7 +204,7 @@ impl Engine {
                 task,
                 preparation: preparation.as_deref(),
             };
-            outcomes.push(if is_small_task(task) {
+            outcomes.push(if is_small {
                 applier.apply_task()?
             } else {
                 self.foreground_pool.install(|| applier.apply_task())?
@@ -228,15 +229,10 @@ fn get_payload_size(payload: &VerifiedPayload) -> usize {
     (*payload.bytes).as_ref().len()
 }
 
-fn is_small_task(task: &TaskInput) -> bool {
-    let may_read_whole_index = matches!(
-        task.operation,
-        Some(
-            IndexOperation::UpdateSettings { .. } | IndexOperation::DeleteDocumentsByFilter { .. }
-        )
-    );
-    !may_read_whole_index
-        && task.payload.as_ref().map_or(0, get_payload_size) < MIN_PARALLEL_PAYLOAD_BYTES
+fn is_small_task(version: &Version, task: &TaskInput) -> bool {
+    task.operation.as_ref().zip(task.payload.as_ref()).is_none_or(|(operation, payload)| {
+        estimate_input_bytes(version, operation, payload) < MIN_PARALLEL_PAYLOAD_BYTES as u64
+    })
 }
 
 impl IndexEngine for Engine {
@@ -250,6 +246,20 @@ impl IndexEngine for Engine {
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
         catch_failures(|| self.components.preparer.prepare_task(operation, payload))
+    }
+
+    fn estimate_task_bytes(&self, operation: &IndexOperation, payload: &VerifiedPayload) -> u64 {
+        estimate_input_bytes(&self.get_version().unwrap_or_default(), operation, payload)
+    }
+
+    fn read_write_set(
+        &self,
+        operation: &IndexOperation,
+        payload: &VerifiedPayload,
+    ) -> Result<Option<WriteSet>, EngineError> {
+        let read = || read_write_set(&*self.get_version()?, operation, payload);
+        let is_small = get_payload_size(payload) < MIN_PARALLEL_PAYLOAD_BYTES;
+        catch_failures(|| Ok(if is_small { read() } else { self.foreground_pool.install(read) }))
     }
 
     fn discard_preparation(&self, payload_hash: Digest) {

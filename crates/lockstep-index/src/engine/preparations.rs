@@ -43,6 +43,7 @@ pub(super) struct PreparationCache {
 
 impl PreparationCache {
     /// Caches the result of `prepare`, or waits for a call that is already preparing this task.
+    /// A cached result is replaced unless `is_valid`.
     /// `prepare` runs under `queue_lock`, and not at all if a batch takes the task before that.
     pub fn prepare_once(
         &self,
@@ -50,6 +51,7 @@ impl PreparationCache {
         payload_hash: Digest,
         input_bytes: u64,
         queue_lock: Option<&Mutex<()>>,
+        is_valid: impl FnOnce(&Preparation) -> bool,
         prepare: impl FnOnce(&ReserveWorkers) -> io::Result<Option<Preparation>>,
     ) -> io::Result<()> {
         let mut entries = self.entries.lock();
@@ -69,7 +71,9 @@ impl PreparationCache {
         let _guard = queue_lock.map(Mutex::lock);
         let mut preparation = slot.preparation.lock();
         let is_needed = self.entries.lock().iter().any(|entry| Arc::ptr_eq(&entry.slot, &slot));
-        if preparation.is_none() && is_needed {
+        if is_needed && !preparation.as_deref().is_some_and(is_valid) {
+            // Frees the memory of an invalid preparation first.
+            *preparation = None;
             *preparation = prepare(&slot.reserve)?.map(Arc::new);
         }
         Ok(())

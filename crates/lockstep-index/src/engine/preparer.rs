@@ -12,7 +12,9 @@ use super::preparations::PreparationCache;
 use crate::priority::create_nice_pool;
 use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
-use crate::update::{MIN_BULK_INPUT_BYTES, Preparation, estimate_input_bytes, prepare_task};
+use crate::update::{
+    MIN_BULK_INPUT_BYTES, Preparation, estimate_input_bytes, get_target_index, prepare_task,
+};
 
 /// A preparation is rebased once this many documents have changed.
 pub(super) const MIN_REFRESH_CHANGE_COUNT: usize = 1024;
@@ -69,13 +71,18 @@ impl Preparer {
         let is_bulk_payload = (*payload.bytes).as_ref().len() as u64 >= MIN_BULK_INPUT_BYTES;
         let queue_lock = is_bulk_payload.then_some(&self.bulk_preparation_lock);
         let prepare = || match self.publisher.get_version() {
-            Some(version) => prepare_task(files, &version, operation, &payload.bytes),
+            Some(version) => prepare_task(files, &version, operation, payload),
             None => Ok(None),
         };
-        let input_bytes = self.publisher.get_version().map_or(0, |version| {
-            estimate_input_bytes(&version, operation, (*payload.bytes).as_ref())
-        });
-        cache.prepare_once(operation, payload.hash, input_bytes, queue_lock, |reserve| {
+        let input_bytes = self
+            .publisher
+            .get_version()
+            .map_or(0, |version| estimate_input_bytes(&version, operation, payload));
+        let is_valid = |preparation: &Preparation| {
+            let version = self.publisher.get_version().unwrap_or_default();
+            preparation.is_valid_for(&get_target_index(&version, operation))
+        };
+        cache.prepare_once(operation, payload.hash, input_bytes, queue_lock, is_valid, |reserve| {
             let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)
                 .contains(&input_bytes)
                 .then(|| self.medium_preparation_locks.iter().find_map(Mutex::try_lock));

@@ -118,9 +118,14 @@ pub fn evaluate_deletion_filter(
     index: &IndexView,
     filter: &Value,
 ) -> Result<Vec<Bitmap>, ApiError> {
+    Ok(check_deletion_filter(index, filter)?.evaluate(index))
+}
+
+/// Parses the filter of a deletion and checks it against `index`, without evaluating it.
+pub fn check_deletion_filter(index: &IndexView, filter: &Value) -> Result<Filter, ApiError> {
     let filter = parse_deletion_filter(filter)?;
     filter.validate(index.settings(), ErrorCode::InvalidDocumentFilter)?;
-    Ok(filter.evaluate(index))
+    Ok(filter)
 }
 
 /// Parses the filter of a deletion, which must not be empty.

@@ -108,7 +108,7 @@ impl MergeScheduler {
         let mut running = self.running.lock();
         let version = self.publisher.get_version()?;
         let mut candidates = Vec::new();
-        for (uid, index) in &version.indexes {
+        for (uid, index) in version.indexes.iterate_merging() {
             for (&group, merge) in &index.pending_merges {
                 // Two small merges could have a common input, so only one runs at a time.
                 let is_available = running.iter().all(|RunningMerge { merge: other, .. }| {

@@ -33,6 +33,7 @@ struct ConvertedChunk {
     text: String,
     /// The end of each document in `text`. A record that is canonical as it is has an empty range.
     ends: Vec<u32>,
+    is_full: bool,
 }
 
 pub(crate) struct DocumentPayload {
@@ -76,37 +77,58 @@ impl DocumentPayload {
         self.records.len() as u32
     }
 
-    /// Converts every document, and returns the results of `visit` for their JSON, in chunks.
-    /// Fails with the error of the first document that has one.
-    pub fn convert_documents<T: Send>(
-        &mut self,
-        visit: impl Fn(&str) -> Result<T, ApiError> + Sync,
-    ) -> Result<Vec<Vec<T>>, ApiError> {
-        let retained_bytes = AtomicUsize::new(0);
-        let convert_chunk = |positions: Range<u32>| {
-            let converter = &mut RecordConverter::default();
-            let (mut chunk, mut results) =
-                (ConvertedChunk::default(), Vec::with_capacity(positions.len()));
-            let may_retain = retained_bytes.load(Ordering::Relaxed) < MAX_RETAINED_BYTES;
+    /// Converts every document, and passes it with its position to `visit`. Returns the state that
+    /// `visit` has left for each chunk, or the error of the first document that has one.
+    pub fn visit_documents<State: Default + Send>(
+        &self,
+        visit: impl Fn(&mut State, u32, &str) -> Result<(), ApiError> + Sync,
+    ) -> Result<Vec<State>, ApiError> {
+        let visit_chunk = |positions: Range<u32>| {
+            let (converter, mut state) = (&mut RecordConverter::default(), State::default());
             for position in positions {
-                let document = self.read_document(position, converter)?;
-                results.push(visit(document).map_err(|error| self.locate_error(position, error))?);
-                if may_retain && chunk.text.len() < MAX_RETAINED_CHUNK_BYTES {
+                let document =
+                    self.read_document(position, converter).map_err(|error| (None, error))?;
+                visit(&mut state, position, document).map_err(|error| (Some(position), error))?;
+            }
+            Ok(state)
+        };
+        // Only the first error is located, because that reads the payload up to it.
+        map_in_parallel(split_range(0..self.document_count(), CHUNK_LENGTH), visit_chunk).map_err(
+            |(position, error)| match position {
+                Some(position) => self.locate_error(position, error),
+                None => error,
+            },
+        )
+    }
+
+    /// Like `visit_documents`, and retains the converted documents for later reads.
+    pub fn convert_documents<State: Default + Send>(
+        &mut self,
+        visit: impl Fn(&mut State, u32, &str) -> Result<(), ApiError> + Sync,
+    ) -> Result<Vec<State>, ApiError> {
+        let retained_bytes = AtomicUsize::new(0);
+        let chunks = self.visit_documents(
+            |(chunk, state): &mut (ConvertedChunk, State), position, document| {
+                if position.is_multiple_of(CHUNK_LENGTH) {
+                    chunk.is_full = retained_bytes.load(Ordering::Relaxed) >= MAX_RETAINED_BYTES;
+                }
+                if !chunk.is_full {
                     if !std::ptr::eq(document.as_bytes(), self.get_record(position)) {
                         chunk.text.push_str(document);
                     }
                     chunk.ends.push(chunk.text.len() as u32);
+                    chunk.is_full = chunk.text.len() >= MAX_RETAINED_CHUNK_BYTES;
                 }
-            }
-            chunk.text.shrink_to_fit();
-            retained_bytes.fetch_add(chunk.text.len(), Ordering::Relaxed);
-            Ok::<_, ApiError>((chunk, results))
-        };
-        let chunks =
-            map_in_parallel(split_range(0..self.document_count(), CHUNK_LENGTH), convert_chunk)?;
-        let results: Vec<_>;
-        (self.converted_chunks, results) = chunks.into_iter().unzip();
-        Ok(results)
+                if (position + 1).is_multiple_of(CHUNK_LENGTH) {
+                    chunk.text.shrink_to_fit();
+                    retained_bytes.fetch_add(chunk.text.len(), Ordering::Relaxed);
+                }
+                visit(state, position, document)
+            },
+        )?;
+        let states: Vec<_>;
+        (self.converted_chunks, states) = chunks.into_iter().unzip();
+        Ok(states)
     }
 
     /// Adds the number and the line of the document at `position` to the message of `error`.

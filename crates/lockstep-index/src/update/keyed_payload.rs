@@ -1,145 +1,177 @@
-//! A validated payload whose documents are grouped by id.
+//! A validated payload of documents or of ids, grouped by id.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
-use lockstep_types::{ApiError, WriteMethod};
+use foldhash::HashMap;
+use lockstep_types::{ApiError, ErrorCode};
+use serde_json::value::RawValue;
 
-use crate::parallel::map_in_parallel;
-use crate::payload::{DocumentPayload, RecordConverter};
+use crate::parallel::{map_in_parallel, sort_by_unique_key};
+use crate::payload::{DocumentPayload, RecordConverter, parse_json_payload};
 use crate::segment::hash_document_id;
-use crate::{RawField, extract_document_id, iterate_fields, push_field};
+use crate::versioning::{VersionKind, WriteVersion, read_version};
+use crate::{
+    escape_document_id, extract_document_id, parse_document_id, read_row_id, unescape_string,
+};
 
 /// The ids of a large payload are sorted in this many independent shards.
 const SHARD_COUNT: usize = 16;
 const MIN_SHARDED_DOCUMENT_COUNT: usize = 1 << 14;
 
-/// The last document with an id is its *representative*, and stands for all of them.
+/// The versions in the documents of a payload.
+#[derive(Clone, Copy)]
+pub(super) struct VersionRange {
+    pub kind: VersionKind,
+    pub oldest: WriteVersion,
+    pub newest: WriteVersion,
+    /// The position of the first document with the newest version.
+    pub newest_position: u32,
+}
+
+/// The first document with an id is its *representative*, and stands for all of them.
 pub(super) struct KeyedPayload {
     pub documents: DocumentPayload,
     pub primary_key: String,
-    pub method: WriteMethod,
-    pub skip_creation: bool,
     /// The positions of the representatives, ascending.
     pub representatives: Vec<u32>,
     /// The short id hash and position of every document, in sorted shards.
     positions_by_hash: Vec<Vec<(u32, u32)>>,
-    /// For partial updates, all positions of each id that repeats, by representative.
-    repeated_updates: HashMap<u32, Vec<u32>>,
+    /// All positions of each id that repeats, by representative.
+    pub repeated_positions: HashMap<u32, Vec<u32>>,
+    pub versions: Option<VersionRange>,
+    pub has_unversioned_documents: bool,
+}
+
+/// What one pass over some documents finds.
+#[derive(Default)]
+struct ChunkKeys {
+    hashes: Vec<u32>,
+    /// The range of the numbers and that of the times.
+    versions: [Option<VersionRange>; 2],
+    has_unversioned_documents: bool,
+}
+
+fn extend_range(range: &mut Option<VersionRange>, other: VersionRange) {
+    let range = range.get_or_insert(other);
+    range.oldest = range.oldest.min(other.oldest);
+    if other.newest > range.newest {
+        (range.newest, range.newest_position) = (other.newest, other.newest_position);
+    }
 }
 
 impl KeyedPayload {
-    /// Fails with the error of the first document that is malformed or has no valid id.
+    /// Fails with the error of the first document that is malformed or has an invalid id or version.
     pub fn new(
         mut documents: DocumentPayload,
         primary_key: String,
-        method: WriteMethod,
-        skip_creation: bool,
+        version_attribute: Option<&str>,
     ) -> Result<Self, ApiError> {
-        let positions = 0..documents.document_count();
         let format = documents.format;
-        let hashes = documents.convert_documents(|document| {
-            Ok(compute_short_hash(crate::read_row_id(format, document, &primary_key)?))
+        let chunks = documents.convert_documents(|keys: &mut ChunkKeys, position, document| {
+            keys.hashes.push(compute_short_hash(read_row_id(format, document, &primary_key)?));
+            match version_attribute.map(|name| read_version(document, name)).transpose()?.flatten()
+            {
+                Some((kind, version)) => extend_range(
+                    &mut keys.versions[kind as usize],
+                    VersionRange {
+                        kind,
+                        oldest: version,
+                        newest: version,
+                        newest_position: position,
+                    },
+                ),
+                None => keys.has_unversioned_documents = true,
+            }
+            Ok(())
         })?;
-        let shard_count =
-            if positions.len() < MIN_SHARDED_DOCUMENT_COUNT { 1 } else { SHARD_COUNT };
-        let build_shard = |shard_index| {
-            let mut entries = Vec::with_capacity(positions.len() / shard_count * 33 / 32);
-            let mut position = 0;
-            hashes.iter().flatten().for_each(|&hash| {
-                if select_shard(hash, shard_count) == shard_index {
-                    entries.push((hash, position));
-                }
-                position += 1;
-            });
-            entries.sort_unstable_by_key(|&(hash, position)| {
-                u64::from(hash) << 32 | u64::from(position)
-            });
-            Ok::<_, ApiError>(entries)
-        };
-        let positions_by_hash = map_in_parallel(Vec::from_iter(0..shard_count), build_shard)?;
-        drop(hashes);
-
-        let mut is_representative = vec![true; positions.len()];
-        let mut repeated_updates = HashMap::new();
-        let converter = &mut RecordConverter::default();
-        let hash_groups = positions_by_hash
-            .iter()
-            .flat_map(|shard| shard.chunk_by(|left, right| left.0 == right.0));
-        for hash_group in hash_groups.filter(|group| group.len() > 1) {
-            let mut positions_by_id = BTreeMap::<String, Vec<u32>>::new();
-            for &(_, position) in hash_group {
-                let id = extract_document_id(
-                    documents.read_document(position, converter)?,
-                    &primary_key,
-                )?;
-                positions_by_id.entry(id.to_owned()).or_default().push(position);
-                is_representative[position as usize] = false;
-            }
-            for id_positions in positions_by_id.into_values() {
-                let representative = id_positions[id_positions.len() - 1];
-                is_representative[representative as usize] = true;
-                if method == WriteMethod::Update && id_positions.len() > 1 {
-                    repeated_updates.insert(representative, id_positions);
-                }
-            }
+        let mut versions = [None; 2];
+        for range in chunks.iter().flat_map(|keys| keys.versions).flatten() {
+            extend_range(&mut versions[range.kind as usize], range);
         }
-        let mut representatives = Vec::from_iter(positions);
-        representatives.retain(|&position| is_representative[position as usize]);
-        Ok(Self {
+        if let [Some(numbers), Some(_)] = versions {
+            let message =
+                "The versions of an index are all numbers or all times, but the payload has both.";
+            let error = ApiError::new(ErrorCode::InvalidDocumentVersion, message);
+            return Err(documents.locate_error(numbers.newest_position, error));
+        }
+        let mut payload = Self {
+            positions_by_hash: sort_positions(&chunks, documents.document_count() as usize)?,
             documents,
             primary_key,
-            method,
-            skip_creation,
-            representatives,
-            positions_by_hash,
-            repeated_updates,
-        })
+            representatives: Vec::new(),
+            repeated_positions: HashMap::default(),
+            versions: versions[0].or(versions[1]),
+            has_unversioned_documents: chunks.iter().any(|keys| keys.has_unversioned_documents),
+        };
+        payload.group_repeated_ids()?;
+        Ok(payload)
     }
 
-    fn read_single<'a>(&'a self, position: u32, converter: &'a mut RecordConverter) -> &'a str {
+    fn group_repeated_ids(&mut self) -> Result<(), ApiError> {
+        let group_shard = |shard: &Vec<(u32, u32)>| {
+            let (converter, mut groups) = (&mut RecordConverter::default(), Vec::new());
+            for hash_group in
+                shard.chunk_by(|left, right| left.0 == right.0).filter(|group| group.len() > 1)
+            {
+                let mut positions_by_id = BTreeMap::<String, Vec<u32>>::new();
+                for &(_, position) in hash_group {
+                    let id = self.get_id(self.read_document(position, converter));
+                    positions_by_id.entry(id.to_owned()).or_default().push(position);
+                }
+                groups
+                    .extend(positions_by_id.into_values().filter(|positions| positions.len() > 1));
+            }
+            Ok::<_, ApiError>(groups)
+        };
+        let groups = map_in_parallel(self.positions_by_hash.iter().collect(), group_shard)?;
+        let mut is_repetition = vec![false; self.documents.document_count() as usize];
+        for positions in groups.into_iter().flatten() {
+            positions[1..].iter().for_each(|&position| is_repetition[position as usize] = true);
+            self.repeated_positions.insert(positions[0], positions);
+        }
+        self.representatives = Vec::from_iter(0..self.documents.document_count());
+        self.representatives.retain(|&position| !is_repetition[position as usize]);
+        Ok(())
+    }
+
+    pub fn read_document<'a>(
+        &'a self,
+        position: u32,
+        converter: &'a mut RecordConverter,
+    ) -> &'a str {
         self.documents.read_document(position, converter).expect("`new` validated every document")
     }
 
-    /// The id of a document of this payload, or of an index with the same primary key.
+    /// The id of a document of this payload.
     pub fn get_id<'a>(&self, document: &'a str) -> &'a str {
-        extract_document_id(document, &self.primary_key)
-            .expect("the id was validated when it was written")
-    }
-
-    /// Reads a representative, combined with the earlier partial updates of its id.
-    pub fn read_document<'a>(
-        &'a self,
-        representative: u32,
-        converter: &'a mut RecordConverter,
-        combined: &'a mut String,
-    ) -> &'a str {
-        let Some(positions) = self.repeated_updates.get(&representative) else {
-            return self.read_single(representative, converter);
-        };
-        let mut fields = indexmap::IndexMap::new();
-        for &position in positions {
-            let update = iterate_fields(self.read_single(position, converter));
-            fields.extend(update.map(|field| (field.key.to_owned(), field.value.to_owned())));
-        }
-        "{}".clone_into(combined);
-        fields.iter().for_each(|(key, value)| push_field(combined, RawField { key, value }));
-        combined
-    }
-
-    /// The position that determines the sequence of a new document: that of its last full write.
-    pub fn get_sequence_position(&self, representative: u32) -> u32 {
-        self.repeated_updates.get(&representative).map_or(representative, |positions| positions[0])
+        extract_document_id(document, &self.primary_key).expect("`new` validated every id")
     }
 
     pub fn find_representative(&self, id: &str, converter: &mut RecordConverter) -> Option<u32> {
         let hash = compute_short_hash(id);
         let shard = &self.positions_by_hash[select_shard(hash, self.positions_by_hash.len())];
-        let end = shard.partition_point(|entry| entry.0 <= hash);
-        let entries = shard[..end].iter().rev().take_while(|entry| entry.0 == hash);
-        entries
-            .map(|entry| entry.1)
-            .find(|&position| self.get_id(self.read_single(position, converter)) == id)
+        let start = shard.partition_point(|entry| entry.0 < hash);
+        let mut positions =
+            shard[start..].iter().take_while(|entry| entry.0 == hash).map(|entry| entry.1);
+        positions.find(|&position| self.get_id(self.read_document(position, converter)) == id)
     }
+}
+
+fn sort_positions(
+    chunks: &[ChunkKeys],
+    document_count: usize,
+) -> Result<Vec<Vec<(u32, u32)>>, ApiError> {
+    let shard_count = if document_count < MIN_SHARDED_DOCUMENT_COUNT { 1 } else { SHARD_COUNT };
+    let create_shard = |_| Vec::with_capacity(document_count / shard_count * 33 / 32);
+    let mut shards = Vec::from_iter((0..shard_count).map(create_shard));
+    for (&hash, position) in chunks.iter().flat_map(|keys| &keys.hashes).zip(0..) {
+        shards[select_shard(hash, shard_count)].push((hash, position));
+    }
+    map_in_parallel(shards, |mut entries: Vec<(u32, u32)>| {
+        entries
+            .sort_unstable_by_key(|&(hash, position)| u64::from(hash) << 32 | u64::from(position));
+        Ok(entries)
+    })
 }
 
 fn select_shard(hash: u32, shard_count: usize) -> usize {
@@ -149,4 +181,48 @@ fn select_shard(hash: u32, shard_count: usize) -> usize {
 /// Ids are compared whenever their hashes are equal, so a collision only costs time.
 fn compute_short_hash(id: &str) -> u32 {
     hash_document_id(id) as u32
+}
+
+/// The distinct ids of a deletion.
+pub(super) struct IdList {
+    text: String,
+    /// The hash of each id and its range in `text`, sorted by hash and id.
+    entries: Vec<(u64, u32, u32)>,
+}
+
+impl IdList {
+    /// `payload` is a JSON array of ids.
+    pub fn parse(payload: &[u8]) -> Result<Self, ApiError> {
+        let values: Vec<&RawValue> = parse_json_payload(payload)?;
+        let (mut text, mut entries) = (String::new(), Vec::with_capacity(values.len()));
+        for value in values {
+            let start = text.len();
+            text += &escape_document_id(&unescape_string(parse_document_id(value.get())?));
+            entries.push((hash_document_id(&text[start..]), start as u32, text.len() as u32));
+        }
+        let get_key = |&(hash, start, end): &(u64, u32, u32)| {
+            (hash, &text.as_bytes()[start as usize..end as usize])
+        };
+        sort_by_unique_key(&mut entries, get_key);
+        entries.dedup_by_key(|entry| get_key(entry));
+        Ok(Self { text, entries })
+    }
+
+    pub fn get_length(&self) -> u32 {
+        self.entries.len() as u32
+    }
+
+    pub fn get_id(&self, position: u32) -> &str {
+        let (_, start, end) = self.entries[position as usize];
+        &self.text[start as usize..end as usize]
+    }
+
+    pub fn find_position(&self, id: &str) -> Option<u32> {
+        let hash = hash_document_id(id);
+        let start = self.entries.partition_point(|entry| entry.0 < hash) as u32;
+        let has_hash = |position: &u32| self.entries[*position as usize].0 == hash;
+        (start..self.get_length())
+            .take_while(has_hash)
+            .find(|&position| self.get_id(position) == id)
+    }
 }

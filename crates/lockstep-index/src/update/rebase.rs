@@ -1,295 +1,408 @@
-//! Prepared writes: a write that ran against an earlier version is rebased onto the current one.
+//! Prepared changes: a change that ran against an earlier version is rebased onto the current one.
 //!
-//! A payload document is a *conflict* if its id was written, deleted or moved by a merge between
-//! the two versions. The prepared result holds for all other documents. Conflicts are reverted to
-//! their current state and written again, so the cost follows the intervening changes and not the
-//! size of the payload. A preparation that waits for its task is rebased in the background, which
-//! leaves only the latest changes to the batch.
+//! The prepared result holds for every document except the conflicts. Those are reverted to their
+//! current state and resolved again, so the cost follows the intervening changes and not the size
+//! of the task. A preparation that waits for its task is rebased in the background, which leaves
+//! only the latest changes to the batch.
 
 use std::io;
 use std::sync::Arc;
 
 use croaring::Bitmap;
-use lockstep_types::WriteMethod;
+use lockstep_types::TimestampMicros;
 
-use super::keyed_payload::KeyedPayload;
-use super::resolve::WriteScope;
-use super::write::{WriteRequest, finish_write, select_primary_key, write_documents};
-use super::{MIN_BULK_INPUT_BYTES, TaskError};
-use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
-use crate::parallel::map_in_parallel;
-use crate::segment::{ReadBuffers, SegmentBuilder};
+use super::change::DocumentChange;
+use super::conflicts::{Conflicts, estimate_changes};
+use super::error::TaskError;
+use super::resolution::{NewDocument, Resolution};
+use super::resolve::{ResolveError, Resolver};
+use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
+use super::write::{
+    ChangeSource, apply_change, count_selected, locate_error, select_documents, write_resolution,
+};
+use crate::filter::Filter;
+use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
-use crate::totals::TotalsDelta;
-use crate::{DocumentAddress, IndexView, SegmentView};
+use crate::versioning::TaskTime;
+use crate::{IndexView, SegmentView, extract_document_id, iterate_fields};
 
-/// Changed documents that one thread compares with the payload at a time.
-const CHUNK_LENGTH: usize = 1024;
+/// Writing this many bytes of JSON costs about as much as a rebase over one changed document.
+const INPUT_BYTES_PER_CHANGE: u64 = 32;
 
-/// Writing this many payload bytes costs about as much as a rebase over one changed document.
-const PAYLOAD_BYTES_PER_CHANGE: usize = 32;
-
-/// A rebase over this many changed documents takes a few milliseconds, whatever the payload.
+/// A rebase over this many changed documents takes a few milliseconds, whatever the task.
 const MIN_REBASED_CHANGE_COUNT: usize = 4096;
 
-/// What stays the same when a preparation is rebased or repeated.
-struct PreparedRequest {
-    payload: KeyedPayload,
-    payload_bytes: usize,
-    primary_key: Option<String>,
+enum PreparedOutcome {
+    /// `result` has the segments of the base at the same indexes, and then the new ones.
+    Written { result: Box<IndexView>, summary: Box<ChangeSummary> },
+    /// This row is the first that fails the task.
+    RejectedRow(u32),
+    /// The task adds more fields than an index may have.
+    AddedFields(usize),
 }
 
-pub(crate) struct PreparedWrite {
-    request: Arc<PreparedRequest>,
+pub(crate) struct PreparedChange {
+    change: Arc<DocumentChange>,
+    pub(super) input_bytes: u64,
+    task_time: TaskTime,
+    /// The index that the change ran against, after `begin_change`.
     base: IndexView,
-    /// Has the segments of `base` at the same indexes, and then the new ones.
-    result: IndexView,
-    delta: TotalsDelta,
+    selection: Vec<Bitmap>,
+    outcome: PreparedOutcome,
 }
 
-impl PreparedWrite {
+impl PreparedChange {
+    /// Returns `None` if the change fails at once, or needs the time of its task.
     pub(super) fn new(
         files: &FileStore,
-        mut base: IndexView,
-        request: &WriteRequest,
-    ) -> Result<Self, TaskError> {
-        let request = Arc::new(PreparedRequest {
-            payload: request.parse_payload(&mut base)?,
-            payload_bytes: (**request.payload).as_ref().len(),
-            primary_key: request.primary_key.map(str::to_owned),
-        });
-        Self::build(files, request, base, None)
-    }
-
-    /// Rebases `previous` onto `base`, or else writes every document.
-    fn build(
-        files: &FileStore,
-        request: Arc<PreparedRequest>,
-        mut base: IndexView,
-        previous: Option<&Self>,
-    ) -> Result<Self, TaskError> {
-        base.pending_merges.clear();
-        let (mut result, payload) = (base.clone(), &request.payload);
-        let delta = match previous {
-            Some(previous) => previous.rebase_onto(files, &mut result)?,
-            None => write_documents(
-                files,
-                &mut result,
-                payload,
-                &payload.representatives,
-                WriteScope::Complete,
-            )?,
+        index: &IndexView,
+        change: Arc<DocumentChange>,
+        input_bytes: u64,
+    ) -> io::Result<Option<Self>> {
+        let Some((base, filter)) = begin_preparation(&change, index) else { return Ok(None) };
+        let Some(task_time) = change.select_task_time(&base, None) else { return Ok(None) };
+        let selection = select_documents(&base, &change, filter.as_ref());
+        let resolver = Resolver::new(files, &base, &change, task_time);
+        let outcome = match resolver.resolve_documents(&change.list_rows(), &selection) {
+            Err(ResolveError::Local(error)) => return Err(error),
+            Err(ResolveError::Rejected(None, _)) => return Ok(None),
+            Err(ResolveError::Rejected(Some(row), _)) => PreparedOutcome::RejectedRow(row),
+            Ok(resolution) => match resolution.summary.totals.count_changed_fields(1) {
+                field_count if check_field_count(field_count).is_err() => {
+                    PreparedOutcome::AddedFields(field_count)
+                }
+                _ => {
+                    let (segments, summary) =
+                        write_resolution(resolver, base.segments.clone(), resolution)?;
+                    PreparedOutcome::Written {
+                        result: Box::new(IndexView { segments, ..base.clone() }),
+                        summary: Box::new(summary),
+                    }
+                }
+            },
         };
-        Ok(Self { request, base, result, delta })
+        Ok(Some(Self { change, input_bytes, task_time, base, selection, outcome }))
     }
 
-    /// Whether the preparation used the settings and primary key that its task gets in `index`.
+    pub(super) fn estimate_changes(&self, index: &IndexView) -> usize {
+        estimate_changes(&self.base, index)
+    }
+
+    /// Whether a rebase onto `index` is correct, and cheaper than repeating the change.
     pub(super) fn is_valid_for(&self, index: &IndexView) -> bool {
-        let base = &self.base;
-        // After a bulk task or a large merge, repeating a small write is faster than rebasing it.
+        let Self { change, base, .. } = self;
         let max_change_count =
-            MIN_REBASED_CHANGE_COUNT.max(self.request.payload_bytes / PAYLOAD_BYTES_PER_CHANGE);
+            MIN_REBASED_CHANGE_COUNT.max((self.input_bytes / INPUT_BYTES_PER_CHANGE) as usize);
+        let has_same_rules = |(index, _): (IndexView, _)| {
+            let oldest = change.get_oldest_version();
+            base.metadata.versions.has_same_rules(&index.metadata.versions, oldest)
+        };
         (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
-            && self.estimate_changes(index) <= max_change_count
             && base.schema.has_same_text(&index.schema)
             && base.schema.has_same_columns(&index.schema)
-            && self.has_primary_key_of(index)
+            && change.is_parsed_for(index)
+            && self.estimate_changes(index) <= max_change_count
+            && begin_preparation(change, index).is_some_and(has_same_rules)
     }
 
-    fn has_primary_key_of(&self, index: &IndexView) -> bool {
-        let PreparedRequest { payload, primary_key, .. } = &*self.request;
-        select_primary_key(index, primary_key.as_deref(), &payload.documents)
-            .is_ok_and(|primary_key| primary_key == self.base.metadata.primary_key)
-    }
-
-    /// A bulk payload is never repeated, because only one may be indexed at a time.
-    pub(super) fn can_refresh(&self, index: &IndexView) -> bool {
-        if (self.request.payload_bytes as u64) < MIN_BULK_INPUT_BYTES {
-            self.has_primary_key_of(index)
-        } else {
-            self.is_valid_for(index)
+    /// Repeats the change against `index` without parsing it again, if that is possible.
+    pub(super) fn repeat_change(
+        &self,
+        files: &FileStore,
+        index: &IndexView,
+    ) -> io::Result<Option<Self>> {
+        if !self.change.is_parsed_for(index) {
+            return Ok(None);
         }
+        Self::new(files, index, self.change.clone(), self.input_bytes)
     }
 
-    /// Estimates how many documents of `index` were written, deleted or moved since `base`.
-    pub(super) fn estimate_changes(&self, index: &IndexView) -> usize {
-        let estimate_segment = |segment: &SegmentView| match self.base.find_segment(segment) {
-            Some(old) => {
-                old.live_count().abs_diff(segment.live_count()) as usize
-                    + segment.patches.estimate_patches_since(&old.patches)
-            }
-            None => segment.live_count() as usize,
-        };
-        let removed = self.base.segments.iter().filter(|old| index.find_segment(old).is_none());
-        index.segments.iter().map(estimate_segment).sum::<usize>()
-            + removed.map(|old| old.live_count() as usize).sum::<usize>()
+    /// Returns the preparation of the same task against `index`, for which this one must be valid.
+    /// Returns `None` if the task would fail.
+    pub(super) fn refresh(
+        &self,
+        files: &FileStore,
+        index: &IndexView,
+    ) -> Result<Option<Self>, TaskError> {
+        let PreparedOutcome::Written { result, summary } = &self.outcome else { return Ok(None) };
+        let Some((base, filter)) = begin_preparation(&self.change, index) else { return Ok(None) };
+        let conflicts = self.find_conflicts(files, filter.as_ref(), &base)?;
+        let (segments, summary) = self.rebase_onto(files, (result, summary), &base, &conflicts)?;
+        Ok(Some(Self {
+            change: self.change.clone(),
+            outcome: PreparedOutcome::Written {
+                result: Box::new(IndexView { segments, ..base.clone() }),
+                summary: Box::new(summary),
+            },
+            selection: conflicts.selection,
+            base,
+            ..*self
+        }))
     }
 
-    /// Returns the preparation of the same task against `index`, if `can_refresh` allows it.
-    pub(super) fn refresh(&self, files: &FileStore, index: &IndexView) -> Result<Self, TaskError> {
-        let mut base = index.clone();
-        base.metadata.primary_key.clone_from(&self.base.metadata.primary_key);
-        Self::build(files, self.request.clone(), base, self.is_valid_for(index).then_some(self))
-    }
-
-    /// Has the effect and the result of `WriteRequest::apply_to`.
+    /// Has the effect and the result of `apply_change`. Returns `None` if the payload must be
+    /// parsed again.
     pub(super) fn apply_to(
         &self,
         files: &FileStore,
         index: &mut IndexView,
-    ) -> Result<u64, TaskError> {
-        index.metadata.primary_key.clone_from(&self.base.metadata.primary_key);
-        let delta = self.rebase_onto(files, index)?;
-        finish_write(index, &self.request.payload, &delta)
+        enqueued_at: TimestampMicros,
+    ) -> Option<Result<DocumentCounts, TaskError>> {
+        if self.is_valid_for(index)
+            && let Some(result) = self.try_rebase(files, index, enqueued_at).transpose()
+        {
+            return Some(result);
+        }
+        self.change
+            .is_parsed_for(index)
+            .then(|| apply_change(files, index, &self.change, enqueued_at))
     }
 
-    /// Whether the new documents are the same whatever the index contains. A conflict then repeats
-    /// only the deletion of the stored document.
-    fn has_fixed_insertions(&self) -> bool {
-        self.request.payload.method == WriteMethod::Replace && !self.request.payload.skip_creation
+    /// Returns `None` and leaves `published` unchanged if a prepared failure may no longer occur.
+    fn try_rebase(
+        &self,
+        files: &FileStore,
+        published: &mut IndexView,
+        enqueued_at: TimestampMicros,
+    ) -> Result<Option<DocumentCounts>, TaskError> {
+        let mut index = published.clone();
+        let filter = self.change.begin_change(&mut index)?;
+        self.change.check_version_lead(enqueued_at)?;
+        let conflicts = self.find_conflicts(files, filter.as_ref(), &index)?;
+        match self.outcome {
+            PreparedOutcome::Written { ref result, ref summary } => {
+                let (segments, summary) =
+                    self.rebase_onto(files, (result, summary), &index, &conflicts)?;
+                *published = IndexView { segments, ..index };
+                let selected_count = count_selected(&conflicts.selection);
+                return self
+                    .change
+                    .finish_change((files, published), &summary, selected_count, enqueued_at)
+                    .map(Some);
+            }
+            PreparedOutcome::RejectedRow(row) => {
+                let earlier_rows =
+                    conflicts.rows.iter().copied().take_while(|&conflict| conflict < row);
+                self.resolve_documents(
+                    files,
+                    &index,
+                    &Vec::from_iter(earlier_rows.chain([row])),
+                    &[],
+                )?;
+            }
+            PreparedOutcome::AddedFields(field_count) => {
+                let new = self.resolve_documents(
+                    files,
+                    &index,
+                    &conflicts.rows,
+                    &conflicts.new_selected,
+                )?;
+                let old = self.resolve_documents(
+                    files,
+                    &self.base,
+                    &conflicts.rows,
+                    &conflicts.old_selected,
+                )?;
+                let lost_count = old.summary.totals.count_changed_fields(1)
+                    + new.summary.totals.count_changed_fields(-1);
+                check_field_count(field_count.saturating_sub(lost_count))?;
+            }
+        }
+        Ok(None)
     }
 
-    /// Has the effect and the result of `write_documents` for the whole payload.
+    fn find_conflicts(
+        &self,
+        files: &FileStore,
+        filter: Option<&Filter>,
+        index: &IndexView,
+    ) -> io::Result<Conflicts> {
+        Conflicts::find(files, (&self.change, filter), (&self.base, &self.selection), index)
+    }
+
+    fn resolve_documents(
+        &self,
+        files: &FileStore,
+        index: &IndexView,
+        rows: &[u32],
+        selection: &[Bitmap],
+    ) -> Result<Resolution, TaskError> {
+        let resolver = Resolver::new(files, index, &self.change, self.task_time);
+        resolver
+            .resolve_documents(rows, selection)
+            .map_err(|error| locate_error(&self.change, error))
+    }
+
+    /// Has the result of `write_resolution` for the whole change against `index`.
     fn rebase_onto(
         &self,
         files: &FileStore,
-        index: &mut IndexView,
-    ) -> Result<TotalsDelta, TaskError> {
-        let (Self { base, result, .. }, payload) = (self, &self.request.payload);
-        let conflicts = self.find_conflicts(index)?;
+        (result, summary): (&IndexView, &ChangeSummary),
+        index: &IndexView,
+        conflicts: &Conflicts,
+    ) -> Result<(Vec<SegmentView>, ChangeSummary), TaskError> {
+        let base = &self.base;
+        let mut repeated =
+            self.resolve_documents(files, index, &conflicts.rows, &conflicts.new_selected)?;
+        let reverted =
+            self.resolve_documents(files, base, &conflicts.rows, &conflicts.old_selected)?;
+        let mut reverted_ordinals = self.locate_conflicts(result, conflicts);
+        let resolver = Resolver::new(files, index, &self.change, self.task_time);
+        repeated.rewrites.retain(|document| {
+            !self.keep_prepared_rewrite(resolver, document, result, &mut reverted_ordinals)
+        });
 
-        let mut delta = self.delta.clone();
-        let mut conflict_ordinals = vec![Bitmap::new(); result.segments.len()];
-        let revert = |conflicts| io::Result::Ok(self.revert_conflicts(conflicts));
-        for (reversal, addresses) in
-            map_in_parallel(conflicts.chunks(CHUNK_LENGTH).collect(), revert)?
-        {
-            delta.add_delta(&reversal);
-            for address in addresses {
-                conflict_ordinals[address.segment_index].add(address.ordinal);
-            }
+        let builder = SegmentBuilder::new(files, index);
+        let base_indexes = Vec::from_iter(
+            index
+                .segments
+                .iter()
+                .map(|current| base.segments.iter().position(|old| old.is_same_segment(current))),
+        );
+        let mut segments = index.segments.clone();
+        for (current, &base_index) in segments.iter_mut().zip(&base_indexes) {
+            let Some(base_index) = base_index else { continue };
+            let (old, prepared) = (&base.segments[base_index], &result.segments[base_index]);
+            rebase_segment(builder, current, (old, prepared), &reverted_ordinals[base_index])?;
+            current.metadata.garbage_weight += prepared.metadata.garbage_weight
+                - old.metadata.garbage_weight
+                - reverted.segments[base_index].get_garbage_weight();
         }
-
-        let builder = SegmentBuilder::new(files, base);
-        for current in &mut index.segments {
-            if let Some(segment_index) =
-                base.segments.iter().position(|old| old.is_same_segment(current))
-            {
-                *current = self.rebase_segment(
-                    builder,
-                    segment_index,
-                    current,
-                    &conflict_ordinals[segment_index],
-                )?;
-            }
+        let (mut segments, repeated_summary) = write_resolution(resolver, segments, repeated)?;
+        for (position, base_index) in base_indexes.into_iter().enumerate() {
+            let Some(base_index) = base_index else { continue };
+            let segment = &mut segments[position];
+            let ordinals = find_stale_overlay_entries(
+                segment,
+                &result.segments[base_index],
+                &reverted_ordinals[base_index],
+            );
+            let moved = super::reindex::move_documents(builder, segment, ordinals)?;
+            segments.extend(moved);
         }
-        let scope = if self.has_fixed_insertions() {
-            WriteScope::DeletionsOnly
-        } else {
-            WriteScope::Complete
-        };
-        delta.add_delta(&write_documents(files, index, payload, &conflicts, scope)?);
 
         for (segment, ordinals) in
-            result.segments.iter().zip(&conflict_ordinals).skip(base.segments.len())
+            result.segments.iter().zip(&reverted_ordinals).skip(base.segments.len())
         {
             let mut segment = segment.clone();
             segment.delete_documents(ordinals);
             segment.metadata.group = index.metadata.next_sequence;
-            let has_insertions = segment.get_sequence(0) >= base.metadata.next_sequence;
-            if has_insertions {
+            if segment.get_sequence(0) >= base.metadata.next_sequence {
                 segment.metadata.sequence_base = index.metadata.next_sequence;
             }
-            index.segments.push(segment);
+            segments.push(segment);
         }
-        Ok(delta)
+        let mut summary = summary.clone();
+        summary.remove_summary(&reverted.summary);
+        summary.add_summary(repeated_summary);
+        summary.sort_floors();
+        Ok((segments, summary))
     }
 
-    /// Returns the delta that cancels the prepared writes of `conflicts`, and their addresses before
-    /// and after those writes.
-    fn revert_conflicts(&self, conflicts: &[u32]) -> (TotalsDelta, Vec<DocumentAddress>) {
-        let (Self { base, result, .. }, payload) = (self, &self.request.payload);
-        let (mut delta, mut addresses) = (TotalsDelta::default(), Vec::new());
+    /// Returns the ordinals of the conflicts before and after the prepared change, by segment of
+    /// `result`.
+    fn locate_conflicts(&self, result: &IndexView, conflicts: &Conflicts) -> Vec<Bitmap> {
+        let mut ordinals = conflicts.old_selected.clone();
+        ordinals.resize(result.segments.len(), Bitmap::new());
         let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
-        for &representative in conflicts {
-            let id = payload.get_id(payload.read_document(representative, converter, combined));
-            if !self.has_fixed_insertions() {
-                addresses.extend(
-                    result.load_document(id, stored).inspect(|_| delta.remove_document(stored)),
+        let mut add_id = |id: &str| {
+            for address in
+                [&self.base, result].into_iter().filter_map(|index| index.load_document(id, stored))
+            {
+                ordinals[address.segment_index].add(address.ordinal);
+            }
+        };
+        conflicts.rows.iter().for_each(|&row| add_id(self.change.read_id(row, converter)));
+        for (segment, selected) in self.base.segments.iter().zip(&conflicts.old_selected) {
+            for ordinal in selected.iter() {
+                segment.load_document(ordinal, combined);
+                add_id(
+                    extract_document_id(combined, self.base.primary_key().unwrap_or_default())
+                        .unwrap_or_default(),
                 );
             }
-            addresses
-                .extend(base.load_document(id, stored).inspect(|_| delta.add_document(stored)));
         }
-        (delta, addresses)
+        ordinals
     }
 
-    /// Returns the representatives of the conflicts, ascending.
-    fn find_conflicts(&self, index: &IndexView) -> io::Result<Vec<u32>> {
-        let mut changes: Vec<(&SegmentView, Vec<u32>)> = Vec::new();
-        for old in &self.base.segments {
-            let mut ordinals = old.live().clone();
-            if let Some(current) = index.find_segment(old) {
-                ordinals.andnot_inplace(current.live());
-                let patches = current.patches.list_patches_since(&old.patches);
-                ordinals.extend(patches.iter().map(|patch| patch.ordinal));
-                // An earlier rebase can leave patches on deleted documents, which change nothing.
-                ordinals.and_inplace(old.live());
-            }
-            changes.push((old, ordinals.to_vec()));
-        }
-        let new_segments =
-            index.segments.iter().filter(|segment| self.base.find_segment(segment).is_none());
-        changes.extend(new_segments.map(|segment| (segment, segment.live().to_vec())));
-
-        let chunks = changes.iter().flat_map(|(segment, ordinals)| {
-            ordinals.chunks(CHUNK_LENGTH).map(move |ordinals| (*segment, ordinals))
-        });
-        let find_in_chunk = |(segment, ordinals): (&SegmentView, &[u32])| {
-            let ReadBuffers { converter, stored, .. } = &mut ReadBuffers::default();
-            let find_representative = |&ordinal| {
-                segment.load_unpatched_document(ordinal, stored);
-                self.request
-                    .payload
-                    .find_representative(self.request.payload.get_id(stored), converter)
-            };
-            io::Result::Ok(Vec::from_iter(ordinals.iter().filter_map(find_representative)))
-        };
-        Ok(Bitmap::of(&map_in_parallel(chunks.collect(), find_in_chunk)?.concat()).to_vec())
-    }
-
-    /// Combines the prepared and the intervening changes to one segment. The documents at
-    /// `conflict_ordinals` get only the intervening ones.
-    fn rebase_segment(
+    /// Takes the prepared copy of a repeated rewrite out of `reverted_ordinals`, and returns `true`,
+    /// if it is the same document. That saves a segment which every search would pay for.
+    fn keep_prepared_rewrite(
         &self,
-        builder: SegmentBuilder,
-        segment_index: usize,
-        current: &SegmentView,
-        conflict_ordinals: &Bitmap,
-    ) -> io::Result<SegmentView> {
-        let (old, prepared) =
-            (&self.base.segments[segment_index], &self.result.segments[segment_index]);
-        let prepared_weight = prepared.metadata.garbage_weight - old.metadata.garbage_weight;
-        if prepared_weight == 0 {
-            return Ok(current.clone());
-        }
-        let get_weight = |ordinal| {
-            let is_patched =
-                prepared.patches.find_patch(ordinal) != old.patches.find_patch(ordinal);
-            u64::from(!prepared.live().contains(ordinal)) * DELETE_GARBAGE_WEIGHT
-                + u64::from(is_patched) * PATCH_GARBAGE_WEIGHT
+        resolver: Resolver,
+        document: &NewDocument,
+        result: &IndexView,
+        reverted_ordinals: &mut [Bitmap],
+    ) -> bool {
+        let (Some(row), true, false) =
+            (document.get_row(), document.is_verbatim, document.has_stamp)
+        else {
+            return false;
         };
-        let mut segment = current.clone();
-        if prepared.patches.get_generation() != old.patches.get_generation() {
-            segment = prepared.clone();
-            segment.metadata = current.metadata;
-            segment.patches.renumber_after(&old.patches, &current.patches);
-            segment.add_patches(builder, &current.patches.list_patches_since(&old.patches))?;
+        let (buffers, prepared) = (&mut ReadBuffers::default(), &mut String::new());
+        let Some(address) =
+            result.load_document(self.change.read_id(row, &mut buffers.converter), prepared)
+        else {
+            return false;
+        };
+        let segment = &result.segments[address.segment_index];
+        let is_same = address.segment_index >= self.base.segments.len()
+            && document.sequence < self.base.metadata.next_sequence
+            && segment.get_sequence(address.ordinal) == document.sequence
+            && segment.get_versions(address.ordinal).is_empty()
+            && (ChangeSource { resolver, documents: &[*document] }).read_document(0, buffers)
+                == prepared;
+        if is_same {
+            reverted_ordinals[address.segment_index].remove(address.ordinal);
         }
-        segment.metadata.garbage_weight +=
-            prepared_weight - conflict_ordinals.iter().map(get_weight).sum::<u64>();
-        segment.live = current.live.clone();
-        segment.delete_documents(&current.live().andnot(prepared.live()).andnot(conflict_ordinals));
-        Ok(segment)
+        is_same
     }
+}
+
+/// Returns a copy of `index` after `begin_change`, with the change's filter, unless that fails.
+fn begin_preparation(
+    change: &DocumentChange,
+    index: &IndexView,
+) -> Option<(IndexView, Option<Filter>)> {
+    let mut base = index.clone();
+    base.pending_merges.clear();
+    let filter = change.begin_change(&mut base).ok()?;
+    Some((base, filter))
+}
+
+/// Adds the changes from `old` to `prepared` to `current`, except those of `conflict_ordinals`.
+fn rebase_segment(
+    builder: SegmentBuilder,
+    current: &mut SegmentView,
+    (old, prepared): (&SegmentView, &SegmentView),
+    conflict_ordinals: &Bitmap,
+) -> io::Result<()> {
+    if prepared.patches.get_generation() != old.patches.get_generation() {
+        let mut segment = prepared.clone();
+        (segment.metadata, segment.live) = (current.metadata, current.live.clone());
+        segment.patches.renumber_after(&old.patches, &current.patches);
+        segment.add_patches(builder, &current.patches.list_patches_since(&old.patches))?;
+        *current = segment;
+    }
+    if prepared.live_count() != old.live_count() {
+        current.delete_documents(&current.live().andnot(prepared.live()).andnot(conflict_ordinals));
+    }
+    Ok(())
+}
+
+/// Returns the conflicts for which the overlay of `segment` still has a field of the prepared
+/// patch. A later patch replaces only the fields that it has.
+fn find_stale_overlay_entries(
+    segment: &SegmentView,
+    prepared: &SegmentView,
+    conflict_ordinals: &Bitmap,
+) -> Bitmap {
+    let has_stale_field = |&ordinal: &u32| {
+        let [patch, prepared_patch] =
+            [segment, prepared].map(|segment| segment.patches.find_patch(ordinal).unwrap_or("{}"));
+        let keys =
+            std::collections::HashSet::<_>::from_iter(iterate_fields(patch).map(|field| field.key));
+        iterate_fields(prepared_patch).any(|field| !keys.contains(field.key))
+    };
+    conflict_ordinals.and(segment.live()).iter().filter(has_stale_field).collect()
 }

@@ -3,13 +3,35 @@
 
 use std::io;
 
-use super::TaskError;
+use croaring::Bitmap;
+
+use super::error::TaskError;
 use crate::merge::pin_merge_inputs;
 use crate::parallel::map_in_parallel;
 use crate::schema::Schema;
 use crate::segment::{DocumentSource, LiveSet, MergeSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
+use crate::versioning::{VersionKind, read_version};
 use crate::{IndexView, SegmentView, SettingsPatch, iterate_fields};
+
+/// A new `versionAttribute` takes its kind from this many of the oldest documents.
+const VERSION_SAMPLE_COUNT: usize = 1000;
+
+/// Whether `update_settings` can use `prepared` to apply `patch` to `index`.
+pub(super) fn is_prepared_for(
+    prepared: &IndexView,
+    index: &IndexView,
+    patch: &SettingsPatch,
+) -> bool {
+    let settings = patch.apply_to(index.settings());
+    settings.is_ok_and(|settings| has_sections_for(prepared, index, &Schema::new(settings)))
+}
+
+fn has_sections_for(prepared: &IndexView, index: &IndexView, schema: &Schema) -> bool {
+    prepared.metadata.epoch == index.metadata.epoch
+        && prepared.schema.has_same_text(schema)
+        && prepared.schema.has_same_columns(schema)
+}
 
 /// Applies `patch` and returns whether it reindexed. `prepared` is the result of this function for
 /// an earlier version of the index.
@@ -22,11 +44,12 @@ pub(super) fn update_settings(
     let schema = Schema::new(patch.apply_to(index.settings())?);
     let rebuilds_text = !schema.has_same_text(&index.schema);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
-    let prepared = prepared.filter(|prepared| {
-        prepared.metadata.epoch == index.metadata.epoch
-            && prepared.schema.has_same_text(&schema)
-            && prepared.schema.has_same_columns(&schema)
-    });
+    let prepared = prepared.filter(|prepared| has_sections_for(prepared, index, &schema));
+    let version_attribute = &schema.settings.version_attribute;
+    if *version_attribute != index.settings().version_attribute {
+        let kind = version_attribute.as_deref().and_then(|name| find_version_kind(index, name));
+        index.metadata.versions.restart(&mut index.floors, kind);
+    }
     index.schema = schema;
     if !rebuilds_text && !rebuilds_columns {
         return Ok(false);
@@ -59,6 +82,19 @@ pub(super) fn update_settings(
     Ok(true)
 }
 
+/// Returns the kind of the first valid version among the oldest documents.
+fn find_version_kind(index: &IndexView, attribute: &str) -> Option<VersionKind> {
+    let runs = index.segments.iter().map(|segment| {
+        segment.live().iter().map(move |ordinal| (segment.get_sequence(ordinal), segment, ordinal))
+    });
+    let documents =
+        itertools::kmerge_by(runs, |left: &(u64, _, _), right: &(u64, _, _)| left.0 < right.0);
+    let buffer = &mut Vec::new();
+    documents.take(VERSION_SAMPLE_COUNT).find_map(|(_, segment, ordinal)| {
+        Some(read_version(segment.read_document(ordinal, buffer), attribute).ok()??.0)
+    })
+}
+
 /// Replaces `segment` by `prepared` plus the changes since the preparation. Returns a new segment
 /// for the documents whose patches since then are searchable under the new settings.
 fn adopt_prepared_segment(
@@ -66,12 +102,12 @@ fn adopt_prepared_segment(
     segment: &mut SegmentView,
     prepared: &SegmentView,
 ) -> io::Result<Option<SegmentView>> {
-    let mut current = std::mem::replace(segment, prepared.clone());
+    let current = std::mem::replace(segment, prepared.clone());
     (segment.metadata, segment.live) = (current.metadata, current.live.clone());
     let patches = current.patches.list_patches_since(&prepared.patches);
     segment.advance_patches(current.patches.clone(), builder.files, &builder.schema.settings);
 
-    let mut ordinals: croaring::Bitmap = patches
+    let mut ordinals: Bitmap = patches
         .iter()
         .filter(|patch| {
             iterate_fields(patch.json).any(|field| builder.schema.affects_text(&field.name()))
@@ -79,14 +115,24 @@ fn adopt_prepared_segment(
         .map(|patch| patch.ordinal)
         .collect();
     ordinals.and_inplace(segment.live());
+    move_documents(builder, segment, ordinals)
+}
+
+/// Moves the live documents at `ordinals` to a new segment of the same group.
+pub(super) fn move_documents(
+    builder: SegmentBuilder,
+    segment: &mut SegmentView,
+    ordinals: Bitmap,
+) -> io::Result<Option<SegmentView>> {
     if ordinals.is_empty() {
         return Ok(None);
     }
+    let mut source = segment.clone();
     segment.delete_documents(&ordinals);
-    current.live = LiveSet::new(ordinals);
-    let mut rewritten = builder.build_segment(&MergeSource::new(&[current]))?;
-    rewritten.metadata.group = segment.metadata.group;
-    Ok(Some(rewritten))
+    source.live = LiveSet::new(ordinals);
+    let mut moved = builder.build_segment(&MergeSource::new(&[source]))?;
+    moved.metadata.group = segment.metadata.group;
+    Ok(Some(moved))
 }
 
 /// Every document of a segment. Deleted ones are included, so that the bytes built from them do

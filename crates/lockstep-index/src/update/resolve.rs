@@ -1,200 +1,345 @@
-//! Compares payload documents with stored ones and decides how each is written.
+//! Looks up the documents of a change, and collects what the change does to each.
 
+use std::io;
+
+use croaring::Bitmap;
 use lockstep_types::{ApiError, ErrorCode, WriteMethod};
 
-use super::keyed_payload::KeyedPayload;
-use crate::limits::MAX_DOCUMENT_BYTES;
-use crate::segment::{Patch, ReadBuffers, hash_document_id};
-use crate::totals::TotalsDelta;
-use crate::{DocumentAddress, IndexView, apply_patch, iterate_fields, push_field};
+use super::change::{DocumentChange, Rows, Upload};
+use super::decision::{Action, Decision, StoredDocument, Write, WriteResult, WriteRules};
+use super::detached_filter::build_filter_segment;
+use super::resolution::{NewDocument, Resolution, Target};
+use crate::filter::{Filter, parse_deletion_filter};
+use crate::parallel::map_in_parallel;
+use crate::payload::RecordConverter;
+use crate::segment::{ReadBuffers, hash_document_id};
+use crate::storage::FileStore;
+use crate::versioning::{TaskTime, VersionRules, WriteVersion, read_version};
+use crate::{DocumentAddress, IndexView, extract_document_id};
 
 /// Documents whose lookups overlap their cache misses.
 const PREFETCH_BATCH_LENGTH: usize = 32;
 
-const MAX_CACHED_KEY_COUNT: usize = 8;
+/// One thread resolves at most this many documents at a time, and about this much stored JSON.
+const MAX_CHUNK_LENGTH: u64 = 2048;
+const CHUNK_BYTES: u64 = 4 << 20;
 
-/// A document for a new segment.
+pub(super) enum ResolveError {
+    /// The first document that fails the task, with its row if it has one.
+    Rejected(Option<u32>, ApiError),
+    Local(io::Error),
+}
+
 #[derive(Clone, Copy)]
-pub(super) struct NewDocument {
-    /// Relative to the payload for an insertion, and absolute for a rewrite.
-    pub sequence: u64,
-    pub representative: u32,
-}
-
-#[derive(Clone, Default)]
-pub(super) struct SegmentChanges {
-    pub deleted_ordinals: Vec<u32>,
-    /// Each ordinal with the length of its patch in `patch_text`.
-    patch_lengths: Vec<(u32, u32)>,
-    patch_text: String,
-}
-
-impl SegmentChanges {
-    pub fn get_patch_count(&self) -> usize {
-        self.patch_lengths.len()
-    }
-
-    pub fn iterate_patches(&self) -> impl Iterator<Item = Patch<'_>> {
-        let mut remaining_text = self.patch_text.as_str();
-        self.patch_lengths.iter().map(move |&(ordinal, length)| {
-            let json;
-            (json, remaining_text) = remaining_text.split_at(length as usize);
-            Patch { ordinal, json, versions: &[] }
-        })
-    }
-}
-
-/// The changes that some documents of a payload make.
-#[derive(Default)]
-pub(super) struct Resolution {
-    pub delta: TotalsDelta,
-    /// By segment index.
-    pub segments: Vec<SegmentChanges>,
-    /// New and replaced documents.
-    pub insertions: Vec<NewDocument>,
-    /// Partial updates that the overlay cannot hold. They keep their sequence.
-    pub rewrites: Vec<NewDocument>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum WriteScope {
-    Complete,
-    /// Only deletes the stored documents, because their replacements are already built.
-    DeletionsOnly,
-}
-
-#[derive(Default)]
-struct UpdateBuffers {
-    document: String,
-    changed_fields: String,
-    /// Some keys whose changes the overlay can hold.
-    patchable_keys: Vec<String>,
-}
-
 pub(super) struct Resolver<'a> {
-    index: &'a IndexView,
-    payload: &'a KeyedPayload,
-    scope: WriteScope,
-    has_dotted_fields: bool,
+    pub files: &'a FileStore,
+    pub index: &'a IndexView,
+    pub change: &'a DocumentChange,
+    rules: WriteRules<'a>,
 }
 
 impl<'a> Resolver<'a> {
-    pub fn new(index: &'a IndexView, payload: &'a KeyedPayload, scope: WriteScope) -> Self {
-        let has_dotted_fields = index.field_distribution().keys().any(|name| name.contains('.'));
-        Self { index, payload, scope, has_dotted_fields }
+    /// `change.begin_change` must have run on `index`.
+    pub fn new(
+        files: &'a FileStore,
+        index: &'a IndexView,
+        change: &'a DocumentChange,
+        task_time: TaskTime,
+    ) -> Self {
+        let (state, floors) = (&index.metadata.versions, &index.floors);
+        let attribute = index.settings().version_attribute.as_deref();
+        let rules = WriteRules {
+            schema: &index.schema,
+            primary_key: index.primary_key().unwrap_or_default(),
+            has_dotted_keys: index.field_distribution().keys().any(|name| name.contains('.')),
+            versions: attribute.map(|attribute| VersionRules {
+                attribute,
+                state,
+                floors,
+                task_time,
+            }),
+        };
+        Self { files, index, change, rules }
     }
 
-    pub fn resolve_documents(&self, representatives: &[u32]) -> Result<Resolution, ApiError> {
-        let Self { index, payload, .. } = *self;
-        let segments = vec![SegmentChanges::default(); index.segments.len()];
-        let mut resolution = Resolution { segments, ..Resolution::default() };
-        let ReadBuffers { converter, combined, stored } = &mut ReadBuffers::default();
-        let update_buffers = &mut Default::default();
-        let (mut candidates, mut last_segment_index) = (Vec::new(), 0);
-        for (position, &representative) in representatives.iter().enumerate() {
-            if position % PREFETCH_BATCH_LENGTH == 0 {
-                let batch = representatives[position..].iter().take(PREFETCH_BATCH_LENGTH);
-                let id_hashes = Vec::from_iter(batch.map(|&representative| {
-                    hash_document_id(payload.get_id(payload.read_document(
-                        representative,
-                        converter,
-                        combined,
-                    )))
-                }));
-                candidates = index.find_candidates(&id_hashes, last_segment_index);
-            }
-            let document = payload.read_document(representative, converter, combined);
-            let address = candidates[position % PREFETCH_BATCH_LENGTH].and_then(|candidate| {
-                last_segment_index = candidate.segment_index;
-                index.confirm_candidate(payload.get_id(document), candidate, stored)
-            });
-            match address {
-                Some(address) if payload.method == WriteMethod::Update => {
-                    self.resolve_update(
-                        &mut resolution,
-                        (representative, document),
-                        (address, stored),
-                        update_buffers,
-                    )?;
+    /// Resolves `rows`, and deletes the documents of `selection` that none of them names.
+    pub fn resolve_documents(
+        &self,
+        rows: &[u32],
+        selection: &[Bitmap],
+    ) -> Result<Resolution, ResolveError> {
+        let mean_bytes =
+            self.index.metadata.totals.document_bytes / self.index.document_count().max(1);
+        let chunk_length = (CHUNK_BYTES / mean_bytes.max(1)).clamp(1, MAX_CHUNK_LENGTH) as usize;
+        let mut resolution = Resolution::new(self.index);
+        for chunk in
+            map_in_parallel(rows.chunks(chunk_length).collect(), |rows| self.resolve_rows(rows))?
+        {
+            resolution.append(chunk);
+        }
+        let missing = selection.iter().zip(&resolution.segments);
+        let missing = Vec::from_iter(
+            missing.map(|(selected, changes)| selected.andnot(&changes.list_named()).to_vec()),
+        );
+        let chunks = missing.iter().enumerate().flat_map(|(segment_index, ordinals)| {
+            ordinals.chunks(chunk_length).map(move |ordinals| (segment_index, ordinals))
+        });
+        for chunk in map_in_parallel(chunks.collect(), |(index, ordinals)| {
+            self.resolve_deletions(index, ordinals)
+        })? {
+            resolution.append(chunk);
+        }
+        resolution.summary.sort_floors();
+        Ok(resolution)
+    }
+
+    fn resolve_rows(&self, rows: &[u32]) -> Result<Resolution, ResolveError> {
+        let Self { index, change, .. } = *self;
+        let (mut resolution, result) = (Resolution::new(index), &mut WriteResult::default());
+        let ReadBuffers { converter, stored, .. } = &mut ReadBuffers::default();
+        let (mut last_segment_index, mut late_insertions) = (0, Vec::new());
+        let (has_selection, filtered_floor) =
+            (change.has_selection(), self.find_highest_filtered_floor());
+        let skips_creation = change.get_upload().is_some_and(|upload| upload.skip_creation);
+        for rows in rows.chunks(PREFETCH_BATCH_LENGTH) {
+            let id_hashes = Vec::from_iter(
+                rows.iter().map(|&row| hash_document_id(change.read_id(row, converter))),
+            );
+            let candidates = index.find_candidates(&id_hashes, last_segment_index);
+            for ((&row, id_hash), candidate) in rows.iter().zip(id_hashes).zip(candidates) {
+                let (id, document) = self.read_row(row, converter);
+                let address = candidate.and_then(|candidate| {
+                    last_segment_index = candidate.segment_index;
+                    index.confirm_candidate(id, candidate, stored)
+                });
+                match address {
+                    Some(address) if has_selection => resolution.mark_named(address),
+                    None if skips_creation => continue,
+                    _ => {}
+                }
+                let stored = address.map(|address| (address, self.attach_stamp(address, stored)));
+                let decision = self.resolve_row(
+                    (row, id, document),
+                    stored.map(|(_, stored)| stored),
+                    result,
+                )?;
+                let target = Target { row: Some(row), id, id_hash, stored };
+                if stored.is_none()
+                    && decision == Decision::Rewrite
+                    && result.newest_version < filtered_floor
+                {
+                    if result.is_verbatim {
+                        document.clone_into(&mut result.document);
+                    }
+                    late_insertions.push((row, std::mem::take(result)));
                     continue;
                 }
-                Some(DocumentAddress { segment_index, ordinal }) => {
-                    resolution.delta.remove_document(stored);
-                    resolution.segments[segment_index].deleted_ordinals.push(ordinal);
-                }
-                None if payload.skip_creation => continue,
-                None => {}
+                resolution.record_decision(index, target, decision, (document, result));
             }
-            if self.scope == WriteScope::DeletionsOnly {
-                continue;
-            }
-            resolution.delta.add_document(document);
-            let sequence = payload.get_sequence_position(representative).into();
-            resolution.insertions.push(NewDocument { sequence, representative });
         }
-        for changes in &mut resolution.segments {
-            changes.patch_text.shrink_to_fit();
-            changes.patch_lengths.shrink_to_fit();
+        self.resolve_late_insertions(late_insertions, &mut resolution)
+            .map_err(ResolveError::Local)?;
+        resolution.shrink_buffers();
+        Ok(resolution)
+    }
+
+    /// Returns the id of `row`, and its document or an empty string.
+    fn read_row<'b>(&'b self, row: u32, converter: &'b mut RecordConverter) -> (&'b str, &'b str) {
+        match &self.change.rows {
+            Rows::Documents(upload) => {
+                let document = upload.payload.read_document(row, converter);
+                (upload.payload.get_id(document), document)
+            }
+            _ => (self.change.read_id(row, converter), ""),
+        }
+    }
+
+    fn attach_stamp<'b>(&'b self, address: DocumentAddress, json: &'b str) -> StoredDocument<'b> {
+        let segment = &self.index.segments[address.segment_index];
+        let has_stamps = self.index.metadata.versions.has_stamps();
+        StoredDocument {
+            json,
+            stamp: if has_stamps { segment.get_versions(address.ordinal) } else { &[] },
+        }
+    }
+
+    fn create_write<'b>(&self, upload: &Upload, document: &'b str) -> Write<'b> {
+        let read_row_version =
+            || Some(read_version(document, self.rules.versions?.attribute).ok()??.1);
+        let action = match upload.method {
+            WriteMethod::Replace => Action::Replace(document),
+            WriteMethod::Update => Action::Update(document),
+        };
+        Write { action, version: self.change.get_fixed_version().or_else(read_row_version) }
+    }
+
+    fn resolve_row(
+        &self,
+        (row, id, document): (u32, &str, &str),
+        stored: Option<StoredDocument>,
+        result: &mut WriteResult,
+    ) -> Result<Decision, ResolveError> {
+        let Some(upload) = self.change.get_upload() else {
+            return self.resolve_deletion(id, stored, result);
+        };
+        let decision = match upload.payload.repeated_positions.get(&row) {
+            None => {
+                self.rules.resolve_write(id, stored, &[self.create_write(upload, document)], result)
+            }
+            Some(positions) => {
+                let converter = &mut RecordConverter::default();
+                let read_document =
+                    |&position| upload.payload.read_document(position, converter).to_owned();
+                let documents = Vec::from_iter(positions.iter().map(read_document));
+                let mut writes = Vec::from_iter(
+                    documents.iter().map(|document| self.create_write(upload, document)),
+                );
+                if self.index.metadata.versions.uses_times() {
+                    // The task's time is later than the versions that were written before it.
+                    writes.sort_by_key(|write| write.version.is_none());
+                }
+                self.rules.resolve_write(id, stored, &writes, result)
+            }
+        };
+        decision.map_err(|error| ResolveError::Rejected(Some(row), error))
+    }
+
+    fn resolve_deletion(
+        &self,
+        id: &str,
+        stored: Option<StoredDocument>,
+        result: &mut WriteResult,
+    ) -> Result<Decision, ResolveError> {
+        let write = Write { action: Action::Delete, version: self.change.get_fixed_version() };
+        self.rules
+            .resolve_write(id, stored, &[write], result)
+            .map_err(|error| ResolveError::Rejected(None, error))
+    }
+
+    fn get_stored_id<'b>(&self, document: &'b str) -> &'b str {
+        extract_document_id(document, self.rules.primary_key)
+            .expect("every write checks the id that it stores")
+    }
+
+    fn resolve_deletions(
+        &self,
+        segment_index: usize,
+        ordinals: &[u32],
+    ) -> Result<Resolution, ResolveError> {
+        let (mut resolution, result, json) =
+            (Resolution::new(self.index), &mut WriteResult::default(), &mut String::new());
+        for &ordinal in ordinals {
+            self.index.segments[segment_index].load_document(ordinal, json);
+            let (address, id) =
+                (DocumentAddress { segment_index, ordinal }, self.get_stored_id(json));
+            let stored = self.attach_stamp(address, json);
+            let decision = self.resolve_deletion(id, Some(stored), result)?;
+            let target = Target {
+                row: None,
+                id,
+                id_hash: hash_document_id(id),
+                stored: Some((address, stored)),
+            };
+            resolution.record_decision(self.index, target, decision, ("", result));
         }
         Ok(resolution)
     }
 
-    fn resolve_update(
+    /// The highest floor of a filtered feed that is above some row.
+    fn find_highest_filtered_floor(&self) -> WriteVersion {
+        let floors =
+            self.index.metadata.versions.iterate_feed_floors(self.change.get_oldest_version());
+        floors
+            .filter(|floor| floor.filter.is_some())
+            .map(|floor| floor.version)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Inserts the new documents that no newer filtered feed covers.
+    fn resolve_late_insertions(
         &self,
+        mut insertions: Vec<(u32, WriteResult)>,
         resolution: &mut Resolution,
-        (representative, update): (u32, &str),
-        (DocumentAddress { segment_index, ordinal }, stored): (DocumentAddress, &str),
-        UpdateBuffers { document, changed_fields, patchable_keys }: &mut UpdateBuffers,
-    ) -> Result<(), ApiError> {
-        stored.clone_into(document);
-        "{}".clone_into(changed_fields);
-        let mut needs_rewrite = false;
-        apply_patch(document, update, |field, is_new| {
-            if !patchable_keys.iter().any(|key| key == field.key) {
-                if field.key.contains('.') || self.index.schema.affects_text(&field.name()) {
-                    needs_rewrite = true;
-                } else if patchable_keys.len() < MAX_CACHED_KEY_COUNT {
-                    patchable_keys.push(field.key.to_owned());
+    ) -> io::Result<()> {
+        if insertions.is_empty() {
+            return Ok(());
+        }
+        let documents =
+            Vec::from_iter(insertions.iter().map(|(_, result)| result.document.clone()));
+        let segment = build_filter_segment(self.files, self.index, &documents)?;
+        let converter = &mut RecordConverter::default();
+        for floor in
+            self.index.metadata.versions.iterate_feed_floors(self.change.get_oldest_version())
+        {
+            let filter = floor
+                .filter
+                .as_deref()
+                .and_then(|filter| parse_deletion_filter(&filter.into()).ok());
+            // A filter on an attribute that is no longer filterable covers nothing.
+            let is_valid = |filter: &Filter| {
+                filter.validate(self.index.settings(), ErrorCode::InvalidDocumentFilter).is_ok()
+            };
+            let Some(filter) = filter.filter(is_valid) else { continue };
+            for ordinal in filter.bind_segment(&segment).evaluate().iter() {
+                let (row, result) = &mut insertions[ordinal as usize];
+                if result.newest_version < floor.version
+                    && !self.has_unversioned_row(*row, converter)
+                {
+                    (result.is_applied, result.is_outdated) = (false, true);
                 }
             }
-            push_field(changed_fields, field);
-            if is_new {
-                resolution.delta.count_field(field.key, 1);
-            }
-        });
-        if changed_fields == "{}" {
-            return Ok(());
         }
-        if document.len() > MAX_DOCUMENT_BYTES {
-            let id = self.payload.get_id(update);
-            let message =
-                format!("Document `{id}` would exceed the limit of {MAX_DOCUMENT_BYTES} bytes.");
-            return Err(ApiError::new(ErrorCode::PayloadTooLarge, message));
+        for (row, result) in &insertions {
+            let id = self.get_stored_id(&result.document);
+            let target =
+                Target { row: Some(*row), id, id_hash: hash_document_id(id), stored: None };
+            let decision = if result.is_applied { Decision::Rewrite } else { Decision::Skip };
+            resolution.record_decision(self.index, target, decision, (&result.document, result));
         }
-        resolution.delta.replace_content(stored, document);
-
-        // The keys `a` and `a.b` feed the same columns, and the overlay replaces whole columns.
-        needs_rewrite |=
-            self.has_dotted_fields && iterate_fields(stored).any(|field| field.key.contains('.'));
-        let segment = &self.index.segments[segment_index];
-        let changes = &mut resolution.segments[segment_index];
-        if needs_rewrite {
-            changes.deleted_ordinals.push(ordinal);
-            resolution
-                .rewrites
-                .push(NewDocument { sequence: segment.get_sequence(ordinal), representative });
-            return Ok(());
-        }
-        let patch = match segment.patches.find_patch(ordinal) {
-            Some(old_patch) => {
-                old_patch.clone_into(document);
-                apply_patch(document, changed_fields, |_, _| {});
-                document
-            }
-            None => changed_fields,
-        };
-        changes.patch_text.push_str(patch);
-        changes.patch_lengths.push((ordinal, patch.len() as u32));
         Ok(())
+    }
+
+    /// Whether a write without a version, which always applies, has the id of `row`.
+    fn has_unversioned_row(&self, row: u32, converter: &mut RecordConverter) -> bool {
+        let upload = self.change.get_upload().expect("only an upload inserts documents");
+        let positions = upload
+            .payload
+            .repeated_positions
+            .get(&row)
+            .map_or(std::slice::from_ref(&row), Vec::as_slice);
+        positions.iter().any(|&position| {
+            self.create_write(upload, upload.payload.read_document(position, converter))
+                .version
+                .is_none()
+        })
+    }
+
+    /// Repeats the resolution of `document`, so that no copy of all new documents is held in memory.
+    pub fn reproduce_document(
+        &self,
+        document: &NewDocument,
+        buffers: &mut ReadBuffers,
+    ) -> WriteResult {
+        let ReadBuffers { converter, combined, stored } = buffers;
+        let mut result =
+            WriteResult { document: std::mem::take(combined), ..WriteResult::default() };
+        let stored = document.get_address().map(|address| {
+            self.index.segments[address.segment_index].load_document(address.ordinal, stored);
+            self.attach_stamp(address, stored)
+        });
+        let decision = match document.get_row() {
+            Some(row) => {
+                let (id, json) = self.read_row(row, converter);
+                self.resolve_row((row, id, json), stored, &mut result)
+            }
+            None => self.resolve_deletion(
+                stored.map_or("", |stored| self.get_stored_id(stored.json)),
+                stored,
+                &mut result,
+            ),
+        };
+        assert!(matches!(decision, Ok(Decision::Rewrite)), "a resolution is repeatable");
+        result
     }
 }

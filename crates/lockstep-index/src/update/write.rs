@@ -1,197 +1,138 @@
-//! Document additions, replacements and partial updates.
+//! Turns a resolution into deletes, patches and new segments.
 
 use std::io;
 
 use croaring::Bitmap;
-use lockstep_types::{
-    ApiError, DocumentFormat, ErrorCode, IndexOperation, SharedBytes, WriteMethod,
-};
+use lockstep_types::TimestampMicros;
 
-use super::TaskError;
-use super::indexes::create_primary_key_conflict;
-use super::keyed_payload::KeyedPayload;
-use super::resolve::{NewDocument, Resolver, SegmentChanges, WriteScope};
-use crate::limits::MAX_FIELD_COUNT;
-use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
+use super::change::DocumentChange;
+use super::error::TaskError;
+use super::resolution::{NewDocument, Resolution, SegmentChanges};
+use super::resolve::{ResolveError, Resolver};
+use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
+use crate::filter::Filter;
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
-use crate::payload::{DocumentPayload, RecordConverter};
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
-use crate::totals::TotalsDelta;
-use crate::{IndexView, SegmentView, apply_patch, infer_primary_key};
-
-/// Documents that one thread resolves at a time.
-const CHUNK_LENGTH: usize = 2048;
+use crate::{IndexView, SegmentView};
 
 /// Patches that a task adds to its segments at a time, which bounds its memory.
 const MAX_CONCURRENT_PATCH_COUNT: usize = 8_000_000;
 
-pub(super) struct WriteRequest<'a> {
-    pub payload: &'a SharedBytes,
-    format: DocumentFormat,
-    method: WriteMethod,
-    pub primary_key: Option<&'a str>,
-    skip_creation: bool,
-}
-
-impl<'a> WriteRequest<'a> {
-    /// Returns `None` if `operation` writes no documents.
-    pub fn new(operation: &'a IndexOperation, payload: &'a SharedBytes) -> Option<Self> {
-        let IndexOperation::WriteDocuments {
-            method, format, ref primary_key, skip_creation, ..
-        } = *operation
-        else {
-            return None;
-        };
-        Some(Self { payload, format, method, primary_key: primary_key.as_deref(), skip_creation })
-    }
-
-    /// Validates the payload and sets the primary key of `index`.
-    pub fn parse_payload(&self, index: &mut IndexView) -> Result<KeyedPayload, ApiError> {
-        let documents = DocumentPayload::split(self.format, self.payload.clone())?;
-        index.metadata.primary_key = select_primary_key(index, self.primary_key, &documents)?;
-        let primary_key = index.metadata.primary_key.clone().unwrap_or_default();
-        KeyedPayload::new(documents, primary_key, self.method, self.skip_creation)
-    }
-
-    /// Returns the task's `indexedDocuments`.
-    pub fn apply_to(&self, files: &FileStore, index: &mut IndexView) -> Result<u64, TaskError> {
-        let payload = self.parse_payload(index)?;
-        let delta = write_documents(
-            files,
-            index,
-            &payload,
-            &payload.representatives,
-            WriteScope::Complete,
-        )?;
-        finish_write(index, &payload, &delta)
-    }
-}
-
-/// Returns `None` only if there is no document to infer the primary key from.
-pub(super) fn select_primary_key(
-    index: &IndexView,
-    requested: Option<&str>,
-    documents: &DocumentPayload,
-) -> Result<Option<String>, ApiError> {
-    match (index.primary_key(), requested) {
-        (Some(current), Some(requested)) if current != requested => {
-            Err(create_primary_key_conflict(current))
-        }
-        (Some(primary_key), _) | (None, Some(primary_key)) => Ok(Some(primary_key.to_owned())),
-        (None, None) if documents.document_count() == 0 => Ok(None),
-        (None, None) => {
-            infer_primary_key(documents.read_document(0, &mut RecordConverter::default())?)
-                .map(Some)
-        }
-    }
-}
-
-/// Accounts for a payload whose documents are all written. Returns the task's `indexedDocuments`.
-pub(super) fn finish_write(
-    index: &mut IndexView,
-    payload: &KeyedPayload,
-    delta: &TotalsDelta,
-) -> Result<u64, TaskError> {
-    index.metadata.next_sequence += u64::from(payload.documents.document_count());
-    index.metadata.totals.apply_delta(delta);
-    if index.field_distribution().len() > MAX_FIELD_COUNT {
-        let message =
-            format!("An index cannot contain more than {MAX_FIELD_COUNT} top-level fields.");
-        return Err(ApiError::new(ErrorCode::DocumentFieldsLimitReached, message).into());
-    }
-    Ok(payload.representatives.len() as u64)
-}
-
-/// Writes some documents of `payload`. Existing segments keep their indexes, and new ones follow.
-pub(super) fn write_documents(
+/// Applies a change that has no usable preparation.
+pub(super) fn apply_change(
     files: &FileStore,
     index: &mut IndexView,
-    payload: &KeyedPayload,
-    representatives: &[u32],
-    scope: WriteScope,
-) -> Result<TotalsDelta, TaskError> {
-    let resolver = Resolver::new(index, payload, scope);
-    let chunks = representatives.chunks(CHUNK_LENGTH).collect();
-    let resolutions = map_in_parallel(chunks, |chunk| resolver.resolve_documents(chunk))?;
+    change: &DocumentChange,
+    enqueued_at: TimestampMicros,
+) -> Result<DocumentCounts, TaskError> {
+    let filter = change.begin_change(index)?;
+    change.check_version_lead(enqueued_at)?;
+    let selection = select_documents(index, change, filter.as_ref());
+    let task_time = change.select_task_time(index, Some(enqueued_at)).expect("the time is known");
+    let resolver = Resolver::new(files, index, change, task_time);
+    let resolution = resolver
+        .resolve_documents(&change.list_rows(), &selection)
+        .map_err(|error| locate_error(change, error))?;
+    check_field_count(resolution.summary.totals.count_changed_fields(1))?;
+    let summary;
+    (index.segments, summary) = write_resolution(resolver, index.segments.clone(), resolution)?;
+    change.finish_change((files, index), &summary, count_selected(&selection), enqueued_at)
+}
 
-    let mut delta = TotalsDelta::default();
-    let (mut insertions, mut rewrites) = (Vec::new(), Vec::new());
-    let mut changes = Vec::from_iter(index.segments.iter().map(|segment| (segment, Vec::new())));
-    for resolution in resolutions {
-        delta.add_delta(&resolution.delta);
-        insertions.extend(resolution.insertions);
-        rewrites.extend(resolution.rewrites);
-        for ((_, chunks), chunk) in changes.iter_mut().zip(resolution.segments) {
-            chunks.push(chunk);
+/// Adds the line of the failing row to the message.
+pub(super) fn locate_error(change: &DocumentChange, error: ResolveError) -> TaskError {
+    match (error, change.get_upload()) {
+        (ResolveError::Rejected(Some(row), error), Some(upload)) => {
+            upload.payload.documents.locate_error(row, error).into()
         }
+        (ResolveError::Rejected(_, error), _) => error.into(),
+        (ResolveError::Local(error), _) => error.into(),
     }
+}
 
-    let builder = SegmentBuilder::new(files, index);
-    let mut segments = Vec::with_capacity(changes.len() + 1);
+/// Returns the selected live documents of each segment, or no sets if `change` has no selection.
+pub(super) fn select_documents(
+    index: &IndexView,
+    change: &DocumentChange,
+    filter: Option<&Filter>,
+) -> Vec<Bitmap> {
+    match filter {
+        Some(filter) => filter.evaluate(index),
+        None if change.has_selection() => {
+            index.segments.iter().map(|segment| segment.live().clone()).collect()
+        }
+        None => Vec::new(),
+    }
+}
+
+pub(super) fn count_selected(selection: &[Bitmap]) -> u64 {
+    selection.iter().map(Bitmap::cardinality).sum()
+}
+
+/// Applies `resolution` to `segments`, which have the ordinals of those of `resolver.index`.
+/// They keep their indexes, and the new segments follow.
+pub(super) fn write_resolution(
+    resolver: Resolver,
+    segments: Vec<SegmentView>,
+    resolution: Resolution,
+) -> io::Result<(Vec<SegmentView>, ChangeSummary)> {
+    let builder = SegmentBuilder::new(resolver.files, resolver.index);
+    let mut changes = Vec::from_iter(segments.into_iter().zip(resolution.segments));
+    let mut segments = Vec::with_capacity(changes.len() + 2);
     while !changes.is_empty() {
         let mut patch_count = 0;
-        let fitting = changes.iter().take_while(|(_, chunks)| {
-            patch_count += count_patches(chunks);
+        let fitting = changes.iter().take_while(|(_, changes)| {
+            patch_count += changes.count_patches();
             patch_count <= MAX_CONCURRENT_PATCH_COUNT
         });
         let changes = changes.drain(..fitting.count().max(1)).collect();
-        segments.extend(map_in_parallel(changes, |(segment, chunks)| {
-            change_segment(builder, segment.clone(), &chunks)
+        segments.extend(map_in_parallel(changes, |(segment, changes)| {
+            change_segment(builder, segment, &changes)
         })?);
     }
 
-    for (mut documents, is_rewrite) in [(rewrites, true), (insertions, false)] {
+    let first_sequence = resolver.index.metadata.next_sequence;
+    for (mut documents, sequence_base) in
+        [(resolution.rewrites, 0), (resolution.insertions, first_sequence)]
+    {
         sort_by_unique_key(&mut documents, |document| document.sequence);
-        let source = PayloadSource { index, payload, documents: &documents, is_rewrite };
+        let source = ChangeSource { resolver, documents: &documents };
+        let limits = &resolver.files.limits;
         let max_length = source
-            .estimate_document_count(files.limits.max_build_bytes)
-            .min(files.limits.max_segment_document_count);
+            .estimate_document_count(limits.max_build_bytes)
+            .min(limits.max_segment_document_count);
         for documents in documents.chunks(max_length as usize) {
-            let mut segment = builder.build_segment(&PayloadSource { documents, ..source })?;
-            segment.metadata.group = index.metadata.next_sequence;
-            segment.metadata.sequence_base =
-                if is_rewrite { 0 } else { index.metadata.next_sequence };
+            let mut segment = builder.build_segment(&ChangeSource { resolver, documents })?;
+            (segment.metadata.group, segment.metadata.sequence_base) =
+                (first_sequence, sequence_base);
             segments.push(segment);
         }
     }
-    index.segments = segments;
-    Ok(delta)
-}
-
-fn count_patches(chunks: &[SegmentChanges]) -> usize {
-    chunks.iter().map(SegmentChanges::get_patch_count).sum()
+    Ok((segments, resolution.summary))
 }
 
 fn change_segment(
     builder: SegmentBuilder,
     mut segment: SegmentView,
-    chunks: &[SegmentChanges],
+    changes: &SegmentChanges,
 ) -> io::Result<SegmentView> {
-    let mut deleted = Bitmap::new();
-    let mut patches = Vec::with_capacity(count_patches(chunks));
-    for changes in chunks {
-        deleted.add_many(&changes.deleted_ordinals);
-        patches.extend(changes.iterate_patches());
-    }
+    let mut patches = Vec::with_capacity(changes.count_patches());
+    patches.extend(changes.iterate_patches());
     sort_by_unique_key(&mut patches, |patch| patch.ordinal);
-    segment.delete_documents(&deleted);
+    segment.delete_documents(&Bitmap::of(&changes.deleted_ordinals));
     segment.add_patches(builder, &patches)?;
-    segment.metadata.garbage_weight +=
-        deleted.cardinality() * DELETE_GARBAGE_WEIGHT + patches.len() as u64 * PATCH_GARBAGE_WEIGHT;
+    segment.metadata.garbage_weight += changes.get_garbage_weight();
     Ok(segment)
 }
 
 #[derive(Clone, Copy)]
-struct PayloadSource<'a> {
-    index: &'a IndexView,
-    payload: &'a KeyedPayload,
-    documents: &'a [NewDocument],
-    /// Whether each payload document is merged into the stored document with its id.
-    is_rewrite: bool,
+pub(super) struct ChangeSource<'a> {
+    pub resolver: Resolver<'a>,
+    pub documents: &'a [NewDocument],
 }
 
-impl DocumentSource for PayloadSource<'_> {
+impl DocumentSource for ChangeSource<'_> {
     fn document_count(&self) -> u32 {
         self.documents.len() as u32
     }
@@ -201,15 +142,22 @@ impl DocumentSource for PayloadSource<'_> {
     }
 
     fn read_document<'a>(&'a self, ordinal: u32, buffers: &'a mut ReadBuffers) -> &'a str {
-        let ReadBuffers { converter, combined, stored } = buffers;
-        let representative = self.documents[ordinal as usize].representative;
-        let document = self.payload.read_document(representative, converter, combined);
-        if !self.is_rewrite {
-            return document;
+        let document = &self.documents[ordinal as usize];
+        match (self.resolver.change.get_upload(), document.get_row()) {
+            (Some(upload), Some(row)) if document.is_verbatim => {
+                upload.payload.read_document(row, &mut buffers.converter)
+            }
+            _ => {
+                buffers.combined = self.resolver.reproduce_document(document, buffers).document;
+                &buffers.combined
+            }
         }
-        let id = self.payload.get_id(document);
-        self.index.load_document(id, stored).expect("a rewrite has a stored document");
-        apply_patch(stored, document, |_, _| {});
-        stored
+    }
+
+    fn append_versions(&self, ordinal: u32, buffers: &mut ReadBuffers, output: &mut Vec<u8>) {
+        let document = &self.documents[ordinal as usize];
+        if document.has_stamp {
+            output.extend(self.resolver.reproduce_document(document, buffers).stamp);
+        }
     }
 }

@@ -10,7 +10,8 @@ use serde_json::json;
 use crate::harness::{INDEX_UID, Task, TestEngine, list_documents};
 
 fn create_documents(ids: Range<u32>, price: u32) -> Task {
-    let documents = ids.map(|id| json!({ "id": id, "name": "bolt", "price": price }));
+    let documents =
+        ids.map(|id| json!({ "id": id, "name": format!("bolt {price}"), "price": price }));
     Task::replace_documents(serde_json::Value::from_iter(documents))
 }
 
@@ -54,11 +55,12 @@ fn large_overlay_layers_merge_outside_batches() {
 #[test]
 fn conflicts_of_a_prepared_replacement_add_no_segment() {
     let engine = create_engine(20_000);
-    let replacement = create_documents(0..500, 1);
+    let documents = (0..500).map(|id| json!({ "id": id, "name": "nut", "price": 1 }));
+    let replacement = Task::replace_documents(serde_json::Value::from_iter(documents));
     engine.prepare_task(&replacement);
     engine.apply_task(create_price_list(0..10, 2));
     engine.engine.refresh_preparations().unwrap();
-    engine.apply_task(Task::delete_documents("[20]"));
+    engine.apply_task(create_price_list(20..21, 2));
     engine.apply_task(replacement);
     assert_eq!(engine.get_index().segments().len(), 2);
     assert_eq!([0, 1, 2].map(|price| count_price(&engine, price)), [19_500, 500, 0]);
@@ -108,8 +110,9 @@ fn small_segments_keep_merging_while_a_large_merge_is_pending() {
     let merge_policy = MergePolicy { large_merge_bytes: 100_000, ..MergePolicy::default() };
     let options = EngineOptions { merge_policy, merges_in_background: false, ..Default::default() };
     let engine = TestEngine::with_options(options);
-    for ids in [0..20_000, 30_000..30_010, 0..10_000, 30_010..30_020] {
-        engine.apply_task(create_documents(ids, 1));
+    for (ids, price) in [0..20_000, 30_000..30_010, 0..10_000, 30_010..30_020].into_iter().zip(0..)
+    {
+        engine.apply_task(create_documents(ids, price));
     }
     let mut segment_counts = Vec::new();
     let record_count = || segment_counts.push(engine.get_index().segments().len());

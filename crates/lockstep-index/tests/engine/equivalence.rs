@@ -10,8 +10,9 @@ use lockstep_types::{Digest, IndexEngine, TaskOutcome};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::harness::{Task, TestEngine, list_documents, select_documents};
-use crate::model::{Model, ModelIndex, PRICE_COUNT, WORDS, generate_task};
+use crate::generator::{PRICE_COUNT, TaskGenerator, VersionMode, WORDS};
+use crate::harness::{Task, TestEngine, compute_enqueued_at, list_documents, select_documents};
+use crate::model::{Model, ModelIndex};
 
 const TASK_COUNT: usize = 150;
 
@@ -86,12 +87,19 @@ fn assert_index_equals_model(index: &IndexView, model: &ModelIndex) {
 fn compute_expectations(tasks: &[Task]) -> Vec<Expectation> {
     let (reference, mut model) = (TestEngine::new(), Model::default());
     let apply_task = |task: &Task| {
+        let enqueued_at = compute_enqueued_at(reference.get_applied_count() as u64);
         let outcome = reference.apply_task(task.clone());
-        let details: BTreeMap<String, usize> =
-            serde_json::from_str(outcome.details_json.as_deref().unwrap_or("{}")).unwrap();
+        let details: Value = outcome.details_json.as_deref().unwrap_or("{}").parse().unwrap();
+        let count = details["indexedDocuments"].as_u64().or(details["deletedDocuments"].as_u64());
         let result =
-            outcome.error.as_ref().map_or(Ok(details.values().sum()), |error| Err(error.code));
-        assert_eq!(result, model.apply_task(task), "{task:?}");
+            outcome.error.as_ref().map_or(Ok(count.unwrap_or(0) as usize), |error| Err(error.code));
+        assert_eq!(
+            result,
+            model.apply_task(task, enqueued_at),
+            "{:?} {}",
+            task.operation,
+            task.payload.trim()
+        );
         Expectation {
             model: model.clone(),
             outcome,
@@ -142,7 +150,9 @@ fn assert_state(engine: &TestEngine, expectations: &[Expectation]) {
 fn run_seed(seed: u64) {
     println!("seed {seed}");
     let random = &mut StdRng::seed_from_u64(seed);
-    let tasks = Vec::from_iter((0..TASK_COUNT).map(|_| generate_task(random)));
+    let mode = [VersionMode::None, VersionMode::Numbers, VersionMode::Times][seed as usize % 3];
+    let mut generator = TaskGenerator { random, mode, task_uid: 0 };
+    let tasks = Vec::from_iter((0..TASK_COUNT).map(|_| generator.generate_task()));
     let expectations = compute_expectations(&tasks);
     let mut engine = TestEngine::with_options(EngineOptions {
         indexing_thread_count: random.random_range(1..4),

@@ -8,6 +8,10 @@ use serde_json::Value;
 
 pub const INDEX_UID: &str = "parts";
 
+pub fn compute_enqueued_at(task_uid: u64) -> TimestampMicros {
+    1000 + task_uid
+}
+
 #[derive(Clone, Debug)]
 pub struct Task {
     pub operation: IndexOperation,
@@ -57,7 +61,7 @@ impl Task {
         Self::new(IndexOperation::UpdateSettings { index_uid, allow_index_creation: true }, patch)
     }
 
-    fn create_payload(&self) -> VerifiedPayload {
+    pub fn create_payload(&self) -> VerifiedPayload {
         let hash = Digest(blake3::hash(self.payload.as_bytes()).into());
         VerifiedPayload { hash, bytes: Arc::new(self.payload.clone()) }
     }
@@ -67,6 +71,8 @@ pub struct TestEngine {
     pub engine: Engine,
     pub directory: tempfile::TempDir,
     options: EngineOptions,
+    /// Added to the time of each task.
+    pub clock_offset: TimestampMicros,
 }
 
 impl TestEngine {
@@ -83,17 +89,18 @@ impl TestEngine {
         let directory = tempfile::tempdir().unwrap();
         let engine = Engine::open(directory.path(), options.clone()).unwrap();
         assert_eq!(engine.load_committed_state().unwrap(), None);
-        Self { engine, directory, options }
+        Self { engine, directory, options, clock_offset: 0 }
     }
 
     /// Opens the directory again without loading its state.
     pub fn reopen(self) -> Self {
-        let Self { engine, directory, options } = self;
+        let Self { engine, directory, options, clock_offset } = self;
         drop(engine);
         Self {
             engine: Engine::open(directory.path(), options.clone()).unwrap(),
             directory,
             options,
+            clock_offset,
         }
     }
 
@@ -117,7 +124,7 @@ impl TestEngine {
         let first_uid = self.get_applied_count() as u64;
         let inputs = tasks.iter().zip(first_uid..).map(|(task, uid)| TaskInput {
             uid,
-            enqueued_at: 1000 + uid,
+            enqueued_at: compute_enqueued_at(uid) + self.clock_offset,
             operation: Some(task.operation.clone()),
             payload: Some(task.create_payload()),
         });

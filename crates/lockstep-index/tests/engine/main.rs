@@ -2,6 +2,7 @@
 
 mod bulk;
 mod equivalence;
+mod generator;
 mod harness;
 mod ingestion;
 mod integrity;
@@ -10,3 +11,5 @@ mod operations;
 mod recovery;
 mod settings;
 mod supplier_files;
+mod versions;
+mod writes;

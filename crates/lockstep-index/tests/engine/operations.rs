@@ -85,8 +85,7 @@ fn a_preparation_under_another_primary_key_is_not_used() {
     engine.prepare_task(&task);
     engine.apply_task(create_index(INDEX_UID, Some("part.sku")));
     assert_eq!(engine.apply_task(task).details_json.unwrap(), r#"{"indexedDocuments":2}"#);
-    let outcome =
-        engine.apply_task(Task::delete_documents(json!(["a", "a", 1, null, "not an id"])));
+    let outcome = engine.apply_task(Task::delete_documents(json!(["a", "a", 1, "no such id"])));
     assert_eq!(outcome.details_json.unwrap(), r#"{"deletedDocuments":1}"#);
     assert_eq!(list_documents(&engine.get_index()), [r#"{"id":1,"part.sku":"b"}"#]);
 }

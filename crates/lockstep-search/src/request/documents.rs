@@ -39,6 +39,7 @@ impl Parameters for GetDocumentRequest {
 pub struct FetchRequest {
     pub freshness: Freshness,
     pub(crate) pagination: Pagination,
+    pub(crate) after: Option<String>,
     pub(crate) fields: Option<Vec<String>>,
     pub(crate) ids: Option<Vec<String>>,
     pub(crate) filter: Option<Filter>,
@@ -70,6 +71,7 @@ impl Parameters for FetchRequest {
     fn declare_fields(&mut self, fields: &mut Fields<'_>) {
         fields.add_some("offset", &mut self.pagination.offset, InvalidDocumentOffset);
         fields.add_some("limit", &mut self.pagination.limit, InvalidDocumentLimit);
+        fields.add("after", &mut self.after, InvalidDocumentAfter);
         fields.add_with("fields", &mut self.fields, InvalidDocumentFields, check_names);
         fields.add_with("ids", &mut self.ids, InvalidDocumentIds, |ids: Option<Vec<DocumentId>>| {
             Ok(ids.map(|ids| ids.into_iter().map(|DocumentId(id)| id).collect()))

@@ -20,7 +20,7 @@ struct Scenario {
     engine: TestEngine,
     random: Random,
     id_count: u64,
-    /// In order of the last full write.
+    /// In order of first insertion.
     documents: Vec<Value>,
 }
 
@@ -53,19 +53,20 @@ impl Scenario {
     }
 
     fn replace_documents(&mut self, ids: Vec<u64>) {
-        self.remove_ids(&ids);
-        let start = self.documents.len();
-        for id in ids {
+        let mut written = Vec::new();
+        for &id in &ids {
             let mut document = self.generate_document(id, &TOP_LEVEL_NAMES);
             document["name"] =
                 [0; 2].map(|_| WORDS[self.random.sample_zipf(6) as usize]).join(" ").into();
-            self.documents.push(document);
+            written.push(document);
         }
-        self.engine.write_documents(
-            INDEX_UID,
-            WriteMethod::Replace,
-            json!(self.documents[start..]).to_string(),
-        );
+        self.engine.write_documents(INDEX_UID, WriteMethod::Replace, json!(written).to_string());
+        for document in &mut self.documents {
+            if let Ok(index) = ids.binary_search(&document["id"].as_u64().unwrap()) {
+                *document = written[index].take();
+            }
+        }
+        self.documents.extend(written.into_iter().filter(Value::is_object));
     }
 
     fn apply_random_task(&mut self) {

@@ -111,7 +111,7 @@ fn fetch_combines_ids_filter_and_fields() {
         .run_fetch(json!({"ids": [29, "2", 2, 3, 99], "filter": "shop = 2", "fields": ["id"]}));
     assert_eq!(
         response.unwrap(),
-        json!({"results": [{"id": 2}, {"id": 29}], "offset": 0, "limit": 20, "total": 2})
+        json!({"results": [{"id": 2}, {"id": 29}], "offset": 0, "limit": 20, "total": 2, "next": null})
     );
     for (body, code) in [
         (json!({"ids": ["a#b"]}), "invalid_document_ids"),

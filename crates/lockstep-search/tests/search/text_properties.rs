@@ -189,9 +189,14 @@ fn write_documents(engine: &TestEngine, documents: &mut Vec<Document>, written: 
         WriteMethod::Replace,
         Value::from_iter(written.iter().map(encode_document)).to_string(),
     );
-    documents
-        .retain(|document| written.binary_search_by_key(&document.id, |other| other.id).is_err());
-    documents.extend(written);
+    let mut written =
+        std::collections::BTreeMap::from_iter(written.into_iter().map(|new| (new.id, new)));
+    for document in documents.iter_mut() {
+        if let Some(new) = written.remove(&document.id) {
+            *document = new;
+        }
+    }
+    documents.extend(written.into_values());
 }
 
 /// Searches after a bulk load, then after each of several rounds of writes, merges and restarts.

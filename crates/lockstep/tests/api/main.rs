@@ -9,6 +9,7 @@ mod commands;
 mod documents;
 mod exclusions;
 mod extreme_requests;
+mod feeds;
 mod format_versions;
 mod import;
 mod limits;

@@ -133,7 +133,7 @@ async fn call_search_routes(client: &mut ValidatingClient) -> Result<()> {
 
     let fetch = json!({
         "offset": 0, "limit": 5, "fields": ["id"], "ids": [1, "2"], "filter": "price > 1",
-        "sort": ["price:desc"],
+        "sort": ["price:desc"], "after": null,
     });
     let body = merge_objects(&[&fetch, &min_task]);
     client.post_all_fields("/indexes/{indexUid}/documents/fetch", body).await.map(drop)

@@ -1,0 +1,387 @@
+//! A task that writes or deletes documents, and its checks and effects on the whole index.
+//!
+//! A change has *rows*, which name ids, and a *selection* of stored documents, which it deletes
+//! unless a row names them. An upload has rows, a deletion by filter has a selection, and a full
+//! feed has both.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use lockstep_types::{
+    ApiError, DocumentFormat, ErrorCode, FullFeed, IndexOperation, TimestampMicros,
+    VerifiedPayload, WriteMethod,
+};
+use serde_json::Value;
+
+use super::editor::create_case_error;
+use super::error::TaskError;
+use super::indexes::create_primary_key_conflict;
+use super::keyed_payload::{IdList, KeyedPayload};
+use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
+use crate::filter::{Filter, check_deletion_filter};
+use crate::payload::{DocumentPayload, RecordConverter, parse_json_payload};
+use crate::storage::FileStore;
+use crate::versioning::{
+    ParsedVersion, TaskTime, VersionKind, WriteVersion, create_time_token, parse_version,
+};
+use crate::{IndexView, infer_primary_key, iterate_fields, requires_distinct_ids};
+
+/// A task fails if it has a version that is this far ahead of its `enqueuedAt`.
+const MAX_VERSION_LEAD_MICROS: u64 = 86_400_000_000;
+
+/// The rows without a version in a payload of this size refer to their task's time by a token.
+/// Each token is stored for good, so smaller payloads wait for their time instead.
+const MIN_TIME_TOKEN_PAYLOAD_BYTES: usize = 32 << 10;
+
+pub(super) struct Upload {
+    pub payload: KeyedPayload,
+    pub method: WriteMethod,
+    pub skip_creation: bool,
+    requested_primary_key: Option<String>,
+    full_feed: Option<FullFeed>,
+}
+
+pub(super) enum Rows {
+    Documents(Box<Upload>),
+    Ids(IdList),
+    None,
+}
+
+pub(super) struct DocumentChange {
+    pub rows: Rows,
+    /// The filter of the selection, as JSON.
+    filter: Option<Value>,
+    /// The version of every write and deletion, if they do not have their own.
+    version: Option<ParsedVersion>,
+    /// The setting under which the payload was parsed.
+    version_attribute: Option<String>,
+    time_token: Option<u64>,
+}
+
+impl DocumentChange {
+    /// Validates the payload under the primary key and the `versionAttribute` of `index`.
+    pub fn parse(
+        operation: &IndexOperation,
+        payload: &VerifiedPayload,
+        index: &IndexView,
+    ) -> Result<Self, ApiError> {
+        let (bytes, version_attribute) =
+            ((*payload.bytes).as_ref(), index.settings().version_attribute.clone());
+        let mut change = Self {
+            rows: Rows::None,
+            filter: None,
+            version: None,
+            version_attribute,
+            time_token: Some(1),
+        };
+        if let Some(version) = operation.get_version() {
+            if change.version_attribute.is_none() {
+                let message = "The `version` parameter requires the `versionAttribute` setting.";
+                return Err(ApiError::new(ErrorCode::InvalidDocumentVersion, message));
+            }
+            change.version = Some(parse_version(version)?);
+        }
+        match operation {
+            IndexOperation::WriteDocuments {
+                method,
+                format,
+                primary_key,
+                skip_creation,
+                full_feed,
+                ..
+            } => {
+                let documents = DocumentPayload::split(*format, payload.bytes.clone())?;
+                let key = select_primary_key(index, primary_key.as_deref(), &documents)?
+                    .unwrap_or_default();
+                let keyed = KeyedPayload::new(documents, key, change.version_attribute.as_deref())?;
+                if let Some(feed) = full_feed {
+                    change.filter = feed.filter.as_deref().map(Value::from);
+                    change.version =
+                        change.version.or(keyed.versions.map(|range| (range.kind, range.newest)));
+                }
+                let options = *method as u64 * 2 + u64::from(*skip_creation);
+                change.time_token = (bytes.len() >= MIN_TIME_TOKEN_PAYLOAD_BYTES
+                    || full_feed.is_some())
+                .then(|| create_time_token(payload.hash, options));
+                change.rows = Rows::Documents(Box::new(Upload {
+                    payload: keyed,
+                    method: *method,
+                    skip_creation: *skip_creation,
+                    requested_primary_key: primary_key.clone(),
+                    full_feed: full_feed.clone(),
+                }));
+            }
+            IndexOperation::DeleteDocumentsById { .. } => {
+                change.rows = Rows::Ids(IdList::parse(bytes)?)
+            }
+            IndexOperation::DeleteDocumentsByFilter { .. } => {
+                change.filter = Some(parse_json_payload(bytes)?)
+            }
+            _ => panic!("{operation:?} changes no documents"),
+        }
+        Ok(change)
+    }
+
+    /// Whether `parse` gives the same result for `index`.
+    pub fn is_parsed_for(&self, index: &IndexView) -> bool {
+        self.version_attribute == index.settings().version_attribute
+            && self.get_upload().is_none_or(|Upload { payload, requested_primary_key, .. }| {
+                select_primary_key(index, requested_primary_key.as_deref(), &payload.documents)
+                    .is_ok_and(|key| key.unwrap_or_default() == payload.primary_key)
+            })
+    }
+
+    pub fn get_upload(&self) -> Option<&Upload> {
+        match &self.rows {
+            Rows::Documents(upload) => Some(upload),
+            _ => None,
+        }
+    }
+
+    fn get_full_feed(&self) -> Option<&FullFeed> {
+        self.get_upload()?.full_feed.as_ref()
+    }
+
+    pub fn has_selection(&self) -> bool {
+        self.filter.is_some() || self.get_full_feed().is_some()
+    }
+
+    /// The rows that stand for distinct ids, ascending.
+    pub fn list_rows(&self) -> Cow<'_, [u32]> {
+        match &self.rows {
+            Rows::Documents(upload) => upload.payload.representatives.as_slice().into(),
+            Rows::Ids(ids) => (0..ids.get_length()).collect(),
+            Rows::None => Cow::default(),
+        }
+    }
+
+    pub fn read_id<'a>(&'a self, row: u32, converter: &'a mut RecordConverter) -> &'a str {
+        match &self.rows {
+            Rows::Documents(upload) => {
+                upload.payload.get_id(upload.payload.read_document(row, converter))
+            }
+            Rows::Ids(ids) => ids.get_id(row),
+            Rows::None => unreachable!("the change has no row {row}"),
+        }
+    }
+
+    pub fn find_row(&self, id: &str, converter: &mut RecordConverter) -> Option<u32> {
+        match &self.rows {
+            Rows::Documents(upload) => upload.payload.find_representative(id, converter),
+            Rows::Ids(ids) => ids.find_position(id),
+            Rows::None => None,
+        }
+    }
+
+    pub fn get_fixed_version(&self) -> Option<WriteVersion> {
+        self.version.map(|(_, version)| version)
+    }
+
+    /// The kind, the oldest and the newest of the versions that the task gives.
+    fn get_version_range(&self) -> Option<(VersionKind, WriteVersion, WriteVersion)> {
+        let row_range = || {
+            self.get_upload()?
+                .payload
+                .versions
+                .map(|range| (range.kind, range.oldest, range.newest))
+        };
+        self.version.map(|(kind, version)| (kind, version, version)).or_else(row_range)
+    }
+
+    /// The lowest version of a row that a floor can reject, if there is such a row.
+    pub fn get_oldest_version(&self) -> Option<WriteVersion> {
+        self.get_upload().and(self.get_version_range()).map(|(_, oldest, _)| oldest)
+    }
+
+    /// Whether the stamps that the task writes to `index` contain its time.
+    fn stores_task_time(&self, index: &IndexView) -> bool {
+        self.version_attribute.is_some()
+            && self.version.is_none()
+            && index.metadata.versions.uses_times()
+            && self.get_upload().is_some_and(|upload| upload.payload.has_unversioned_documents)
+    }
+
+    /// Returns `None` if the task needs its `enqueued_at`, and does not have it yet.
+    pub fn select_task_time(
+        &self,
+        index: &IndexView,
+        enqueued_at: Option<TimestampMicros>,
+    ) -> Option<TaskTime> {
+        match self.time_token {
+            None if self.stores_task_time(index) => enqueued_at.map(TaskTime::Known),
+            token => Some(TaskTime::Token(token.unwrap_or(1))),
+        }
+    }
+
+    /// Runs the checks and updates that precede those of single documents, and returns the filter
+    /// of the selection. Its cost does not depend on the number of documents.
+    pub fn begin_change(&self, index: &mut IndexView) -> Result<Option<Filter>, ApiError> {
+        if let Some(upload) = self.get_upload() {
+            upload.check_documents(index)?;
+            if upload.payload.documents.document_count() > 0
+                || upload.requested_primary_key.is_some()
+            {
+                index.metadata.primary_key = Some(upload.payload.primary_key.clone());
+            }
+        }
+        if let Some((kind, _, newest)) = self.get_version_range() {
+            index.metadata.versions.require_kind(&mut index.floors, kind)?;
+            let is_replacement =
+                self.get_upload().is_some_and(|upload| upload.method == WriteMethod::Replace);
+            if is_replacement && self.has_selection() && self.filter.is_none() {
+                index.metadata.versions.raise_min_version(newest);
+            }
+        }
+        self.filter.as_ref().map(|filter| check_deletion_filter(index, filter)).transpose()
+    }
+
+    /// Fails on a version from the future, which would block every later write to its document.
+    pub fn check_version_lead(&self, enqueued_at: TimestampMicros) -> Result<(), ApiError> {
+        let limit = WriteVersion::from_timestamp(enqueued_at + MAX_VERSION_LEAD_MICROS);
+        let message = "The version is more than a day ahead of the cluster's clock.";
+        let create_error = || ApiError::new(ErrorCode::InvalidDocumentVersion, message);
+        if let Some(Upload { payload, .. }) = self.get_upload()
+            && let Some(range) = payload.versions
+            && range.kind == VersionKind::Time
+            && range.newest > limit
+        {
+            return Err(payload.documents.locate_error(range.newest_position, create_error()));
+        }
+        match self.version {
+            Some((VersionKind::Time, version)) if version > limit => Err(create_error()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Accounts for the documents that were written, of which `selected_count` were selected.
+    pub fn finish_change(
+        &self,
+        (files, index): (&FileStore, &mut IndexView),
+        summary: &ChangeSummary,
+        selected_count: u64,
+        enqueued_at: TimestampMicros,
+    ) -> Result<DocumentCounts, TaskError> {
+        let stores_task_time = self.stores_task_time(index);
+        let IndexView { metadata, floors, .. } = index;
+        metadata.totals.apply_delta(&summary.totals, metadata.next_sequence);
+        check_field_count(metadata.totals.field_counts.len())?;
+        // The first sequence of a task also names the group of its segments.
+        metadata.next_sequence += match self.get_upload() {
+            Some(upload) => upload.payload.documents.document_count().into(),
+            None => u64::from(self.version.is_some()),
+        };
+        if let Some(feed) = self.get_full_feed() {
+            check_deleted_fraction(feed, summary.counts.removed as u64, selected_count)?;
+            let task_version = stores_task_time.then(|| WriteVersion::from_timestamp(enqueued_at));
+            if let Some(version) = self.get_fixed_version().or(task_version) {
+                metadata.versions.raise_feed_floor(feed.filter.as_deref(), version, enqueued_at);
+            }
+        }
+        if self.version_attribute.is_some() {
+            let new_floors = summary.floors.iter().map(|(id, floor)| (id.as_str(), *floor));
+            let time_token = self.time_token.filter(|_| stores_task_time);
+            metadata.versions.record_floors(
+                (files, floors),
+                new_floors,
+                time_token,
+                enqueued_at,
+            )?;
+        }
+        Ok(summary.counts)
+    }
+}
+
+impl Upload {
+    fn check_documents(&self, index: &IndexView) -> Result<(), ApiError> {
+        let KeyedPayload { documents, primary_key, repeated_positions, .. } = &self.payload;
+        if documents.document_count() == 0 {
+            let message =
+                "The payload has no documents, so `deleteMissing` would delete all that it covers.";
+            let error = ApiError::new(ErrorCode::MaxDeletedFractionExceeded, message);
+            return if self.full_feed.is_some() { Err(error) } else { Ok(()) };
+        }
+        let converter = &mut RecordConverter::default();
+        if index.primary_key().is_none()
+            && self.requested_primary_key.is_none()
+            && requires_distinct_ids(primary_key)
+            && let Some(position) = repeated_positions.values().map(|positions| positions[1]).min()
+        {
+            let id = self.payload.get_id(self.payload.read_document(position, converter));
+            let message = format!(
+                "The primary key inference failed: the only candidate, `{primary_key}`, repeats \
+                 the value `{id}`. Please specify the primary key manually using the `primaryKey` \
+                 query parameter."
+            );
+            let error = ApiError::new(ErrorCode::IndexPrimaryKeyNoCandidateFound, message);
+            return Err(documents.locate_error(position, error));
+        }
+        match documents.format {
+            DocumentFormat::Csv { .. } => {
+                check_header_case(index, self.payload.read_document(0, converter))
+            }
+            DocumentFormat::Json | DocumentFormat::Ndjson => Ok(()),
+        }
+    }
+}
+
+/// Fails if a column of a CSV `row` is new, and the index or its filters know it in another case.
+fn check_header_case(index: &IndexView, row: &str) -> Result<(), ApiError> {
+    let (settings, distribution) = (index.settings(), index.field_distribution());
+    let columns =
+        std::collections::HashSet::<_>::from_iter(iterate_fields(row).map(|field| field.name()));
+    let new_columns = iterate_fields(row)
+        .map(|field| field.name())
+        .filter(|name| !distribution.contains_key(&**name));
+    let new_columns =
+        HashMap::<_, _>::from_iter(new_columns.map(|name| (name.to_lowercase(), name)));
+    if new_columns.is_empty() {
+        return Ok(());
+    }
+    let known_names = (distribution.keys())
+        .chain(settings.filterable_attributes.iter().flat_map(|rule| rule.patterns()))
+        .chain(&settings.sortable_attributes)
+        .chain(&settings.searchable_attributes)
+        .chain(&settings.version_attribute);
+    for name in known_names.filter(|name| !columns.contains(name.as_str())) {
+        if let Some(column) = new_columns.get(&name.to_lowercase()) {
+            return Err(create_case_error(column, name));
+        }
+    }
+    Ok(())
+}
+
+fn check_deleted_fraction(
+    feed: &FullFeed,
+    deleted_count: u64,
+    selected_count: u64,
+) -> Result<(), ApiError> {
+    if deleted_count * 1_000_000 <= selected_count * u64::from(feed.max_deleted_millionths) {
+        return Ok(());
+    }
+    let message = format!(
+        "The feed would delete {deleted_count} of the {selected_count} documents that it covers, \
+         which is more than the `maxDeletedFraction` of {}. Check that the file is complete, or \
+         raise the parameter.",
+        f64::from(feed.max_deleted_millionths) / 1e6
+    );
+    Err(ApiError::new(ErrorCode::MaxDeletedFractionExceeded, message))
+}
+
+/// Returns `None` only if there is no document to infer the primary key from.
+pub(super) fn select_primary_key(
+    index: &IndexView,
+    requested: Option<&str>,
+    documents: &DocumentPayload,
+) -> Result<Option<String>, ApiError> {
+    match (index.primary_key(), requested) {
+        (Some(current), Some(requested)) if current != requested => {
+            Err(create_primary_key_conflict(current))
+        }
+        (Some(primary_key), _) | (None, Some(primary_key)) => Ok(Some(primary_key.to_owned())),
+        (None, None) if documents.document_count() == 0 => Ok(None),
+        (None, None) => {
+            infer_primary_key(documents.read_document(0, &mut RecordConverter::default())?)
+                .map(Some)
+        }
+    }
+}

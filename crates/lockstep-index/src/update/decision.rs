@@ -1,0 +1,325 @@
+//! What the writes to one id do to its document. Nothing here depends on segments.
+
+use lockstep_types::{ApiError, ErrorCode};
+use smallvec::SmallVec;
+
+use super::editor::DocumentEditor;
+use crate::limits::MAX_DOCUMENT_BYTES;
+use crate::schema::Schema;
+use crate::versioning::{Stamp, VersionRules, WriteVersion};
+use crate::{
+    Normalizer, RawField, apply_patch, extract_document_id, get_top_level_name, is_path_within,
+    iterate_fields, push_field, visit_changed_fields,
+};
+
+#[derive(Clone, Copy)]
+pub(super) enum Action<'a> {
+    Replace(&'a str),
+    Update(&'a str),
+    Delete,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Write<'a> {
+    pub action: Action<'a>,
+    pub version: Option<WriteVersion>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct StoredDocument<'a> {
+    pub json: &'a str,
+    pub stamp: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    Skip,
+    /// The overlay can hold `changed_fields` and the stamp.
+    Patch,
+    /// The document goes to a new segment.
+    Rewrite,
+    /// The id has no document afterward. It keeps a floor if the index has versions.
+    Tombstone(Option<WriteVersion>),
+}
+
+/// The details of a decision. The buffers are reused from one id to the next.
+#[derive(Default)]
+pub(super) struct WriteResult {
+    /// The new document, unless `is_verbatim`.
+    pub document: String,
+    /// Whether the new document is that of the last write.
+    pub is_verbatim: bool,
+    pub changed_fields: String,
+    /// Whether `changed_fields` has a key that the stored document lacks.
+    pub adds_fields: bool,
+    pub stamp: Vec<u8>,
+    pub newest_version: WriteVersion,
+    /// Whether some field of the writes was taken, whatever its stored value.
+    pub is_applied: bool,
+    /// Whether a version made a write skip in whole or in part.
+    pub is_outdated: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct WriteRules<'a> {
+    pub schema: &'a Schema,
+    pub primary_key: &'a str,
+    /// `false` promises that no stored document has a top-level key with a dot.
+    pub has_dotted_keys: bool,
+    pub versions: Option<VersionRules<'a>>,
+}
+
+impl WriteRules<'_> {
+    /// Applies at least one write to the document with `id`.
+    pub fn resolve_write(
+        &self,
+        id: &str,
+        stored: Option<StoredDocument>,
+        writes: &[Write],
+        result: &mut WriteResult,
+    ) -> Result<Decision, ApiError> {
+        result.stamp.clear();
+        (result.is_applied, result.is_outdated, result.is_verbatim) = (true, false, false);
+        match (stored, writes, &self.versions) {
+            (_, [Write { action: Action::Delete, .. }], None) => {
+                return Ok(Decision::Tombstone(None));
+            }
+            (Some(stored), &[Write { action: Action::Update(update), .. }], None) => {
+                if let Some(decision) = self.update_existing_fields(stored.json, update, result) {
+                    return check_size(id, &result.document).map(|()| decision);
+                }
+            }
+            _ => {}
+        }
+        let old_stamp = match (&self.versions, stored) {
+            (Some(rules), Some(stored)) => rules.decode_stamp(stored.json, stored.stamp),
+            (Some(rules), None) => Stamp::from_replacement(rules.get_absent_floor(id)),
+            (None, _) => Stamp::from_replacement(WriteVersion::LOWEST),
+        };
+        result.newest_version = old_stamp.get_newest_version();
+        let (document, stamp) =
+            match self.find_overriding_write(stored.is_some(), writes, result.newest_version) {
+                Some((Action::Delete, floor)) => return Ok(create_tombstone(floor)),
+                Some((Action::Replace(document), version)) => {
+                    (document, Stamp::from_replacement(version))
+                }
+                Some((Action::Update(document), version)) => {
+                    (document, Stamp::from_fields(old_stamp.floor, std::iter::once(version)))
+                }
+                None => match self.merge_writes(id, stored, &old_stamp, writes, result)? {
+                    Some(stamp) => ("", stamp),
+                    None => return Ok(Decision::Skip),
+                },
+            };
+        result.is_verbatim = !document.is_empty();
+        result.newest_version = stamp.get_newest_version();
+        let document = if result.is_verbatim { document } else { &result.document };
+        if let Some(rules) = &self.versions {
+            rules.encode_stamp(document, &stamp, &mut result.stamp);
+        }
+        let Some(stored) = stored else { return Ok(Decision::Rewrite) };
+        let has_same_stamp = self.versions.is_none() || result.stamp == stored.stamp;
+        if has_same_stamp && document == stored.json {
+            return Ok(Decision::Skip);
+        }
+        let adds_fields =
+            self.collect_changed_fields(stored.json, document, &mut result.changed_fields);
+        result.adds_fields = adds_fields == Some(true);
+        Ok(if adds_fields.is_some() { Decision::Patch } else { Decision::Rewrite })
+    }
+
+    /// Handles a row of a price list: an update without a version that needs no dotted path and
+    /// adds no field.
+    fn update_existing_fields(
+        &self,
+        stored: &str,
+        update: &str,
+        result: &mut WriteResult,
+    ) -> Option<Decision> {
+        let WriteResult { document, changed_fields, .. } = result;
+        stored.clone_into(document);
+        "{}".clone_into(changed_fields);
+        let (mut is_plain, mut changes_text) = (true, false);
+        apply_patch(document, update, |field, old_value| {
+            is_plain &= old_value.is_some();
+            changes_text |= self.changes_text(field, old_value);
+            push_field(changed_fields, field);
+        });
+        result.adds_fields = false;
+        if !is_plain || self.has_dotted_keys && has_dotted_key(stored) {
+            return None;
+        }
+        Some(match changed_fields.as_str() {
+            "{}" => Decision::Skip,
+            _ if changes_text => Decision::Rewrite,
+            _ => Decision::Patch,
+        })
+    }
+
+    fn changes_text(&self, field: RawField, old_value: Option<&str>) -> bool {
+        self.schema.changes_text(self.primary_key, &field.name(), old_value, field.value)
+    }
+
+    fn select_version(&self, write: &Write, newest: WriteVersion) -> WriteVersion {
+        let assign_version = || self.versions.map_or(newest, |rules| rules.assign_version(newest));
+        write.version.unwrap_or_else(assign_version)
+    }
+
+    /// Returns the only write with its version, if nothing of the stored document outlasts it.
+    fn find_overriding_write<'a>(
+        &self,
+        is_stored: bool,
+        writes: &[Write<'a>],
+        newest: WriteVersion,
+    ) -> Option<(Action<'a>, WriteVersion)> {
+        let [write] = writes else { return None };
+        let version = self.select_version(write, newest);
+        let keeps_fields = is_stored && matches!(write.action, Action::Update(_));
+        (version >= newest && !keeps_fields).then_some((write.action, version))
+    }
+
+    /// Writes the combination of `stored` and `writes` to `result.document`, and returns its stamp.
+    /// Returns `None` if every write is below the floor.
+    fn merge_writes(
+        &self,
+        id: &str,
+        stored: Option<StoredDocument>,
+        old_stamp: &Stamp,
+        writes: &[Write],
+        result: &mut WriteResult,
+    ) -> Result<Option<Stamp>, ApiError> {
+        let mut editor =
+            stored.map(|stored| DocumentEditor::new(stored.json, old_stamp.iterate_versions()));
+        let (mut floor, mut newest, mut is_changed) =
+            (old_stamp.floor, result.newest_version, false);
+        result.is_applied = false;
+        for write in writes {
+            let version = self.select_version(write, newest);
+            if version < floor {
+                result.is_outdated = true;
+                continue;
+            }
+            is_changed = true;
+            let (is_applied, is_outdated) = match (write.action, &mut editor) {
+                (Action::Delete, editor) => {
+                    editor.iter_mut().for_each(|editor| editor.remove_fields(version));
+                    (false, true)
+                }
+                (Action::Replace(document) | Action::Update(document), None) => {
+                    editor = Some(DocumentEditor::new(document, std::iter::repeat(version)));
+                    (true, false)
+                }
+                (Action::Replace(document), Some(editor)) => {
+                    let mut is_outdated = false;
+                    editor.replace_fields(document, version, |key| {
+                        is_outdated |= self.is_content(key)
+                    });
+                    (editor.iterate_versions().any(|stored| stored == version), is_outdated)
+                }
+                (Action::Update(update), Some(editor)) => {
+                    self.merge_update(editor, update, version)?
+                }
+            };
+            if !matches!(write.action, Action::Update(_)) {
+                floor = version;
+            }
+            newest = newest.max(version);
+            result.is_applied |= is_applied;
+            result.is_outdated |= is_outdated || !is_applied;
+        }
+        let Some(editor) = editor.filter(|_| is_changed) else { return Ok(None) };
+        result.document.clear();
+        editor.write_json(&mut result.document);
+        check_size(id, &result.document)?;
+        if editor.has_nested_changes || self.primary_key.contains('.') {
+            self.check_merged_document(id, &result.document)?;
+        }
+        Ok(Some(Stamp::from_fields(floor, editor.iterate_versions())))
+    }
+
+    /// Returns whether some field was applied, and whether some content was not.
+    fn merge_update<'a>(
+        &self,
+        editor: &mut DocumentEditor<'a>,
+        update: &'a str,
+        version: WriteVersion,
+    ) -> Result<(bool, bool), ApiError> {
+        let (mut is_applied, mut is_outdated) = (false, false);
+        // A dotted key changes the object that the same update may set.
+        let fields = SmallVec::<[RawField; 8]>::from_iter(iterate_fields(update));
+        for is_dotted in [false, true] {
+            for &field in fields.iter().filter(|field| field.key.contains('.') == is_dotted) {
+                editor.check_key_case(field.key, update)?;
+                if editor.set_field(field, version)? {
+                    is_applied = true;
+                } else {
+                    is_outdated |= self.is_content(field.key);
+                }
+            }
+        }
+        Ok((is_applied, is_outdated))
+    }
+
+    /// Whether `key` holds neither the id nor the version, which every write has.
+    fn is_content(&self, key: &str) -> bool {
+        let attribute = self.versions.map_or("", |rules| rules.attribute);
+        !is_path_within(self.primary_key, key) && !is_path_within(attribute, key)
+    }
+
+    /// Checks what only dotted keys can break: the limits on nesting, and the id.
+    fn check_merged_document(&self, id: &str, document: &str) -> Result<(), ApiError> {
+        let problem = match Normalizer::default().normalize(document) {
+            Err(error) => error.message,
+            Ok(_) if extract_document_id(document, self.primary_key) == Ok(id) => return Ok(()),
+            Ok(_) => {
+                format!("it would not have one value of the primary key `{}`", self.primary_key)
+            }
+        };
+        let message = format!("Document `{id}` cannot be updated: {problem}.");
+        Err(ApiError::new(ErrorCode::InvalidDocumentUpdate, message))
+    }
+
+    /// Writes the patch from `stored` to `document`, and returns whether it adds fields. Returns
+    /// `None` if the overlay cannot hold the change.
+    fn collect_changed_fields(
+        &self,
+        stored: &str,
+        document: &str,
+        patch: &mut String,
+    ) -> Option<bool> {
+        "{}".clone_into(patch);
+        let (mut adds_fields, mut has_dotted_keys) = (false, self.has_dotted_keys);
+        let is_patchable = visit_changed_fields(stored, document, |field, old_value| {
+            adds_fields |= old_value.is_none();
+            has_dotted_keys |= field.key.contains('.');
+            push_field(patch, field);
+            !self.changes_text(field, old_value)
+        });
+        if is_patchable && has_dotted_keys && has_dotted_key(document) {
+            // The keys `a` and `a.b` feed the same columns, and the overlay replaces whole columns.
+            let changed = std::mem::replace(patch, "{}".to_owned());
+            let names: std::collections::HashSet<_> =
+                iterate_fields(&changed).map(|field| get_top_level_name(field.key)).collect();
+            let related = iterate_fields(document)
+                .filter(|field| names.contains(get_top_level_name(field.key)));
+            related.for_each(|field| push_field(patch, field));
+        }
+        is_patchable.then_some(adds_fields)
+    }
+}
+
+fn has_dotted_key(document: &str) -> bool {
+    iterate_fields(document).any(|field| field.key.contains('.'))
+}
+
+fn create_tombstone(floor: WriteVersion) -> Decision {
+    Decision::Tombstone(Some(floor).filter(|floor| !floor.is_below_all_values()))
+}
+
+fn check_size(id: &str, document: &str) -> Result<(), ApiError> {
+    if document.len() <= MAX_DOCUMENT_BYTES {
+        return Ok(());
+    }
+    let message = format!("Document `{id}` would exceed the limit of {MAX_DOCUMENT_BYTES} bytes.");
+    Err(ApiError::new(ErrorCode::PayloadTooLarge, message))
+}

@@ -1,0 +1,226 @@
+//! The work on a task before it is registered: its cost, its ids, and its result on the published
+//! version.
+
+use std::io;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use lockstep_types::{
+    ApiError, DocumentFormat, IndexOperation, VerifiedPayload, WriteMethod, WriteSet,
+};
+
+use super::change::{DocumentChange, select_primary_key};
+use super::error::split_error;
+use super::keyed_payload::IdList;
+use super::rebase::PreparedChange;
+use super::reindex;
+use crate::payload::{DocumentPayload, RecordConverter};
+use crate::segment::hash_document_id;
+use crate::storage::FileStore;
+use crate::versioning::{WriteVersion, parse_version, read_version};
+use crate::{IndexView, SettingsPatch, Version, extract_document_id, iterate_fields};
+
+/// Payloads of this size are prepared one at a time, which bounds memory.
+pub(crate) const MIN_BULK_INPUT_BYTES: u64 = 32 << 20;
+
+/// Indexing a byte of JSON costs about as much as reading this many of a stored document.
+const READ_BYTES_PER_INDEXED_BYTE: u64 = 16;
+
+/// The same ratio for the documents that a filter examines.
+const FILTERED_DOCUMENTS_PER_INDEXED_BYTE: u64 = 8;
+
+/// The documents that a filter deletes are unknown, so it costs at least this much.
+const MIN_FILTER_BYTES: u64 = 64 << 10;
+
+/// Below this cost, or above this payload size, an estimate does not parse the payload.
+const MIN_REFINED_ESTIMATE_BYTES: u64 = 64 << 10;
+const MAX_REFINED_PAYLOAD_BYTES: usize = 256 << 10;
+
+/// The result of a task on an earlier version. It saves time and never changes an outcome.
+pub(crate) enum Preparation {
+    Change(Box<PreparedChange>),
+    /// The payload is invalid under this primary key and `versionAttribute`.
+    InvalidPayload {
+        primary_key: Option<String>,
+        version_attribute: Option<String>,
+        error: ApiError,
+    },
+    /// The index after a settings change.
+    Settings(Box<IndexView>, SettingsPatch),
+}
+
+impl Preparation {
+    /// Whether applying the task to `index` can use this preparation.
+    pub fn is_valid_for(&self, index: &IndexView) -> bool {
+        match self {
+            Self::Change(change) => change.is_valid_for(index),
+            Self::InvalidPayload { primary_key, version_attribute, .. } => {
+                primary_key.as_deref() == index.primary_key()
+                    && *version_attribute == index.settings().version_attribute
+            }
+            Self::Settings(prepared, patch) => reindex::is_prepared_for(prepared, index, patch),
+        }
+    }
+
+    /// Whether `refresh` would account for at least `min_change_count` changes to `index`.
+    pub fn is_stale(&self, index: &IndexView, min_change_count: usize) -> bool {
+        // A bulk payload is never repeated here, because only one may be indexed at a time.
+        matches!(self, Self::Change(change) if change.estimate_changes(index) >= min_change_count
+            && (change.input_bytes < MIN_BULK_INPUT_BYTES || change.is_valid_for(index)))
+    }
+
+    /// Brings a stale preparation up to `index`. Returns `None` if its task would fail there.
+    pub fn refresh(&self, files: &FileStore, index: &IndexView) -> io::Result<Option<Self>> {
+        let Self::Change(change) = self else { return Ok(None) };
+        let refreshed = if change.is_valid_for(index) {
+            split_error(change.refresh(files, index))?.unwrap_or(None)
+        } else {
+            change.repeat_change(files, index)?
+        };
+        Ok(refreshed.map(Box::new).map(Self::Change))
+    }
+}
+
+/// The index that `operation` changes, or an empty one if it does not exist.
+pub(crate) fn get_target_index(version: &Version, operation: &IndexOperation) -> Arc<IndexView> {
+    let index = operation.index_uid().and_then(|uid| version.indexes.get(uid));
+    index.map_or_else(|| Arc::new(IndexView::create_empty(0, 0)), Arc::clone)
+}
+
+/// Runs the expensive part of a task against `version`. Returns `None` if it has none.
+pub(crate) fn prepare_task(
+    files: &FileStore,
+    version: &Version,
+    operation: &IndexOperation,
+    payload: &VerifiedPayload,
+) -> io::Result<Option<Preparation>> {
+    let index = get_target_index(version, operation);
+    if let IndexOperation::UpdateSettings { .. } = operation {
+        let Ok(patch) = SettingsPatch::parse((*payload.bytes).as_ref()) else { return Ok(None) };
+        let mut index = Box::new(IndexView::clone(&index));
+        let result = split_error(reindex::update_settings(files, &mut index, &patch, None))?;
+        return Ok(result.ok().map(|_| Preparation::Settings(index, patch)));
+    }
+    if !operation.changes_documents() {
+        return Ok(None);
+    }
+    Ok(match DocumentChange::parse(operation, payload, &index) {
+        Ok(change) => {
+            let input_bytes = estimate_input_bytes(version, operation, payload);
+            PreparedChange::new(files, &index, Arc::new(change), input_bytes)?
+                .map(Box::new)
+                .map(Preparation::Change)
+        }
+        Err(error) => Some(Preparation::InvalidPayload {
+            primary_key: index.metadata.primary_key.clone(),
+            version_attribute: index.settings().version_attribute.clone(),
+            error,
+        }),
+    })
+}
+
+/// Estimates the cost of a task, as the bytes of JSON that take as long to index. Reads no segment.
+pub(crate) fn estimate_input_bytes(
+    version: &Version,
+    operation: &IndexOperation,
+    payload: &VerifiedPayload,
+) -> u64 {
+    let bytes = (*payload.bytes).as_ref();
+    let Some(index) = operation.index_uid().and_then(|uid| version.indexes.get(uid)) else {
+        return bytes.len() as u64;
+    };
+    let (index_bytes, document_count) =
+        (index.metadata.totals.document_bytes, index.document_count());
+    // The stored JSON of as many documents as the payload has occurrences of `byte`.
+    let estimate_stored_bytes = |byte| {
+        let sample = &bytes[..bytes.len().min(MAX_REFINED_PAYLOAD_BYTES)];
+        let count =
+            (memchr::memchr_iter(byte, sample).count() + 1) * bytes.len() / sample.len().max(1);
+        index_bytes.min(index_bytes / document_count.max(1) * count as u64)
+    };
+    let filter_bytes = MIN_FILTER_BYTES.max(document_count / FILTERED_DOCUMENTS_PER_INDEXED_BYTE);
+    let stored_cost = match *operation {
+        IndexOperation::UpdateSettings { .. } => index_bytes,
+        IndexOperation::DeleteDocumentsByFilter { .. }
+        | IndexOperation::WriteDocuments { full_feed: Some(_), .. } => filter_bytes,
+        IndexOperation::DeleteDocumentsById { .. } => {
+            estimate_stored_bytes(b',') / READ_BYTES_PER_INDEXED_BYTE
+        }
+        IndexOperation::WriteDocuments { method, format, .. } => {
+            let stored_bytes = estimate_stored_bytes(if let DocumentFormat::Csv { .. } = format {
+                b'\n'
+            } else {
+                b'{'
+            });
+            let rewrites_documents = method == WriteMethod::Update
+                && stored_bytes >= MIN_REFINED_ESTIMATE_BYTES
+                && bytes.len() <= MAX_REFINED_PAYLOAD_BYTES
+                && changes_text(index, format, payload);
+            if rewrites_documents {
+                stored_bytes
+            } else {
+                stored_bytes / READ_BYTES_PER_INDEXED_BYTE
+            }
+        }
+        _ => 0,
+    };
+    stored_cost.max(bytes.len() as u64)
+}
+
+/// Whether some of a sample of the updates in `payload` can change searchable text.
+fn changes_text(index: &IndexView, format: DocumentFormat, payload: &VerifiedPayload) -> bool {
+    const SAMPLE_COUNT: usize = 8;
+    let Ok(documents) = DocumentPayload::split(format, payload.bytes.clone()) else { return false };
+    let (primary_key, converter) =
+        (index.primary_key().unwrap_or_default(), &mut RecordConverter::default());
+    let mut positions = (0..documents.document_count())
+        .step_by(documents.document_count() as usize / SAMPLE_COUNT + 1);
+    positions.any(|position| {
+        iterate_fields(documents.read_document(position, converter).unwrap_or("{}")).any(|field| {
+            let name = field.name();
+            name != primary_key && index.schema.changes_text(primary_key, &name, None, field.value)
+        })
+    })
+}
+
+/// Returns the ids and versions that a task writes, or `None` if they are unknown.
+pub(crate) fn read_write_set(
+    version: &Version,
+    operation: &IndexOperation,
+    payload: &VerifiedPayload,
+) -> Option<WriteSet> {
+    let index = get_target_index(version, operation);
+    let attribute = index.settings().version_attribute.as_deref();
+    let hash_version = |version: WriteVersion| NonZeroU64::new(version.compute_hash());
+    let fixed_version =
+        operation.get_version().map(parse_version).transpose().ok()?.map(|(_, version)| version);
+    match operation {
+        IndexOperation::WriteDocuments { format, primary_key, full_feed: None, .. } => {
+            let documents = DocumentPayload::split(*format, payload.bytes.clone()).ok()?;
+            let primary_key =
+                select_primary_key(&index, primary_key.as_deref(), &documents).ok()??;
+            let entries = documents.visit_documents(|entries: &mut Vec<_>, _, document| {
+                let row_version =
+                    attribute.map(|name| read_version(document, name)).transpose()?.flatten();
+                let version = fixed_version.or(row_version.map(|(_, version)| version));
+                entries.push((
+                    hash_document_id(extract_document_id(document, &primary_key)?),
+                    version.and_then(hash_version),
+                ));
+                Ok(())
+            });
+            Some(WriteSet::new(primary_key, entries.ok()?.concat()))
+        }
+        IndexOperation::DeleteDocumentsById { .. } => {
+            let ids = IdList::parse((*payload.bytes).as_ref()).ok()?;
+            let create_entry = |position| {
+                (hash_document_id(ids.get_id(position)), fixed_version.and_then(hash_version))
+            };
+            Some(WriteSet::new(
+                index.primary_key()?.to_owned(),
+                (0..ids.get_length()).map(create_entry).collect(),
+            ))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,235 @@
+//! What a change does to the segments of one version of an index.
+
+use croaring::Bitmap;
+
+use super::decision::{Decision, StoredDocument, WriteResult};
+use super::summary::ChangeSummary;
+use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
+use crate::segment::Patch;
+use crate::{DocumentAddress, IndexView, apply_patch};
+
+/// A document for a new segment. A payload can have millions, so absent parts are `u32::MAX`.
+#[derive(Clone, Copy)]
+pub(super) struct NewDocument {
+    /// Relative to the payload for an insertion, and absolute for a rewrite.
+    pub sequence: u64,
+    row: u32,
+    segment_index: u32,
+    ordinal: u32,
+    /// Whether the document is its row as it is.
+    pub is_verbatim: bool,
+    pub has_stamp: bool,
+}
+
+impl NewDocument {
+    pub fn get_row(&self) -> Option<u32> {
+        Some(self.row).filter(|&row| row != u32::MAX)
+    }
+
+    /// The stored document that this one replaces.
+    pub fn get_address(&self) -> Option<DocumentAddress> {
+        let address =
+            DocumentAddress { segment_index: self.segment_index as usize, ordinal: self.ordinal };
+        (self.ordinal != u32::MAX).then_some(address)
+    }
+}
+
+/// The patches that one thread has written for one segment.
+#[derive(Default)]
+struct PatchBuffer {
+    /// Each ordinal with the lengths of its JSON and its stamp.
+    entries: Vec<(u32, u32, u32)>,
+    text: String,
+    stamps: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(super) struct SegmentChanges {
+    pub deleted_ordinals: Vec<u32>,
+    /// The documents that rows name, if the change has a selection.
+    named_ordinals: Vec<u32>,
+    patch_buffers: Vec<PatchBuffer>,
+}
+
+impl SegmentChanges {
+    pub fn list_named(&self) -> Bitmap {
+        Bitmap::of(&self.named_ordinals)
+    }
+
+    pub fn count_patches(&self) -> usize {
+        self.patch_buffers.iter().map(|buffer| buffer.entries.len()).sum()
+    }
+
+    pub fn get_garbage_weight(&self) -> u64 {
+        self.deleted_ordinals.len() as u64 * DELETE_GARBAGE_WEIGHT
+            + self.count_patches() as u64 * PATCH_GARBAGE_WEIGHT
+    }
+
+    pub fn iterate_patches(&self) -> impl Iterator<Item = Patch<'_>> {
+        self.patch_buffers.iter().flat_map(|buffer| {
+            let (mut text, mut stamps) = (buffer.text.as_str(), buffer.stamps.as_slice());
+            buffer.entries.iter().map(move |&(ordinal, json_length, stamp_length)| {
+                let (json, versions);
+                (json, text) = text.split_at(json_length as usize);
+                (versions, stamps) = stamps.split_at(stamp_length as usize);
+                Patch { ordinal, json, versions }
+            })
+        })
+    }
+
+    fn push_patch(&mut self, ordinal: u32, json: &str, stamp: &[u8]) {
+        if self.patch_buffers.is_empty() {
+            self.patch_buffers.push(PatchBuffer::default());
+        }
+        let buffer = &mut self.patch_buffers[0];
+        buffer.entries.push((ordinal, json.len() as u32, stamp.len() as u32));
+        buffer.text.push_str(json);
+        buffer.stamps.extend_from_slice(stamp);
+    }
+}
+
+/// An id that a change writes or deletes.
+pub(super) struct Target<'a> {
+    pub row: Option<u32>,
+    pub id: &'a str,
+    pub id_hash: u64,
+    pub stored: Option<(DocumentAddress, StoredDocument<'a>)>,
+}
+
+#[derive(Default)]
+pub(super) struct Resolution {
+    pub summary: ChangeSummary,
+    /// By segment index.
+    pub segments: Vec<SegmentChanges>,
+    pub insertions: Vec<NewDocument>,
+    /// The changed documents that the overlay cannot hold. They keep their sequence.
+    pub rewrites: Vec<NewDocument>,
+    patch: String,
+}
+
+impl Resolution {
+    pub fn new(index: &IndexView) -> Self {
+        Self {
+            segments: index.segments.iter().map(|_| SegmentChanges::default()).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn append(&mut self, other: Self) {
+        self.summary.add_summary(other.summary);
+        self.insertions.extend(other.insertions);
+        self.rewrites.extend(other.rewrites);
+        for (changes, other) in self.segments.iter_mut().zip(other.segments) {
+            changes.deleted_ordinals.extend(other.deleted_ordinals);
+            changes.named_ordinals.extend(other.named_ordinals);
+            changes.patch_buffers.extend(other.patch_buffers);
+        }
+    }
+
+    pub fn shrink_buffers(&mut self) {
+        for buffer in self.segments.iter_mut().flat_map(|changes| &mut changes.patch_buffers) {
+            buffer.entries.shrink_to_fit();
+            buffer.text.shrink_to_fit();
+            buffer.stamps.shrink_to_fit();
+        }
+    }
+
+    pub fn mark_named(&mut self, address: DocumentAddress) {
+        self.segments[address.segment_index].named_ordinals.push(address.ordinal);
+    }
+
+    /// `row_document` is the document of the target's row, or empty for a deletion.
+    pub fn record_decision(
+        &mut self,
+        index: &IndexView,
+        target: Target,
+        decision: Decision,
+        (row_document, result): (&str, &WriteResult),
+    ) {
+        let (counts, is_deletion) = (&mut self.summary.counts, row_document.is_empty());
+        counts.indexed += i64::from(result.is_applied && !is_deletion);
+        counts.outdated +=
+            i64::from(result.is_outdated && (target.stored.is_some() || !is_deletion));
+        let document = if result.is_verbatim { row_document } else { &result.document };
+        match (decision, target.stored) {
+            (Decision::Skip, _) => {}
+            (Decision::Tombstone(floor), stored) => {
+                self.summary.floors.extend(floor.map(|floor| (target.id.into(), floor)));
+                if let Some((address, stored)) = stored {
+                    counts.deleted += 1;
+                    counts.removed += 1;
+                    let sequence = self.delete_document(index, address, stored, target.id_hash);
+                    self.summary.totals.count_sequence(target.id_hash, sequence, -1);
+                }
+            }
+            (Decision::Patch, Some(stored)) => {
+                self.patch_document(index, stored, target.id_hash, (document, result))
+            }
+            (_, stored) => {
+                counts.removed += i64::from(is_deletion);
+                self.summary.totals.count_document(document, 1);
+                self.summary.totals.count_stamp(target.id_hash, &result.stamp, 1);
+                let row = target.row.unwrap_or(u32::MAX);
+                let mut new_document = NewDocument {
+                    sequence: row.into(),
+                    row,
+                    segment_index: u32::MAX,
+                    ordinal: u32::MAX,
+                    is_verbatim: result.is_verbatim,
+                    has_stamp: !result.stamp.is_empty(),
+                };
+                if let Some((address, stored)) = stored {
+                    new_document.sequence =
+                        self.delete_document(index, address, stored, target.id_hash);
+                    (new_document.segment_index, new_document.ordinal) =
+                        (address.segment_index as u32, address.ordinal);
+                    self.rewrites.push(new_document);
+                } else {
+                    self.summary.totals.count_insertion(target.id_hash, new_document.sequence);
+                    self.insertions.push(new_document);
+                }
+            }
+        }
+    }
+
+    /// Returns the sequence of the document, which stays in the totals.
+    fn delete_document(
+        &mut self,
+        index: &IndexView,
+        address: DocumentAddress,
+        stored: StoredDocument,
+        id_hash: u64,
+    ) -> u64 {
+        self.summary.totals.count_document(stored.json, -1);
+        self.summary.totals.count_stamp(id_hash, stored.stamp, -1);
+        self.segments[address.segment_index].deleted_ordinals.push(address.ordinal);
+        index.segments[address.segment_index].get_sequence(address.ordinal)
+    }
+
+    fn patch_document(
+        &mut self,
+        index: &IndexView,
+        (DocumentAddress { segment_index, ordinal }, stored): (DocumentAddress, StoredDocument),
+        id_hash: u64,
+        (document, result): (&str, &WriteResult),
+    ) {
+        let totals = &mut self.summary.totals;
+        for (json, stamp, sign) in [(stored.json, stored.stamp, -1), (document, &result.stamp, 1)] {
+            totals.count_stamp(id_hash, stamp, sign);
+            if result.adds_fields {
+                totals.count_document(json, sign);
+            } else {
+                totals.count_content(json, sign);
+            }
+        }
+        let patch = match index.segments[segment_index].patches.find_patch(ordinal) {
+            Some(old_patch) => {
+                old_patch.clone_into(&mut self.patch);
+                apply_patch(&mut self.patch, &result.changed_fields, |_, _| {});
+                &self.patch
+            }
+            None => &result.changed_fields,
+        };
+        self.segments[segment_index].push_patch(ordinal, patch, &result.stamp);
+    }
+}

@@ -1,0 +1,62 @@
+//! The effects of a change other than those on segments. They are sums, so that a rebase can
+//! subtract the part of some documents.
+
+use compact_str::CompactString;
+use lockstep_types::{ApiError, ErrorCode};
+
+use crate::limits::MAX_FIELD_COUNT;
+use crate::totals::TotalsDelta;
+use crate::versioning::WriteVersion;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct DocumentCounts {
+    pub indexed: i64,
+    pub deleted: i64,
+    pub outdated: i64,
+    /// The documents that a deletion has removed in whole or in part.
+    pub removed: i64,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct ChangeSummary {
+    pub totals: TotalsDelta,
+    pub counts: DocumentCounts,
+    /// The new floors of absent ids.
+    pub floors: Vec<(CompactString, WriteVersion)>,
+}
+
+impl ChangeSummary {
+    /// Adds the effects of other documents.
+    pub fn add_summary(&mut self, other: Self) {
+        self.add_sums(&other, 1);
+        self.floors.extend(other.floors);
+    }
+
+    /// Takes linear time for two ascending runs.
+    pub fn sort_floors(&mut self) {
+        self.floors.sort_by(|left, right| left.0.cmp(&right.0));
+    }
+
+    /// Removes the effects of some of the documents. Both summaries must have sorted floors.
+    pub fn remove_summary(&mut self, other: &Self) {
+        self.add_sums(other, -1);
+        let mut removed = other.floors.iter().peekable();
+        self.floors.retain(|(id, _)| removed.next_if(|(removed_id, _)| removed_id == id).is_none());
+    }
+
+    fn add_sums(&mut self, Self { totals, counts, .. }: &Self, sign: i64) {
+        self.totals.add_delta(totals, sign);
+        self.counts.indexed += sign * counts.indexed;
+        self.counts.deleted += sign * counts.deleted;
+        self.counts.outdated += sign * counts.outdated;
+        self.counts.removed += sign * counts.removed;
+    }
+}
+
+pub(super) fn check_field_count(field_count: usize) -> Result<(), ApiError> {
+    if field_count <= MAX_FIELD_COUNT {
+        return Ok(());
+    }
+    let message = format!("An index cannot contain more than {MAX_FIELD_COUNT} top-level fields.");
+    Err(ApiError::new(ErrorCode::DocumentFieldsLimitReached, message))
+}

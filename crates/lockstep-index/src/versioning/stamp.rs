@@ -1,0 +1,53 @@
+//! The versions of one document.
+
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+use super::WriteVersion;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// No write below this version applies.
+    pub floor: WriteVersion,
+    /// The versions of the top-level fields in document order, run-length encoded. The last run
+    /// has the length 0 and covers all remaining fields.
+    runs: SmallVec<[(WriteVersion, u32); 4]>,
+}
+
+impl Stamp {
+    /// The stamp after a replacement at `version`.
+    pub fn from_replacement(version: WriteVersion) -> Self {
+        Self { floor: version, runs: smallvec![(version, 0)] }
+    }
+
+    pub fn from_fields(floor: WriteVersion, versions: impl Iterator<Item = WriteVersion>) -> Self {
+        let mut runs = SmallVec::<[(WriteVersion, u32); 4]>::new();
+        for version in versions {
+            match runs.last_mut() {
+                Some((last, length)) if *last == version => *length += 1,
+                _ => runs.push((version, 1)),
+            }
+        }
+        if let Some((_, length)) = runs.last_mut() {
+            *length = 0;
+        }
+        Self { floor, runs }
+    }
+
+    /// Iterates over the versions of the fields. The iterator does not end.
+    pub fn iterate_versions(&self) -> impl Iterator<Item = WriteVersion> {
+        self.runs.iter().flat_map(|&(version, length)| {
+            std::iter::repeat_n(version, if length == 0 { usize::MAX } else { length as usize })
+        })
+    }
+
+    pub fn get_newest_version(&self) -> WriteVersion {
+        self.runs.iter().map(|run| run.0).fold(self.floor, Ord::max)
+    }
+
+    pub(super) fn map_versions(mut self, map: impl Fn(WriteVersion) -> WriteVersion) -> Self {
+        self.floor = map(self.floor);
+        self.runs.iter_mut().for_each(|run| run.0 = map(run.0));
+        self
+    }
+}
