@@ -312,7 +312,9 @@ mod tests {
     #[test]
     fn texts_compress_as_well_as_with_the_longest_tokens() {
         let random = &mut StdRng::seed_from_u64(2);
-        let sample = Vec::from_iter((0..20_000).map(|_| generate_text(random)));
+        let mut sample = Vec::from_iter((0..20_000).map(|_| generate_text(random)));
+        // JSON has no zeros, with which the end of a text is padded.
+        sample.iter_mut().for_each(|text| text.retain(|&byte| byte != 0));
         let dictionary = Dictionary::train(&sample);
         let tokens = std::collections::HashSet::<_>::from_iter(dictionary.iterate_tokens());
         let texts = Vec::from_iter(sample[..500].iter().map(Vec::as_slice));
@@ -324,7 +326,8 @@ mod tests {
             (std::iter::from_fn(split_token).count() * dictionary.code_bits).div_ceil(8)
         };
         let expected_bytes: usize = texts.iter().map(|text| count_bytes(text)).sum();
-        assert!(dictionary.compress_texts(&texts).0.len() <= expected_bytes * 101 / 100);
+        let actual_bytes = dictionary.compress_texts(&texts).0.len();
+        assert!(actual_bytes <= expected_bytes * 101 / 100, "{actual_bytes} > {expected_bytes}");
     }
 
     #[test]
