@@ -11,7 +11,7 @@ mod position;
 mod state;
 mod status;
 
-pub use config::ReplicaConfig;
+pub use config::{MergeStrategy, ReplicaConfig};
 pub(crate) use context::{ReplicaContext, join_member_names};
 pub(crate) use position::*;
 pub(crate) use state::{Progress, ReplicaState, Restore};

@@ -4,6 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
+use lockstep_types::MergeProgress;
+
 use super::output::{MergedSegment, partition_inputs};
 use super::policy::{MAX_SUPERSEDED_COUNT, pin_merge_inputs};
 use super::scheduler::MergeClaim;
@@ -91,13 +93,21 @@ impl<'a> MergeJob<'a> {
                 file_ids.remove(&id);
             }
         }
+        let copied_files =
+            merge.id.map(|id| scheduler.gate.get_copied_files(id)).unwrap_or_default();
+        if copied_files.len() == 3 {
+            file_ids.clear();
+        }
         file_ids.into_iter().try_for_each(|id| files.verify_file(id, |_| {}))?;
         if input.segments.iter().any(|segment| segment.overlay().is_corrupt()) {
             return Err(create_corruption_error("an overlay file does not match its checksum"));
         }
         let is_cancelled = || is_abandoned() || self.is_cancelled();
-        let builder =
-            SegmentBuilder { is_cancelled: &is_cancelled, ..SegmentBuilder::new(files, input) };
+        let builder = SegmentBuilder {
+            is_cancelled: &is_cancelled,
+            copied_files: Some(&copied_files),
+            ..SegmentBuilder::new(files, input)
+        };
         let build_output = |inputs| {
             let merged = MergedSegment::build(builder, inputs, merge.is_fold)?;
             // Otherwise the next checkpoint would wait for these files.
@@ -113,7 +123,11 @@ impl<'a> MergeJob<'a> {
             &input.segments,
             max_document_count.min(files.limits.max_segment_document_count),
         );
-        runs.map(build_output).collect::<io::Result<_>>().map(MergeOutputs)
+        let outputs: Vec<MergedSegment> = runs.map(build_output).collect::<io::Result<_>>()?;
+        if let (Some(id), [merged]) = (merge.id, &outputs[..]) {
+            scheduler.gate.set_progress(id, MergeProgress::Ended(merged.output.list_own_files()));
+        }
+        Ok(MergeOutputs(outputs))
     }
 
     /// Publishes `outputs`, unless the merge has become obsolete.
@@ -190,6 +204,12 @@ impl<'a> MergeJob<'a> {
 
 impl Drop for MergeJob<'_> {
     fn drop(&mut self) {
+        let gate = &self.claim.scheduler.gate;
+        if let Some(id) =
+            self.claim.merge.id.filter(|&id| gate.get_progress(id) == Some(MergeProgress::Running))
+        {
+            gate.set_progress(id, MergeProgress::Ended(Default::default()));
+        }
         if self.claim.merge.is_large() {
             self.claim.scheduler.crashes.record_end(self.is_installed);
         }

@@ -6,6 +6,7 @@
 //! on every replica however late it runs.
 
 mod crash_counter;
+mod gate;
 mod job;
 mod output;
 mod policy;

@@ -9,7 +9,7 @@ use super::{DocumentSource, IndexDictionary, MergeSource, OpenSection, SegmentVi
 use crate::columns::Columns;
 use crate::parallel::run_both;
 use crate::schema::Schema;
-use crate::storage::{CancellationCheck, FileStore, SectionWriter};
+use crate::storage::{CancellationCheck, FileStore, Section, SectionLocation, SectionWriter};
 use crate::text::TextReader;
 
 /// A typical ratio, from which a build selects the unused file to overwrite.
@@ -25,6 +25,8 @@ pub(crate) struct SegmentBuilder<'a> {
     pub schema: &'a Schema,
     pub primary_key: &'a str,
     pub dictionary: &'a IndexDictionary,
+    /// Sections of the merge that other replicas have built.
+    pub copied_files: Option<&'a lockstep_types::MergeFiles>,
     pub is_cancelled: CancellationCheck<'a>,
 }
 
@@ -82,6 +84,13 @@ impl<'a> SegmentBuilder<'a> {
         self,
         source: &MergeSource,
     ) -> io::Result<Arc<OpenSection<Reader>>> {
+        if let Some(&id) = self.copied_files.and_then(|files| files.get(Reader::KIND))
+            && let Some(file) = self.files.find_intact_file(id)
+            && let Some(section) =
+                Section::from_location(SectionLocation { file, range: 0..id.size_bytes as usize })
+        {
+            return OpenSection::open(section, Reader::FORMAT.current);
+        }
         let estimate_bytes = |input: &SegmentView| {
             Reader::get_section(input).section.bytes.len() as u64 * u64::from(input.live_count())
                 / u64::from(input.document_count().max(1))
