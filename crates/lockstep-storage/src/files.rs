@@ -41,6 +41,8 @@ pub struct StorageLimits {
     /// JSON in the largest segment that a task builds, which takes about twice as much heap. A
     /// larger payload becomes several segments.
     pub max_build_bytes: usize,
+    /// A merge that is estimated to need more heap writes several segments, one after the other.
+    pub max_merge_heap_bytes: u64,
     /// Segments with less JSON are short-lived, and are not compressed.
     pub min_compressed_bytes: usize,
 }
@@ -51,6 +53,7 @@ impl Default for StorageLimits {
             max_heap_section_bytes: 1 << 20,
             max_segment_document_count: 4_000_000,
             max_build_bytes: 384 << 20,
+            max_merge_heap_bytes: 1 << 30,
             min_compressed_bytes: 1 << 20,
         }
     }
@@ -253,6 +256,32 @@ impl FileStore {
         })
     }
 
+    /// Like [`Self::verify_file`], for the bytes that `file` maps. Those of a file that a verified
+    /// copy has replaced stay corrupt.
+    pub fn verify_mapped_file(
+        &self,
+        file: &StoredFile,
+        on_read: impl FnMut(usize),
+    ) -> io::Result<()> {
+        self.verify_file(file.id, on_read)?;
+        if file.is_damaged.load(Relaxed) {
+            return Err(create_corruption_error(format!(
+                "file {} has been replaced",
+                file.id.hash
+            )));
+        }
+        Ok(())
+    }
+
+    /// Verifies each distinct one of `files`.
+    pub fn verify_mapped_files(
+        &self,
+        files: impl Iterator<Item = Arc<StoredFile>>,
+    ) -> io::Result<()> {
+        let distinct_files = BTreeMap::from_iter(files.map(|file| (Arc::as_ptr(&file), file)));
+        distinct_files.values().try_for_each(|file| self.verify_mapped_file(file, |_| {}))
+    }
+
     /// Lets a new copy replace the file `id`, which could not be read.
     pub(crate) fn allow_replacement(&self, id: IndexFile) {
         self.find_intact_file(id).inspect(|file| file.is_damaged.store(true, Relaxed));
@@ -264,7 +293,7 @@ impl FileStore {
             || create_corruption_error(format!("file {} failed verification", file.id.hash));
         let path = self.get_path(file.id.hash);
         if file.is_damaged.load(Relaxed) {
-            self.verify_file(file.id, |_| {})?;
+            self.verify_mapped_file(file, |_| {})?;
         }
         let mut durability = file.durability.lock();
         if *durability == Durability::SyncFailed {

@@ -22,7 +22,7 @@ pub struct SpilledFile {
 impl SpilledFile {
     /// Compares the file with the bytes that were written.
     pub fn verify_content(&self) -> io::Result<()> {
-        self.store.verify_file(self.file.id, |_| {})
+        self.store.verify_mapped_file(&self.file, |_| {})
     }
 
     /// `false` also if an I/O error prevents the comparison.

@@ -3,7 +3,7 @@
 //! A large section is a file of its own from the start. A small one lives on the heap, so that a
 //! small task makes no system call, until a checkpoint writes it to a *pack* file with others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,6 +17,9 @@ use crate::writer::FileWriter;
 use crate::{FileStore, StoredFile};
 
 const CANCELLATION_CHECK_BYTES: usize = 1 << 20;
+
+/// A small merge verifies the whole packs of its inputs.
+const TARGET_PACK_BYTES: usize = 4 << 20;
 
 #[derive(Clone)]
 pub struct SectionLocation {
@@ -154,8 +157,8 @@ impl Write for SectionWriter<'_> {
     }
 }
 
-/// Gives every section a location. One new pack receives the sections that have none, and those
-/// of packs that are now mostly unused.
+/// Gives every section a location. New packs receive the sections that have none, and those of
+/// packs that are now mostly unused.
 pub fn pack_sections(store: &FileStore, sections: &[Arc<Section>]) -> io::Result<()> {
     let mut sections = sections.to_vec();
     let mut used_bytes = BTreeMap::new();
@@ -166,14 +169,19 @@ pub fn pack_sections(store: &FileStore, sections: &[Arc<Section>]) -> io::Result
         let file_id = section.get_location().map(|location| location.file.id);
         file_id.is_none_or(|id| used_bytes[&id] < id.size_bytes / 2)
     });
-    if sections.is_empty() {
-        return Ok(());
-    }
-    // The new pack would give damaged bytes a valid checksum.
-    let source_files = sections.iter().filter_map(|section| Some(section.mapped_file.as_ref()?.id));
-    for id in BTreeSet::from_iter(source_files) {
-        store.verify_file(id, |_| {})?;
-    }
+    // A new pack would give damaged bytes a valid checksum.
+    store.verify_mapped_files(sections.iter().filter_map(|section| section.mapped_file.clone()))?;
+    let mut pack_bytes = 0;
+    let is_last_of_pack = |section: &Arc<Section>| {
+        pack_bytes += section.bytes.len();
+        let is_full = pack_bytes >= TARGET_PACK_BYTES;
+        pack_bytes *= usize::from(!is_full);
+        is_full
+    };
+    sections.split_inclusive(is_last_of_pack).try_for_each(|sections| write_pack(store, sections))
+}
+
+fn write_pack(store: &FileStore, sections: &[Arc<Section>]) -> io::Result<()> {
     let size_bytes = sections.iter().map(|section| section.bytes.len() as u64).sum();
     let mut writer = FileWriter::create(store, size_bytes)?;
     sections.iter().try_for_each(|section| writer.append_bytes(&section.bytes))?;

@@ -159,6 +159,7 @@ fn open_engine(disk: &FaultyDisk) -> Engine {
             max_segment_document_count: 200,
             max_build_bytes: 8000,
             min_compressed_bytes: 2000,
+            ..StorageLimits::default()
         },
         ..EngineOptions::default()
     };

@@ -1,13 +1,14 @@
 //! Verification of the published version against its checksums and its digest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::Checkpointer;
 use super::manifest::list_sections;
 use crate::Version;
-use crate::storage::{create_corruption_error, is_corruption};
+use crate::storage::{Section, create_corruption_error, is_corruption};
 use crate::totals::Totals;
 
 /// Bytes read between two sleeps.
@@ -46,20 +47,24 @@ impl Scrubber {
         version: &Version,
     ) -> io::Result<()> {
         // Both bindings keep their files from being deleted.
-        let committed = checkpointer.get_committed();
-        let list_files = |section: &std::sync::Arc<crate::storage::Section>| {
-            section
-                .get_location()
-                .map(|location| location.file)
-                .into_iter()
-                .chain(section.mapped_file.clone())
+        let (store, committed) = (&checkpointer.files, checkpointer.get_committed());
+        let list_files = |section: &Arc<Section>| {
+            [section.get_location().map(|location| location.file), section.mapped_file.clone()]
         };
-        let files = Vec::from_iter(list_sections(version).iter().flat_map(list_files));
-        let mut file_ids = BTreeSet::from_iter(files.iter().map(|file| file.id));
-        file_ids.extend(committed.iter().flat_map(|checkpoint| &checkpoint.files));
-        let verify_file =
-            |id| checkpointer.files.verify_file(id, |size| self.throttle_reads(size)).err();
-        file_ids.into_iter().filter_map(verify_file).max_by_key(is_corruption).map_or(Ok(()), Err)
+        let sections = list_sections(version);
+        let files = sections.iter().flat_map(list_files).flatten();
+        let files = BTreeMap::from_iter(files.map(|file| ((file.id, Arc::as_ptr(&file)), file)));
+        let mut other_ids =
+            BTreeSet::from_iter(committed.iter().flat_map(|checkpoint| &checkpoint.files));
+        let mut errors = Vec::new();
+        for file in files.values() {
+            other_ids.remove(&file.id);
+            errors.extend(store.verify_mapped_file(file, |size| self.throttle_reads(size)).err());
+        }
+        for &id in other_ids {
+            errors.extend(store.verify_file(id, |size| self.throttle_reads(size)).err());
+        }
+        errors.into_iter().max_by_key(is_corruption).map_or(Ok(()), Err)
     }
 
     /// Recomputes each index's part of the digest from its documents.
@@ -93,7 +98,7 @@ mod tests {
         let build_version = |_: &_, _: &_| {
             let mut index = IndexView::create_empty(0, 0);
             index.metadata.totals.hash_sum = 1;
-            let indexes = [("parts".to_owned(), std::sync::Arc::new(index))].into_iter().collect();
+            let indexes = [("parts".to_owned(), Arc::new(index))].into_iter().collect();
             let mut version = Version { position: None, indexes };
             version.position = Some(AppliedPosition {
                 batch_uid: 0,

@@ -10,7 +10,7 @@ use super::output::{MergedSegment, partition_inputs};
 use super::policy::{MAX_SUPERSEDED_COUNT, pin_merge_inputs};
 use super::scheduler::MergeClaim;
 use crate::publisher::release_after_readers;
-use crate::segment::{GroupId, SegmentBuilder};
+use crate::segment::{GroupId, SegmentBuilder, estimate_merge_heap};
 use crate::storage::{CancellationCheck, create_corruption_error};
 use crate::version::PendingMerge;
 use crate::{IndexView, SegmentView, Version};
@@ -84,21 +84,13 @@ impl<'a> MergeJob<'a> {
         let MergeClaim { scheduler, merge, input, .. } = &self.claim;
         let files = &scheduler.files;
         // The output would give corrupt input a valid checksum.
-        let mapped_files = input.segments.iter().flat_map(SegmentView::iterate_mapped_files);
-        let mut file_ids = std::collections::BTreeSet::from_iter(mapped_files.map(|file| file.id));
-        if merge.is_fold {
-            let text_files =
-                input.segments.iter().filter_map(|segment| segment.text.get_own_file());
-            for id in text_files {
-                file_ids.remove(&id);
-            }
-        }
         let copied_files =
             merge.id.map(|id| scheduler.gate.get_copied_files(id)).unwrap_or_default();
-        if copied_files.len() == 3 {
-            file_ids.clear();
-        }
-        file_ids.into_iter().try_for_each(|id| files.verify_file(id, |_| {}))?;
+        let read_files = input.segments.iter().flat_map(|segment| {
+            let kept_file = segment.text.get_own_file().filter(|_| merge.is_fold);
+            segment.iterate_mapped_files().filter(move |file| Some(file.id) != kept_file)
+        });
+        files.verify_mapped_files(read_files.filter(|_| copied_files.len() < 3))?;
         if input.segments.iter().any(|segment| segment.overlay().is_corrupt()) {
             return Err(create_corruption_error("an overlay file does not match its checksum"));
         }
@@ -115,14 +107,18 @@ impl<'a> MergeJob<'a> {
             Ok(merged)
         };
         let max_document_count = match scheduler.crashes.get_backoff_level() {
-            _ if merge.is_fold => 0,
-            level @ 1.. if merge.is_large() => (input.document_count() >> level) as u32,
-            _ => u32::MAX,
+            level @ 1.. if merge.is_large() => input.document_count() >> level,
+            _ => u64::MAX,
         };
-        let runs = partition_inputs(
-            &input.segments,
-            max_document_count.min(files.limits.max_segment_document_count),
-        );
+        let max_document_count =
+            max_document_count.min(files.limits.max_segment_document_count.into());
+        let fits_one_segment = |inputs: &[SegmentView]| {
+            !merge.is_fold
+                && inputs.iter().map(|input| u64::from(input.live_count())).sum::<u64>()
+                    <= max_document_count
+                && estimate_merge_heap(inputs, false) <= files.limits.max_merge_heap_bytes
+        };
+        let runs = partition_inputs(&input.segments, fits_one_segment);
         let outputs: Vec<MergedSegment> = runs.map(build_output).collect::<io::Result<_>>()?;
         if let (Some(id), [merged]) = (merge.id, &outputs[..]) {
             scheduler.gate.set_progress(id, MergeProgress::Ended(merged.output.list_own_files()));

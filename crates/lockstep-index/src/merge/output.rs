@@ -7,19 +7,15 @@ use croaring::Bitmap;
 use crate::segment::{MergeSource, Patch, SegmentBuilder};
 use crate::{IndexView, OrdinalMap, SegmentView};
 
-/// Splits the segments of a group into runs of one segment, or of at most `max_document_count` live
-/// documents.
+/// Splits the segments of a group into runs that have one segment, or satisfy `fits_one_segment`.
 pub(super) fn partition_inputs(
     mut segments: &[SegmentView],
-    max_document_count: u32,
+    fits_one_segment: impl Fn(&[SegmentView]) -> bool,
 ) -> impl Iterator<Item = &[SegmentView]> {
     std::iter::from_fn(move || {
-        let mut document_count = 0;
-        let fitting = segments.iter().take_while(|segment| {
-            document_count += segment.live_count();
-            document_count <= max_document_count
-        });
-        segments.split_off(..fitting.count().max(1))
+        let lengths =
+            (2..=segments.len()).take_while(|&length| fits_one_segment(&segments[..length]));
+        segments.split_off(..lengths.last().unwrap_or(1))
     })
 }
 

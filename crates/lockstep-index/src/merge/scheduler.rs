@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use lockstep_types::{MemoryBudget, MemoryReservation};
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ const DEFERRED_MERGE_DIVISOR: u64 = 128;
 /// Large merges together reserve at most the memory budget divided by this, unless one runs alone.
 const MEMORY_SHARE_DIVISOR: u64 = 3;
 
+const SPACE_WARNING_INTERVAL: Duration = Duration::from_secs(300);
+
 struct RunningMerge {
     merge: Arc<PendingMerge>,
     input_bytes: u64,
@@ -36,6 +39,7 @@ pub(crate) struct MergeScheduler {
     pub drain_lock: Mutex<()>,
     memory_budget: MemoryBudget,
     running: Mutex<Vec<RunningMerge>>,
+    space_warning_time: Mutex<Option<Instant>>,
     is_stopping: AtomicBool,
     defers_large_merges: AtomicBool,
 }
@@ -65,6 +69,7 @@ impl MergeScheduler {
             drain_lock: Mutex::default(),
             memory_budget,
             running: Mutex::default(),
+            space_warning_time: Mutex::default(),
             is_stopping: false.into(),
             defers_large_merges: false.into(),
         }
@@ -160,6 +165,11 @@ impl MergeScheduler {
         let required_bytes =
             large.clone().map(|other| other.input_bytes).sum::<u64>() + input_bytes * 9 / 8;
         if self.files.get_available_bytes().is_ok_and(|bytes| bytes < required_bytes) {
+            let mut warned_at = self.space_warning_time.lock();
+            if warned_at.is_none_or(|time| time.elapsed() > SPACE_WARNING_INTERVAL) {
+                *warned_at = Some(Instant::now());
+                tracing::warn!(required_bytes, "a merge waits for disk space");
+            }
             return None;
         }
         // A merge that is much smaller than the share never waits for a long one.

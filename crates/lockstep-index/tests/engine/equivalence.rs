@@ -166,6 +166,7 @@ fn run_seed(seed: u64) {
             max_heap_section_bytes: random.random_range(200..5000),
             max_segment_document_count: random.random_range(5..100),
             max_build_bytes: random.random_range(200..3000),
+            max_merge_heap_bytes: 1 << random.random_range(10..30),
             min_compressed_bytes: random.random_range(100..2000),
         },
         ..EngineOptions::default()

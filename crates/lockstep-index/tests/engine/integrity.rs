@@ -111,6 +111,22 @@ fn a_damaged_file_stays_and_keeps_serving_until_it_is_replaced() {
 }
 
 #[test]
+fn a_replaced_file_does_not_make_its_old_map_intact() {
+    let engine = create_engine(StorageLimits { max_heap_section_bytes: 0, ..Default::default() });
+    engine.try_apply_batch(&[create_documents(0..24), create_documents(24..48)]).unwrap();
+    let checkpoint = engine.commit_checkpoint();
+    let file = *checkpoint.files.iter().max_by_key(|file| file.size_bytes).unwrap();
+    let path = engine.directory.path().join(format!("{}.index", file.hash));
+    let bytes = fs::read(&path).unwrap();
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(&[bytes[0] ^ 1], 0).unwrap();
+    assert_eq!(engine.engine.set_transfer_target(&checkpoint).unwrap(), [(file, 0)]);
+    engine.engine.append_to_download(file, 0, &bytes).unwrap();
+    assert!(matches!(engine.engine.verify_files(), Err(EngineError::Corrupt(_))));
+    engine.engine.install_checkpoint(&checkpoint).unwrap();
+    engine.engine.verify_files().unwrap();
+}
+
+#[test]
 fn the_scrub_rewrites_a_damaged_checkpoint_file() {
     let engine = create_engine(StorageLimits::default());
     let position = engine.commit_checkpoint().position;
