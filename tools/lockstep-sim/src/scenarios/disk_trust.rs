@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use lockstep_tasks::Command;
+
 use super::{HOST_COUNT, SMALL_BODY_BYTES, WAIT_TIMEOUT, list_links, run_cluster, run_scenario};
 use crate::config::{RUNTIME_DIRECTORY, create_peers, format_host_name};
 use crate::environment::DiskImage;
@@ -288,5 +290,26 @@ fn old_image_of_the_only_voter_waits_for_its_learners() {
         simulation.assert_no_leader(LONG_WAIT);
         simulation.start_hosts(&[1, 2]);
         simulation.wait_for_voters(&[0, 1, 2]);
+    });
+}
+
+/// The follower counts for none of the entries that openraft probes it with, since they predate it.
+#[test]
+fn rebooted_follower_commits_a_long_tail_without_an_election() {
+    run_cluster(2, |simulation, leader, followers| {
+        let term = simulation.get_status(leader).term;
+        simulation.crash_host(followers[0]);
+        for _ in 0..30 {
+            simulation.hosts[leader].spawn_operation(|node| async move {
+                node.consensus()
+                    .propose(term, Command::CloseWrites { request_ids: Vec::new() })
+                    .await
+            });
+        }
+        simulation.run_steps(Duration::from_millis(20), |_| {});
+        simulation.start_hosts(followers);
+        let duration = simulation.wait_until(|simulation| simulation.is_verified(followers[0]));
+        assert!(duration < Duration::from_secs(1), "the verification took {duration:?}");
+        assert_eq!(simulation.get_status(leader).term, term);
     });
 }

@@ -245,21 +245,23 @@ impl Replicator {
             let Err(elapsed) = timeout(config.raft.heartbeat_interval, release).await else {
                 return Ok(());
             };
-            let is_leading = stores.log.read_log(|log| log.header.vote == Some(vote));
             let matched = quorum.get_matched(self.peer.id, process.id, term);
-            let Some(matched) = matched.filter(|_| is_leading && Instant::now() < deadline) else {
+            // A later leader raises the term before it changes the log.
+            let entries = stores.log.read_log(|log| {
+                let first_index = matched.filter(|_| log.header.get_term() == term)?.index + 1;
+                let indexes = first_index..first_index + MAX_ENTRIES_PER_MESSAGE as u64;
+                let entries = Vec::from_iter(log.read_entries(indexes));
+                Some(entries)
+                    .filter(|entries| entries.first().is_none_or(|e| e.log_id.index == first_index))
+            });
+            let Some(entries) = entries.filter(|_| Instant::now() < deadline) else {
                 return Err(build_rpc_error(elapsed));
             };
-            let indexes = matched.index + 1..matched.index + 1 + MAX_ENTRIES_PER_MESSAGE as u64;
-            let entries = stores.log.read_log(|log| {
-                let is_current = log.header.vote == Some(vote) && log.contains_log_id(matched);
-                Vec::from_iter(log.read_entries(indexes).take_while(|_| is_current))
-            });
             if !entries.is_empty()
                 && let Ok(_guard) = self.later_entries_lock.try_lock()
             {
-                let prev_log_id = Some(matched);
-                let request = AppendRequest { vote, prev_log_id, entries, leader_commit: None };
+                let request =
+                    AppendRequest { vote, prev_log_id: matched, entries, leader_commit: None };
                 self.send_request(request, false).await?;
             }
         }
