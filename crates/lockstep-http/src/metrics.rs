@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lockstep_cluster::NodeStatus;
 use lockstep_cluster::consensus::Role;
-use lockstep_cluster::replica::{ApplierPhase, CatchUpStage};
+use lockstep_cluster::replica::{ApplierPhase, CatchUpStage, MemberCondition};
 use lockstep_types::ApiError;
 use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -18,8 +18,9 @@ use crate::Api;
 use crate::admission::Resource;
 use crate::auth::Access;
 use crate::dispatch::Request;
-use crate::response::{ApiResult, build_response};
+use crate::response::{ApiResult, build_response, set_node_header};
 use crate::routing::Route;
+use crate::timestamp::get_current_timestamp;
 
 const DURATION_BUCKET_SECONDS: [f64; 14] =
     [0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0, 30.0];
@@ -68,13 +69,17 @@ pub(crate) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiRe
     let status = api.node.get_node_status();
     register_http_metrics(&mut registry, api);
     register_node_metrics(&mut registry, &status);
+    register_member_metrics(&mut registry, api, &status);
     register_task_metrics(&mut registry, api, &status);
     register_index_metrics(&mut registry, api);
     register_search_metrics(&mut registry, api);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a string cannot fail");
-    Ok(build_response("application/openmetrics-text; version=1.0.0; charset=utf-8", text))
+    let mut response =
+        build_response("application/openmetrics-text; version=1.0.0; charset=utf-8", text);
+    set_node_header(&mut response, &status.name);
+    Ok(response)
 }
 
 #[rustfmt::skip]
@@ -96,7 +101,7 @@ fn register_http_metrics(registry: &mut Registry, api: &Api) {
 
 #[rustfmt::skip]
 fn register_node_metrics(registry: &mut Registry, status: &NodeStatus) {
-    let (replica, payloads) = (&status.replica, &status.payload_store);
+    let NodeStatus { replica, quorum, payload_store: payloads, .. } = status;
     let has_local_error = status.storage_error.is_some() || replica.error.is_some();
     let cannot_keep_up = replica.catch_up_stage == CatchUpStage::CannotKeepUp;
     for (name, help, is_set) in [
@@ -106,6 +111,11 @@ fn register_node_metrics(registry: &mut Registry, status: &NodeStatus) {
         ("has_local_error", "1 while a local error is being retried", has_local_error),
         ("applier_stopped", "1 at the batch attempt limit", replica.phase == ApplierPhase::Stopped),
         ("cannot_keep_up", "1 if catch-up does not converge", cannot_keep_up),
+        ("disk_unverified", "1 while the disk could be an old image", !quorum.is_verified),
+        ("waiting_for_voters", "1 while writes wait for more voters", quorum.waiting_for.is_some()),
+        ("one_reboot_from_outage", "1 if one more reboot would stop writes", quorum.is_one_reboot_from_outage),
+        ("has_forked_history", "1 if applied tasks were moved aside", status.forked_history.is_some()),
+        ("membership_blocked", "1 while the node cannot join or vote", status.membership_blocker.is_some()),
     ] {
         registry.register(name, help, ConstGauge::new(i64::from(is_set)));
     }
@@ -113,6 +123,7 @@ fn register_node_metrics(registry: &mut Registry, status: &NodeStatus) {
         .map_or(0, |transfer| transfer.total_bytes.saturating_sub(transfer.completed_bytes));
     for (name, help, value) in [
         ("raft_term", "Current Raft term", status.term),
+        ("cluster_version", "Version that all members support", status.cluster_version.into()),
         ("payload_files", "Files in the payload store", payloads.file_count),
         ("payload_bytes", "Size of the payload store", payloads.bytes),
         ("unreferenced_payload_bytes", "Payloads without a task", payloads.unreferenced_bytes),
@@ -132,12 +143,39 @@ fn register_node_metrics(registry: &mut Registry, status: &NodeStatus) {
         ("divergences", "Digests that differed from the log", counters.divergence_count),
         ("corruptions", "Index files that failed verification", counters.corruption_count),
         ("forwarded_reads", "Reads forwarded to a lease holder", counters.forwarded_read_count),
+        ("hedged_reads", "Forwarded reads sent to a second node", counters.hedged_read_count),
+        ("failed_reads", "Reads that met a bad checksum or a panic", counters.failed_read_count),
+        ("failed_tasks", "Tasks that failed while this node led", counters.failed_task_count),
+        ("scrubs", "Checksum passes over all stores", counters.scrub_count),
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
 }
 
+/// Only the leader knows the members' conditions.
+fn register_member_metrics(registry: &mut Registry, api: &Api, status: &NodeStatus) {
+    let view = api.node.consensus().get_view();
+    for (name, help, condition) in [
+        ("member_slow", "1 if the member lags behind the majority", MemberCondition::Slow),
+        ("member_absent", "1 if the member is silent", MemberCondition::Absent),
+    ] {
+        let gauges = Family::<[(&'static str, String); 1], Gauge>::default();
+        for member in view.members.values().filter(|_| status.role == Role::Leader) {
+            let is_set = status.replica.impaired_members.get(&member.name) == Some(&condition);
+            gauges.get_or_create(&[("member", member.name.clone())]).set(is_set.into());
+        }
+        registry.register(name, help, gauges);
+    }
+}
+
 fn register_task_metrics(registry: &mut Registry, api: &Api, status: &NodeStatus) {
+    let queue_times: Vec<_> =
+        api.node.read_state(|state| state.queued_writes().map(|write| write.queued_at).collect());
+    let oldest_time = queue_times.iter().min();
+    let age_micros = oldest_time.map_or(0, |time| get_current_timestamp().saturating_sub(*time));
+    let (count, age) = (queue_times.len() as i64, ConstGauge::new(age_micros as f64 / 1e6));
+    registry.register("queued_writes", "Writes that have no task uid yet", ConstGauge::new(count));
+    registry.register("oldest_queued_write_seconds", "Age of the oldest queued write", age);
     let finished_position = api.node.read_state(|state| state.last_finished_position());
     for (stage, uid) in [
         ("registered", status.last_registered_task_uid),

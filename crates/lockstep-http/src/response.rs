@@ -11,6 +11,7 @@ pub(crate) type Response = hyper::Response<Bytes>;
 pub(crate) type ApiResult<T = Response> = Result<T, ApiError>;
 
 static STALE_HEADER: HeaderName = HeaderName::from_static("lockstep-stale");
+static NODE_HEADER: HeaderName = HeaderName::from_static("lockstep-node");
 
 /// Builds an [`ApiError`] from an [`ErrorCode`] and format arguments.
 macro_rules! api_error {
@@ -51,6 +52,12 @@ pub(crate) fn build_empty_response(status: StatusCode) -> Response {
 pub(crate) fn set_stale_header(response: &mut Response, stale: bool) {
     let value = HeaderValue::from_static(if stale { "true" } else { "false" });
     response.headers_mut().insert(&STALE_HEADER, value);
+}
+
+pub(crate) fn set_node_header(response: &mut Response, name: &str) {
+    if let Ok(value) = HeaderValue::from_str(name) {
+        response.headers_mut().insert(&NODE_HEADER, value);
+    }
 }
 
 pub(crate) fn build_error_response(error: ApiError) -> Response {

@@ -40,14 +40,14 @@ pub struct PreviousMasterKeyOptions {
     /// Key that is accepted beside the master key during a rotation, with its API key values
     #[arg(long, value_name = "KEY", allow_hyphen_values = true)]
     previous_master_key: Option<String>,
-    /// File that holds the previous master key
+    /// File that holds the previous master key while it exists
     #[arg(long, value_name = "FILE", conflicts_with = "previous_master_key")]
     previous_master_key_file: Option<PathBuf>,
 }
 
 impl PreviousMasterKeyOptions {
     pub fn load_key(&self) -> Result<Option<String>> {
-        let file = self.previous_master_key_file.as_deref();
+        let file = self.previous_master_key_file.as_deref().filter(|file| file.exists());
         load_secret("previous-master-key", self.previous_master_key.as_deref(), file)
     }
 }

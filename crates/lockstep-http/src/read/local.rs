@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hyper::StatusCode;
-use hyper::header::{HeaderName, HeaderValue};
+use hyper::header::HeaderName;
 use lockstep_cluster::read::{LocalOutcome, ReadExecutor, ReadGate, VersionCheck};
 use lockstep_types::ErrorCode;
 
@@ -12,12 +12,11 @@ use crate::auth::Access;
 use crate::body::JSON_CONTENT_TYPE;
 use crate::dispatch::Request;
 use crate::response::{
-    ApiResult, Response, build_error_response, build_response, set_stale_header,
+    ApiResult, Response, build_error_response, build_response, set_node_header, set_stale_header,
 };
 
 static LAST_APPLIED_HEADER: HeaderName = HeaderName::from_static("lockstep-last-applied-task-uid");
 static STALENESS_HEADER: HeaderName = HeaderName::from_static("lockstep-staleness-ms");
-static NODE_HEADER: HeaderName = HeaderName::from_static("lockstep-node");
 
 pub(super) struct HttpRead<'a> {
     pub api: &'a Api,
@@ -81,9 +80,7 @@ impl ReadExecutor for HttpRead<'_> {
         if let Some(position) = version.position {
             headers.insert(&LAST_APPLIED_HEADER, position.task_uid.into());
         }
-        if let Ok(name) = HeaderValue::from_str(&api.node.config().name) {
-            headers.insert(&NODE_HEADER, name);
-        }
+        set_node_header(&mut response, &api.node.config().name);
         if freshness.stale {
             api.metrics.stale_reads.inc();
         }

@@ -111,6 +111,31 @@ async fn slow_and_empty_searches_are_logged_and_counted() -> Result<()> {
 }
 
 #[tokio::test]
+async fn alert_rules_and_the_manual_match_the_metrics() -> Result<()> {
+    let (mut cluster, client) = start_cluster(1, &[]).await?;
+    let task_uid = client.submit_task(Method::DELETE, "/indexes/absent", &json!({})).await?;
+    client.wait_for_task(task_uid).await?;
+    load_parts(&client).await?;
+    client.get_json(SEARCH_PATH).await?;
+    client.get("/indexes/absent").await?;
+    let metrics = client.get_json("/metrics").await?;
+    let metrics = metrics.as_str().unwrap();
+    assert!(metrics.contains("\nlockstep_failed_tasks_total 1\n"));
+
+    let is_separator = |character: char| !character.is_ascii_alphanumeric() && character != '_';
+    let names_in_rules = include_str!("../../../../deploy/alerts.yaml").split(is_separator);
+    for name in names_in_rules.filter(|word| word.starts_with("lockstep_")) {
+        let mut names = metrics.lines().filter_map(|line| line.split(is_separator).next());
+        assert!(names.any(|candidate| candidate == name), "no metric is named {name}");
+    }
+    for line in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE lockstep_")) {
+        let name = format!("`{}", line.split(' ').next().unwrap());
+        assert!(include_str!("../../../../docs/monitoring.md").contains(&name), "{name}");
+    }
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
 async fn stalled_bodies_of_one_key_do_not_refuse_another_upload() -> Result<()> {
     const BODY_BYTES: usize = 200_000;
     let (mut cluster, master) = start_cluster(1, &["--max-concurrent-uploads=4"]).await?;
