@@ -17,6 +17,7 @@ mod parallel;
 mod payload;
 mod priority;
 mod publisher;
+pub mod scalars;
 mod schema;
 mod segment;
 mod settings;

@@ -66,6 +66,7 @@ impl Schema {
             (
                 attributes.map(BTreeSet::from_iter),
                 &settings.localized_attributes,
+                settings.version_attribute.as_ref().filter(|name| !settings.is_searchable(name)),
                 get_tokenizer_options(settings),
             )
         });

@@ -17,6 +17,7 @@ pub const INDEX_MANIFEST: Format = Format::new("index manifest", 2, 2);
 pub const DOCUMENT_SECTION: Format = Format::new("document section", 2, 2);
 pub const TEXT_SECTION: Format = Format::new("text section", 2, 2);
 pub const COLUMN_SECTION: Format = Format::new("column section", 2, 2);
+pub const SCALAR_SECTION: Format = Format::new("scalar section", 2, 2);
 /// Covers tokenization, folding, stemming and the Unicode tables that they use.
 pub const ANALYZER: Format = Format::new("analyzer", 2, 2);
 pub const BACKUP: Format = Format::new("backup", 2, 2);

@@ -121,6 +121,7 @@ impl RecordEncoder {
                 self.encode_kind(&segment.documents),
                 self.encode_kind(&segment.text),
                 self.encode_kind(&segment.columns),
+                self.encode_kind(&segment.scalars),
             ]),
             live: self.encode_section(segment.live.get_section()),
             patch_layers: (segment.patches.iterate_layers())
@@ -260,6 +261,7 @@ impl RecordDecoder<'_> {
 
     fn open_segment(&self, record: &SegmentRecord, schema: &Schema) -> io::Result<SegmentView> {
         let mut segment = SegmentView::new(
+            self.open_kind(record)?,
             self.open_kind(record)?,
             self.open_kind(record)?,
             self.open_kind(record)?,

@@ -73,11 +73,11 @@ impl<'a> SegmentBuilder<'a> {
     }
 
     pub fn build_segment(self, source: &impl DocumentSource) -> io::Result<SegmentView> {
-        let (columns, (documents, text)) = run_both(
-            || self.build_section(source),
+        let ((columns, scalars), (documents, text)) = run_both(
+            || run_both(|| self.build_section(source), || self.build_section(source)),
             || run_both(|| self.build_section(source), || self.build_section(source)),
         );
-        Ok(SegmentView::new(documents?, text?, columns?))
+        Ok(SegmentView::new(documents?, text?, columns?, scalars?))
     }
 
     fn merge_section<Reader: SectionFormat>(
@@ -102,7 +102,12 @@ impl<'a> SegmentBuilder<'a> {
     /// Merges one section after the other, which bounds the heap.
     pub fn merge_segments(self, source: &MergeSource) -> io::Result<SegmentView> {
         let (documents, text) = (self.merge_section(source)?, self.merge_section(source)?);
-        Ok(SegmentView::new(documents, text, self.merge_section(source)?))
+        Ok(SegmentView::new(
+            documents,
+            text,
+            self.merge_section(source)?,
+            self.merge_section(source)?,
+        ))
     }
 
     /// Folds the patches of `segment` into its documents and columns. Patches change no text, so
@@ -113,7 +118,7 @@ impl<'a> SegmentBuilder<'a> {
         let (documents, columns) = (self.merge_section(source)?, self.merge_section(source)?);
         Ok(SegmentView {
             live: input.live.clone(),
-            ..SegmentView::new(documents, input.text.clone(), columns)
+            ..SegmentView::new(documents, input.text.clone(), columns, self.merge_section(source)?)
         })
     }
 }
@@ -123,6 +128,7 @@ pub(crate) fn estimate_merge_heap(inputs: &[SegmentView], is_fold: bool) -> u64 
     let document_count: u64 = inputs.iter().map(|input| u64::from(input.document_count())).sum();
     let section_bytes = DocumentStore::estimate_merge_heap(inputs)
         .max(if is_fold { 0 } else { TextReader::estimate_merge_heap(inputs) })
+        .max(crate::scalars::ScalarTable::estimate_merge_heap(inputs))
         .max(Columns::estimate_merge_heap(inputs));
     document_count * MAP_BYTES_PER_DOCUMENT + section_bytes
 }

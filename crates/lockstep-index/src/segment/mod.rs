@@ -26,7 +26,7 @@ pub use floors::FloorTable;
 pub(crate) use index_dictionary::{DictionaryAge, IndexDictionary};
 pub(crate) use keys::hash_document_id;
 pub(crate) use live_set::LiveSet;
-pub(crate) use patches::{Generation, Patch, PatchStack};
+pub(crate) use patches::{Generation, Patch, PatchStack, prefetch_patch_texts};
 pub(crate) use sections::{OpenSection, SectionFormat};
 use serde::{Deserialize, Serialize};
 pub(crate) use source::{DocumentSource, MergeSource, ReadBuffers};
@@ -36,6 +36,7 @@ use self::sections::extend_overlay;
 use crate::Settings;
 use crate::columns::{ColumnOverlay, Columns, CompactedLayers};
 use crate::parallel::run_both;
+use crate::scalars::{ScalarMatch, ScalarOverlay, ScalarTable, find_matches};
 use crate::storage::{FileStore, Section, StoredFile};
 use crate::text::TextReader;
 
@@ -73,10 +74,12 @@ pub struct SegmentView {
     pub(crate) documents: Arc<OpenSection<DocumentStore>>,
     pub(crate) text: Arc<OpenSection<TextReader>>,
     pub(crate) columns: Arc<OpenSection<Columns>>,
+    pub(crate) scalars: Arc<OpenSection<ScalarTable>>,
     pub(crate) live: Arc<LiveSet>,
     pub(crate) patches: PatchStack,
     /// Derived from `patches`.
     overlay: Arc<ColumnOverlay>,
+    scalar_overlay: Arc<ScalarOverlay>,
 }
 
 impl SegmentView {
@@ -87,6 +90,7 @@ impl SegmentView {
         documents: Arc<OpenSection<DocumentStore>>,
         text: Arc<OpenSection<TextReader>>,
         columns: Arc<OpenSection<Columns>>,
+        scalars: Arc<OpenSection<ScalarTable>>,
     ) -> Self {
         Self {
             id: SegmentId::generate(),
@@ -97,6 +101,8 @@ impl SegmentView {
             columns,
             patches: PatchStack::default(),
             overlay: Arc::default(),
+            scalars,
+            scalar_overlay: Arc::default(),
         }
     }
 
@@ -129,6 +135,12 @@ impl SegmentView {
 
     pub fn columns(&self) -> &Columns {
         &self.columns.reader
+    }
+
+    /// Returns the fields that have `word` as a number or boolean outside the text section. With
+    /// `is_prefix`, the longer integers that begin with it are matches of their own.
+    pub fn find_scalar_matches(&self, word: &str, is_prefix: bool) -> Vec<ScalarMatch<'_>> {
+        find_matches(&self.scalars.reader, &self.scalar_overlay, word, is_prefix)
     }
 
     pub fn overlay(&self) -> &ColumnOverlay {
@@ -218,13 +230,14 @@ impl SegmentView {
         if patches.is_empty() {
             return Ok(());
         }
+        ScalarOverlay::add_patches(&mut self.scalar_overlay, &builder.schema.settings, patches);
         let update_columns =
             || extend_overlay(&mut self.overlay, builder.files, &builder.schema.settings, patches);
         run_both(|| self.patches.add_patches(builder.create_writer(), patches), update_columns).0
     }
 
     pub(crate) fn rebuild_overlay(&mut self, files: &FileStore, settings: &Settings) {
-        self.overlay = Arc::default();
+        (self.overlay, self.scalar_overlay) = Default::default();
         let patches = std::mem::take(&mut self.patches);
         self.advance_patches(patches, files, settings);
     }
@@ -236,12 +249,9 @@ impl SegmentView {
         files: &FileStore,
         settings: &Settings,
     ) {
-        extend_overlay(
-            &mut self.overlay,
-            files,
-            settings,
-            &patches.list_patches_since(&self.patches),
-        );
+        let new_patches = patches.list_patches_since(&self.patches);
+        extend_overlay(&mut self.overlay, files, settings, &new_patches);
+        ScalarOverlay::add_patches(&mut self.scalar_overlay, settings, &new_patches);
         self.patches = patches;
     }
 
@@ -259,13 +269,14 @@ impl SegmentView {
         self.documents = self.documents.map_relocated()?;
         self.text = self.text.map_relocated()?;
         self.columns = self.columns.map_relocated()?;
+        self.scalars = self.scalars.map_relocated()?;
         self.patches.map_relocated_layers();
         Ok(())
     }
 
     /// Every section except that of the live set.
     fn iterate_sections(&self) -> impl Iterator<Item = &Arc<Section>> {
-        [&self.documents.section, &self.text.section, &self.columns.section]
+        [&self.documents.section, &self.text.section, &self.columns.section, &self.scalars.section]
             .into_iter()
             .chain(self.patches.iterate_layers().map(|(section, _)| section))
     }
@@ -281,6 +292,7 @@ impl SegmentView {
             (DocumentStore::KIND, self.documents.get_own_file()),
             (TextReader::KIND, self.text.get_own_file()),
             (Columns::KIND, self.columns.get_own_file()),
+            (ScalarTable::KIND, self.scalars.get_own_file()),
         ];
         files.into_iter().filter_map(|(kind, file)| Some((kind.to_owned(), file?))).collect()
     }

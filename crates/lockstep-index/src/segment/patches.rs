@@ -42,7 +42,7 @@ impl Patch<'_> {
 }
 
 /// Iterates over `patches` and loads their texts ahead, which lie in the order of their payload.
-pub(super) fn prefetch_patch_texts<'a>(
+pub(crate) fn prefetch_patch_texts<'a>(
     patches: &'a [Patch<'a>],
 ) -> impl Iterator<Item = &'a Patch<'a>> {
     const PREFETCH_DISTANCE: usize = 16;

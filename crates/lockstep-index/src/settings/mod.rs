@@ -108,9 +108,11 @@ impl Settings {
 
     /// The position of the searchable attribute that covers the dotted `path`: 0 is the heaviest.
     pub fn get_searchable_rank(&self, path: &str) -> Option<usize> {
-        self.searchable_attributes
-            .iter()
-            .position(|attribute| attribute == "*" || is_path_within(path, attribute))
+        // The version changes with every write, and nobody searches for it.
+        let is_version = self.version_attribute.as_deref() == Some(path);
+        let covers_path =
+            |attribute: &String| attribute == "*" && !is_version || is_path_within(path, attribute);
+        self.searchable_attributes.iter().position(covers_path)
     }
 
     pub fn is_searchable(&self, path: &str) -> bool {

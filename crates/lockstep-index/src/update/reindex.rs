@@ -61,7 +61,9 @@ pub(super) fn update_settings(
         if rebuilds_columns && find_prepared(&segment).is_none() {
             segment.columns =
                 builder.build_columns(&SegmentSource { segment: &segment, is_patched: false })?;
-            segment.rebuild_overlay(files, index.settings());
+            if !rebuilds_text {
+                segment.rebuild_overlay(files, index.settings());
+            }
         }
         io::Result::Ok(segment)
     })?;
@@ -72,6 +74,9 @@ pub(super) fn update_settings(
             rewritten_segments.extend(adopt_prepared_segment(builder, segment, prepared)?);
         } else if rebuilds_text {
             segment.text = builder.build_text(&SegmentSource { segment, is_patched: true })?;
+            segment.scalars =
+                builder.build_section(&SegmentSource { segment, is_patched: true })?;
+            segment.rebuild_overlay(files, index.settings());
         }
     }
     segments.extend(rewritten_segments);

@@ -63,6 +63,21 @@ fn assert_index_equals_model(index: &IndexView, model: &ModelIndex) {
             document["size"]["width"] == value || document["size.width"] == value
         });
     }
+    for value in (0..PRICE_COUNT).filter(|_| model.settings["searchableAttributes"].is_null()) {
+        let find_price = |segment: &SegmentView| {
+            let (matches, mut ordinals) =
+                (segment.find_scalar_matches(&value.to_string(), false), Vec::new());
+            let prices = matches.iter().filter(|found| found.field_name == "price");
+            prices.for_each(|found| found.append_ordinals(0..u32::MAX, &mut ordinals));
+            ordinals
+        };
+        let matches = Vec::from_iter(index.segments().iter().map(find_price));
+        assert_eq!(
+            select_documents(index, |segment_index, ordinal| matches[segment_index]
+                .contains(&ordinal)),
+            select_expected(&|document| document["price"] == value)
+        );
+    }
     let searches_tags = model.settings["searchableAttributes"].is_null()
         || model.has_setting("searchableAttributes", "tags");
     for word in WORDS {

@@ -3,6 +3,7 @@
 
 mod columns;
 mod documents;
+mod scalars;
 mod text;
 
 use std::io;

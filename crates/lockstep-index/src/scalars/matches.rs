@@ -1,0 +1,170 @@
+//! The documents of one segment that have a word as a scalar term.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+
+use croaring::Bitmap;
+use itertools::Itertools;
+
+use super::overlay::Layer;
+use super::table::Ordinals;
+use super::term::{encode_word, iterate_completions};
+use super::{ScalarOverlay, ScalarTable};
+
+/// The ordinals of more terms than this are sorted into one run.
+const MAX_RUN_COUNT: usize = 16;
+
+/// Shorter runs probe the newer layers one ordinal at a time.
+const MIN_BITMAP_RUN_LENGTH: usize = 256;
+
+#[derive(Clone)]
+struct Run<'a> {
+    ordinals: Cow<'a, [[u8; 4]]>,
+    /// The layers that hide some of the ordinals.
+    newer_layers: &'a [Arc<Layer>],
+}
+
+impl Run<'_> {
+    fn select_range(&self, range: &Range<u32>) -> Ordinals<'_> {
+        let [start, end] = [range.start, range.end]
+            .map(|bound| self.ordinals.partition_point(|bytes| u32::from_le_bytes(*bytes) < bound));
+        &self.ordinals[start..end]
+    }
+
+    fn is_visible(&self, ordinal: u32) -> bool {
+        !self.newer_layers.iter().any(|layer| layer.documents.contains(ordinal))
+    }
+}
+
+/// The documents whose top-level field has a word, or a longer one that begins with it. They
+/// include deleted ones. Only the ranges that a search reads are decoded.
+#[derive(Clone)]
+pub struct ScalarMatch<'a> {
+    pub field_name: &'a str,
+    /// Whether the field has the word itself.
+    pub is_exact: bool,
+    term: u64,
+    /// The id of the newest terms of the field, which determines the older ones.
+    source_id: u64,
+    runs: Vec<Run<'a>>,
+}
+
+/// Returns the matches of `word` in each field that has one.
+pub(crate) fn find_matches<'a>(
+    table: &'a ScalarTable,
+    overlay: &'a ScalarOverlay,
+    word: &str,
+    is_prefix: bool,
+) -> Vec<ScalarMatch<'a>> {
+    let mut matches = Vec::new();
+    let Some(term) = encode_word(word) else { return matches };
+    for pair in
+        table.fields.iter().merge_join_by(&overlay.layers, |left, right| left.0.cmp(right.0))
+    {
+        let field_name = pair.as_ref().map_any(|left| left.0, |right| right.0).into_left();
+        let (base, layers) = pair.map_any(|left| left.1, |right| &right.1[..]).left_and_right();
+        let layers = layers.unwrap_or_default();
+        let newer =
+            layers.iter().enumerate().map(|(index, layer)| (&layer.terms, &layers[index + 1..]));
+        let sources = base.map(|terms| (terms, layers)).into_iter().chain(newer);
+        for is_exact in [true, false].into_iter().take(1 + usize::from(is_prefix)) {
+            let mut runs = Vec::new();
+            for (terms, newer_layers) in sources.clone() {
+                let start = runs.len();
+                let exact_range = is_exact.then_some(term..term + 1).into_iter();
+                for range in exact_range.chain(iterate_completions(term).take_while(|_| !is_exact))
+                {
+                    runs.extend(
+                        terms
+                            .iterate_terms(range)
+                            .map(|(_, ordinals)| Run { ordinals: ordinals.into(), newer_layers }),
+                    );
+                }
+                if runs.len() - start > MAX_RUN_COUNT {
+                    let mut ordinals = Vec::new();
+                    runs.drain(start..).for_each(|run| ordinals.extend_from_slice(&run.ordinals));
+                    ordinals.sort_unstable_by_key(|bytes| u32::from_le_bytes(*bytes));
+                    runs.push(Run { ordinals: ordinals.into(), newer_layers });
+                }
+            }
+            if !runs.is_empty() {
+                let source_id = sources.clone().next_back().map_or(0, |(terms, _)| terms.id);
+                matches.push(ScalarMatch { field_name, is_exact, term, source_id, runs });
+            }
+        }
+    }
+    matches
+}
+
+impl ScalarMatch<'_> {
+    /// An upper bound on the number of documents.
+    pub fn estimate_count(&self) -> u32 {
+        self.runs.iter().map(|run| run.ordinals.len() as u32).sum()
+    }
+
+    /// Appends the documents in `range`, ascending.
+    pub fn append_ordinals(&self, range: Range<u32>, output: &mut Vec<u32>) {
+        let first = output.len();
+        for run in &self.runs {
+            let (start, selected) = (output.len(), run.select_range(&range));
+            let ordinals = selected.iter().map(|bytes| u32::from_le_bytes(*bytes));
+            if selected.len() < MIN_BITMAP_RUN_LENGTH {
+                output.extend(ordinals.filter(|&ordinal| run.is_visible(ordinal)));
+                continue;
+            }
+            output.extend(ordinals);
+            if !run.newer_layers.is_empty() {
+                let mut visible = Bitmap::of(&output[start..]);
+                run.newer_layers.iter().for_each(|layer| visible -= &layer.documents);
+                let count = visible.iter().next_many(&mut output[start..]);
+                output.truncate(start + count);
+            }
+        }
+        if self.runs.len() > 1 {
+            // The stable sort merges the ascending runs.
+            output[first..].sort();
+        }
+    }
+
+    /// Sets `marks[index]` to `mark` if the ascending `ordinals` have a match at `index`.
+    pub fn mark_members(&self, ordinals: &[u32], marks: &mut [u32], mark: u32) {
+        let (Some(&first), Some(&last)) = (ordinals.first(), ordinals.last()) else { return };
+        for run in &self.runs {
+            let (mut members, mut index) = (run.select_range(&(first..last + 1)), 0);
+            while let (Some(bytes), Some(&ordinal)) = (members.first(), ordinals.get(index)) {
+                let member = u32::from_le_bytes(*bytes);
+                if member < ordinal {
+                    members =
+                        &members[gallop(members, |bytes| u32::from_le_bytes(*bytes) < ordinal)..];
+                } else if ordinal < member {
+                    index += gallop(&ordinals[index..], |&ordinal| ordinal < member);
+                } else {
+                    if run.is_visible(ordinal) {
+                        marks[index] = mark;
+                    }
+                    index += 1;
+                }
+            }
+        }
+    }
+
+    /// Appends bytes that determine the documents, as a cache key.
+    pub fn append_description(&self, output: &mut Vec<u8>) {
+        output.extend(
+            [self.term * 2 + u64::from(self.is_exact), self.source_id]
+                .into_iter()
+                .flat_map(u64::to_le_bytes),
+        );
+    }
+}
+
+/// Like `partition_point`, in time that is logarithmic in the result.
+#[inline]
+fn gallop<T>(values: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    let mut limit = 2;
+    while values.get(limit).is_some_and(&is_before) {
+        limit *= 2;
+    }
+    values[..limit.min(values.len())].partition_point(is_before)
+}

@@ -1,0 +1,125 @@
+//! The scalar terms of patches. Each field has a stack of immutable layers, and a document's term
+//! is that of the newest layer that contains the document.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use croaring::Bitmap;
+
+use super::table::{FieldTerms, create_entry, sort_chunks};
+use super::{ScalarRules, ScalarTable, TermCollector};
+use crate::parallel::map_in_parallel;
+use crate::segment::{Patch, prefetch_patch_texts};
+use crate::{Settings, iterate_fields};
+
+/// A new layer absorbs the previous one unless that one is this many times larger.
+const LAYER_SIZE_RATIO: u64 = 8;
+
+/// An update absorbs no layer above this size and above its own, which bounds its duration.
+const MAX_ABSORBED_LENGTH: u64 = 1 << 17;
+
+/// Patches that one thread reads at a time.
+const CHUNK_LENGTH: usize = 1 << 16;
+
+pub(super) struct Layer {
+    /// The documents whose field the layer replaces, also by a value without a term.
+    pub documents: Bitmap,
+    pub terms: FieldTerms,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct ScalarOverlay {
+    /// Oldest first.
+    pub(super) layers: BTreeMap<String, Vec<Arc<Layer>>>,
+}
+
+impl ScalarOverlay {
+    /// Replaces the terms of the fields in `patches`, whose ordinals must ascend.
+    pub fn add_patches(overlay: &mut Arc<Self>, settings: &Settings, patches: &[Patch]) {
+        // No patch changes the primary key.
+        let Some(rules) = ScalarRules::new(settings, "") else { return };
+        let read_chunk = |patches: &[Patch]| {
+            let mut collector = TermCollector::<(Vec<u32>, Vec<u64>)>::default();
+            for patch in prefetch_patch_texts(patches) {
+                for field in iterate_fields(patch.json) {
+                    let (ordinals, entries) = collector.get_field(&field.name());
+                    ordinals.push(patch.ordinal);
+                    entries.extend(
+                        rules
+                            .encode_field(field)
+                            .map(|(_, term)| create_entry(term, patch.ordinal)),
+                    );
+                }
+            }
+            Ok::<_, Infallible>(collector)
+        };
+        let Ok(collectors) = map_in_parallel(patches.chunks(CHUNK_LENGTH).collect(), read_chunk);
+        for (name, chunks) in TermCollector::group_by_name(collectors) {
+            let (ordinals, entries): (Vec<_>, Vec<_>) = chunks.into_iter().unzip();
+            let mut documents = Bitmap::new();
+            ordinals.iter().for_each(|ordinals| documents.add_many(ordinals));
+            push_layer(
+                Arc::make_mut(overlay).layers.entry(name).or_default(),
+                documents,
+                sort_chunks(entries),
+            );
+        }
+    }
+
+    /// The names of the fields of `table` or of this overlay.
+    pub fn list_field_names<'a>(&'a self, table: &'a ScalarTable) -> BTreeSet<&'a str> {
+        table.fields.keys().chain(self.layers.keys()).map(String::as_str).collect()
+    }
+
+    /// Appends the current entries of the field `name` as ascending runs, with the ordinals that
+    /// `map_ordinal` keeps and returns. It must preserve their order.
+    pub fn append_entries(
+        &self,
+        (table, name): (&ScalarTable, &str),
+        map_ordinal: impl Fn(u32) -> Option<u32>,
+        entries: &mut Vec<u64>,
+    ) {
+        let mut hidden = Bitmap::new();
+        for layer in self.layers.get(name).into_iter().flatten().rev() {
+            append_visible_entries(&layer.terms, &hidden, &map_ordinal, entries);
+            hidden |= &layer.documents;
+        }
+        if let Some(terms) = table.fields.get(name) {
+            append_visible_entries(terms, &hidden, &map_ordinal, entries);
+        }
+    }
+}
+
+fn append_visible_entries(
+    terms: &FieldTerms,
+    hidden: &Bitmap,
+    map_ordinal: impl Fn(u32) -> Option<u32>,
+    entries: &mut Vec<u64>,
+) {
+    // A bitset is faster to probe, but takes time for the whole range of ordinals.
+    match (hidden.cardinality() >= MAX_ABSORBED_LENGTH / 16).then(|| hidden.to_bitset()).flatten() {
+        Some(hidden) => terms.append_entries(
+            |ordinal| (!hidden.get(ordinal as usize)).then(|| map_ordinal(ordinal))?,
+            entries,
+        ),
+        None => terms.append_entries(
+            |ordinal| (!hidden.contains(ordinal)).then(|| map_ordinal(ordinal))?,
+            entries,
+        ),
+    }
+}
+
+fn push_layer(layers: &mut Vec<Arc<Layer>>, mut documents: Bitmap, mut entries: Vec<u64>) {
+    let max_length = MAX_ABSORBED_LENGTH.max(documents.cardinality() * 2);
+    while let Some(layer) = layers.pop_if(|layer| {
+        layer.documents.cardinality() < max_length.min(documents.cardinality() * LAYER_SIZE_RATIO)
+    }) {
+        append_visible_entries(&layer.terms, &documents, Some, &mut entries);
+        documents |= &layer.documents;
+    }
+    // The stable sort merges the ascending runs.
+    entries.sort();
+    let terms = FieldTerms::from_sorted_entries(&entries);
+    layers.push(Arc::new(Layer { documents, terms }));
+}

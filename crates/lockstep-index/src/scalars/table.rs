@@ -1,0 +1,182 @@
+//! Sorted terms with their ordinals, by field.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+
+use crate::Blob;
+use crate::parallel::sort_by_unique_key;
+use crate::storage::read_footer;
+
+/// An *entry* is a term above an ordinal in one integer, so that entries sort by both.
+const ORDINAL_BITS: u32 = 30;
+
+pub(super) fn create_entry(term: u64, ordinal: u32) -> u64 {
+    debug_assert!(ordinal < 1 << ORDINAL_BITS);
+    term << ORDINAL_BITS | u64::from(ordinal)
+}
+
+/// Little-endian ordinals, which ascend within each term.
+pub(super) type Ordinals<'a> = &'a [[u8; 4]];
+
+/// The terms of one field: the entry of each term with the index of its first ordinal, one more for
+/// the end, and then the ordinals.
+#[derive(Clone)]
+pub(super) struct FieldTerms {
+    bytes: Blob,
+    term_count: usize,
+    /// Unique in this process.
+    pub id: u64,
+}
+
+/// Appends the bytes of a [`FieldTerms`] with sorted `entries`, and returns its number of terms.
+fn append_field_terms(entries: &[u64], output: &mut Vec<u8>) -> usize {
+    let (mut start, mut term_count) = (0, 0);
+    for run in entries.chunk_by(|left, right| left >> ORDINAL_BITS == right >> ORDINAL_BITS) {
+        output.extend_from_slice(&create_entry(run[0] >> ORDINAL_BITS, start).to_le_bytes());
+        (start, term_count) = (start + run.len() as u32, term_count + 1);
+    }
+    output.reserve(8 + entries.len() * 4);
+    output.extend_from_slice(&u64::from(start).to_le_bytes());
+    output.extend(
+        entries.iter().flat_map(|&entry| (entry as u32 % (1 << ORDINAL_BITS)).to_le_bytes()),
+    );
+    term_count
+}
+
+impl FieldTerms {
+    fn new(bytes: Blob, term_count: usize) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self { bytes, term_count, id: NEXT_ID.fetch_add(1, Relaxed) }
+    }
+
+    pub fn from_sorted_entries(entries: &[u64]) -> Self {
+        let mut bytes = Vec::new();
+        let term_count = append_field_terms(entries, &mut bytes);
+        Self::new(bytes.into_boxed_slice().into(), term_count)
+    }
+
+    #[inline]
+    fn get_directory(&self) -> &[[u8; 8]] {
+        &self.bytes.as_chunks().0[..=self.term_count]
+    }
+
+    /// Iterates over the terms in `terms` that the field has, with their ordinals.
+    #[inline]
+    pub fn iterate_terms(&self, terms: Range<u64>) -> impl Iterator<Item = (u64, Ordinals<'_>)> {
+        let directory = self.get_directory();
+        let ordinals = self.bytes[directory.len() * 8..].as_chunks().0;
+        let get_term = |bytes: &[u8; 8]| u64::from_le_bytes(*bytes) >> ORDINAL_BITS;
+        let get_start = |bytes: &[u8; 8]| u64::from_le_bytes(*bytes) as usize % (1 << ORDINAL_BITS);
+        let first =
+            directory[..self.term_count].partition_point(|bytes| get_term(bytes) < terms.start);
+        (directory[first..].windows(2)).take_while(move |pair| get_term(&pair[0]) < terms.end).map(
+            move |pair| (get_term(&pair[0]), &ordinals[get_start(&pair[0])..get_start(&pair[1])]),
+        )
+    }
+
+    /// Appends the entries whose ordinal `map_ordinal` keeps, with the ordinal that it returns.
+    pub fn append_entries(&self, map_ordinal: impl Fn(u32) -> Option<u32>, entries: &mut Vec<u64>) {
+        for (term, ordinals) in self.iterate_terms(0..u64::MAX) {
+            let kept = ordinals.iter().filter_map(|bytes| map_ordinal(u32::from_le_bytes(*bytes)));
+            entries.extend(kept.map(|ordinal| create_entry(term, ordinal)));
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct FieldLayout {
+    name: String,
+    bytes: Range<usize>,
+    term_count: usize,
+}
+
+/// The reader of a scalar section.
+pub(crate) struct ScalarTable {
+    pub(super) fields: BTreeMap<String, FieldTerms>,
+}
+
+impl ScalarTable {
+    /// Writes the fields with sorted entries, which must ascend by name.
+    pub fn write(
+        fields: impl Iterator<Item = (String, Vec<u64>)>,
+        writer: &mut crate::storage::SectionWriter,
+    ) -> io::Result<()> {
+        let (mut layouts, mut bytes) = (Vec::new(), Vec::new());
+        for (name, entries) in fields.filter(|(_, entries)| !entries.is_empty()) {
+            bytes.clear();
+            let term_count = append_field_terms(&entries, &mut bytes);
+            let start = writer.append_bytes(&bytes)?;
+            layouts.push(FieldLayout { name, bytes: start..start + bytes.len(), term_count });
+        }
+        writer.append_footer(&layouts)
+    }
+
+    pub fn open(bytes: Blob) -> io::Result<Self> {
+        let layouts: Vec<FieldLayout> = read_footer(&bytes)?;
+        let open_field = |layout: FieldLayout| {
+            (layout.name, FieldTerms::new(bytes.slice(layout.bytes), layout.term_count))
+        };
+        Ok(Self { fields: layouts.into_iter().map(open_field).collect() })
+    }
+}
+
+/// Collects values by field name.
+pub(crate) struct TermCollector<Value> {
+    fields: IndexMap<String, Value, foldhash::fast::RandomState>,
+    /// Documents tend to list their fields in one order, which saves most hash lookups.
+    predicted_index: usize,
+}
+
+impl<Value> Default for TermCollector<Value> {
+    fn default() -> Self {
+        Self { fields: IndexMap::default(), predicted_index: 0 }
+    }
+}
+
+impl<Value: Default> TermCollector<Value> {
+    #[inline]
+    pub(super) fn get_field(&mut self, name: &str) -> &mut Value {
+        let index = match self.fields.get_index(self.predicted_index) {
+            Some((predicted_name, _)) if predicted_name == name => Some(self.predicted_index),
+            _ => self.fields.get_index_of(name),
+        };
+        let index =
+            index.unwrap_or_else(|| self.fields.insert_full(name.to_owned(), Value::default()).0);
+        self.predicted_index = if index + 1 == self.fields.len() { 0 } else { index + 1 };
+        &mut self.fields[index]
+    }
+
+    /// Groups the values of `collectors` by name, in their order.
+    pub(super) fn group_by_name(collectors: Vec<Self>) -> BTreeMap<String, Vec<Value>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (name, value) in collectors.into_iter().flat_map(|collector| collector.fields) {
+            groups.entry(name).or_default().push(value);
+        }
+        groups
+    }
+}
+
+impl TermCollector<Vec<u64>> {
+    pub fn add_term(&mut self, name: &str, term: u64, ordinal: u32) {
+        self.get_field(name).push(create_entry(term, ordinal));
+    }
+
+    /// Returns the sorted entries of each field.
+    pub fn sort_entries(collectors: Vec<Self>) -> impl Iterator<Item = (String, Vec<u64>)> {
+        Self::group_by_name(collectors)
+            .into_iter()
+            .map(|(name, chunks)| (name, sort_chunks(chunks)))
+    }
+}
+
+pub(super) fn sort_chunks(chunks: Vec<Vec<u64>>) -> Vec<u64> {
+    let mut entries = Vec::with_capacity(chunks.iter().map(Vec::len).sum());
+    chunks.into_iter().for_each(|chunk| entries.extend(chunk));
+    sort_by_unique_key(&mut entries, |&entry| entry);
+    entries
+}
