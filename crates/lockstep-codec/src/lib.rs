@@ -8,4 +8,5 @@ pub mod bitsets;
 pub mod encoding;
 pub mod kernels;
 pub mod packed;
+pub mod row_kernels;
 pub mod sorted_arrays;

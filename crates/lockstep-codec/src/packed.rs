@@ -45,6 +45,16 @@ impl PackedLayout {
         Self::write(section, values.clone().max().unwrap_or(0), values)
     }
 
+    /// The offset after the last element, where the padding starts.
+    pub fn get_end_offset(self) -> usize {
+        self.offset + (self.length * self.bit_width).div_ceil(8)
+    }
+
+    /// Returns the layout of `length` elements of the same width at `offset`.
+    pub fn relocate(self, offset: usize, length: usize) -> Self {
+        Self { offset, length, ..self }
+    }
+
     #[inline]
     pub fn open(self, section: &[u8]) -> PackedArray<'_> {
         PackedArray {

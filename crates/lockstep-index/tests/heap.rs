@@ -23,7 +23,7 @@ fn create_price_list(revision: usize) -> Task {
 }
 
 #[test]
-fn price_lists_leave_nothing_on_the_heap_and_have_a_bounded_peak() {
+fn price_lists_leave_only_the_row_table_on_the_heap_and_have_a_bounded_peak() {
     let engine = TestEngine::new();
     let settings =
         json!({ "searchableAttributes": ["name"], "filterableAttributes": ["price", "stock"] });
@@ -39,6 +39,7 @@ fn price_lists_leave_nothing_on_the_heap_and_have_a_bounded_peak() {
         let [peak, retained] = [ALLOCATOR.peak_usage() - payload_bytes, ALLOCATOR.current_usage()]
             .map(|bytes| bytes.saturating_sub(initial_bytes) / DOCUMENT_COUNT);
         println!("bytes per row: {peak} at the peak, {retained} retained");
-        assert!(peak < 180 && retained < 3);
+        // A changed row of the row table takes 8 bytes, however often it changes.
+        assert!(peak < 180 && retained < 8 + 3);
     }
 }

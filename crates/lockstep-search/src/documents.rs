@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use croaring::Bitmap;
+use lockstep_index::filter::WorkScale;
 use lockstep_index::{IndexView, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
@@ -47,10 +48,13 @@ pub fn fetch_documents(
     work: &WorkContext,
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
-    work.check_cancellation()?;
     let index = version.get_index(index_uid)?;
     check_sortable(index.settings(), &request.sort, ErrorCode::InvalidDocumentSort)?;
-    let selection = select_documents(index, request)?;
+    let scale = WorkScale::new(index);
+    let filter_units = request.filter.as_ref().map_or(0, |filter| scale.get_filter_units(filter));
+    work.charge_units(filter_units + scale.get_field_units() * request.sort.len() as u64)?;
+    let selection = select_documents(index, request, work)?;
+    work.check_cancellation()?;
     let segments = index.segments().iter();
     let mut candidates: Vec<_> = match selection {
         Some(bitmaps) => segments.zip(bitmaps.into_iter().map(Cow::Owned)).collect(),
@@ -66,8 +70,12 @@ pub fn fetch_documents(
     let remaining_count = count_candidates(&candidates);
     let range = request.pagination.get_hit_range(remaining_count);
     // The document after the page is where the next one starts.
-    let mut page =
-        find_page(candidates, &request.sort, range.start..remaining_count.min(range.end + 1));
+    let mut page = find_page(
+        candidates,
+        request.filter.as_ref(),
+        &request.sort,
+        range.start..remaining_count.min(range.end + 1),
+    );
     let next = page.drain(range.len()..).next();
     let next = next.map(|(segment, ordinal)| format_cursor(index, segment.get_sequence(ordinal)));
 
@@ -120,12 +128,15 @@ fn parse_cursor(index: &IndexView, request: &FetchRequest, cursor: &str) -> Resu
 fn select_documents(
     index: &IndexView,
     request: &FetchRequest,
+    work: &WorkContext,
 ) -> Result<Option<Vec<Bitmap>>, ApiError> {
     if let Some(filter) = &request.filter {
         filter.validate(index.settings(), ErrorCode::InvalidDocumentFilter)?;
     }
     let Some(ids) = &request.ids else {
-        return Ok(request.filter.as_ref().map(|filter| filter.evaluate(index)));
+        return Ok(request.filter.as_ref().map(|filter| {
+            index.segments().iter().map(|it| filter.bind_cancelable(it, work).evaluate()).collect()
+        }));
     };
     let mut selection = vec![Bitmap::new(); index.segments().len()];
     for address in ids.iter().filter_map(|id| index.find_document(id)) {
@@ -133,7 +144,7 @@ fn select_documents(
     }
     if let Some(filter) = &request.filter {
         for (segment, documents) in index.segments().iter().zip(&mut selection) {
-            *documents = filter.bind_segment(segment).select_documents(documents);
+            *documents = filter.bind_cancelable(segment, work).select_documents(documents);
         }
     }
     Ok(Some(selection))

@@ -4,15 +4,17 @@ use std::borrow::Cow;
 use std::time::Instant;
 
 use itertools::Itertools;
+use lockstep_index::filter::WorkScale;
 use lockstep_index::text::{TypoAutomaton, normalize_text};
 use lockstep_index::{Settings, TypoTolerance, Version, is_path_within};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::json;
 
 use crate::FacetSearchRequest;
-use crate::facets::{count_columns, merge_columns, select_values};
+use crate::facets::FacetCounter;
 use crate::json::{write_member, write_processing_time};
-use crate::search::{RankingScope, rank_request};
+use crate::plan::{QueryScope, RequestContext};
+use crate::search::{get_distinct_path, run_query};
 
 /// Appends the response of a facet search to `output`.
 pub fn execute_facet_search(
@@ -22,33 +24,31 @@ pub fn execute_facet_search(
     work: &WorkContext,
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
-    work.check_cancellation()?;
     let start_time = Instant::now();
     let index = version.get_index(index_uid)?;
     let (settings, path) = (index.settings(), request.facet_name.as_str());
     check_facet_searchable(settings, path)?;
-    let scope = RankingScope {
+    work.charge_units(WorkScale::new(index).get_field_units())?;
+    let (search, paths) = (&request.search, [path]);
+    let distinct = get_distinct_path(index, search, None);
+    let scope = QueryScope {
         hit_range: 0..0,
-        exhaustive_total: request.is_exhaustive,
-        needs_candidates: true,
-        distinct: request.search.distinct.as_deref(),
+        needs_exact_total: false,
+        facet_paths: Some(&paths),
+        distinct,
     };
-    let ranking = rank_request(index, index_uid, &request.search, scope)?;
+    let result = run_query(&mut RequestContext::new(work), (index, index_uid), search, &scope)?;
 
     let matcher = &ValueMatcher::new(
         &settings.typo_tolerance,
         path,
         request.facet_query.as_deref().unwrap_or_default(),
     );
-    let candidates = ranking.candidates.as_deref().unwrap_or_default();
-    let (_, columns) =
-        count_columns(index, [path], candidates, request.search.filter.as_ref()).remove(0);
-    let counts = merge_columns(&columns, |text| !text.is_empty() && matcher.matches_value(text));
-    let values = select_values(
-        counts,
-        settings.faceting.get_order(path),
-        settings.faceting.max_values_per_facet,
-    );
+    let counter =
+        FacetCounter::new(index, &result.matches, (search.filter.as_ref(), distinct), work);
+    let selection = (settings.faceting.get_order(path), settings.faceting.max_values_per_facet);
+    let accept = |text: &str| !text.is_empty() && matcher.matches_value(text);
+    let values = counter.count_facet(path, selection, Some(&accept))?.values;
     let hits: Vec<_> = values
         .iter()
         .map(|entry| json!({"value": entry.value.original, "count": entry.count}))

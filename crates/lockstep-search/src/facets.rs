@@ -1,137 +1,139 @@
 //! Facet distributions and statistics, merged across segments and indexes.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use lockstep_index::columns::{
-    ColumnCounts, CountAnchor, FieldView, Number, ValueCount, ValueKey, count_values,
-    list_column_paths,
+    FacetCounts, FieldView, MatchSet, Number, ValueCount, ValueInterner, ValueKey,
 };
-use lockstep_index::filter::{Filter, describe_filterable_attributes};
-use lockstep_index::{FacetOrder, FilterableRule, IndexView, Settings, matches_attribute_pattern};
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_index::filter::Filter;
+use lockstep_index::{FacetOrder, IndexView};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
-use crate::hits::may_have_path;
 use crate::json::{write_key, write_member};
-use crate::ranking::SegmentCandidates;
+
+/// The charge for reading one attribute of one match under `distinct`.
+const GROUPED_MATCH_UNITS: u64 = 25;
+/// The group of a document without a value of the distinct attribute.
+const NO_GROUP: u32 = u32::MAX;
 
 /// The facets of a set of documents, by attribute path.
 #[derive(Default)]
 pub(crate) struct Facets<'a>(BTreeMap<&'a str, Facet<'a>>);
 
-struct Facet<'a> {
+pub(crate) struct Facet<'a> {
     order: FacetOrder,
-    values: Vec<ValueCount<'a>>,
+    pub values: Vec<ValueCount<'a>>,
     /// The minimum and the maximum.
     bounds: Option<(Number, Number)>,
 }
 
-/// Returns the attribute paths that the `facets` parameter `patterns` selects.
-pub(crate) fn resolve_facet_paths<'a>(
+/// Counts values among the matches of a query.
+pub(crate) struct FacetCounter<'a, 'm> {
     index: &'a IndexView,
-    patterns: &'a [String],
-) -> Result<BTreeSet<&'a str>, ApiError> {
-    let settings = index.settings();
-    let mut paths = BTreeSet::new();
-    for pattern in patterns {
-        let is_wildcard = pattern.starts_with('*') || pattern.ends_with('*');
-        let overlaps_rule = |rule: &FilterableRule| {
-            rule.features().is_filterable()
-                && (rule.matches_path(pattern)
-                    || rule.patterns().iter().any(|other| {
-                        other.contains('*') || matches_attribute_pattern(other, pattern)
-                    }))
-        };
-        if is_wildcard
-            && (pattern == "*" || settings.filterable_attributes.iter().any(overlaps_rule))
-        {
-            let column_paths = index.segments().iter().flat_map(list_column_paths);
-            paths.extend(column_paths.filter(|path| {
-                matches_attribute_pattern(path, pattern)
-                    && is_filterable(settings, path)
-                    && has_live_field(index, path)
-            }));
-        } else if is_filterable(settings, pattern) {
-            paths.extend(may_have_path(index, pattern).then_some(pattern.as_str()));
-        } else {
-            // Meilisearch's message, which SDK tests match, has the plural here.
-            let available = describe_filterable_attributes(settings).replacen(
-                "attribute patterns",
-                "attributes patterns",
-                1,
-            );
-            let message = format!(
-                "Invalid facet distribution: Pattern `{pattern}` is not filterable. {available}"
-            );
-            return Err(ApiError::new(ErrorCode::InvalidSearchFacets, message));
-        }
+    /// For each segment.
+    matches: &'m [MatchSet<'a>],
+    /// Its element conditions select the elements that count.
+    filter: Option<&'m Filter>,
+    distinct: Option<&'m str>,
+    work: &'m WorkContext,
+    /// For each segment, the ordinals of the matches and their groups.
+    groups: OnceCell<Vec<(Vec<u32>, Vec<u32>)>>,
+}
+
+impl<'a, 'm> FacetCounter<'a, 'm> {
+    pub fn new(
+        index: &'a IndexView,
+        matches: &'m [MatchSet<'a>],
+        (filter, distinct): (Option<&'m Filter>, Option<&'m str>),
+        work: &'m WorkContext,
+    ) -> Self {
+        Self { index, matches, filter, distinct, work, groups: OnceCell::new() }
     }
-    Ok(paths)
-}
 
-pub(crate) fn is_filterable(settings: &Settings, path: &str) -> bool {
-    settings.get_filterable_features(path).is_some_and(|features| features.is_filterable())
-}
-
-/// A column outlives its last document until a merge, so its presence must not be observable.
-fn has_live_field(index: &IndexView, path: &str) -> bool {
-    index.field_distribution().contains_key(path)
-        || index
-            .segments()
-            .iter()
-            .any(|segment| FieldView::new(segment, path).exists_in(segment.live()))
-}
-
-/// Counts the values of each of `paths` in each of its columns. `candidates` has one element per
-/// segment. `filter`, which they already satisfy, affects only the speed.
-pub(crate) fn count_columns<'a, 'b>(
-    index: &'a IndexView,
-    paths: impl IntoIterator<Item = &'b str>,
-    candidates: &[SegmentCandidates],
-    filter: Option<&Filter>,
-) -> Vec<(&'b str, Vec<ColumnCounts<'a>>)> {
-    let mut outputs: Vec<_> = paths.into_iter().map(|path| (path, Vec::new())).collect();
-    for (segment, candidates) in index.segments().iter().zip(candidates) {
-        if candidates.count_documents() == 0 {
-            continue;
+    /// Returns the first `limit` values in `order` whose normalized text is accepted, and the
+    /// numeric bounds of all values.
+    pub fn count_facet(
+        &self,
+        path: &str,
+        (order, limit): (FacetOrder, usize),
+        accept: Option<&dyn Fn(&str) -> bool>,
+    ) -> Result<Facet<'a>, ApiError> {
+        self.work.check_cancellation()?;
+        if let Some(distinct) = self.distinct {
+            let mut counts = self.count_groups(path, distinct)?;
+            let numbers = counts.iter().filter_map(|entry| match entry.value.key {
+                ValueKey::Number(number) => Some(number),
+                ValueKey::String(_) => None,
+            });
+            let bounds = numbers.minmax().into_option();
+            counts.retain(|entry| accept.is_none_or(|accept| accept(entry.value.normalized)));
+            return Ok(Facet {
+                order,
+                values: select_values(counts.into_iter(), order, limit),
+                bounds,
+            });
         }
-        let terms = &candidates.frequent_terms;
-        let postings = filter
-            .filter(|_| terms.is_empty() && candidates.base.is_none())
-            .map(|filter| filter.bind_segment(segment).find_anchors(candidates.count_documents()));
-        let anchors: Vec<_> = (terms.iter())
-            .map(|term| CountAnchor { key: term.key, documents: &term.documents })
-            .chain(
-                postings
-                    .iter()
-                    .flatten()
-                    .map(|(key, documents)| CountAnchor { key: *key, documents }),
-            )
-            .collect();
-        count_values(
-            segment,
-            candidates.base.as_ref(),
-            &candidates.documents,
-            &anchors,
-            &mut outputs,
-        );
+        let value_limit = Some(limit).filter(|_| order == FacetOrder::Alpha && accept.is_none());
+        let mut counts = FacetCounts::default();
+        for (segment, matches) in self.index.segments().iter().zip(self.matches) {
+            if matches.count_documents() > 0 {
+                let field = Filter::open_field(self.filter, segment, path);
+                matches.count_facet(&field, value_limit, &mut counts);
+            }
+        }
+        let columns = counts.columns.iter().map(|column| column.iterate_matches(accept));
+        let values =
+            select_values(columns.kmerge_by(|left, right| left.value < right.value), order, limit);
+        Ok(Facet { order, values, bounds: counts.get_numeric_bounds() })
     }
-    outputs
-}
 
-/// Merges the counts of the values whose normalized text is accepted, in ascending order.
-pub(crate) fn merge_columns<'a>(
-    columns: &[ColumnCounts<'a>],
-    accept: impl Fn(&str) -> bool + Copy,
-) -> impl Iterator<Item = ValueCount<'a>> {
-    let iterators = columns.iter().map(move |column| column.iterate_matches(accept));
-    iterators.kmerge_by(|left, right| left.value < right.value)
+    /// Returns every value in ascending order, with the number of groups that have it. A document's
+    /// group is its smallest value at `distinct`, and one without a value is a group by itself.
+    fn count_groups(&self, path: &str, distinct: &str) -> Result<Vec<ValueCount<'a>>, ApiError> {
+        let match_count: u64 = self.matches.iter().map(MatchSet::count_documents).sum();
+        self.work.charge_units(match_count * GROUPED_MATCH_UNITS)?;
+        let groups = self.groups.get_or_init(|| {
+            let (mut interner, segments) = (ValueInterner::default(), self.index.segments().iter());
+            Vec::from_iter(segments.zip(self.matches).map(|(segment, matches)| {
+                let ordinals = matches.get_documents().to_vec();
+                let mut groups = vec![NO_GROUP; ordinals.len()];
+                interner.visit_ids(
+                    &FieldView::new(segment, distinct),
+                    &ordinals,
+                    |position, id| {
+                        groups[position] =
+                            if groups[position] == NO_GROUP { id } else { groups[position] }
+                    },
+                );
+                (ordinals, groups)
+            }))
+        });
+        // For each value, its groups. Ids from the top down stand for documents without a value.
+        let (mut interner, mut members) =
+            (ValueInterner::with_spellings(), Vec::<croaring::Bitmap>::new());
+        let mut first_lone_group = NO_GROUP;
+        for (segment, (ordinals, groups)) in self.index.segments().iter().zip(groups) {
+            self.work.check_cancellation()?;
+            first_lone_group -= ordinals.len() as u32;
+            let field = Filter::open_field(self.filter, segment, path);
+            interner.visit_ids(&field, ordinals, |position, id| {
+                members.resize_with(members.len().max(id as usize + 1), Default::default);
+                members[id as usize].add(groups[position].min(first_lone_group + position as u32));
+            });
+        }
+        let counts = interner.into_spellings().into_iter().zip(members);
+        let counts =
+            counts.map(|(value, groups)| ValueCount { value, count: groups.cardinality() });
+        Ok(counts.sorted_unstable_by_key(|entry| entry.value).collect())
+    }
 }
 
 /// Sums the counts of equal values of an ascending sequence, and returns the first `limit` in
 /// `order`. The smallest spelling of a value represents it.
-pub(crate) fn select_values<'a>(
+fn select_values<'a>(
     counts: impl Iterator<Item = ValueCount<'a>>,
     order: FacetOrder,
     limit: usize,
@@ -173,29 +175,23 @@ fn unite_bounds(bounds: impl Iterator<Item = (Number, Number)>) -> Option<(Numbe
 }
 
 impl<'a> Facets<'a> {
+    /// With `merged_limit`, keeps the values that [`Self::merge`] needs for exact counts.
     pub fn compute(
-        index: &'a IndexView,
-        paths: BTreeSet<&'a str>,
-        candidates: &[SegmentCandidates],
-        filter: Option<&Filter>,
-    ) -> Self {
-        let faceting = &index.settings().faceting;
-        let compute_facet = |(path, columns): (&'a str, Vec<_>)| {
+        counter: &FacetCounter<'a, '_>,
+        paths: &[&'a str],
+        merged_limit: Option<usize>,
+    ) -> Result<Self, ApiError> {
+        let faceting = &counter.index.settings().faceting;
+        let compute_facet = |&path: &&'a str| {
             let order = faceting.get_order(path);
-            let values = select_values(
-                merge_columns(&columns, |_| true),
-                order,
-                faceting.max_values_per_facet,
-            );
-            let bounds = unite_bounds(columns.iter().filter_map(ColumnCounts::get_numeric_bounds));
-            (path, Facet { order, values, bounds })
+            let limit = match merged_limit {
+                // A value that is rare in each index may be among the most frequent of all.
+                Some(_) if order != FacetOrder::Alpha => usize::MAX,
+                limit => limit.unwrap_or(faceting.max_values_per_facet),
+            };
+            Ok((path, counter.count_facet(path, (order, limit), None)?))
         };
-        Self(
-            count_columns(index, paths, candidates, filter)
-                .into_iter()
-                .map(compute_facet)
-                .collect(),
-        )
+        paths.iter().map(compute_facet).collect::<Result<_, _>>().map(Self)
     }
 
     /// Merges the facets of several indexes, keeping `limit` values of each.

@@ -5,18 +5,22 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Instant;
 
 use itertools::Itertools;
-use lockstep_index::columns::{ColumnValue, FieldView};
+use lockstep_index::columns::{ColumnValue, FieldView, MatchSet};
 use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::json;
 
-use crate::facets::{Facets, resolve_facet_paths};
+use crate::facet_paths::resolve_facet_paths;
+use crate::facets::{FacetCounter, Facets};
 use crate::hits::HitWriter;
 use crate::json::{write_key, write_member, write_separator};
-use crate::ranking::{RankedHit, Ranking, RuleScore, SegmentCandidates};
+use crate::plan::{QueryResult, QueryScope, RequestContext};
+use crate::ranking::{RankedHit, Ranking, RuleScore};
 use crate::request::Federation;
-use crate::search::{RankingScope, add_context, finish_response, rank_request, write_pagination};
-use crate::{IndexQuery, MultiSearchRequest, SearchSummary, execute_search};
+use crate::search::{
+    add_context, finish_response, get_distinct_path, run_query, write_pagination, write_search,
+};
+use crate::{IndexQuery, MultiSearchRequest, SearchSummary};
 
 /// Appends the response of a multi-search to `output`. Returns one summary for each query.
 pub fn execute_multi_search(
@@ -25,14 +29,15 @@ pub fn execute_multi_search(
     work: &WorkContext,
     output: &mut Vec<u8>,
 ) -> Result<Vec<SearchSummary>, ApiError> {
+    let context = &mut RequestContext::new(work);
     if let Some(federation) = &request.federation {
-        return execute_federation(version, &request.queries, federation, output);
+        return execute_federation(context, version, &request.queries, federation, output);
     }
     let mut summaries = Vec::with_capacity(request.queries.len());
     output.extend_from_slice(br#"{"results":["#);
     for (position, query) in request.queries.iter().enumerate() {
         write_separator(output);
-        let summary = execute_search(version, &query.index_uid, &query.request, work, output)
+        let summary = write_search(context, version, &query.index_uid, &query.request, output)
             .map_err(|error| add_query_context(error, position))?;
         summaries.push(summary);
         // Reopens the object.
@@ -54,53 +59,89 @@ fn add_query_context(error: ApiError, position: usize) -> ApiError {
 struct RankedQuery<'a> {
     query: &'a IndexQuery,
     index: &'a IndexView,
-    ranking: Ranking<'a>,
+    distinct: Option<&'a str>,
+    result: QueryResult<'a>,
 }
 
 struct FederatedHit<'a> {
     query_position: usize,
+    ranking: &'a Ranking<'a>,
     hit: &'a RankedHit<'a>,
     weight: f64,
     weighted_score: f64,
     rule_scores: Vec<RuleScore<'a>>,
 }
 
-fn execute_federation(
-    version: &Version,
-    queries: &[IndexQuery],
-    federation: &Federation,
+fn execute_federation<'a>(
+    context: &mut RequestContext<'a>,
+    version: &'a Version,
+    queries: &'a [IndexQuery],
+    federation: &'a Federation,
     output: &mut Vec<u8>,
 ) -> Result<Vec<SearchSummary>, ApiError> {
     let start_time = Instant::now();
     let hit_range = federation.pagination.get_hit_range(usize::MAX);
     let query_counts = queries.iter().counts_by(|query| &query.index_uid);
+    let facet_paths = resolve_paths_by_index(version, queries, federation, context.work)?;
     let mut results = Vec::with_capacity(queries.len());
+    // The union of the matches in each segment, for the indexes that several queries search.
+    let mut unions = BTreeMap::<&str, Vec<croaring::Bitmap>>::new();
     for (position, query) in queries.iter().enumerate() {
         let add_context = |error| add_query_context(error, position);
         let index = version.get_index(&query.index_uid).map_err(add_context)?;
-        let scope = RankingScope {
+        let paths = facet_paths.iter().find(|(index_uid, _)| *index_uid == query.index_uid);
+        let is_shared = query_counts[&query.index_uid] > 1;
+        let distinct = get_distinct_path(index, &query.request, federation.distinct.as_deref());
+        let scope = QueryScope {
             hit_range: 0..hit_range.end.min(index.settings().pagination.max_total_hits),
-            exhaustive_total: federation.pagination.is_numbered(),
-            needs_candidates: query_counts[&query.index_uid] > 1
-                || federation
-                    .facets_by_index
-                    .iter()
-                    .any(|(index_uid, _)| *index_uid == query.index_uid),
-            distinct: federation.distinct.as_deref().or(query.request.distinct.as_deref()),
+            needs_exact_total: federation.pagination.is_numbered(),
+            facet_paths: paths.map(|(_, paths)| &paths[..]).or(is_shared.then_some(&[])),
+            distinct,
         };
-        let ranking =
-            rank_request(index, &query.index_uid, &query.request, scope).map_err(add_context)?;
-        results.push(RankedQuery { query, index, ranking });
+        let mut result = run_query(context, (index, &query.index_uid), &query.request, &scope)
+            .map_err(add_context)?;
+        if is_shared {
+            let union = unions.entry(&query.index_uid).or_default();
+            union.resize_with(result.matches.len(), Default::default);
+            union
+                .iter_mut()
+                .zip(result.matches.drain(..))
+                .for_each(|(it, matches)| *it |= matches.get_documents());
+        }
+        results.push(RankedQuery { query, index, distinct, result });
     }
     check_sort_compatibility(&results)?;
 
-    let mut groups: BTreeMap<&str, Vec<&RankedQuery<'_>>> = BTreeMap::new();
-    for result in &results {
-        groups.entry(&result.query.index_uid).or_default().push(result);
+    let (mut total_hits, mut facets) = (0, Vec::new());
+    for ranked in results.iter().unique_by(|ranked| &ranked.query.index_uid) {
+        let RankedQuery { query, index, distinct, result } = ranked;
+        let paths = facet_paths.iter().position(|(index_uid, _)| *index_uid == query.index_uid);
+        let union = unions.remove(&*query.index_uid).map(|union| {
+            let (segments, paths) =
+                (index.segments().iter(), paths.map_or(&[][..], |it| &facet_paths[it].1));
+            Vec::from_iter(
+                segments
+                    .zip(union)
+                    .map(|(segment, it)| MatchSet::from_documents(segment, it, paths)),
+            )
+        });
+        total_hits +=
+            union.as_ref().map_or(result.total_hits, |it| count_union(index, it, *distinct));
+        if let Some(position) = paths {
+            // The queries of a union may have different element conditions, so all elements count.
+            let filter = query.request.filter.as_ref().filter(|_| union.is_none());
+            let matches = union.as_ref().unwrap_or(&result.matches);
+            let counter = FacetCounter::new(index, matches, (filter, *distinct), context.work);
+            let (index_uid, paths) = &facet_paths[position];
+            facets.push((
+                position,
+                (*index_uid, Facets::compute(&counter, paths, federation.merged_facet_limit)?),
+            ));
+        }
     }
-    let facets = compute_facets(version, &groups, federation)?;
+    let facets =
+        facets.into_iter().sorted_by_key(|(position, _)| *position).map(|(_, it)| it).collect();
     let (hits, removed_count) = merge_hits(&results, federation.distinct.as_deref(), hit_range.end);
-    let total_hits: usize = groups.values().map(|group| count_matches(group)).sum();
 
     output.extend_from_slice(br#"{"hits":["#);
     let page = hits.iter().skip(hit_range.start);
@@ -111,8 +152,9 @@ fn execute_federation(
     ));
     let mut writers = BTreeMap::new();
     for hit in page {
-        let RankedQuery { query, index, ranking } = &results[hit.query_position];
-        let create_writer = || HitWriter::new(index, ranking, &query.request.hit_options);
+        context.work.check_cancellation()?;
+        let RankedQuery { query, index, .. } = &results[hit.query_position];
+        let create_writer = || HitWriter::new(index, hit.ranking, &query.request.hit_options);
         writers
             .entry(hit.query_position)
             .or_insert_with(create_writer)
@@ -130,7 +172,7 @@ fn execute_federation(
     output.push(b']');
     write_pagination(federation.pagination, total_hits.saturating_sub(removed_count), output);
     write_facets(facets, federation.merged_facet_limit, output)?;
-    finish_response(start_time, results.iter().any(|result| result.ranking.degraded), output);
+    finish_response(start_time, results.iter().any(|ranked| ranked.result.is_degraded), output);
     Ok(vec![SearchSummary { total_hits, duration: start_time.elapsed() }; queries.len()])
 }
 
@@ -180,17 +222,18 @@ fn merge_hits<'a>(
     distinct: Option<&str>,
     count: usize,
 ) -> (Vec<FederatedHit<'a>>, usize) {
-    let lists =
-        results.iter().enumerate().map(|(query_position, RankedQuery { query, ranking, .. })| {
-            let weight = query.weight.unwrap_or(1.0);
-            ranking.hits.iter().map(move |hit| FederatedHit {
-                query_position,
-                hit,
-                weight,
-                weighted_score: ranking.get_score(hit) * weight,
-                rule_scores: ranking.get_rule_scores(hit),
-            })
-        });
+    let lists = results.iter().enumerate().filter_map(|(query_position, ranked)| {
+        let (weight, ranking) =
+            (ranked.query.weight.unwrap_or(1.0), ranked.result.ranking.as_ref()?);
+        Some(ranking.hits.iter().map(move |hit| FederatedHit {
+            query_position,
+            ranking,
+            hit,
+            weight,
+            weighted_score: ranking.get_score(hit) * weight,
+            rule_scores: ranking.get_rule_scores(hit),
+        }))
+    });
     let (mut seen_documents, mut seen_values, mut removed_count) =
         (HashSet::new(), HashSet::new(), 0);
     let is_first_occurrence = |federated: &FederatedHit<'a>| {
@@ -200,8 +243,8 @@ fn merge_hits<'a>(
             return false;
         }
         let Some(path) = distinct else { return true };
-        let values = FieldView::new(&index.segments()[segment], path).iterate_values(ordinal);
-        let values: Vec<_> = values.map(ColumnValue::get_identity).collect();
+        let field = FieldView::new(&index.segments()[segment], path);
+        let values: Vec<_> = field.iterate_values(ordinal).map(ColumnValue::get_identity).collect();
         if values.iter().any(|value| seen_values.contains(value)) {
             removed_count += 1;
             return false;
@@ -237,51 +280,38 @@ impl FederatedHit<'_> {
     }
 }
 
-/// Returns the documents of each segment that any query of `group`, which share an index, matches.
-fn unite_candidates(group: &[&RankedQuery<'_>]) -> Vec<SegmentCandidates> {
-    let mut union = vec![SegmentCandidates::default(); group[0].index.segments().len()];
-    for result in group {
-        for (target, candidates) in union.iter_mut().zip(result.ranking.candidates.iter().flatten())
-        {
-            target.documents.or_inplace(&candidates.clone().into_documents());
-        }
+/// Returns the capped number of hits that `matches` give.
+fn count_union<'a>(
+    index: &'a IndexView,
+    matches: &[MatchSet<'a>],
+    distinct: Option<&str>,
+) -> usize {
+    let max_count = index.settings().pagination.max_total_hits;
+    match distinct {
+        Some(path) => crate::distinct::count_distinct(index, path, matches, max_count),
+        None => max_count.min(matches.iter().map(|it| it.count_documents() as usize).sum()),
     }
-    union
 }
 
-fn count_matches(group: &[&RankedQuery<'_>]) -> usize {
-    if let [result] = group {
-        return result.ranking.total_hits;
-    }
-    let count: u64 =
-        unite_candidates(group).iter().map(|segment| segment.documents.cardinality()).sum();
-    group[0].index.settings().pagination.max_total_hits.min(count as usize)
-}
-
-fn compute_facets<'a>(
+/// Returns the uid and the facet paths of each index of `facetsByIndex` that a query searches.
+fn resolve_paths_by_index<'a>(
     version: &'a Version,
-    groups: &BTreeMap<&str, Vec<&RankedQuery<'a>>>,
+    queries: &[IndexQuery],
     federation: &'a Federation,
-) -> Result<Vec<(&'a str, Facets<'a>)>, ApiError> {
-    let mut facets = Vec::new();
+    work: &WorkContext,
+) -> Result<Vec<(&'a str, Vec<&'a str>)>, ApiError> {
+    let mut paths_by_index = Vec::new();
     for (index_uid, patterns) in &federation.facets_by_index {
         let add_context =
             |error| add_context(error, &format!("Inside `.federation.facetsByIndex.{index_uid}`"));
         let index = version.get_index(index_uid).map_err(add_context)?;
-        let paths = resolve_facet_paths(index, patterns).map_err(add_context)?;
-        let Some(group) = groups.get(index_uid.as_str()) else { continue };
-        let index_facets = match group[..] {
-            // A union would lose the frequent terms, whose counts are precomputed.
-            [
-                RankedQuery {
-                    query, ranking: Ranking { candidates: Some(candidates), .. }, ..
-                },
-            ] => Facets::compute(index, paths, candidates, query.request.filter.as_ref()),
-            _ => Facets::compute(index, paths, &unite_candidates(group), None),
-        };
-        facets.push((index_uid.as_str(), index_facets));
+        let query = queries.iter().find(|query| query.index_uid == *index_uid);
+        let restrictions = query.map(|it| it.request.restrictions.clone()).unwrap_or_default();
+        let paths =
+            resolve_facet_paths(index, patterns, &restrictions, work).map_err(add_context)?;
+        paths_by_index.extend(query.map(|_| (index_uid.as_str(), paths)));
     }
-    Ok(facets)
+    Ok(paths_by_index)
 }
 
 fn write_facets(

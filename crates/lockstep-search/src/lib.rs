@@ -4,19 +4,23 @@
 //! [`Restrictions`] before it picks a version. Each execution function is synchronous and appends one
 //! JSON object to a buffer. After an error, the buffer's new content is unspecified.
 
+mod distinct;
 mod documents;
+mod facet_paths;
 mod facet_search;
 mod facets;
 mod federation;
 mod hits;
 mod json;
 mod paging;
+mod plan;
 mod query;
 mod ranking;
 mod request;
 mod response_size;
 mod sample;
 mod search;
+mod text;
 
 pub use documents::{fetch_documents, get_document};
 pub use facet_search::execute_facet_search;

@@ -10,7 +10,8 @@ use std::ops::Range;
 use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::SegmentView;
-use lockstep_index::columns::{FieldView, SortKey, select_top_documents};
+use lockstep_index::columns::{SortKey, select_top_documents};
+use lockstep_index::filter::Filter;
 
 use crate::ranking::SortCriterion;
 
@@ -26,18 +27,20 @@ pub(crate) fn count_candidates(candidates: &[Candidates<'_>]) -> usize {
     candidates.iter().map(|(_, documents)| documents.cardinality() as usize).sum()
 }
 
-/// Returns the candidates at the positions `range`, which must not exceed their count.
+/// Returns the candidates at the positions `range`, which must not exceed their count. The element
+/// conditions of `filter` select the values that `criteria` compare.
 pub(crate) fn find_page<'a>(
     candidates: Vec<Candidates<'a>>,
+    filter: Option<&Filter>,
     mut criteria: &[SortCriterion],
     range: Range<usize>,
 ) -> Vec<(&'a SegmentView, u32)> {
-    let mut window = Window { candidates, range };
+    let mut window = Window { candidates, filter, range };
     while let [criterion, others @ ..] = criteria
         && !window.range.is_empty()
     {
         if !window.narrow_candidates(criterion) {
-            return find_sorted_page(&window.candidates, criteria, window.range);
+            return find_sorted_page(&window.candidates, filter, criteria, window.range);
         }
         criteria = others;
     }
@@ -45,12 +48,13 @@ pub(crate) fn find_page<'a>(
 }
 
 /// Candidates that are contiguous in sort order, and the positions of the page among them.
-struct Window<'a> {
+struct Window<'a, 'f> {
+    filter: Option<&'f Filter>,
     candidates: Vec<Candidates<'a>>,
     range: Range<usize>,
 }
 
-impl<'a> Window<'a> {
+impl<'a> Window<'a, '_> {
     /// Removes candidates before and after the page. Returns `true` if the remaining ones are known
     /// to tie under `criterion`.
     fn narrow_candidates(&mut self, criterion: &SortCriterion) -> bool {
@@ -84,7 +88,7 @@ impl<'a> Window<'a> {
     fn sample_keys(&self, criterion: &SortCriterion, count: usize) -> Vec<SortKey<'a>> {
         let mut keys = Vec::new();
         for &(segment, ref documents) in &self.candidates {
-            let field = FieldView::new(segment, &criterion.field);
+            let field = Filter::open_field(self.filter, segment, &criterion.field);
             let ranks = (0..documents.cardinality() as u32).step_by(count.div_ceil(SAMPLE_COUNT));
             let ordinals = ranks.filter_map(|rank| documents.select(rank));
             keys.extend(
@@ -104,9 +108,11 @@ impl<'a> Window<'a> {
         is_before: impl Fn(SortKey<'_>) -> bool,
     ) -> Ordering {
         let select_prefix = |&(segment, ref documents): &Candidates<'a>| {
-            let field = FieldView::new(segment, &criterion.field);
-            let bound = field.resolve_prefix(criterion.get_direction(), &is_before);
-            (segment, Cow::Owned(bound.select_documents(documents)))
+            let field = Filter::open_field(self.filter, segment, &criterion.field);
+            (
+                segment,
+                Cow::Owned(field.select_prefix(criterion.get_direction(), &is_before, documents)),
+            )
         };
         let prefix: Vec<_> = self.candidates.iter().map(select_prefix).collect();
         let prefix_count = count_candidates(&prefix);
@@ -170,6 +176,7 @@ fn find_largest(mut maximum: u64, predicate: impl Fn(u64) -> bool) -> u64 {
 
 fn find_sorted_page<'a>(
     candidates: &[Candidates<'a>],
+    filter: Option<&Filter>,
     criteria: &[SortCriterion],
     range: Range<usize>,
 ) -> Vec<(&'a SegmentView, u32)> {
@@ -177,7 +184,9 @@ fn find_sorted_page<'a>(
     let (mut entries, mut keys) = (Vec::new(), Vec::new());
     for &(segment, ref documents) in candidates {
         let fields: Vec<_> = (criteria.iter())
-            .map(|criterion| (FieldView::new(segment, &criterion.field), criterion.get_direction()))
+            .map(|criterion| {
+                (Filter::open_field(filter, segment, &criterion.field), criterion.get_direction())
+            })
             .collect();
         let fields: Vec<_> = fields.iter().map(|(field, direction)| (field, *direction)).collect();
         for ordinal in select_top_documents(&fields, documents, range.end).iter() {

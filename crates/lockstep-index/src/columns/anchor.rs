@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::Column;
+use super::{CacheKey, Column};
 use crate::SegmentView;
 use crate::cache::SectionCache;
 use crate::segment::{LiveSet, LiveSetId};
@@ -26,20 +26,26 @@ const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AnchorKey {
     AllDocuments,
-    Terms {
-        section_id: u64,
-        terms: TermRange,
-    },
-    /// The documents of a column that have one of the codes `start..end`.
-    Codes {
-        column_index: usize,
-        start: u32,
-        end: u32,
-    },
+    Terms { section_id: u64, terms: TermRange },
+    Hash(CacheKey),
 }
 
-/// The documents of an anchor from a column, stored or computed.
-pub type AnchorDocuments<'a> = Box<dyn Deref<Target = Bitmap> + 'a>;
+#[derive(Clone)]
+pub(crate) enum AnchorDocuments {
+    Shared(Arc<Bitmap>),
+    Term(Arc<TermDocuments>),
+}
+
+impl Deref for AnchorDocuments {
+    type Target = Bitmap;
+
+    fn deref(&self) -> &Bitmap {
+        match self {
+            Self::Shared(documents) => documents,
+            Self::Term(term) => &term.documents,
+        }
+    }
+}
 
 /// The live documents that contain a frequent term.
 #[derive(Clone)]
@@ -51,7 +57,7 @@ pub struct LiveTerm {
 
 impl LiveTerm {
     pub fn new(segment: &SegmentView, term: Arc<TermDocuments>) -> Self {
-        let anchor = CountAnchor { key: term.key, documents: &term.documents };
+        let anchor = Anchor::from_term(term.clone());
         Self {
             document_count: anchor.count_live_documents(segment),
             live: segment.live.clone(),
@@ -62,24 +68,20 @@ impl LiveTerm {
     pub fn to_bitmap(&self) -> Bitmap {
         self.term.documents.and(&self.live.bitmap)
     }
-
-    pub(super) fn get_anchor(&self) -> CountAnchor<'_> {
-        CountAnchor { key: self.term.key, documents: &self.term.documents }
-    }
 }
 
 /// A set of ordinals that is likely to be mostly contained in the candidates.
-#[derive(Clone, Copy)]
-pub struct CountAnchor<'a> {
+#[derive(Clone)]
+pub(crate) struct Anchor {
     pub key: AnchorKey,
-    pub documents: &'a Bitmap,
+    pub documents: AnchorDocuments,
 }
 
 /// Each entry is exact for the live set that it names.
 #[derive(Default)]
 pub(super) struct AnchorStore {
     live_counts: SectionCache<AnchorKey, (LiveSetId, u64), LIVE_COUNT_BYTES>,
-    /// By anchor and column index.
+    /// By anchor and column offset.
     tables: SectionCache<(AnchorKey, usize), CountTable, TABLE_BYTES>,
 }
 
@@ -89,16 +91,31 @@ pub(super) struct CountTable {
     pub counts: Vec<u32>,
 }
 
-impl CountAnchor<'_> {
-    /// Returns the documents of the anchor that were deleted since the live set `id`, unless they
-    /// are unknown or counting anew is cheaper.
-    fn list_deletes_since(self, segment: &SegmentView, id: LiveSetId) -> Option<Bitmap> {
-        let max_cost = self.documents.cardinality() / DOCUMENTS_PER_LOGGED_ORDINAL;
-        Some(segment.live.log.list_deletes_since(id, max_cost as usize)?.and(self.documents))
+impl Anchor {
+    pub fn from_term(term: Arc<TermDocuments>) -> Self {
+        Self { key: term.key, documents: AnchorDocuments::Term(term) }
     }
 
-    fn count_live_documents(self, segment: &SegmentView) -> u64 {
-        let (cache, current_id) = (&segment.columns().anchors.live_counts, segment.live.log.id);
+    pub fn from_all_documents(segment: &SegmentView) -> Self {
+        let documents = Arc::new(Bitmap::from_range(0..segment.document_count()));
+        Self { key: AnchorKey::AllDocuments, documents: AnchorDocuments::Shared(documents) }
+    }
+
+    /// Returns the documents of the anchor that were deleted since the live set `id`, unless they
+    /// are unknown or counting anew is cheaper.
+    fn list_deletes_since(&self, segment: &SegmentView, id: LiveSetId) -> Option<Bitmap> {
+        let max_cost = self.documents.cardinality() / DOCUMENTS_PER_LOGGED_ORDINAL;
+        Some(segment.live.log.list_deletes_since(id, max_cost as usize)?.and(&self.documents))
+    }
+
+    pub(super) fn count_live_documents(&self, segment: &SegmentView) -> u64 {
+        if self.key == AnchorKey::AllDocuments {
+            return segment.live_count().into();
+        } else if segment.live_count() == segment.document_count() {
+            return self.documents.cardinality();
+        }
+        let (cache, current_id) =
+            (&segment.columns().caches.anchors.live_counts, segment.live.log.id);
         let updated_count = match cache.get(&self.key).as_deref() {
             Some(&(id, count)) if id == current_id => return count,
             Some(&(id, count)) => {
@@ -112,8 +129,15 @@ impl CountAnchor<'_> {
     }
 
     /// Returns the counts of the anchor's live documents in `column`, which is one of `segment`.
-    pub(super) fn get_table(self, segment: &SegmentView, column: &Column) -> Arc<CountTable> {
-        let (cache, key) = (&segment.columns().anchors.tables, (self.key, column.index));
+    /// `count_anew` may return them faster than the forward array does.
+    pub(super) fn get_table(
+        &self,
+        segment: &SegmentView,
+        column: &Column,
+        count_anew: impl FnOnce() -> Option<Vec<u32>>,
+    ) -> Arc<CountTable> {
+        let (cache, key) =
+            (&segment.columns().caches.anchors.tables, (self.key, column.record.offset));
         let live_set_id = segment.live.log.id;
         let update = match cache.get(&key) {
             Some(table) if table.live_set_id == live_set_id => return table,
@@ -128,7 +152,10 @@ impl CountAnchor<'_> {
                 let counts = codes.map(|code| column.count_postings(code..code + 1) as u32);
                 (counts.collect(), -1, segment.get_deleted().clone())
             }
-            None => (vec![0; codes.len()], 1, self.documents.and(segment.live())),
+            None => match count_anew() {
+                Some(counts) => (counts, 0, Bitmap::new()),
+                None => (vec![0; codes.len()], 1, self.documents.and(segment.live())),
+            },
         };
         let mut table = CountTable { live_set_id, counts };
         column.adjust_counts(&documents, delta, &mut table.counts);

@@ -1,178 +1,130 @@
-//! The column section format and its zero-copy reader.
-//!
-//! A section holds the arrays of every column, then a postcard directory of [`ColumnLayout`]s,
-//! then the directory's offset as a `u64`.
+//! The zero-copy reader of one column. Every read is checked, so corrupt bytes cause a panic at
+//! worst.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
-use std::io;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
-use croaring::{BitmapView, Portable};
-use serde::{Deserialize, Serialize};
+use croaring::{Bitmap, Portable};
 
-use super::anchor::AnchorStore;
-use super::encode::EncodedColumn;
-use super::forward::{ForwardArray, ForwardLayout};
-use super::packed::{PackedLayout, find_partition_point, read_u64};
+use super::forward::ForwardArray;
+use super::layout::{ColumnLayout, FIRST_VALUE_CODE, TimestampLayout};
 use super::rank_directory::RankDirectory;
 use super::string_table::LazyStringTable;
-use super::{ColumnValue, Number, ValueKey};
-use crate::Blob;
+use super::value::EMPTY_TEXT;
+use super::{ColumnValue, Columns, Number, Table, ValueKey, normalize_facet_text};
+use lockstep_codec::encoding::prefetch_line;
+use lockstep_codec::packed::{find_partition_point, read_u64};
 
-/// The forward array's code for a document without the field. Its posting is empty.
-pub(super) const MISSING_CODE: u32 = 0;
-/// The field exists, but its value cannot be compared: an object, or `null` inside an array.
-pub(crate) const OTHER_CODE: u32 = 1;
-pub(crate) const NULL_CODE: u32 = 2;
-/// `""`, `[]` or `{}`.
-pub(crate) const EMPTY_CODE: u32 = 3;
-/// Codes from this one on denote [`ColumnValue`]s in ascending order.
-pub(super) const FIRST_VALUE_CODE: u32 = 4;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct DictionaryLayout {
-    pub value_count: u32,
-    /// How many values are numbers or numeric strings.
-    pub numeric_count: u32,
-    /// Offset of one `u64` per numeric value.
-    pub numbers_offset: usize,
-    pub residuals: PackedLayout,
-    pub texts_offset: usize,
-    /// Two ranges per value: the normalized text, and the original text if it differs.
-    pub text_ranges: PackedLayout,
-    /// The codes of numeric strings in lexicographic order.
-    pub numeric_strings: PackedLayout,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct PostingsLayout {
-    /// For each code, the total length of the postings of smaller codes.
-    pub cumulative_counts: PackedLayout,
-    /// A code has either a range of `lists` or a serialized bitmap.
-    pub list_ranges: PackedLayout,
-    pub lists: PackedLayout,
-    pub bitmap_ranges: PackedLayout,
-    pub bitmaps_offset: usize,
-}
-
-/// An uncompressed bitset of the documents whose code is in `OTHER_CODE..end_code`.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct QuantileLayout {
-    pub end_code: u32,
+pub(super) struct ColumnRecord {
+    /// The start of the column, which identifies it in its section.
     pub offset: usize,
+    pub layout: ColumnLayout,
+    pub string_table: LazyStringTable,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct ColumnLayout {
-    /// The exclusive upper bound of ordinals.
-    pub document_count: u32,
-    pub dictionary: DictionaryLayout,
-    pub forward: ForwardLayout,
-    pub postings: PostingsLayout,
-    pub quantiles: Vec<QuantileLayout>,
+#[derive(Clone)]
+pub(super) enum RecordHandle<'a> {
+    Borrowed(&'a ColumnRecord),
+    Owned(Arc<ColumnRecord>),
 }
 
-/// The columns of one segment, by dotted field path.
-pub struct Columns {
-    pub(super) columns: BTreeMap<String, Column>,
-    pub(super) anchors: AnchorStore,
-}
+impl Deref for RecordHandle<'_> {
+    type Target = ColumnRecord;
 
-impl Columns {
-    /// Opens a section whose checksum the caller has verified.
-    pub fn open(section: Blob) -> io::Result<Self> {
-        let layouts: Vec<(String, usize, ColumnLayout)> = section
-            .split_last_chunk()
-            .and_then(|(body, offset)| body.get(u64::from_le_bytes(*offset) as usize..))
-            .and_then(|directory| postcard::from_bytes(directory).ok())
-            .ok_or_else(|| {
-                io::Error::new(io::ErrorKind::InvalidData, "invalid column directory")
-            })?;
-        let open_column = |(index, (path, offset, layout))| {
-            (
-                path,
-                Column {
-                    section: section.slice(offset..),
-                    layout,
-                    index,
-                    row_directory: None,
-                    string_table: LazyStringTable::default(),
-                },
-            )
-        };
-        Ok(Self {
-            columns: layouts.into_iter().enumerate().map(open_column).collect(),
-            anchors: AnchorStore::default(),
-        })
+    #[inline]
+    fn deref(&self) -> &ColumnRecord {
+        match self {
+            Self::Borrowed(record) => record,
+            Self::Owned(record) => record,
+        }
     }
 }
 
-/// Returns the section that [`Columns::open`] reads.
-pub(super) fn assemble_section(columns: Vec<(&str, EncodedColumn)>) -> Vec<u8> {
-    let capacity = columns
-        .iter()
-        .map(|(path, column)| path.len() + column.bytes.len() + size_of::<ColumnLayout>());
-    let mut section = Vec::with_capacity(capacity.sum());
-    let mut layouts = Vec::with_capacity(columns.len());
-    for (path, EncodedColumn { bytes, layout }) in columns {
-        layouts.push((path, section.len(), layout));
-        section.extend_from_slice(&bytes);
-    }
-    let offset = section.len() as u64;
-    let mut section = postcard::to_extend(&layouts, section).expect("a Vec accepts every write");
-    section.extend_from_slice(&offset.to_le_bytes());
-    section
-}
-
-pub(crate) struct Column {
-    pub(super) section: Blob,
-    pub(super) layout: ColumnLayout,
-    /// The position in the section's directory.
-    pub(super) index: usize,
+#[derive(Clone)]
+pub(crate) struct Column<'a> {
+    pub(super) owner: &'a Columns,
+    /// From the start of the column to the end of its section.
+    pub(super) bytes: &'a [u8],
+    pub(super) record: RecordHandle<'a>,
     /// The ordinals of the rows of a sparse forward array, if a layer has the same ones.
-    pub(super) row_directory: Option<Arc<RankDirectory>>,
-    pub(super) string_table: LazyStringTable,
+    pub(super) row_directory: Option<&'a RankDirectory>,
 }
 
 /// The dictionary.
-impl Column {
-    /// The exclusive upper bound of codes.
-    pub fn get_code_count(&self) -> u32 {
-        FIRST_VALUE_CODE + self.layout.dictionary.value_count
-    }
-
-    fn get_first_string_code(&self) -> u32 {
-        FIRST_VALUE_CODE + self.layout.dictionary.numeric_count
+impl<'a> Column<'a> {
+    pub(super) fn new(owner: &'a Columns, record: RecordHandle<'a>) -> Self {
+        Self { owner, bytes: &owner.section[record.offset..], record, row_directory: None }
     }
 
     #[inline]
-    pub(super) fn get_number(&self, code: u32) -> Number {
-        let dictionary = &self.layout.dictionary;
+    pub(super) fn layout(&self) -> &ColumnLayout {
+        &self.record.layout
+    }
+
+    /// Returns the table of a column of elements.
+    pub fn get_element_table(&self) -> Table<'a> {
+        Table::new(self.owner, self.layout().elements.expect("the column holds elements"))
+    }
+
+    /// The exclusive upper bound of codes.
+    pub fn get_code_count(&self) -> u32 {
+        FIRST_VALUE_CODE + self.layout().dictionary.value_count
+    }
+
+    fn get_first_string_code(&self) -> u32 {
+        FIRST_VALUE_CODE + self.layout().dictionary.numeric_count
+    }
+
+    #[inline]
+    pub fn get_number(&self, code: u32) -> Number {
         let index = (code - FIRST_VALUE_CODE) as usize;
         Number {
-            ordered_bits: read_u64(&self.section, dictionary.numbers_offset + index * 8),
-            residual: dictionary.residuals.open(&self.section).get(index) as i16,
+            ordered_bits: read_u64(self.bytes, index * 8),
+            residual: self.layout().dictionary.residuals.open(self.bytes).get(index) as i16,
         }
     }
 
     #[inline]
-    fn get_text(&self, index: usize) -> &str {
-        let dictionary = &self.layout.dictionary;
-        let range = dictionary.text_ranges.open(&self.section).get_range(index);
-        let bytes = &self.section[dictionary.texts_offset..][range];
-        // SAFETY: the encoder wrote a whole `str` at this range, and the section is checksummed.
-        unsafe { std::str::from_utf8_unchecked(bytes) }
+    fn get_text_bytes(&self, index: usize) -> &'a [u8] {
+        let dictionary = &self.layout().dictionary;
+        let range = dictionary.text_ranges.open(self.bytes).get_range(index);
+        &self.bytes[dictionary.texts_offset..][range]
     }
 
     #[inline]
-    pub fn get_normalized(&self, code: u32) -> &str {
+    fn get_text(&self, index: usize) -> &'a str {
+        match self.get_text_bytes(index) {
+            [] => EMPTY_TEXT,
+            bytes => str::from_utf8(bytes).expect("the text of a column value is UTF-8"),
+        }
+    }
+
+    #[inline]
+    pub fn get_normalized_bytes(&self, code: u32) -> &'a [u8] {
+        self.get_text_bytes((code - FIRST_VALUE_CODE) as usize * 2)
+    }
+
+    #[inline]
+    pub fn get_normalized(&self, code: u32) -> &'a str {
         self.get_text((code - FIRST_VALUE_CODE) as usize * 2)
     }
 
+    /// Like [`Self::get_normalized`], but a timestamp keeps its offset.
+    pub fn get_written_text(&self, code: u32) -> Cow<'a, str> {
+        match self.get_value(code) {
+            value if value.is_timestamp() => normalize_facet_text(value.original).into(),
+            value => value.normalized.into(),
+        }
+    }
+
+    pub fn get_timestamps(&self) -> Option<&TimestampLayout> {
+        self.layout().dictionary.timestamps.as_ref()
+    }
+
     #[inline]
-    pub fn get_key(&self, code: u32) -> ValueKey<'_> {
+    pub fn get_key(&self, code: u32) -> ValueKey<'a> {
         if code < self.get_first_string_code() {
             ValueKey::Number(self.get_number(code))
         } else {
@@ -180,11 +132,29 @@ impl Column {
         }
     }
 
-    pub fn get_value(&self, code: u32) -> ColumnValue<'_> {
+    #[inline]
+    pub fn get_value(&self, code: u32) -> ColumnValue<'a> {
         let normalized = self.get_normalized(code);
         let original = self.get_text((code - FIRST_VALUE_CODE) as usize * 2 + 1);
         let original = if original.is_empty() { normalized } else { original };
-        ColumnValue { key: self.get_key(code), normalized, original }
+        let key = if code < self.get_first_string_code() {
+            ValueKey::Number(self.get_number(code))
+        } else {
+            ValueKey::String(normalized)
+        };
+        ColumnValue { key, normalized, original }
+    }
+
+    /// Starts loading the numbers and the texts of `codes`.
+    pub(super) fn prefetch_values(&self, codes: &[u32]) {
+        let dictionary = &self.layout().dictionary;
+        let (offsets, texts) = (dictionary.text_ranges.open(self.bytes), dictionary.texts_offset);
+        let indexes = codes.iter().map(|code| (code - FIRST_VALUE_CODE) as usize);
+        for index in indexes.clone() {
+            prefetch_line(self.bytes, index.min(dictionary.numeric_count as usize) * 8);
+            offsets.prefetch(index * 2);
+        }
+        indexes.for_each(|index| prefetch_line(self.bytes, texts + offsets.get(index * 2)));
     }
 
     /// The codes of numbers and numeric strings.
@@ -203,20 +173,20 @@ impl Column {
     }
 
     /// Like [`Self::find_numbers`], for non-numeric strings.
-    pub fn find_strings(&self, compare: impl Fn(&str) -> Ordering) -> Range<u32> {
-        find_equal_range(self.get_string_codes(), |code| compare(self.get_normalized(code)))
+    pub fn find_strings(&self, compare: impl Fn(&[u8]) -> Ordering) -> Range<u32> {
+        find_equal_range(self.get_string_codes(), |code| compare(self.get_normalized_bytes(code)))
     }
 
-    /// Like [`Self::find_strings`], for the text of numeric strings.
+    /// Like [`Self::find_strings`], for the text of numeric strings. The codes have no order.
     pub fn find_numeric_strings(
         &self,
-        compare: impl Fn(&str) -> Ordering,
+        compare: impl Fn(&[u8]) -> Ordering,
     ) -> impl Iterator<Item = u32> {
-        let layout = self.layout.dictionary.numeric_strings;
-        let codes = layout.open(&self.section);
+        let layout = self.layout().dictionary.numeric_strings;
+        let codes = layout.open(self.bytes);
         let get_code = move |index: u32| codes.get(index as usize) as u32;
         let indexes = 0..layout.length as u32;
-        find_equal_range(indexes, |index| compare(self.get_normalized(get_code(index))))
+        find_equal_range(indexes, |index| compare(self.get_normalized_bytes(get_code(index))))
             .map(get_code)
     }
 
@@ -224,6 +194,35 @@ impl Column {
     pub(super) fn find_value(&self, value: ColumnValue<'_>) -> Range<u32> {
         find_equal_range(FIRST_VALUE_CODE..self.get_code_count(), |code| {
             self.get_value(code).get_identity().cmp(&value.get_identity())
+        })
+    }
+
+    /// Iterates in ascending order over the codes whose normalized text has a match. `find_end`
+    /// returns the end of the earliest match, which must not be empty. It reads all texts as one
+    /// string, which is ten times as fast as one call for each.
+    pub fn search_texts(
+        &self,
+        find_end: impl Fn(&[u8]) -> Option<usize>,
+    ) -> impl Iterator<Item = u32> {
+        let dictionary = &self.layout().dictionary;
+        let (offsets, end) = (dictionary.text_ranges.open(self.bytes), dictionary.value_count);
+        let get_offset = move |index: u32| offsets.get(index as usize * 2);
+        let texts = &self.bytes[dictionary.texts_offset..][..get_offset(end)];
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            loop {
+                let match_end = get_offset(start) + find_end(&texts[get_offset(start)..])?;
+                let mut step = 1;
+                while start + step < end && get_offset(start + step) < match_end {
+                    step *= 2;
+                }
+                let indexes = start + step / 2..end.min(start + step);
+                let index = find_partition_point(indexes, |next| get_offset(next + 1) < match_end);
+                start = index + 1;
+                if find_end(self.get_normalized_bytes(FIRST_VALUE_CODE + index)).is_some() {
+                    return Some(FIRST_VALUE_CODE + index);
+                }
+            }
         })
     }
 }
@@ -237,47 +236,53 @@ fn find_equal_range(range: Range<u32>, compare: impl Fn(u32) -> Ordering) -> Ran
     start..end
 }
 
-/// The postings.
-impl Column {
+/// The postings of a range of codes.
+pub(super) struct Postings {
+    /// Positions in the concatenated lists.
+    pub lists: Range<usize>,
+    /// Indexes of bitmaps.
+    pub bitmaps: Range<u32>,
+}
+
+/// The postings and the forward array.
+impl<'a> Column<'a> {
     /// The total length of the postings of `codes`.
     #[inline]
     pub fn count_postings(&self, codes: Range<u32>) -> usize {
-        let counts = self.layout.postings.cumulative_counts.open(&self.section);
+        let counts = self.layout().postings.cumulative_counts.open(self.bytes);
         counts.get(codes.end as usize) - counts.get(codes.start as usize)
     }
 
-    /// Iterates over the postings of `codes` that are stored as lists, in code order.
-    #[inline]
-    pub(super) fn iterate_lists(&self, codes: Range<u32>) -> impl ExactSizeIterator<Item = u32> {
-        let ranges = self.layout.postings.list_ranges.open(&self.section);
-        let lists = self.layout.postings.lists.open(&self.section);
-        (ranges.get(codes.start as usize)..ranges.get(codes.end as usize))
-            .map(move |index| lists.get(index) as u32)
-    }
-
-    /// Iterates over the postings of `codes` that are stored as bitmaps, in code order.
-    pub(super) fn iterate_bitmaps(
-        &self,
-        mut codes: Range<u32>,
-    ) -> impl Iterator<Item = BitmapView<'_>> {
-        let ranges = self.layout.postings.bitmap_ranges.open(&self.section);
-        let bitmaps = &self.section[self.layout.postings.bitmaps_offset..];
-        std::iter::from_fn(move || {
-            let offset = ranges.get(codes.start as usize);
-            if offset == ranges.get(codes.end as usize) {
-                return None;
-            }
-            let code =
-                find_partition_point(codes.clone(), |code| ranges.get(code as usize + 1) == offset);
-            codes.start = code + 1;
-            let bytes = &bitmaps[ranges.get_range(code as usize)];
-            // SAFETY: the encoder serialized a bitmap at this range, and the section is checksummed.
-            Some(unsafe { BitmapView::deserialize::<Portable>(bytes) })
-        })
+    pub(super) fn find_postings(&self, codes: Range<u32>) -> Postings {
+        let [start, end] = [codes.start, codes.end].map(|bound| {
+            let Some(bitmaps) = self.layout().postings.bitmaps else {
+                return (self.count_postings(0..bound), 0);
+            };
+            let bitmap_codes = bitmaps.codes.open(self.bytes);
+            let index = find_partition_point(0..bitmaps.codes.length as u32, |index| {
+                bitmap_codes.get(index as usize) < bound as usize
+            });
+            let skipped_count = bitmaps.cumulative_counts.open(self.bytes).get(index as usize);
+            (self.count_postings(0..bound) - skipped_count, index)
+        });
+        Postings { lists: start.0..end.0, bitmaps: start.1..end.1 }
     }
 
     #[inline]
-    pub(super) fn open_forward(&self) -> ForwardArray<'_> {
-        self.layout.forward.open(&self.section, self.row_directory.as_deref())
+    pub(super) fn iterate_lists(&self, positions: Range<usize>) -> impl Iterator<Item = u32> {
+        let lists = self.layout().postings.lists.open(self.bytes);
+        positions.map(move |position| lists.get(position) as u32)
+    }
+
+    /// Copies and validates a bitmap, because the library's views trust their bytes.
+    pub(super) fn decode_bitmap(&self, index: u32) -> Bitmap {
+        let layout = self.layout().postings.bitmaps.expect("the column has bitmaps");
+        let bytes = &self.bytes[layout.byte_ranges.open(self.bytes).get_range(index as usize)];
+        Bitmap::try_deserialize::<Portable>(bytes).expect("a posting is a valid bitmap")
+    }
+
+    #[inline]
+    pub(super) fn open_forward(&self) -> ForwardArray<'a> {
+        self.layout().forward.open(self.bytes, self.row_directory)
     }
 }

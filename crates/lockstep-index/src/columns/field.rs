@@ -3,17 +3,58 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::sync::Arc;
 
 use croaring::Bitmap;
+use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::column::FIRST_VALUE_CODE;
-use super::overlay::{Layer, get_top_level_name};
-use super::{AnchorDocuments, AnchorKey, BATCH_SIZE, CodeSet, Column, ColumnValue, filter_bitmap};
-use crate::SegmentView;
+use super::layout::FIRST_VALUE_CODE;
+use super::overlay::Layer;
+use super::rows::{Lane, LaneTest};
+use super::*;
+use crate::{SegmentView, get_top_level_name};
 
 /// A code set with more codes has quantiles as its anchor, instead of postings.
 const MAX_ANCHOR_CODES: usize = 16;
+
+/// What a condition means in each run of a field.
+pub(crate) type RunCodes = SmallVec<[Arc<CodeSet>; 4]>;
+
+/// The things that a filter selects among: the documents of a segment, or distinct elements.
+#[derive(Clone, Copy)]
+pub(crate) struct Scope<'a> {
+    table: Table<'a>,
+    segment: Option<&'a SegmentView>,
+}
+
+impl<'a> Scope<'a> {
+    pub fn from_segment(segment: &'a SegmentView) -> Self {
+        Self { table: segment.columns().get_table(), segment: Some(segment) }
+    }
+
+    /// The ordinal of an element is its code in `column`.
+    pub fn from_elements(column: &Column<'a>) -> Self {
+        Self { table: column.get_element_table(), segment: None }
+    }
+
+    /// The exclusive upper bound of ordinals.
+    pub fn get_document_count(&self) -> u32 {
+        self.segment.map_or(self.table.get_document_count(), SegmentView::document_count)
+    }
+
+    pub fn open_field(&self, kind: ColumnKind, path: &str) -> FieldView<'a> {
+        let layers = self.segment.map_or(&[][..], |segment| segment.overlay().get_layers(path));
+        let segment = self.segment.filter(|_| kind == ColumnKind::Values);
+        FieldView {
+            layers: layers.iter().rev().map(|it| (&**it, it.find_column(kind, path))).collect(),
+            base: self.table.find_column(kind, path),
+            document_count: self.get_document_count(),
+            lane: segment.and_then(|it| Lane::find(it.columns(), it.overlay(), path)),
+            restriction: None,
+        }
+    }
+}
 
 /// The current values of one field in one segment.
 ///
@@ -21,58 +62,77 @@ const MAX_ANCHOR_CODES: usize = 16;
 /// Each document belongs to exactly one run. A run in which no document has the field has no
 /// column.
 pub struct FieldView<'a> {
-    layers: Vec<(&'a Layer, Option<&'a Column>)>,
-    base: Option<&'a Column>,
+    layers: Vec<(&'a Layer, Option<Column<'a>>)>,
+    pub(super) base: Option<Column<'a>>,
     /// That of the segment.
     pub(super) document_count: u32,
+    pub(super) lane: Option<Lane<'a>>,
+    /// Applies to facets and sort keys.
+    pub(super) restriction: Option<Box<ElementRestriction<'a>>>,
 }
 
 impl<'a> FieldView<'a> {
     pub fn new(segment: &'a SegmentView, path: &str) -> Self {
-        let layers = segment.overlay().layers.get(get_top_level_name(path)).into_iter().flatten();
-        Self {
-            layers: (layers.rev()).map(|layer| (&**layer, layer.columns.get(path))).collect(),
-            base: segment.columns().columns.get(path),
-            document_count: segment.document_count(),
-        }
+        Scope::from_segment(segment).open_field(ColumnKind::Values, path)
     }
 
     /// Iterates over the numbers, strings and booleans of a document in ascending order.
-    pub fn iterate_values(&self, ordinal: u32) -> impl Iterator<Item = ColumnValue<'a>> + use<'a> {
+    pub fn iterate_values(&self, ordinal: u32) -> impl Iterator<Item = ColumnValue<'a>> {
         self.get_column(self.find_run(ordinal)).into_iter().flat_map(move |column| {
             let codes = column.open_forward().iterate_codes(ordinal);
             codes.filter(|&code| code >= FIRST_VALUE_CODE).map(|code| column.get_value(code))
         })
     }
 
-    /// Returns the documents of `universe` that have `value` in any spelling.
-    pub fn find_documents(&self, value: ColumnValue<'_>, universe: &Bitmap) -> Bitmap {
-        let codes = self.resolve_codes(|column| CodeSet::new(vec![column.find_value(value)]));
+    /// Returns the documents of `universe` that have one of `values` in any spelling.
+    pub fn find_documents(&self, values: &[ColumnValue<'_>], universe: &Bitmap) -> Bitmap {
+        let codes = self.resolve_codes(|column| {
+            CodeSet::new(column, values.iter().map(|&value| column.find_value(value))).into()
+        });
         self.select_documents(&codes, universe)
     }
 
     /// Whether one of `documents` has the field, with any value.
     pub fn exists_in(&self, documents: &Bitmap) -> bool {
-        self.partition_by_column(documents).any(|(column, documents)| {
-            let codes = 0..column.get_code_count();
-            column.iterate_lists(codes.clone()).any(|ordinal| documents.contains(ordinal))
-                || column.iterate_bitmaps(codes).any(|bitmap| bitmap.intersect(&documents))
+        self.iterate_runs().any(|(run, column)| {
+            let is_current = |ordinal| self.find_run(ordinal) == run;
+            let postings = column.find_postings(0..column.get_code_count());
+            let mut bitmaps = postings.bitmaps.map(|index| column.get_bitmap(index));
+            bitmaps.any(|bitmap| match self.has_layers() {
+                true => bitmap.and(documents).iter().any(is_current),
+                false => bitmap.intersect(documents),
+            }) || (column.iterate_lists(postings.lists))
+                .any(|ordinal| documents.contains(ordinal) && is_current(ordinal))
         })
     }
 
-    /// Returns the code set of each run.
-    pub(crate) fn resolve_codes(&self, resolve: impl Fn(&Column) -> CodeSet) -> Vec<CodeSet> {
+    pub(crate) fn has_column(&self) -> bool {
+        self.iterate_runs().next().is_some()
+    }
+
+    pub(crate) fn resolve_codes(&self, resolve: impl Fn(&Column<'a>) -> Arc<CodeSet>) -> RunCodes {
         let runs = 0..=self.layers.len();
         runs.map(|run| self.get_column(run).map(&resolve).unwrap_or_default()).collect()
     }
 
+    /// Returns the test on the row table for the condition that has `codes`. `find_interval`
+    /// returns the codes of a condition that is one interval of numbers.
+    pub(crate) fn create_lane_test(
+        &self,
+        codes: &[Arc<CodeSet>],
+        find_interval: impl FnOnce(&Column) -> Option<Range<u32>>,
+    ) -> Option<LaneTest> {
+        let lane = self.lane?;
+        (find_interval(self.base.as_ref()?).and_then(|codes| lane.create_interval_test(codes)))
+            .or_else(|| lane.create_set_test(codes.last()?))
+    }
+
     /// The expected number of documents that have one of their run's `codes`, if updates are
     /// independent of values.
-    pub(crate) fn estimate_matches(&self, codes: &[CodeSet]) -> usize {
+    pub(crate) fn estimate_matches(&self, codes: &[Arc<CodeSet>]) -> usize {
         let (mut match_count, mut current_fraction) = (0.0, 1.0);
         for (run, codes) in codes.iter().enumerate() {
-            let count = self.get_column(run).map_or(0, |column| column.estimate_matches(codes));
-            match_count += count as f64 * current_fraction;
+            match_count += codes.posting_count as f64 * current_fraction;
             if let Some((layer, _)) = self.layers.get(run) {
                 current_fraction *=
                     1.0 - layer.directory.get_length() as f64 / f64::from(self.document_count);
@@ -81,8 +141,12 @@ impl<'a> FieldView<'a> {
         match_count.ceil() as usize
     }
 
+    pub(crate) fn estimate_selectivity(&self, codes: &[Arc<CodeSet>]) -> f64 {
+        (self.estimate_matches(codes) as f64 / f64::from(self.document_count.max(1))).min(1.0)
+    }
+
     /// Returns the documents of `universe` that have one of their run's `codes`.
-    pub(crate) fn select_documents(&self, codes: &[CodeSet], universe: &Bitmap) -> Bitmap {
+    pub(crate) fn select_documents(&self, codes: &[Arc<CodeSet>], universe: &Bitmap) -> Bitmap {
         self.select_from_postings(codes, universe, universe.cardinality() as usize)
             .unwrap_or_else(|| filter_bitmap(universe, |batch| self.retain_matches(codes, batch)))
     }
@@ -91,18 +155,20 @@ impl<'a> FieldView<'a> {
     /// testing `max_cost` documents.
     pub(crate) fn select_from_postings(
         &self,
-        codes: &[CodeSet],
+        codes: &[Arc<CodeSet>],
         universe: &Bitmap,
         max_cost: usize,
     ) -> Option<Bitmap> {
         let selections: SmallVec<[_; 4]> = (codes.iter().enumerate())
             .map(|(run, codes)| Some(self.get_column(run)?.plan_selection(codes)))
             .collect();
-        if selections.iter().flatten().map(|selection| selection.cost).sum::<usize>() > max_cost {
+        if selections.iter().flatten().map(|selection| selection.get_cost()).sum::<usize>()
+            > max_cost
+        {
             return None;
         }
         let mut matches = selections.iter().rev().map(|selection| {
-            selection.as_ref().map_or_else(Bitmap::new, |plan| plan.select_documents(universe))
+            selection.as_ref().map_or_else(Bitmap::new, |plan| plan.find_documents().and(universe))
         });
         let mut documents = matches.next()?;
         for ((layer, _), matches) in self.layers.iter().rev().zip(matches) {
@@ -113,29 +179,41 @@ impl<'a> FieldView<'a> {
         Some(documents)
     }
 
+    /// Returns the ascending documents that have one of their run's `codes`, deleted ones included,
+    /// if they are stored or cached as one set.
+    pub(crate) fn list_documents(&self, codes: &[Arc<CodeSet>]) -> Option<Vec<u32>> {
+        let ([codes], Some(column)) = (codes, &self.base) else { return None };
+        let bounds = codes.get_bounds();
+        let lists = (bounds.len() == 1).then(|| column.find_postings(bounds).lists);
+        Some(match lists.filter(|lists| !lists.is_empty()) {
+            Some(lists) => column.iterate_lists(lists).collect(),
+            None => column.plan_selection(codes).find_documents().to_vec(),
+        })
+    }
+
     /// Returns the large postings, or the range of quantiles, that make up most matches of `codes`.
-    pub(crate) fn find_anchors(&self, codes: &[CodeSet]) -> Vec<(AnchorKey, AnchorDocuments<'a>)> {
-        let Some(column) = self.base else { return Vec::new() };
-        let create_key =
-            |Range { start, end }| AnchorKey::Codes { column_index: column.index, start, end };
-        let ranges = codes[self.layers.len()].ranges();
-        let base_codes = ranges.iter().cloned().flatten();
+    pub(crate) fn find_anchors(&self, codes: &[Arc<CodeSet>]) -> Vec<Anchor> {
+        let (Some(column), Some(codes)) = (&self.base, codes.last()) else { return Vec::new() };
+        let create_anchor = |codes: Range<u32>, documents| Anchor {
+            key: AnchorKey::Hash(CacheKey::new((column.record.offset, codes))),
+            documents: AnchorDocuments::Shared(documents),
+        };
+        let base_codes = codes.iterate_ranges().flatten();
         if base_codes.clone().nth(MAX_ANCHOR_CODES).is_none() {
             let read_posting = |code| {
-                let bitmap = column.iterate_bitmaps(code..code + 1).next()?;
-                Some((create_key(code..code + 1), Box::new(bitmap) as AnchorDocuments<'a>))
+                let index = column.find_postings(code..code + 1).bitmaps.next()?;
+                Some(create_anchor(code..code + 1, column.get_bitmap(index)))
             };
             return base_codes.filter_map(read_posting).collect();
         }
-        let quantiles = ranges.iter().filter_map(|range| column.select_nearest_quantiles(range));
-        quantiles
-            .map(|(codes, bitmap)| (create_key(codes), Box::new(Box::new(bitmap)) as _))
-            .collect()
+        let ranges = codes.iterate_ranges().take(MAX_ANCHOR_CODES);
+        let quantiles = ranges.filter_map(|range| column.select_nearest_quantiles(&range));
+        quantiles.map(|(codes, bitmap)| create_anchor(codes, Arc::new(bitmap))).collect()
     }
 
     /// Moves the ordinals that have one of their run's `codes` to the front, in their original
     /// order, and returns their count.
-    pub(crate) fn retain_matches(&self, codes: &[CodeSet], ordinals: &mut [u32]) -> usize {
+    pub(crate) fn retain_matches(&self, codes: &[Arc<CodeSet>], ordinals: &mut [u32]) -> usize {
         let mut length = 0;
         for start in (0..ordinals.len()).step_by(BATCH_SIZE) {
             let batch = start..ordinals.len().min(start + BATCH_SIZE);
@@ -149,19 +227,23 @@ impl<'a> FieldView<'a> {
     }
 
     /// Returns whether each of `ordinals` has one of its run's `codes`. Reads only that run.
-    fn test_batch(&self, codes: &[CodeSet], ordinals: &[u32]) -> [bool; BATCH_SIZE] {
+    pub(crate) fn test_batch(
+        &self,
+        codes: &[Arc<CodeSet>],
+        ordinals: &[u32],
+    ) -> [bool; BATCH_SIZE] {
         let mut results = [false; BATCH_SIZE];
-        let base = self.base.map(Column::open_forward);
+        let base = self.base.as_ref();
         if self.layers.is_empty() {
             let report = |index: usize, is_match| results[index] = is_match;
-            base.inspect(|forward| forward.test_matches(&codes[0], ordinals, report));
+            base.inspect(|column| column.test_matches(&codes[0], ordinals, report));
             return results;
         }
         // Both hold indexes into `ordinals`. No layer so far contains those of `pending`.
         let (mut pending, mut members) =
             (std::array::from_fn::<_, BATCH_SIZE, _>(|index| index as u16), [0; BATCH_SIZE]);
         let (mut pending_count, mut selected) = (ordinals.len(), [0; BATCH_SIZE]);
-        for (&(Layer { directory, .. }, column), codes) in self.layers.iter().zip(codes) {
+        for ((Layer { directory, .. }, column), codes) in self.layers.iter().zip(codes) {
             let mut candidate_count = 0;
             for position in 0..std::mem::take(&mut pending_count) {
                 let index = pending[position];
@@ -182,25 +264,29 @@ impl<'a> FieldView<'a> {
                     pending_count += 1;
                 }
             }
-            if let Some(forward) = column.map(Column::open_forward) {
-                forward.test_matches(codes, &selected[..member_count], |position, is_match| {
+            if let Some(column) = column {
+                column.test_matches(codes, &selected[..member_count], |position, is_match| {
                     results[usize::from(members[position])] = is_match
                 });
             }
         }
-        if let Some(forward) = base {
+        if let Some(column) = base {
             for (ordinal, &index) in selected.iter_mut().zip(&pending[..pending_count]) {
                 *ordinal = ordinals[usize::from(index)];
             }
             let report =
                 |position: usize, is_match| results[usize::from(pending[position])] = is_match;
-            forward.test_matches(&codes[self.layers.len()], &selected[..pending_count], report);
+            column.test_matches(&codes[self.layers.len()], &selected[..pending_count], report);
         }
         results
     }
 
-    pub(super) fn has_layers(&self) -> bool {
+    pub(crate) fn has_layers(&self) -> bool {
         !self.layers.is_empty()
+    }
+
+    pub(super) fn is_patched(&self, ordinal: u32) -> bool {
+        self.find_run(ordinal) < self.layers.len()
     }
 
     /// Returns the index of the run that `ordinal` belongs to.
@@ -211,21 +297,21 @@ impl<'a> FieldView<'a> {
     }
 
     #[inline]
-    pub(super) fn get_column(&self, run: usize) -> Option<&'a Column> {
-        self.layers.get(run).map_or(self.base, |&(_, column)| column)
+    pub(super) fn get_column(&self, run: usize) -> Option<&Column<'a>> {
+        self.layers.get(run).map_or(&self.base, |(_, column)| column).as_ref()
     }
 
     /// Iterates over the index and the column of each run that has a column.
-    pub(super) fn iterate_runs(&self) -> impl Iterator<Item = (usize, &'a Column)> {
+    pub(super) fn iterate_runs(&self) -> impl Iterator<Item = (usize, &Column<'a>)> {
         (0..=self.layers.len()).filter_map(|run| Some((run, self.get_column(run)?)))
     }
 
     /// Like [`Self::iterate_runs`], in descending order of the estimated number of documents.
-    pub(super) fn list_runs_by_size(&self) -> Vec<(usize, &'a Column)> {
+    pub(super) fn list_runs_by_size(&self) -> Vec<(usize, &Column<'a>)> {
         let sizes = self.layers.iter().map(|(layer, _)| layer.directory.get_length() as u64);
         let mut runs: Vec<_> = self.iterate_runs().collect();
         runs.sort_by_cached_key(|&(run, column)| {
-            let size = sizes.clone().nth(run).unwrap_or(column.layout.document_count.into());
+            let size = sizes.clone().nth(run).unwrap_or(column.layout().document_count.into());
             // Newer runs may supersede this one, as each price list does the previous one.
             Reverse(size.saturating_sub(sizes.clone().take(run).sum()))
         });
@@ -244,15 +330,23 @@ impl<'a> FieldView<'a> {
         parts
     }
 
-    /// Iterates over each column and the members of `documents` that belong to its run.
-    pub(super) fn partition_by_column<'b>(
+    /// Iterates over each run that has a column, and the members of `documents` that belong to it.
+    pub(super) fn partition_by_run<'b>(
         &self,
         documents: &'b Bitmap,
-    ) -> impl Iterator<Item = (&'a Column, Cow<'b, Bitmap>)> {
+    ) -> impl Iterator<Item = (usize, &Column<'a>, Cow<'b, Bitmap>)> {
         let patched = self.partition_by_layer(documents);
         let unpatched = subtract_all(documents, &patched);
         let parts = patched.into_iter().map(Cow::Owned).chain([unpatched]);
-        parts.enumerate().filter_map(|(run, part)| Some((self.get_column(run)?, part)))
+        parts.enumerate().filter_map(|(run, part)| Some((run, self.get_column(run)?, part)))
+    }
+
+    /// Like [`Self::partition_by_run`] for few documents in any order.
+    pub(super) fn split_by_run(&self, ordinals: &[u32]) -> Vec<(&Column<'a>, Vec<u32>)> {
+        let mut parts = vec![Vec::new(); self.layers.len() + 1];
+        ordinals.iter().for_each(|&ordinal| parts[self.find_run(ordinal)].push(ordinal));
+        let parts = parts.into_iter().enumerate().filter(|(_, part)| !part.is_empty());
+        parts.filter_map(|(run, part)| Some((self.get_column(run)?, part))).collect()
     }
 }
 
@@ -261,39 +355,19 @@ pub(super) fn subtract_all<'a>(documents: &'a Bitmap, parts: &[Bitmap]) -> Cow<'
     parts.fold(Cow::Borrowed(documents), |documents, part| Cow::Owned(documents.andnot(part)))
 }
 
-/// Iterates over the paths that have a column in `segment`. Paths may repeat, and may occur in no
-/// live document.
-pub fn list_column_paths(segment: &SegmentView) -> impl Iterator<Item = &str> {
-    let layers = segment.overlay().layers.values().flatten().map(|layer| &layer.columns);
-    layers
-        .chain([&segment.columns().columns])
-        .flat_map(|columns| columns.keys())
-        .map(String::as_str)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::columns::{ColumnOverlay, OverlayPatch};
-    use crate::{Flattener, Settings};
-
-    #[test]
-    fn a_superseded_layer_counts_as_small() {
-        let settings =
-            Settings { sortable_attributes: ["price".to_owned()].into(), ..Settings::default() };
-        let (mut overlay, mut flattener) = (ColumnOverlay::default(), Flattener::new());
-        for document_count in [20_001, 20_000] {
-            let mut patch = OverlayPatch::new(&settings);
-            for ordinal in 0..document_count {
-                patch.add_document(ordinal, &flattener.flatten(r#"{"price":1}"#));
-            }
-            let directory = tempfile::tempdir().unwrap();
-            let files = crate::FileStore::open_system(directory.path());
-            overlay.apply(patch, &files.unwrap());
-        }
-        let layers = overlay.layers["price"].iter().rev();
-        let layers = layers.map(|layer| (&**layer, layer.columns.get("price"))).collect();
-        let runs = FieldView { layers, base: None, document_count: 20_001 }.list_runs_by_size();
-        assert_eq!(Vec::from_iter(runs.iter().map(|(run, _)| *run)), [0, 1]);
-    }
+/// Iterates in ascending order over the paths that start with `prefix` and have a column in
+/// `segment`. A path may occur in no live document.
+pub fn list_column_paths<'a>(
+    segment: &'a SegmentView,
+    prefix: &str,
+) -> impl Iterator<Item = &'a str> {
+    let layers = segment
+        .overlay()
+        .iterate_fields()
+        .flat_map(|(name, layers)| layers.iter().map(move |layer| (Some(name), &*layer.columns)));
+    let lists = layers.chain([(None, segment.columns())]).map(|(name, columns)| {
+        let paths = columns.get_table().iterate_paths(ColumnKind::Values, prefix).map(|it| it.1);
+        paths.filter(move |path| name.is_none_or(|name| get_top_level_name(path) == name))
+    });
+    lists.kmerge().dedup()
 }

@@ -10,104 +10,24 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::column::MISSING_CODE;
-use super::encode::Entry;
-use super::packed::{PackedArray, PackedLayout, find_partition_point};
+use super::BATCH_SIZE;
+use super::layout::MISSING_CODE;
 use super::rank_directory::RankDirectory;
+use lockstep_codec::packed::{PackedArray, PackedLayout, find_partition_point};
 
-/// A column is sparse when fewer than one in this many documents have the field.
-const SPARSE_RATIO: usize = 8;
 /// The rows of this many ordinals of a sparse column are found before their slots are read.
 const SPARSE_BATCH_SIZE: usize = 128;
-/// The largest bit width of a span's length. Each column uses the width that makes it smallest.
-const MAX_LENGTH_BITS: usize = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ForwardLayout {
     /// The ordinal of each row of a sparse column. In a dense column, rows are ordinals.
-    row_ordinals: Option<PackedLayout>,
-    slots: PackedLayout,
+    pub row_ordinals: Option<PackedLayout>,
+    pub slots: PackedLayout,
     /// The overflow array and the bit width of span lengths of a multi-valued column.
-    spans: Option<(PackedLayout, usize)>,
-}
-
-fn is_same_row(left: &Entry, right: &Entry) -> bool {
-    left.ordinal == right.ordinal
-}
-
-fn is_same_span(left: &Entry, right: &Entry) -> bool {
-    is_same_row(left, right) && left.code + 1 == right.code
-}
-
-fn choose_length_bits(entries: &[Entry], code_count: u32) -> usize {
-    let entry_bits = code_count.ilog2() as usize + 2;
-    let mut sizes = [0; MAX_LENGTH_BITS + 1];
-    for span in entries.chunk_by(is_same_span) {
-        for (length_bits, size) in sizes.iter_mut().enumerate() {
-            *size += span.len().div_ceil(1 << length_bits) * (entry_bits + length_bits);
-        }
-    }
-    (0..sizes.len()).min_by_key(|&length_bits| sizes[length_bits]).unwrap_or(0)
-}
-
-/// Returns the slot of a multi-valued row.
-fn encode_spans(row: &[Entry], length_bits: usize, overflow: &mut Vec<u64>) -> u64 {
-    let start = overflow.len();
-    for span in row.chunk_by(is_same_span).flat_map(|span| span.chunks(1 << length_bits)) {
-        overflow.push((u64::from(span[0].code) << length_bits | (span.len() as u64 - 1)) << 1 | 1);
-    }
-    match &mut overflow[start..] {
-        [] => MISSING_CODE.into(),
-        &mut [span] => {
-            overflow.pop();
-            span & !1
-        }
-        [.., last] => {
-            *last &= !1;
-            (start as u64) << 1 | 1
-        }
-    }
+    pub spans: Option<(PackedLayout, usize)>,
 }
 
 impl ForwardLayout {
-    /// `entries` ascend by ordinal, then by code.
-    pub fn write(
-        section: &mut Vec<u8>,
-        entries: &[Entry],
-        document_count: u32,
-        code_count: u32,
-    ) -> Self {
-        let mut ordinals: Vec<u32> =
-            entries.chunk_by(is_same_row).map(|row| row[0].ordinal).collect();
-        let is_multi_valued = ordinals.len() < entries.len();
-        let is_sparse = ordinals.len() * SPARSE_RATIO < document_count as usize;
-        let row_ordinals = is_sparse.then(|| PackedLayout::write_slice(section, &ordinals));
-        if !is_sparse {
-            ordinals.clear();
-            ordinals.extend(0..document_count);
-        }
-
-        let mut end = 0;
-        let rows = ordinals.into_iter().map(|ordinal| {
-            let start = end;
-            end += entries[start..].iter().take_while(|entry| entry.ordinal == ordinal).count();
-            &entries[start..end]
-        });
-        if !is_multi_valued {
-            let codes = rows.map(|row| row.first().map_or(MISSING_CODE, |entry| entry.code).into());
-            let slots = PackedLayout::write(section, u64::from(code_count - 1), codes);
-            return Self { row_ordinals, slots, spans: None };
-        }
-        let length_bits = choose_length_bits(entries, code_count);
-        let mut overflow = Vec::new();
-        let slots: Vec<_> = rows.map(|row| encode_spans(row, length_bits, &mut overflow)).collect();
-        Self {
-            row_ordinals,
-            slots: PackedLayout::write_slice(section, &slots),
-            spans: Some((PackedLayout::write_slice(section, &overflow), length_bits)),
-        }
-    }
-
     pub fn is_sparse(&self) -> bool {
         self.row_ordinals.is_some()
     }
@@ -161,12 +81,32 @@ impl<'a> ForwardArray<'a> {
         self.decode_slot(self.get_slot(row[0]))
     }
 
-    /// Iterates over the ordinal and the codes of every row.
-    pub fn iterate_rows(self) -> impl Iterator<Item = (u32, CodeIterator<'a>)> {
-        (0..self.row_count as usize).map(move |row| {
-            let ordinal = self.row_ordinals.map_or(row, |ordinals| ordinals.get(row));
-            (ordinal as u32, self.decode_slot(self.slots.get(row)))
-        })
+    /// Calls `visit` with the ordinal and the slot of every row that has a code.
+    #[inline]
+    pub fn visit_rows(self, mut visit: impl FnMut(u32, usize)) {
+        for row in 0..self.row_count as usize {
+            let slot = self.slots.get(row);
+            if slot != MISSING_CODE as usize {
+                visit(self.row_ordinals.map_or(row, |ordinals| ordinals.get(row)) as u32, slot);
+            }
+        }
+    }
+
+    /// Like [`Self::visit_slots`] for at most [`BATCH_SIZE`] ordinals. The first spans of all rows
+    /// are loading before the first is read.
+    #[inline]
+    pub fn visit_codes(self, ordinals: &[u32], mut visit: impl FnMut(usize, CodeIterator<'a>)) {
+        let Some((overflow, _)) = self.spans else {
+            return self.visit_slots(ordinals, |index, slot| visit(index, self.decode_slot(slot)));
+        };
+        let mut slots = [0; BATCH_SIZE];
+        self.visit_slots(ordinals, |index, slot| {
+            slots[index] = slot;
+            overflow.prefetch((slot >> 1) * (slot & 1));
+        });
+        for (index, &slot) in slots[..ordinals.len()].iter().enumerate() {
+            visit(index, self.decode_slot(slot));
+        }
     }
 
     /// Calls `visit` with the position and the slot of each of `ordinals`, in order.

@@ -2,44 +2,62 @@
 //!
 //! A column gives each distinct value of one field a *code* in sort order, and maps documents to
 //! codes (the forward array) and codes to documents (the postings). Every operation chooses the
-//! cheaper direction. A [`ColumnOverlay`] holds partial updates as small columns of the same
-//! format, and a [`FieldView`] reads a field through it.
+//! cheaper direction. The objects in an array are the values of a second column, and the rows of a
+//! nested table with columns of its own. A [`ColumnOverlay`] holds partial updates as small columns
+//! of the same format, and a [`FieldView`] reads a field through it. The row table repeats the most
+//! useful codes in a form that is faster to scan. A [`MatchSet`] counts and sorts the matches of a
+//! search with whichever of these is cheapest.
 //!
 //! Codes are local to one column. Whatever leaves a segment is expressed in [`ColumnValue`]s, so
-//! answers do not depend on the segment layout (I14).
+//! answers do not depend on the segment layout.
 
 mod anchor;
-mod builder;
 mod code_set;
 mod column;
+mod column_cache;
 mod count;
-mod encode;
+mod coverage;
+mod elements;
 mod field;
 mod forward;
+mod interner;
+pub(crate) mod layout;
+mod match_set;
 mod number_spelling;
 mod overlay;
 mod rank_directory;
+pub(crate) mod rows;
 mod select;
 mod sort;
 mod string_table;
+mod table;
 mod top;
 mod value;
+mod write;
 
-pub(crate) use lockstep_codec::packed;
-
-pub use anchor::{AnchorDocuments, AnchorKey, CountAnchor, LiveTerm};
-pub use builder::ColumnsBuilder;
+pub(crate) use anchor::{Anchor, AnchorDocuments};
+pub use anchor::{AnchorKey, LiveTerm};
 pub(crate) use code_set::CodeSet;
-pub use column::Columns;
-pub(crate) use column::{Column, EMPTY_CODE, NULL_CODE, OTHER_CODE};
-pub use count::{ColumnCounts, ValueCount, count_values};
+pub(crate) use column::Column;
+pub use column_cache::CacheKey;
+pub use count::{ColumnCounts, FacetCounts, ValueCount};
+use elements::ElementRestriction;
 pub use field::{FieldView, list_column_paths};
+pub(crate) use field::{RunCodes, Scope};
+pub use interner::ValueInterner;
+pub(crate) use layout::ColumnKind;
+pub use match_set::MatchSet;
 pub use number_spelling::{DecimalMark, NumberSpelling, parse_number_spelling};
-pub(crate) use overlay::CompactedLayers;
-pub use overlay::{ColumnOverlay, OverlayPatch};
+pub use overlay::ColumnOverlay;
+pub(crate) use overlay::{CompactedLayers, merge_columns};
 pub(crate) use rank_directory::RankDirectory;
-pub(crate) use select::{BATCH_SIZE, compact_ordinals, filter_bitmap};
+pub(crate) use select::{BATCH_SIZE, compact_ordinals, filter_bitmap, visit_batches};
 pub use sort::{SortBound, SortDirection, SortKey, TopSelection};
+pub use table::Columns;
+pub(crate) use table::Table;
 pub use top::select_top_documents;
-pub(crate) use value::is_quantity;
 pub use value::{ColumnValue, Number, ValueKey, normalize_facet_text};
+pub(crate) use value::{DATE_TIME_LENGTH, is_quantity, normalize_timestamp};
+pub(crate) use write::ChunkWriter;
+#[cfg(test)]
+pub(crate) use write::ColumnsBuilder;

@@ -2,23 +2,26 @@
 //!
 //! Each top-level field has a stack of immutable layers of geometrically decreasing size. A layer
 //! is a small [`Columns`] section over the segment's ordinals, so it has the same sorted postings
-//! as the segment. A document's values are those of the newest layer that contains it.
+//! as the segment. A document's values are those of the newest layer that contains it. The overlay
+//! also holds the pages of the row table that updates have changed.
 //!
 //! An update merges only small layers. Large ones are mapped files and merge in the background.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io::{self, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use croaring::Bitmap;
 
-use super::column::{FIRST_VALUE_CODE, MISSING_CODE, assemble_section};
-use super::encode::{Entry, encode_column};
 use super::rank_directory::RankDirectory;
-use super::{Column, Columns, ColumnsBuilder};
+use super::rows::RowChanges;
+use super::write::{MergeInput, OrdinalTranslation, write_merged_section};
+use super::{Column, ColumnKind, Columns};
 use crate::parallel::map_in_parallel;
 use crate::storage::{FileStore, SpilledFile, spill_bytes};
-use crate::{FlatDocument, Settings};
+use crate::{Settings, get_top_level_name};
 
 /// A layer is merged into the previous one unless that one is this many times larger. A higher
 /// ratio means fewer layers to read and more merge work per update.
@@ -26,74 +29,47 @@ const LAYER_SIZE_RATIO: u64 = 8;
 /// An update never merges a layer of this many documents, which bounds its duration.
 const MIN_LARGE_LAYER_SIZE: u64 = 1 << 14;
 
+/// Identifies one update in the process. Data that no update has changed has the stamp 0.
+pub(crate) type UpdateStamp = u64;
+
 /// Updated column values of one segment. A clone shares all column data.
 #[derive(Clone, Default)]
 pub struct ColumnOverlay {
-    /// Layers by top-level field name, oldest first.
-    pub(super) layers: BTreeMap<String, Vec<Arc<Layer>>>,
+    /// By top-level field name.
+    fields: BTreeMap<String, FieldLayers>,
+    pub(super) rows: RowChanges,
+}
+
+#[derive(Clone, Default)]
+struct FieldLayers {
+    /// Oldest first.
+    layers: Vec<Arc<Layer>>,
+    stamp: UpdateStamp,
 }
 
 pub(super) struct Layer {
     /// The documents whose top-level field this layer replaces.
     pub documents: Bitmap,
-    pub columns: BTreeMap<String, Column>,
+    /// It may have the columns of other top-level fields too.
+    pub columns: Arc<Columns>,
     /// `documents` in a form that is faster to probe.
-    pub directory: Arc<RankDirectory>,
+    pub directory: RankDirectory,
     /// The file of `columns`, and any corrupt file that they were merged from.
     files: Vec<Arc<SpilledFile>>,
 }
 
 impl Layer {
-    fn new(
-        documents: Bitmap,
-        mut columns: BTreeMap<String, Column>,
-        files: Vec<Arc<SpilledFile>>,
-    ) -> Self {
-        let directory = Arc::new(RankDirectory::new(documents.to_vec()));
-        for Column { layout, row_directory, .. } in columns.values_mut() {
-            let has_same_rows = layout.forward.is_sparse()
-                && layout.forward.get_row_count() == directory.get_length();
-            *row_directory = has_same_rows.then(|| directory.clone());
-        }
-        Self { documents, columns, directory, files }
-    }
-
     fn is_large(&self) -> bool {
         self.documents.cardinality() >= MIN_LARGE_LAYER_SIZE
     }
-}
 
-/// A batch of partial updates to one segment.
-pub struct OverlayPatch<'a> {
-    builder: ColumnsBuilder<'a>,
-    /// The updated ordinals by top-level field name.
-    ordinals: BTreeMap<String, Vec<u32>>,
-}
-
-impl<'a> OverlayPatch<'a> {
-    pub fn new(settings: &'a Settings) -> Self {
-        Self { builder: ColumnsBuilder::new(settings), ordinals: BTreeMap::new() }
-    }
-
-    /// Replaces every value under the top-level fields of `fields`. Ordinals must ascend.
-    pub fn add_document(&mut self, ordinal: u32, fields: &FlatDocument) {
-        self.builder.add_document_at(ordinal, fields);
-        for field in fields.iter() {
-            let name = get_top_level_name(field.path);
-            match self.ordinals.get_mut(name) {
-                Some(ordinals) if ordinals.last() == Some(&ordinal) => {}
-                Some(ordinals) => ordinals.push(ordinal),
-                None => drop(self.ordinals.insert(name.to_owned(), vec![ordinal])),
-            }
+    pub fn find_column(&self, kind: ColumnKind, path: &str) -> Option<Column<'_>> {
+        let mut column = self.columns.get_table().find_column(kind, path)?;
+        let forward = &column.layout().forward;
+        if forward.is_sparse() && forward.get_row_count() == self.directory.get_length() {
+            column.row_directory = Some(&self.directory);
         }
-    }
-
-    /// Adds the updates of `other`, whose ordinals must follow those of `self`.
-    pub fn append(&mut self, other: Self) {
-        self.builder.append_at(0, other.builder);
-        for (name, ordinals) in other.ordinals {
-            self.ordinals.entry(name).or_default().extend(ordinals);
-        }
+        Some(column)
     }
 }
 
@@ -101,37 +77,66 @@ impl<'a> OverlayPatch<'a> {
 pub(crate) struct CompactedLayers(Vec<(String, Vec<Arc<Layer>>, Arc<Layer>)>);
 
 impl ColumnOverlay {
-    /// Large layers become files.
-    pub fn apply(&mut self, patch: OverlayPatch<'_>, files: &FileStore) {
-        let (mut patch_columns, file) = open_section(patch.builder.finish(), files);
-        for (name, ordinals) in patch.ordinals {
-            let columns = patch_columns.extract_if(.., |path, _| get_top_level_name(path) == name);
-            let layer =
-                Layer::new(Bitmap::of(&ordinals), columns.collect(), Vec::from_iter(file.clone()));
-            let layers = self.layers.entry(name).or_default();
+    /// Returns the layers of the top-level field of `path`, oldest first.
+    pub(super) fn get_layers(&self, path: &str) -> &[Arc<Layer>] {
+        self.fields.get(get_top_level_name(path)).map_or(&[], |field| &field.layers)
+    }
+
+    /// Returns the last update of the top-level field of `path`.
+    pub(crate) fn get_stamp(&self, path: &str) -> UpdateStamp {
+        self.fields.get(get_top_level_name(path)).map_or(0, |field| field.stamp)
+    }
+
+    pub(super) fn iterate_fields(&self) -> impl Iterator<Item = (&str, &[Arc<Layer>])> {
+        self.fields.iter().map(|(name, field)| (name.as_str(), &field.layers[..]))
+    }
+
+    /// Replaces top-level fields of documents of `base` by their values in `section`. `ordinals`
+    /// lists the ascending documents for each field name.
+    pub(crate) fn apply_section(
+        &mut self,
+        base: &Columns,
+        section: Vec<u8>,
+        ordinals: BTreeMap<String, Vec<u32>>,
+        files: &FileStore,
+    ) {
+        static NEXT_STAMP: AtomicU64 = AtomicU64::new(1);
+        let stamp = NEXT_STAMP.fetch_add(1, Relaxed);
+        let document_count = ordinals.values().map(Vec::len).max().unwrap_or(0);
+        let (columns, file) = open_section(section, document_count as u32, files);
+        self.rows.apply_update(base, &columns, &ordinals, stamp);
+        for (name, ordinals) in ordinals {
+            let layer = Layer {
+                documents: Bitmap::of(&ordinals),
+                columns: columns.clone(),
+                directory: RankDirectory::new(ordinals),
+                files: Vec::from_iter(file.clone()),
+            };
+            let field = self.fields.entry(name.clone()).or_default();
+            let layers = &mut field.layers;
+            field.stamp = stamp;
             layers.push(Arc::new(layer));
-            let small_layers = &layers[find_small_layers(layers)..];
-            let merged_count = select_layers_to_merge(small_layers).len();
+            let merged_count = select_layers_to_merge(&layers[find_small_layers(layers)..]).len();
             if merged_count > 0 {
                 let inputs = layers.split_off(layers.len() - merged_count);
-                layers.push(Arc::new(merge_layers(&inputs, files)));
+                layers.push(Arc::new(merge_layers(&name, &inputs, files)));
             }
         }
     }
 
     /// The largest number of layers that a field has.
     pub fn get_max_layer_count(&self) -> usize {
-        self.layers.values().map(Vec::len).max().unwrap_or(0)
+        self.iterate_fields().map(|(_, layers)| layers.len()).max().unwrap_or(0)
     }
 
     /// Reads the files of all layers.
     pub(crate) fn is_corrupt(&self) -> bool {
-        self.layers.values().flatten().flat_map(|layer| &layer.files).any(|file| file.is_corrupt())
+        let layers = self.iterate_fields().flat_map(|(_, layers)| layers);
+        layers.flat_map(|layer| &layer.files).any(|file| file.is_corrupt())
     }
 
-    fn iterate_compaction_inputs(&self) -> impl Iterator<Item = (&String, &[Arc<Layer>])> {
-        let fields = self.layers.iter();
-        fields
+    fn iterate_compaction_inputs(&self) -> impl Iterator<Item = (&str, &[Arc<Layer>])> {
+        self.iterate_fields()
             .map(|(name, layers)| {
                 (name, select_layers_to_merge(&layers[..find_small_layers(layers)]))
             })
@@ -142,11 +147,11 @@ impl ColumnOverlay {
         self.iterate_compaction_inputs().next().is_some()
     }
 
-    /// Merges the layers that `apply` has left unmerged.
+    /// Merges the layers that `apply_section` has left unmerged.
     pub(crate) fn compact_layers(&self, files: &FileStore) -> CompactedLayers {
-        let compact_field = |(name, inputs): (&String, &[Arc<Layer>])| {
-            let output = Arc::new(merge_layers(inputs, files));
-            Ok::<_, Infallible>((name.clone(), inputs.to_vec(), output))
+        let compact_field = |(name, inputs): (&str, &[Arc<Layer>])| {
+            let output = Arc::new(merge_layers(name, inputs, files));
+            Ok::<_, Infallible>((name.to_owned(), inputs.to_vec(), output))
         };
         let Ok(fields) = map_in_parallel(self.iterate_compaction_inputs().collect(), compact_field);
         CompactedLayers(fields)
@@ -158,13 +163,27 @@ impl ColumnOverlay {
             let is_input_run = |run: &[Arc<Layer>]| {
                 std::iter::zip(run, inputs).all(|(layer, input)| Arc::ptr_eq(layer, input))
             };
-            if let Some(layers) = self.layers.get_mut(name)
+            if let Some(FieldLayers { layers, .. }) = self.fields.get_mut(name)
                 && let Some(start) = layers.windows(inputs.len()).position(is_input_run)
             {
                 layers.splice(start..start + inputs.len(), [output.clone()]);
             }
         }
     }
+}
+
+/// Writes the columns of a segment of `document_count` documents. Each input comes with its
+/// overlay, and with the new ordinal of each document, or `u32::MAX` to drop it.
+pub(crate) fn merge_columns<'a>(
+    sink: &mut dyn Write,
+    (files, settings): (&FileStore, &Settings),
+    inputs: impl Iterator<Item = (&'a Columns, &'a ColumnOverlay, &'a [u32])>,
+    document_count: u32,
+) -> io::Result<()> {
+    let inputs = inputs.flat_map(|(columns, overlay, map)| {
+        MergeInput::new(columns.get_table(), OrdinalTranslation::Map(map)).apply_overlay(overlay)
+    });
+    write_merged_section(sink, files, &Vec::from_iter(inputs), document_count, Some(settings))
 }
 
 /// Returns the index after the last large layer.
@@ -183,54 +202,29 @@ fn select_layers_to_merge(layers: &[Arc<Layer>]) -> &[Arc<Layer>] {
     &layers[start.unwrap_or(layers.len())..]
 }
 
-pub(super) fn get_top_level_name(path: &str) -> &str {
-    path.split_once('.').map_or(path, |(name, _)| name)
-}
-
+/// `document_count` is the number of documents that have values in `section`.
 fn open_section(
     section: Vec<u8>,
+    document_count: u32,
     files: &FileStore,
-) -> (BTreeMap<String, Column>, Option<Arc<SpilledFile>>) {
+) -> (Arc<Columns>, Option<Arc<SpilledFile>>) {
     let (section, file) = spill_bytes(files, section);
-    (Columns::open(section).expect("the encoder wrote a valid directory").columns, file)
+    let mut columns = Columns::open(section).expect("the encoder wrote a valid section");
+    columns.caches.document_count = document_count;
+    (Arc::new(columns), file)
 }
 
-fn merge_layers(layers: &[Arc<Layer>], files: &FileStore) -> Layer {
+fn merge_layers(name: &str, layers: &[Arc<Layer>], files: &FileStore) -> Layer {
     let mut documents = Bitmap::new();
-    let mut inputs = Vec::with_capacity(layers.len());
-    for layer in layers.iter().rev() {
-        inputs.push((&layer.columns, layer.documents.and(&documents).to_vec()));
-        documents.or_inplace(&layer.documents);
-    }
+    layers.iter().for_each(|layer| documents.or_inplace(&layer.documents));
     let document_count = documents.maximum().map_or(0, |ordinal| ordinal + 1);
-
-    let paths: BTreeSet<_> = inputs.iter().flat_map(|(columns, _)| columns.keys()).collect();
-    let mut encoded = Vec::with_capacity(paths.len());
-    for path in paths {
-        let (mut values, mut entries) = (Vec::new(), Vec::new());
-        for (columns, superseded) in &inputs {
-            let Some(column) = columns.get(path) else { continue };
-            let code_offset = values.len() as u32;
-            values.extend(
-                (FIRST_VALUE_CODE..column.get_code_count()).map(|code| column.get_value(code)),
-            );
-            let mut superseded = superseded.iter().copied().peekable();
-            for (ordinal, codes) in column.open_forward().iterate_rows() {
-                while superseded.next_if(|&other| other < ordinal).is_some() {}
-                if superseded.peek() != Some(&ordinal) {
-                    entries.extend(codes.filter(|&code| code != MISSING_CODE).map(|code| {
-                        let code = if code < FIRST_VALUE_CODE { code } else { code + code_offset };
-                        Entry { ordinal, code }
-                    }));
-                }
-            }
-        }
-        // The stable sort merges the ascending runs in linear time.
-        entries.sort_by_key(|entry| entry.ordinal);
-        encoded.push((path.as_str(), encode_column(&values, entries, document_count)));
-    }
-    let (columns, file) = open_section(assemble_section(encoded), files);
-    let corrupt_files =
-        layers.iter().flat_map(|layer| &layer.files).filter(|file| file.is_corrupt());
-    Layer::new(documents, columns, corrupt_files.cloned().chain(file).collect())
+    let inputs =
+        Vec::from_iter(MergeInput::from_layers(name, layers, OrdinalTranslation::Offset(0)));
+    let mut section = Vec::new();
+    write_merged_section(&mut section, files, &inputs, document_count, None)
+        .expect("a Vec accepts every write");
+    let (columns, file) = open_section(section, documents.cardinality() as u32, files);
+    let corrupt_files = layers.iter().flat_map(|layer| &layer.files).filter(|it| it.is_corrupt());
+    let files = corrupt_files.cloned().chain(file).collect();
+    Layer { directory: RankDirectory::new(documents.to_vec()), documents, columns, files }
 }

@@ -1,11 +1,13 @@
 //! Finds the documents of one column that have a code in a set.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use croaring::Bitmap;
+use lockstep_codec::bitsets::set_bits;
 
-use super::column::{OTHER_CODE, QuantileLayout};
-use super::forward::ForwardArray;
+use super::column::Postings;
+use super::layout::{OTHER_CODE, QuantileLayout};
 use super::{CodeSet, Column};
 use crate::text::DocumentSetBuilder;
 
@@ -15,10 +17,14 @@ pub(crate) const BATCH_SIZE: usize = 512;
 const MAX_DECODED_ORDINALS: u32 = 1 << 16;
 /// Building a bitmap through a bitset costs about one document probe per this many ordinals.
 const BITSET_ORDINALS_PER_PROBE: usize = 128;
+/// Testing a document with several values costs as much as this many probes.
+const MULTI_VALUED_PROBE_COST: usize = 4;
+/// Up to this many bitmaps are united as they are.
+const MAX_UNITED_BITMAP_COUNT: usize = 8;
 
 /// Calls `visit` with ascending batches of the ordinals of `bitmap`.
 #[inline]
-pub(super) fn visit_batches(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
+pub(crate) fn visit_batches(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
     // Unlike a cursor, `to_vec` is vectorized.
     let mut visit_all =
         |bitmap: &Bitmap| bitmap.to_vec().chunks_mut(BATCH_SIZE).for_each(&mut visit);
@@ -55,122 +61,150 @@ pub(crate) fn compact_ordinals(
     length
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Method {
-    /// The only code has a bitmap.
-    ReadBitmap,
-    SortPostings,
+    ReadCache(Arc<Bitmap>),
+    /// The codes have a few bitmaps and no list.
+    UniteBitmaps,
     UnitePostings,
     CombineQuantiles,
 }
 
 /// The cheapest way to find the documents of a code set from the postings.
 pub(super) struct Selection<'a> {
-    column: &'a Column,
-    ranges: &'a [Range<u32>],
-    posting_count: usize,
+    column: &'a Column<'a>,
+    codes: &'a CodeSet,
     method: Method,
     /// In probes of the forward array.
-    pub cost: usize,
+    cost: usize,
 }
 
 impl Selection<'_> {
-    /// Returns the selected documents of `universe`.
-    pub fn select_documents(&self, universe: &Bitmap) -> Bitmap {
-        let Self { column, ranges, .. } = *self;
-        let mut documents = match self.method {
-            Method::ReadBitmap => {
-                let bitmap = column.iterate_bitmaps(ranges[0].clone()).next();
-                return bitmap.expect("a posting without a list has a bitmap").and(universe);
-            }
-            Method::SortPostings => {
-                let mut ordinals = Vec::with_capacity(self.posting_count);
-                for range in ranges {
-                    column.visit_postings(range.clone(), |ordinal| ordinals.push(ordinal));
-                }
-                ordinals.sort_unstable();
-                Bitmap::of(&ordinals)
+    /// The cost in documents tested, less what searches have spent without a cached result.
+    pub fn get_cost(&self) -> usize {
+        self.cost.saturating_sub(self.codes.add_spent_cost(0)) / self.column.get_probe_cost()
+    }
+
+    /// Returns the selected documents, deleted ones included.
+    pub fn find_documents(&self) -> Arc<Bitmap> {
+        let Self { column, codes, .. } = *self;
+        let documents = match &self.method {
+            Method::ReadCache(documents) => return documents.clone(),
+            Method::UniteBitmaps => {
+                let indexes =
+                    codes.iterate_ranges().flat_map(|it| column.find_postings(it).bitmaps);
+                let bitmaps = indexes.map(|index| column.get_bitmap(index));
+                bitmaps.reduce(|left, right| Arc::new(left.or(&right))).unwrap_or_default()
             }
             Method::UnitePostings => {
-                let mut words = column.create_bitset();
-                for range in ranges {
-                    column.visit_postings(range.clone(), |ordinal| {
-                        words[ordinal as usize / 64] |= 1 << (ordinal % 64);
-                    });
+                let document_count = column.layout().document_count;
+                let mut builder =
+                    DocumentSetBuilder::new(document_count, codes.posting_count as u64);
+                for range in codes.iterate_ranges() {
+                    column.visit_postings(range, |ordinals| builder.add_ordinals(ordinals));
                 }
-                DocumentSetBuilder::from_bitset(words).finish()
+                Arc::new(builder.finish())
             }
             Method::CombineQuantiles => {
-                column.combine_quantiles(ranges.iter().flat_map(|range| [range.start, range.end]))
+                let bounds = codes.iterate_ranges().flat_map(|range| [range.start, range.end]);
+                Arc::new(column.combine_quantiles(bounds))
             }
         };
-        documents.and_inplace(universe);
+        if let Some(key) = codes.key {
+            column.cache_matches(key, documents.clone());
+            codes.reset_spent_cost();
+        }
         documents
     }
 }
 
-impl ForwardArray<'_> {
-    /// Calls `report` with the index of each of `ordinals` and whether it has one of `codes`.
+impl Column<'_> {
+    fn get_probe_cost(&self) -> usize {
+        if self.layout().forward.is_multi_valued() { MULTI_VALUED_PROBE_COST } else { 1 }
+    }
+
+    /// Calls `report` with the index of each of at most [`BATCH_SIZE`] `ordinals`, and whether it
+    /// has one of `codes`.
     #[inline]
     pub(super) fn test_matches(
-        self,
+        &self,
         codes: &CodeSet,
         ordinals: &[u32],
         mut report: impl FnMut(usize, bool),
     ) {
-        if self.is_multi_valued() {
-            self.visit_slots(ordinals, |index, slot| {
-                report(index, self.decode_slot(slot).any(|code| codes.contains(code)))
+        if codes.count_ranges() == 0 || ordinals.is_empty() {
+            return (0..ordinals.len()).for_each(|index| report(index, false));
+        }
+        if let Some(key) = codes.key {
+            if let Some(matches) = self.find_cached_matches(key) {
+                let results = ordinals.iter().map(|&ordinal| matches.contains(ordinal));
+                return results.enumerate().for_each(|(index, is_match)| report(index, is_match));
+            }
+            // Once tests have cost as much as finding all matches, those go to the cache.
+            if codes.add_spent_cost(ordinals.len() * self.get_probe_cost()) > codes.posting_count {
+                self.plan_selection(codes).find_documents();
+            }
+        }
+        let (forward, bounds) = (self.open_forward(), codes.get_bounds());
+        if forward.is_multi_valued() {
+            forward.visit_codes(ordinals, |index, row| {
+                let mut row = row.take_while(|&code| code < bounds.end);
+                report(index, row.any(|code| codes.contains(code)))
             });
-        } else if let [range] = codes.ranges() {
-            let (start, length) = (range.start as usize, range.len());
-            self.visit_slots(ordinals, |index, code| {
+        } else if codes.count_ranges() == 1 {
+            let (start, length) = (bounds.start as usize, bounds.len());
+            forward.visit_slots(ordinals, |index, code| {
                 report(index, code.wrapping_sub(start) < length)
             });
         } else {
-            self.visit_slots(ordinals, |index, code| report(index, codes.contains(code as u32)));
+            forward.visit_slots(ordinals, |index, code| report(index, codes.contains(code as u32)));
         }
-    }
-}
-
-impl Column {
-    /// An upper bound on the number of documents that have one of `codes`.
-    pub fn estimate_matches(&self, codes: &CodeSet) -> usize {
-        codes.ranges().iter().map(|range| self.count_postings(range.clone())).sum()
     }
 
     /// Plans to find the documents that have one of `codes` from the postings.
     pub(super) fn plan_selection<'a>(&'a self, codes: &'a CodeSet) -> Selection<'a> {
-        let (ranges, posting_count) = (codes.ranges(), self.estimate_matches(codes));
-        let create_plan =
-            |(cost, method)| Selection { column: self, ranges, posting_count, method, cost };
-        if let [range] = ranges
-            && range.len() == 1
-            && posting_count > 0
-            && self.iterate_lists(range.clone()).len() == 0
-        {
-            return create_plan((0, Method::ReadBitmap));
+        let create_plan = |cost, method| Selection { column: self, codes, method, cost };
+        if let Some(matches) = codes.key.and_then(|key| self.find_cached_matches(key)) {
+            return create_plan(0, Method::ReadCache(matches.bitmap.clone()));
+        }
+        let (ranges, posting_count) = (codes.iterate_ranges(), codes.posting_count);
+        let bitset_cost = self.layout().document_count as usize / BITSET_ORDINALS_PER_PROBE;
+        if codes.count_ranges() <= MAX_UNITED_BITMAP_COUNT {
+            let postings = ranges.clone().map(|range| self.find_postings(range));
+            let (list_length, bitmap_count) = postings.fold((0, 0), |sums, postings| {
+                (sums.0 + postings.lists.len(), sums.1 + postings.bitmaps.len())
+            });
+            if list_length == 0 && bitmap_count <= MAX_UNITED_BITMAP_COUNT {
+                let cost = bitmap_count.saturating_sub(1) * bitset_cost.min(posting_count) / 8;
+                return create_plan(cost, Method::UniteBitmaps);
+            }
         }
         // Setting a bit costs half a probe.
-        let bitset_cost = self.layout.document_count as usize / BITSET_ORDINALS_PER_PROBE;
-        let mut plan = (posting_count * 4, Method::SortPostings)
-            .min((posting_count / 2 + bitset_cost, Method::UnitePostings));
-        if !self.layout.quantiles.is_empty() && plan.0 > 2 * ranges.len() * bitset_cost {
-            let bounds = ranges.iter().flat_map(|range| [range.start, range.end]);
+        let cost = (posting_count * 2).min(posting_count / 2 + bitset_cost);
+        if !self.layout().quantiles.is_empty() && cost > 2 * codes.count_ranges() * bitset_cost {
+            let bounds = ranges.flat_map(|range| [range.start, range.end]);
             let get_cost =
                 |bound| self.count_postings(self.find_quantile(bound).1) / 2 + bitset_cost;
-            plan = plan.min((bounds.map(get_cost).sum(), Method::CombineQuantiles));
+            let quantile_cost = bounds.map(get_cost).sum();
+            if quantile_cost < cost {
+                return create_plan(quantile_cost, Method::CombineQuantiles);
+            }
         }
-        create_plan(plan)
+        create_plan(cost, Method::UnitePostings)
     }
 
-    /// Calls `visit` with every entry of the postings of `codes`, in no particular order.
+    /// Calls `visit` with batches of the entries of the postings of `codes`, in no particular order.
     #[inline]
-    pub(super) fn visit_postings(&self, codes: Range<u32>, mut visit: impl FnMut(u32)) {
-        self.iterate_lists(codes.clone()).for_each(&mut visit);
-        for bitmap in self.iterate_bitmaps(codes) {
-            visit_batches(&bitmap, |batch| batch.iter().copied().for_each(&mut visit));
+    pub(super) fn visit_postings(&self, codes: Range<u32>, mut visit: impl FnMut(&[u32])) {
+        const LIST_BATCH_SIZE: usize = 64;
+        let Postings { lists, bitmaps } = self.find_postings(codes);
+        let mut batch = [0; LIST_BATCH_SIZE];
+        for start in lists.clone().step_by(LIST_BATCH_SIZE) {
+            let positions = start..lists.end.min(start + LIST_BATCH_SIZE);
+            let batch = &mut batch[..positions.len()];
+            batch.iter_mut().zip(self.iterate_lists(positions)).for_each(|(slot, it)| *slot = it);
+            visit(batch);
         }
+        bitmaps.for_each(|index| visit_batches(&self.decode_bitmap(index), |batch| visit(batch)));
     }
 
     /// Rounds the bounds of `codes` to quantiles. Returns that range and its documents, unless it is
@@ -191,19 +225,25 @@ impl Column {
 
     /// Returns the documents whose code is below an odd number of `bounds`.
     fn combine_quantiles(&self, bounds: impl Iterator<Item = u32>) -> Bitmap {
-        let mut words = self.create_bitset();
-        bounds.for_each(|bound| self.toggle_codes_below(bound, &mut words));
+        let document_count = self.layout().document_count as usize;
+        let mut words = vec![0; document_count.next_multiple_of(1 << 16) / 64];
+        for bound in bounds {
+            let (quantile, difference) = self.find_quantile(bound);
+            let stored = quantile.map_or(&[][..], |it| self.bytes[it.offset..].as_chunks().0);
+            for (word, stored) in words[..document_count.div_ceil(64)].iter_mut().zip(stored) {
+                *word ^= u64::from_le_bytes(*stored);
+            }
+            self.visit_postings(difference, |ordinals| {
+                ordinals.iter().for_each(|it| words[*it as usize / 64] ^= 1 << (it % 64))
+            });
+        }
         DocumentSetBuilder::from_bitset(words).finish()
-    }
-
-    fn create_bitset(&self) -> Vec<u64> {
-        vec![0; (self.layout.document_count as usize).next_multiple_of(1 << 16) / 64]
     }
 
     /// Returns the quantile nearest to `end_code`, or `None` for the empty set, and the codes by
     /// which it differs from `OTHER_CODE..end_code`.
     fn find_quantile(&self, end_code: u32) -> (Option<&QuantileLayout>, Range<u32>) {
-        let candidates = self.layout.quantiles.iter().map(|quantile| {
+        let candidates = self.layout().quantiles.iter().map(|quantile| {
             (Some(quantile), quantile.end_code.min(end_code)..quantile.end_code.max(end_code))
         });
         candidates.fold((None, OTHER_CODE..end_code), |nearest, candidate| {
@@ -212,19 +252,11 @@ impl Column {
             })
         })
     }
+}
 
-    /// Inverts the bit of each document whose code is in `OTHER_CODE..end_code`.
-    fn toggle_codes_below(&self, end_code: u32, words: &mut [u64]) {
-        let (quantile, difference) = self.find_quantile(end_code);
-        if let Some(quantile) = quantile {
-            let (stored_words, _) = self.section[quantile.offset..].as_chunks();
-            let word_count = (self.layout.document_count as usize).div_ceil(64);
-            for (word, stored) in words[..word_count].iter_mut().zip(stored_words) {
-                *word ^= u64::from_le_bytes(*stored);
-            }
-        }
-        self.visit_postings(difference, |ordinal| {
-            words[ordinal as usize / 64] ^= 1 << (ordinal % 64)
-        });
-    }
+/// Returns `documents` as a bitset of `document_count` bits.
+pub(super) fn create_bitset(documents: &Bitmap, document_count: u32) -> Vec<u64> {
+    let mut words = vec![0; document_count.div_ceil(64) as usize];
+    visit_batches(documents, |batch| set_bits(&mut words, 0, batch));
+    words
 }

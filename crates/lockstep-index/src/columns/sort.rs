@@ -6,11 +6,11 @@ use std::ops::Range;
 
 use croaring::Bitmap;
 
-use super::column::FIRST_VALUE_CODE;
 use super::forward::CodeIterator;
-use super::packed::find_partition_point;
+use super::layout::FIRST_VALUE_CODE;
 use super::select::visit_batches;
-use super::{CodeSet, Column, FieldView, Number, ValueKey, compact_ordinals};
+use super::{CodeSet, Column, FieldView, Number, RunCodes, ValueKey, compact_ordinals};
+use lockstep_codec::packed::find_partition_point;
 
 /// The number of postings that the first step of a traversal visits. Each step doubles it.
 const FIRST_STEP_SIZE: usize = 64;
@@ -41,7 +41,7 @@ pub enum SortKey<'a> {
 
 impl<'a> SortKey<'a> {
     #[inline]
-    fn new(key: ValueKey<'a>, direction: SortDirection) -> Self {
+    pub(super) fn new(key: ValueKey<'a>, direction: SortDirection) -> Self {
         match (key, direction) {
             (ValueKey::Number(number), SortDirection::Ascending) => Self::AscendingNumber(number),
             (ValueKey::Number(number), SortDirection::Descending) => {
@@ -68,7 +68,7 @@ impl<'a> SortKey<'a> {
 /// The documents of one segment that sort no later than some key.
 pub struct SortBound<'a> {
     field: &'a FieldView<'a>,
-    codes: Vec<CodeSet>,
+    codes: RunCodes,
 }
 
 impl SortBound<'_> {
@@ -125,7 +125,32 @@ impl<'a> TopSelection<'a> {
     }
 }
 
-impl Column {
+impl<'a> Column<'a> {
+    /// Returns the key by which the document or element `ordinal` sorts.
+    #[inline]
+    pub(super) fn get_sort_key(&self, ordinal: u32, direction: SortDirection) -> SortKey<'a> {
+        let rank = self.get_first_rank(self.open_forward().iterate_codes(ordinal), direction);
+        let key = rank.map(|rank| self.get_key(self.get_rank(rank, direction)));
+        key.map_or(SortKey::Missing, |key| SortKey::new(key, direction))
+    }
+
+    /// Returns the codes whose sort key satisfies `is_before`, which holds for a prefix of the order.
+    pub(super) fn find_prefix(
+        &self,
+        direction: SortDirection,
+        is_before: impl Fn(SortKey<'_>) -> bool,
+    ) -> CodeSet {
+        let is_within = |code| is_before(SortKey::new(self.get_key(code), direction));
+        let ranges =
+            [self.get_numeric_codes(), self.get_string_codes()].map(|codes| match direction {
+                SortDirection::Ascending => codes.start..find_partition_point(codes, is_within),
+                SortDirection::Descending => {
+                    find_partition_point(codes.clone(), |code| !is_within(code))..codes.end
+                }
+            });
+        CodeSet::from_sorted(self, ranges)
+    }
+
     /// Returns the rank by which a document with `codes` sorts.
     #[inline]
     fn get_first_rank(&self, codes: CodeIterator<'_>, direction: SortDirection) -> Option<u32> {
@@ -172,8 +197,8 @@ impl Column {
 
     /// Traverses the postings in sort order and returns a superset of the first documents that
     /// `retain` accepts, or `None` if that takes more than `budget` postings or a large group of ties.
-    fn traverse_top<'a>(
-        &'a self,
+    fn traverse_top(
+        &self,
         selection: &mut TopSelection<'a>,
         bounds: Range<u32>,
         budget: &mut usize,
@@ -189,10 +214,10 @@ impl Column {
         let mut step_size = FIRST_STEP_SIZE;
         let mut batch = Vec::new();
         let max_tie_count =
-            (self.layout.document_count as usize / MAX_TIE_RATIO).max(MAX_STEP_SIZE * 4);
+            (self.layout().document_count as usize / MAX_TIE_RATIO).max(MAX_STEP_SIZE * 4);
         for mut codes in [self.get_numeric_codes(), self.get_string_codes()] {
             // A document with several values may sort by one that lies outside `bounds`.
-            if !self.layout.forward.is_multi_valued() {
+            if !self.layout().forward.is_multi_valued() {
                 codes = codes.start.max(bounds.start)..codes.end.min(bounds.end);
             }
             while !codes.is_empty() {
@@ -207,9 +232,10 @@ impl Column {
                 }
                 let previous_count = top.cardinality();
                 batch.clear();
-                batch.extend(self.iterate_lists(step.clone()));
+                let postings = self.find_postings(step);
+                batch.extend(self.iterate_lists(postings.lists));
                 test_batch(&mut batch, &mut top)?;
-                for bitmap in self.iterate_bitmaps(step) {
+                for bitmap in postings.bitmaps.map(|index| self.get_bitmap(index)) {
                     batch.resize(step_size, 0);
                     let mut cursor = bitmap.cursor();
                     let mut match_count = 0;
@@ -268,47 +294,57 @@ impl Column {
 impl<'a> FieldView<'a> {
     #[inline]
     pub fn get_sort_key(&self, ordinal: u32, direction: SortDirection) -> SortKey<'a> {
+        if let Some(restriction) = &self.restriction
+            && !restriction.objects.contains(ordinal)
+        {
+            return restriction.get_sort_key(ordinal, direction);
+        }
         let column = self.get_column(self.find_run(ordinal));
-        let key = column.and_then(|column| {
-            let rank =
-                column.get_first_rank(column.open_forward().iterate_codes(ordinal), direction)?;
-            Some(column.get_key(column.get_rank(rank, direction)))
-        });
-        key.map_or(SortKey::Missing, |key| SortKey::new(key, direction))
+        column.map_or(SortKey::Missing, |column| column.get_sort_key(ordinal, direction))
     }
 
-    /// Returns the condition that a document's sort key is at most `key`, or `None` if every key is.
+    /// Starts loading the first value of each of `ordinals`, so that their cache misses overlap.
+    pub fn prefetch_values(&self, ordinals: &[u32]) {
+        let mut codes = Vec::new();
+        for (column, ordinals) in self.split_by_run(ordinals) {
+            codes.clear();
+            for batch in ordinals.chunks(super::BATCH_SIZE) {
+                column.open_forward().visit_codes(batch, |_, mut row| codes.extend(row.next()));
+            }
+            codes.retain(|&code| code >= FIRST_VALUE_CODE);
+            column.prefetch_values(&codes);
+        }
+    }
+
+    /// Returns a condition that every document satisfies whose sort key is at most `key`, or `None`
+    /// if every key is. It is exact unless only some elements count.
     pub fn resolve_bound(
         &'a self,
         key: SortKey<'_>,
         direction: SortDirection,
     ) -> Option<SortBound<'a>> {
-        (key != SortKey::Missing).then(|| self.resolve_prefix(direction, |other| other <= key))
+        let resolve = |column: &Column| column.find_prefix(direction, |other| other <= key).into();
+        (key != SortKey::Missing)
+            .then(|| SortBound { field: self, codes: self.resolve_codes(resolve) })
     }
 
-    /// Returns the condition that a document has a value and its sort key satisfies `is_before`,
-    /// which holds for a prefix of the sort order.
-    pub fn resolve_prefix(
-        &'a self,
+    /// Returns the `candidates` that have a value and whose sort key satisfies `is_before`, which
+    /// holds for a prefix of the sort order.
+    pub fn select_prefix(
+        &self,
         direction: SortDirection,
         is_before: impl Fn(SortKey<'_>) -> bool,
-    ) -> SortBound<'a> {
-        let resolve = |column: &Column| {
-            let is_within = |code| is_before(SortKey::new(column.get_key(code), direction));
-            let ranges =
-                [column.get_numeric_codes(), column.get_string_codes()].map(
-                    |codes| match direction {
-                        SortDirection::Ascending => {
-                            codes.start..find_partition_point(codes, is_within)
-                        }
-                        SortDirection::Descending => {
-                            find_partition_point(codes.clone(), |code| !is_within(code))..codes.end
-                        }
-                    },
-                );
-            CodeSet::new(ranges.into())
+        candidates: &Bitmap,
+    ) -> Bitmap {
+        let find_prefix = |column: &Column| column.find_prefix(direction, &is_before);
+        let codes = self.resolve_codes(|column| find_prefix(column).into());
+        let Some(restriction) = &self.restriction else {
+            return self.select_documents(&codes, candidates);
         };
-        SortBound { field: self, codes: self.resolve_codes(resolve) }
+        let objects = self.select_documents(&codes, &restriction.objects.and(candidates));
+        objects
+            .or(&restriction
+                .select_documents(find_prefix, &candidates.andnot(&restriction.objects)))
     }
 
     /// Returns a subset of `candidates` that contains their first `count` documents in sort order.
@@ -324,6 +360,9 @@ impl<'a> FieldView<'a> {
         direction: SortDirection,
         max_scan_count: usize,
     ) -> Option<Bitmap> {
+        if self.restriction.is_some() {
+            return None;
+        }
         let selection = &mut TopSelection::new(count, direction, false);
         let candidate_count = candidates.cardinality() as usize;
         let retain =
@@ -338,7 +377,7 @@ impl<'a> FieldView<'a> {
             return None;
         }
         let mut top = Bitmap::new();
-        for (column, candidates) in self.partition_by_column(candidates) {
+        for (_, column, candidates) in self.partition_by_run(candidates) {
             top.or_inplace(&column.scan_top(count, direction, &candidates));
         }
         (top.cardinality() as usize >= count).then_some(top)

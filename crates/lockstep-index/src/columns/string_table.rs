@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use foldhash::fast::RandomState;
 
 use super::Column;
+use super::column::RecordHandle;
 
 /// A slot holds a code in this many low bits, and bits of its hash above. Larger dictionaries get
 /// no table, which bounds it to 2 MiB and its construction to a few milliseconds.
@@ -40,7 +41,7 @@ impl StringTable {
         let slots = vec![EMPTY_SLOT; (codes.len() * 2).next_power_of_two()];
         let (mut table, mut previous_text) = (Self { hasher: RandomState::default(), slots }, None);
         for code in codes {
-            let text = column.get_normalized(code);
+            let text = column.get_normalized_bytes(code);
             if previous_text.replace(text) != Some(text) {
                 let (tag, mut indexes) = table.hash_text(text);
                 let index = indexes.find(|&index| table.slots[index] == EMPTY_SLOT);
@@ -51,20 +52,21 @@ impl StringTable {
     }
 
     /// Returns the high bits of the slot of `text`, and its probe sequence.
-    fn hash_text(&self, text: &str) -> (u32, impl Iterator<Item = usize> + use<>) {
+    fn hash_text(&self, text: &[u8]) -> (u32, impl Iterator<Item = usize> + use<>) {
         let (hash, mask) = (self.hasher.hash_one(text), self.slots.len() - 1);
         let indexes = (hash as usize & mask..).map(move |index| index & mask);
         ((hash >> 32) as u32 & !CODE_MASK, indexes)
     }
 }
 
-impl Column {
+impl Column<'_> {
     /// Returns the codes of the non-numeric strings whose normalized text is `text`.
     pub fn find_equal_strings(&self, text: &str) -> Range<u32> {
+        let text = text.as_bytes();
         let Some(table) = self.get_string_table() else {
             return self.find_strings(|other| other.cmp(text));
         };
-        let is_equal = |&code: &u32| self.get_normalized(code) == text;
+        let is_equal = |&code: &u32| self.get_normalized_bytes(code) == text;
         let (tag, indexes) = table.hash_text(text);
         let first_code = (indexes.map(|index| table.slots[index]))
             .take_while(|&slot| slot != EMPTY_SLOT)
@@ -77,7 +79,8 @@ impl Column {
     }
 
     fn get_string_table(&self) -> Option<&StringTable> {
-        let LazyStringTable { search_count, table } = &self.string_table;
+        let RecordHandle::Borrowed(record) = self.record else { return None };
+        let LazyStringTable { search_count, table } = &record.string_table;
         table.get().or_else(|| {
             let code_count = self.get_code_count();
             // Exactly one search builds the table, and the others do not wait for it.
@@ -90,26 +93,25 @@ impl Column {
 
 #[cfg(test)]
 mod tests {
-    use crate::columns::{Columns, ColumnsBuilder};
-    use crate::{Flattener, Settings};
+    use crate::Settings;
+    use crate::columns::{ColumnKind, ColumnsBuilder};
 
     #[test]
     fn the_table_finds_the_codes_of_a_binary_search() {
         let settings =
             Settings { sortable_attributes: ["tag".to_owned()].into(), ..Settings::default() };
-        let (mut builder, mut flattener) = (ColumnsBuilder::new(&settings), Flattener::new());
+        let mut builder = ColumnsBuilder::new(&settings);
         for number in 0..3000 {
-            let document =
-                format!(r#"{{"tag":"{}{}"}}"#, ["a", "A", ""][number % 3], number / 4 * 2);
-            builder.add_document(&flattener.flatten(&document));
+            let prefix = ["a", "A", ""][number as usize % 3];
+            builder.add_document(number, &format!(r#"{{"tag":"{prefix}{}"}}"#, number / 4 * 2));
         }
-        let columns = Columns::open(builder.finish().into_boxed_slice().into()).unwrap();
-        let column = &columns.columns["tag"];
+        let columns = builder.finish_in_memory();
+        let column = columns.get_table().find_column(ColumnKind::Values, "tag").unwrap();
         for text in (0..2000).map(|number| format!("a{number}")) {
-            let expected = column.find_strings(|other| other.cmp(&text));
+            let expected = column.find_strings(|other| other.cmp(text.as_bytes()));
             assert!(column.find_equal_strings(&text).eq(expected), "{text}");
         }
         assert_eq!(column.find_equal_strings("a8").len(), 2);
-        assert!(column.string_table.table.get().is_some());
+        assert!(column.record.string_table.table.get().is_some());
     }
 }

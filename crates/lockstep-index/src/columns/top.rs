@@ -7,12 +7,14 @@ use std::borrow::Cow;
 
 use croaring::Bitmap;
 
-use super::{FieldView, SortDirection};
+use super::{FieldView, SortDirection, SortKey};
 
 /// A superset is small enough to rank if it has at most this many documents per requested one,
 /// plus `MIN_RANKED_COUNT`.
 const MAX_SUPERSET_RATIO: usize = 4;
 const MIN_RANKED_COUNT: usize = 256;
+/// Fewer surplus candidates are ranked as they are.
+const MIN_NARROWED_COUNT: usize = 32;
 /// Candidates are narrowed by the keys of a sample, instead of scanned, if they are this many times
 /// as numerous.
 const MAX_SCANS_PER_SAMPLE: usize = 32;
@@ -26,6 +28,9 @@ pub fn select_top_documents<'a>(
 ) -> Bitmap {
     let max_ranked_count =
         count.saturating_mul(MAX_SUPERSET_RATIO).saturating_add(MIN_RANKED_COUNT);
+    if candidates.cardinality() as usize <= count.saturating_add(MIN_NARROWED_COUNT) {
+        return candidates.clone();
+    }
     // `selected` precedes `candidates`, which tie under the criteria before `criteria`.
     let (mut selected, mut candidates) = (Bitmap::new(), Cow::Borrowed(candidates));
     while let &[(field, direction), ref later_criteria @ ..] = criteria
@@ -45,14 +50,14 @@ pub fn select_top_documents<'a>(
             Vec::from_iter(ordinals.map(|ordinal| field.get_sort_key(ordinal, direction)));
         // At least `count` candidates sort no later than this key.
         let last_key = *keys.select_nth_unstable(count - 1).1;
-        let before =
-            field.resolve_prefix(direction, |key| key < last_key).select_documents(&candidates);
+        let before = field.select_prefix(direction, |key| key < last_key, &candidates);
         if before.cardinality() as usize >= count {
             candidates = Cow::Owned(before);
             continue;
         }
-        if let Some(bound) = field.resolve_bound(last_key, direction) {
-            candidates = Cow::Owned(bound.select_documents(&candidates));
+        if last_key != SortKey::Missing {
+            candidates =
+                Cow::Owned(field.select_prefix(direction, |key| key <= last_key, &candidates));
         }
         candidates = Cow::Owned(candidates.andnot(&before));
         count -= before.cardinality() as usize;

@@ -4,6 +4,8 @@ use std::fmt;
 
 use unicode_normalization::UnicodeNormalization;
 
+use super::{NumberSpelling, parse_number_spelling};
+
 const SIGN_BIT: u64 = 1 << 63;
 /// Integers below this magnitude (2^53) are exact in an `f64`.
 const EXACT_FLOAT_LIMIT: f64 = 9_007_199_254_740_992.0;
@@ -12,10 +14,14 @@ const EXACT_INTEGER_LIMIT: f64 = 18_446_744_073_709_551_616.0;
 
 /// Unlike `""`, this has a mapped address. With AVX-512, `memcmp` reads empty strings by a masked
 /// load, which is many times slower on an unmapped page.
-const EMPTY_TEXT: &str = " ".split_at(0).0;
+pub(super) const EMPTY_TEXT: &str = " ".split_at(0).0;
 
-/// Longest numeric string, without its sign.
-const MAX_DECIMAL_LENGTH: usize = 19;
+/// A string with more digits than a [`Number`] distinguishes is an identifier.
+const MAX_DIGIT_COUNT: usize = 19;
+
+/// The length of `2026-06-01t16:00:00`, and of a normalized timestamp.
+pub(crate) const DATE_TIME_LENGTH: usize = 19;
+const TIMESTAMP_LENGTH: usize = 30;
 
 /// A totally ordered number that represents every `f64`, `i64` and `u64` exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,6 +54,21 @@ impl Number {
         Some(Self { ordered_bits, residual })
     }
 
+    /// Returns the value of a normalized string, if it has only one. A plain decimal such as `1.234`
+    /// has the value that it has in JSON.
+    pub(crate) fn from_text(text: &str) -> Option<Self> {
+        let digit_count = text.bytes().filter(u8::is_ascii_digit).count();
+        if !(1..=MAX_DIGIT_COUNT).contains(&digit_count) {
+            return None;
+        } else if is_decimal(text) {
+            return Self::parse(text);
+        }
+        match parse_number_spelling(text)? {
+            NumberSpelling::Unambiguous { json, .. } => Self::parse(&json),
+            NumberSpelling::Ambiguous { .. } => None,
+        }
+    }
+
     pub fn to_f64(self) -> f64 {
         let bits = self.ordered_bits;
         f64::from_bits(if bits & SIGN_BIT == 0 { !bits } else { bits ^ SIGN_BIT })
@@ -77,7 +98,7 @@ pub enum ValueKey<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ColumnValue<'a> {
     pub key: ValueKey<'a>,
-    /// The result of [`normalize_facet_text`]. Empty for a JSON number.
+    /// The result of [`normalize_facet_text`], with a timestamp in UTC. Empty for a JSON number.
     pub normalized: &'a str,
     /// The spelling in the document. Empty for a JSON number.
     pub original: &'a str,
@@ -89,9 +110,15 @@ impl<'a> ColumnValue<'a> {
     }
 
     pub(super) fn from_text(normalized: &'a str, original: &'a str) -> Self {
-        let number = is_decimal(normalized).then(|| Number::parse(normalized)).flatten();
-        let key = number.map_or(ValueKey::String(normalized), ValueKey::Number);
+        let key =
+            Number::from_text(normalized).map_or(ValueKey::String(normalized), ValueKey::Number);
         Self { key, normalized, original }
+    }
+
+    /// True for every timestamp and for few other strings.
+    pub(crate) fn is_timestamp(self) -> bool {
+        let text = self.normalized.as_bytes();
+        text.len() == TIMESTAMP_LENGTH && [text[10], text[19], text[29]] == *b"t.z"
     }
 
     /// Drops the spelling. Facets and distinct treat values with one identity as the same value.
@@ -110,15 +137,33 @@ pub fn normalize_facet_text(text: &str) -> String {
     }
 }
 
-/// Whether `text` matches `-?[0-9]+(\.[0-9]+)?`. An exponent, as in `1E5`, or more digits than a
-/// [`Number`] distinguishes, denotes an identifier.
+/// Converts a normalized RFC 3339 timestamp to UTC with nine fractional digits, so that the order
+/// of texts is the order of instants.
+pub(crate) fn normalize_timestamp(text: &str) -> Option<String> {
+    let bytes = text.as_bytes();
+    if bytes.len() < 16 || [bytes[4], bytes[7], bytes[13]] != *b"--:" || text.ends_with(']') {
+        return None;
+    }
+    let timestamp: jiff::Timestamp = text.parse().ok()?;
+    Some(format!("{timestamp:.9}").to_ascii_lowercase())
+        .filter(|normalized| normalized.len() == TIMESTAMP_LENGTH)
+}
+
+/// Whether `text` matches `-?[0-9]+(\.[0-9]+)?`.
 fn is_decimal(text: &str) -> bool {
     let magnitude = text.strip_prefix('-').unwrap_or(text);
     let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
-    magnitude.len() <= MAX_DECIMAL_LENGTH && magnitude.splitn(2, '.').all(is_digits)
+    magnitude.splitn(2, '.').all(is_digits)
 }
 
-/// Whether equality by numeric value is safe for `text`. Leading zeros denote an identifier.
+/// Whether equality by value is safe for the numeric string `text`. Leading zeros, or groups of
+/// digits as in `1 457 429 192`, denote an identifier.
 pub(crate) fn is_quantity(text: &str) -> bool {
-    is_decimal(text) && !matches!(text.trim_start_matches('-').as_bytes(), [b'0', b'0'..=b'9', ..])
+    let bytes = text.trim_start_matches('-').as_bytes();
+    let is_grouped = |separator| {
+        bytes.iter().all(|&byte| byte.is_ascii_digit() || byte == separator)
+            && bytes.iter().filter(|&&byte| byte == separator).count()
+                > usize::from(separator == b'.')
+    };
+    !matches!(bytes, [b'0', b'0'..=b'9', ..]) && !is_grouped(b' ') && !is_grouped(b'.')
 }

@@ -39,6 +39,8 @@ pub struct FlatElement<'a> {
     pub path_id: u32,
     /// The innermost element that contains this one.
     pub parent: Option<u32>,
+    /// Whether the object is an array element, as opposed to the value of an object key.
+    pub in_array: bool,
     /// The canonical text of the object.
     pub json: &'a str,
     /// The positions of its values in [`FlatDocument::iter`], those of nested elements included.
@@ -94,6 +96,7 @@ impl<'a> FlatDocument<'a> {
             path: &self.flattener.paths[path_id as usize],
             path_id,
             parent,
+            in_array: self.json.as_bytes()[text.start - 1] != b':',
             json: &self.json[text.clone()],
             fields: fields.clone(),
         }

@@ -1,46 +1,91 @@
 //! Conditions on one attribute, and the codes of a column that satisfy them.
 
 use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::Range;
+use std::sync::OnceLock;
+
+use aho_corasick::AhoCorasick;
+use itertools::Itertools;
 
 use crate::FilterFeatures;
+use crate::columns::layout::*;
 use crate::columns::{
-    CodeSet, Column, EMPTY_CODE, NULL_CODE, Number, OTHER_CODE, is_quantity, normalize_facet_text,
+    CodeSet, Column, DATE_TIME_LENGTH, Number, is_quantity, normalize_facet_text,
+    normalize_timestamp,
 };
 
-#[derive(Clone, Debug)]
+/// The codes of a longer `IN` list are cached.
+const MAX_UNCACHED_LITERAL_COUNT: usize = 16;
+
+#[derive(Clone, Debug, Hash)]
 pub(super) struct Literal {
-    /// Normalized.
-    pub text: String,
+    /// Normalized, with a timestamp in UTC.
+    text: String,
     number: Option<Number>,
-    /// Whether the literal also equals numeric strings that spell its value differently.
-    is_quantity: bool,
+    is_timestamp: bool,
+    is_quoted: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(super) enum Condition {
     In(Vec<Literal>),
     Range(Bound<Literal>, Bound<Literal>),
     StartsWith(String),
-    Contains(String),
+    Contains(Substrings),
     Exists,
     IsNull,
     IsEmpty,
 }
 
+/// Texts of which any may occur. None is empty.
+#[derive(Clone, Debug)]
+pub(super) struct Substrings {
+    pub patterns: Vec<String>,
+    automaton: OnceLock<AhoCorasick>,
+}
+
+impl Hash for Substrings {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.patterns.hash(hasher);
+    }
+}
+
 impl Literal {
     pub fn new(text: &str, is_quoted: bool) -> Self {
         let text = normalize_facet_text(text);
-        Self { number: Number::parse(&text), is_quantity: !is_quoted && is_quantity(&text), text }
+        let number = Number::parse(&text).or_else(|| Number::from_text(&text));
+        let timestamp = normalize_timestamp(&text);
+        Self {
+            number,
+            is_timestamp: timestamp.is_some(),
+            text: timestamp.unwrap_or(text),
+            is_quoted,
+        }
+    }
+
+    /// Whether the literal, as the bound of a range, compares only numbers.
+    pub fn is_unquoted_number(&self) -> bool {
+        self.number.is_some() && !self.is_quoted
+    }
+
+    pub fn is_text(&self) -> bool {
+        self.number.is_none()
     }
 
     fn collect_equal_codes(&self, column: &Column, ranges: &mut Vec<Range<u32>>) {
+        if self.text.is_empty() {
+            return ranges.push(BLANK_CODE..BLANK_ELEMENT_CODE + 1);
+        }
         ranges.push(column.find_equal_strings(&self.text));
         if let Some(expected) = self.number {
+            let is_by_value = !self.is_quoted
+                && is_quantity(&self.text)
+                && Number::from_text(&self.text).is_some();
             let codes = column.find_numbers(|number| number.cmp(&expected)).filter(|&code| {
                 let text = column.get_normalized(code);
-                text.is_empty() || text == self.text || (self.is_quantity && is_quantity(text))
+                text.is_empty() || text == self.text || (is_by_value && is_quantity(text))
             });
             ranges.extend(codes.map(to_range));
         }
@@ -48,6 +93,30 @@ impl Literal {
 }
 
 impl Condition {
+    pub fn from_prefix(text: &str) -> Self {
+        Self::StartsWith(normalize_facet_text(text))
+    }
+
+    pub fn from_substring(text: &str) -> Self {
+        match normalize_facet_text(text) {
+            pattern if pattern.is_empty() => Self::StartsWith(pattern),
+            pattern => {
+                Self::Contains(Substrings { patterns: vec![pattern], automaton: OnceLock::new() })
+            }
+        }
+    }
+
+    /// Makes an `IN` or `CONTAINS` condition also match what `other`, of the same kind, matches.
+    pub fn add_alternatives(&mut self, other: Self) {
+        match (self, other) {
+            (Self::In(literals), Self::In(others)) => literals.extend(others),
+            (Self::Contains(texts), Self::Contains(others)) => {
+                texts.patterns.extend(others.patterns)
+            }
+            _ => unreachable!("only lists of one kind are merged"),
+        }
+    }
+
     /// Returns the feature that the condition needs and `features` lack, and its operators.
     pub fn find_missing_feature(
         &self,
@@ -62,64 +131,158 @@ impl Condition {
         }
     }
 
+    /// Whether finding the codes or their documents costs enough to cache them.
+    pub fn is_expensive(&self) -> bool {
+        match self {
+            Self::In(literals) => literals.len() > MAX_UNCACHED_LITERAL_COUNT,
+            _ => matches!(self, Self::Contains(_)),
+        }
+    }
+
+    /// Returns the codes of a range that compares only numbers. They have a position even if empty.
+    pub fn find_interval(&self, column: &Column) -> Option<Range<u32>> {
+        let Self::Range(lower, upper) = self else { return None };
+        let has_number =
+            |bound| matches!(bound, Included(it) | Excluded(it) if Literal::is_unquoted_number(it));
+        let is_numeric = has_number(lower.as_ref()) || has_number(upper.as_ref());
+        is_numeric.then(|| find_numbers(column, lower, upper)).flatten()
+    }
+
     /// Returns the codes of `column` that satisfy the condition.
     pub fn resolve_codes(&self, column: &Column) -> CodeSet {
         let mut ranges = Vec::new();
         match self {
             Self::Exists => ranges.push(OTHER_CODE..column.get_code_count()),
             Self::IsNull => ranges.push(to_range(NULL_CODE)),
-            Self::IsEmpty => ranges.push(to_range(EMPTY_CODE)),
+            Self::IsEmpty => ranges.push(EMPTY_CONTAINER_CODE..BLANK_CODE + 1),
             Self::In(literals) => {
-                literals
-                    .iter()
-                    .for_each(|literal| literal.collect_equal_codes(column, &mut ranges));
+                literals.iter().for_each(|literal| literal.collect_equal_codes(column, &mut ranges))
             }
-            Self::Range(lower, upper) => {
-                let [lower_text, upper_text] =
-                    [lower, upper].map(|bound| bound.as_ref().map(|literal| literal.text.as_str()));
-                let compare_text = |text: &str| compare_to_range(text, lower_text, upper_text);
-                ranges.push(column.find_strings(compare_text));
-                match to_numeric_bound(lower).zip(to_numeric_bound(upper)) {
-                    Some((lower, upper)) => {
-                        ranges.push(
-                            column.find_numbers(|number| compare_to_range(number, lower, upper)),
-                        );
-                    }
-                    None => ranges.extend(column.find_numeric_strings(compare_text).map(to_range)),
-                }
-            }
+            Self::Range(lower, upper) => match self.find_interval(column) {
+                Some(codes) => ranges.push(codes),
+                None => collect_range_codes(column, lower, upper, &mut ranges),
+            },
             Self::StartsWith(prefix) => {
-                let compare = |text: &str| {
-                    if text.starts_with(prefix) { Ordering::Equal } else { text.cmp(prefix) }
-                };
-                ranges.push(column.find_strings(compare));
+                let prefix = prefix.as_bytes();
+                let compare = |text: &[u8]| text[..text.len().min(prefix.len())].cmp(prefix);
+                let is_match = |code| column.get_written_text(code).as_bytes().starts_with(prefix);
+                collect_strings(
+                    column,
+                    column.find_strings(compare),
+                    prefix.len(),
+                    is_match,
+                    &mut ranges,
+                );
                 ranges.extend(column.find_numeric_strings(compare).map(to_range));
             }
-            Self::Contains(pattern) => {
-                let codes = column
-                    .find_numeric_strings(|_| Ordering::Equal)
-                    .chain(column.get_string_codes());
-                ranges.extend(
-                    codes
-                        .filter(|&code| column.get_normalized(code).contains(pattern))
-                        .map(to_range),
-                );
-            }
+            Self::Contains(substrings) => return substrings.resolve_codes(column),
         }
-        CodeSet::new(ranges)
+        CodeSet::new(column, ranges)
     }
+}
+
+impl Substrings {
+    fn resolve_codes(&self, column: &Column) -> CodeSet {
+        let build =
+            || AhoCorasick::new(&self.patterns).expect("a request's patterns fit an automaton");
+        let automaton = self.automaton.get_or_init(build);
+        let timestamps = column.get_timestamps().map_or(0..0, |layout| layout.codes.clone());
+        let others = column.search_texts(|texts| Some(automaton.find(texts)?.end()));
+        let others = others.filter(|code| !timestamps.contains(code));
+        let is_match = |&code: &u32| automaton.is_match(&*column.get_written_text(code));
+        CodeSet::from_sorted(
+            column,
+            others.merge(timestamps.clone().filter(is_match)).map(to_range),
+        )
+    }
+}
+
+/// Returns `None` if a bound is no number.
+fn find_numbers(
+    column: &Column,
+    lower: &Bound<Literal>,
+    upper: &Bound<Literal>,
+) -> Option<Range<u32>> {
+    let convert = |bound: &Bound<Literal>| match bound {
+        Included(literal) => literal.number.map(Included),
+        Excluded(literal) => literal.number.map(Excluded),
+        Unbounded => Some(Unbounded),
+    };
+    let (lower, upper) = (convert(lower)?, convert(upper)?);
+    Some(column.find_numbers(|number| compare_to_range(number, lower, upper)))
+}
+
+/// Collects the codes of a range that also compares text.
+fn collect_range_codes(
+    column: &Column,
+    lower: &Bound<Literal>,
+    upper: &Bound<Literal>,
+    ranges: &mut Vec<Range<u32>>,
+) {
+    let [lower_text, upper_text] =
+        [lower, upper].map(|it| it.as_ref().map(|it| it.text.as_bytes()));
+    let compare_text = |text: &[u8]| compare_to_range(text, lower_text, upper_text);
+    // A timestamp compares with another by instant, and with any other bound as it is written.
+    let [lower_length, upper_length] = [lower, upper].map(|bound| match bound {
+        Included(literal) | Excluded(literal) if !literal.is_timestamp => literal.text.len(),
+        _ => 0,
+    });
+    let is_match = |code| {
+        let (written, instant) = (column.get_written_text(code), column.get_normalized_bytes(code));
+        let select_text = |length| if length == 0 { instant } else { written.as_bytes() };
+        compare_to_range(select_text(lower_length), lower_text, Unbounded).is_eq()
+            && compare_to_range(select_text(upper_length), Unbounded, upper_text).is_eq()
+    };
+    let strings = column.find_strings(compare_text);
+    collect_strings(column, strings, lower_length.max(upper_length), is_match, ranges);
+    match find_numbers(column, lower, upper) {
+        Some(codes) => ranges.push(codes),
+        None => ranges.extend(column.find_numeric_strings(compare_text).map(to_range)),
+    }
+}
+
+/// Collects `codes`, which a comparison of `compared_length` bytes of normalized texts has found.
+/// A timestamp is written at most a day from its normalized text, so `is_match` decides about those
+/// within two dates of either end.
+fn collect_strings(
+    column: &Column,
+    codes: Range<u32>,
+    compared_length: usize,
+    is_match: impl Fn(u32) -> bool,
+    ranges: &mut Vec<Range<u32>>,
+) {
+    let is_affected = |layout: &&TimestampLayout| {
+        compared_length > if layout.has_offsets { 0 } else { DATE_TIME_LENGTH }
+    };
+    let Some(TimestampLayout { codes: timestamps, .. }) =
+        column.get_timestamps().filter(is_affected)
+    else {
+        return ranges.push(codes);
+    };
+    let count_near_codes = |codes: &mut dyn Iterator<Item = u32>| {
+        let (mut date_count, mut last_date) = (0, None);
+        let is_near = |&code: &u32| {
+            let value = column.get_value(code);
+            let date = value.normalized.get(..10).filter(|_| value.is_timestamp());
+            date_count +=
+                usize::from(date.is_some() && std::mem::replace(&mut last_date, date) != date);
+            date_count <= 2
+        };
+        codes.take_while(is_near).count() as u32
+    };
+    let [first, last] = [codes.start, codes.end].map(|bound| {
+        let bound = bound.clamp(timestamps.start, timestamps.end);
+        bound - count_near_codes(&mut (timestamps.start..bound).rev())
+            ..bound + count_near_codes(&mut (bound..timestamps.end))
+    });
+    let certain = [codes.start..first.start, first.end..last.start, last.end..codes.end];
+    ranges.extend(certain.map(|range| range.start.max(codes.start)..range.end.min(codes.end)));
+    let near_codes = first.clone().chain(last.start.max(first.end)..last.end);
+    ranges.extend(near_codes.filter(|&code| is_match(code)).map(to_range));
 }
 
 fn to_range(code: u32) -> Range<u32> {
     code..code + 1
-}
-
-fn to_numeric_bound(bound: &Bound<Literal>) -> Option<Bound<Number>> {
-    Some(match bound {
-        Included(literal) => Included(literal.number?),
-        Excluded(literal) => Excluded(literal.number?),
-        Unbounded => Unbounded,
-    })
 }
 
 /// Returns `Less` below the range, `Equal` inside it and `Greater` above it.

@@ -6,11 +6,11 @@ use std::ops::Range;
 use croaring::Bitmap;
 
 use super::Expression;
+use super::bind::Binder;
+use super::node::{Node, Operation};
 use crate::SegmentView;
-use crate::columns::{
-    AnchorDocuments, AnchorKey, BATCH_SIZE, CodeSet, FieldView, TopSelection, compact_ordinals,
-    filter_bitmap,
-};
+use crate::columns::{Anchor, BATCH_SIZE, FieldView, Scope, TopSelection, compact_ordinals};
+use lockstep_types::WorkContext;
 
 /// Conditions are deferred only while they accept at least this fraction of the documents.
 const MIN_DEFERRED_SELECTIVITY: f64 = 1.0 / 32.0;
@@ -38,30 +38,27 @@ impl From<Bitmap> for SplitFilter<'_> {
 /// A filter whose literals are resolved to the codes of one segment.
 pub struct SegmentFilter<'a> {
     segment: &'a SegmentView,
-    root: Node<'a>,
-}
-
-struct Node<'a> {
-    /// The estimated fraction of documents that match, assuming independent conditions.
-    selectivity: f64,
-    operation: Operation<'a>,
-}
-
-enum Operation<'a> {
-    Condition {
-        path: &'a str,
-        field: FieldView<'a>,
-        codes: Vec<CodeSet>,
-    },
-    Not(Box<Node<'a>>),
-    /// Operands are in ascending order of selectivity. There is at least one.
-    And(Vec<Node<'a>>),
-    Or(Vec<Node<'a>>),
+    pub(super) root: Node<'a>,
+    work: Option<&'a WorkContext>,
 }
 
 impl<'a> SegmentFilter<'a> {
-    pub(super) fn new(expression: &'a Expression, segment: &'a SegmentView) -> Self {
-        Self { segment, root: Node::new(expression, segment) }
+    pub(super) fn new(
+        expression: &'a Expression,
+        segment: &'a SegmentView,
+        work: Option<&'a WorkContext>,
+    ) -> Self {
+        let root = Binder { scope: Scope::from_segment(segment), work }.bind_expression(expression);
+        Self { segment, root, work }
+    }
+
+    pub(super) fn is_canceled(&self) -> bool {
+        self.work.is_some_and(|work| work.check_cancellation().is_err())
+    }
+
+    /// The estimated fraction of documents that match.
+    pub fn get_selectivity(&self) -> f64 {
+        self.root.selectivity
     }
 
     /// Returns the live matching documents.
@@ -84,11 +81,8 @@ impl<'a> SegmentFilter<'a> {
     /// Evaluates the selective conditions and defers the others, such as `stock > 0`, whose cost
     /// would grow with the segment although a search visits only a few thousand documents.
     pub fn evaluate_selective(self) -> SplitFilter<'a> {
-        let Self { segment, root } = self;
-        let mut operands = match root.operation {
-            Operation::And(operands) => operands,
-            _ => vec![root],
-        };
+        let Self { segment, root, work } = self;
+        let (expression, mut operands) = (root.expression, root.into_conjuncts());
         let mut documents = Cow::Borrowed(segment.live());
         let mut selectivity = 1.0;
         let deferrable = operands.iter().rev().take_while(|operand| {
@@ -98,8 +92,8 @@ impl<'a> SegmentFilter<'a> {
         let first_deferrable = operands.len() - deferrable.count();
         for index in 0..operands.len() {
             if index >= first_deferrable && documents.cardinality() >= MIN_DEFERRED_DOCUMENTS {
-                let root = Node::from_conjunction(operands.split_off(index));
-                return SplitFilter { documents, deferred: Some(Self { segment, root }) };
+                let root = Node::new(expression, Operation::And(operands.split_off(index)));
+                return SplitFilter { documents, deferred: Some(Self { segment, root, work }) };
             }
             documents = Cow::Owned(operands[index].select_documents(&documents));
         }
@@ -113,17 +107,13 @@ impl<'a> SegmentFilter<'a> {
     }
 
     /// Returns large sets that probably make up most of `candidate_count` matches, for facet counts.
-    pub fn find_anchors(&self, candidate_count: u64) -> Vec<(AnchorKey, AnchorDocuments<'a>)> {
-        let mut node = &self.root;
-        while let Operation::And(operands) = &node.operation {
-            node = &operands[0];
-        }
-        match &node.operation {
-            Operation::Condition { field, codes, .. }
-                if candidate_count as f64
-                    > node.selectivity * f64::from(self.segment.live_count()) / 2.0 =>
-            {
-                field.find_anchors(codes)
+    pub(super) fn find_anchors(&self, candidate_count: u64) -> Vec<Anchor> {
+        let Node { selectivity, operation, .. } = &self.root.list_conjuncts()[0];
+        let is_most =
+            candidate_count as f64 > selectivity * f64::from(self.segment.live_count()) / 2.0;
+        match operation {
+            Operation::Leaf(leaf) if is_most && leaf.condition.is_some() => {
+                leaf.field.find_anchors(&leaf.codes)
             }
             _ => Vec::new(),
         }
@@ -166,146 +156,4 @@ impl<'a> SegmentFilter<'a> {
             compact_ordinals(&mut batch[..length], |ordinal| self.segment.live().contains(ordinal))
         })
     }
-}
-
-impl<'a> Node<'a> {
-    fn new(expression: &'a Expression, segment: &'a SegmentView) -> Self {
-        let bind_operands = |operands: &'a [Expression]| -> Vec<Self> {
-            operands.iter().map(|operand| Self::new(operand, segment)).collect()
-        };
-        let (selectivity, operation) = match expression {
-            Expression::Condition { path, condition } => {
-                let field = FieldView::new(segment, path);
-                let codes = field.resolve_codes(|column| condition.resolve_codes(column));
-                let fraction =
-                    field.estimate_matches(&codes) as f64 / f64::from(segment.document_count());
-                (fraction.min(1.0), Operation::Condition { path, field, codes })
-            }
-            Expression::Not(operand) => {
-                let operand = Self::new(operand, segment);
-                (1.0 - operand.selectivity, Operation::Not(Box::new(operand)))
-            }
-            Expression::And(operands) => return Self::from_conjunction(bind_operands(operands)),
-            Expression::Or(operands) => {
-                let operands = bind_operands(operands);
-                let rejected: f64 =
-                    operands.iter().map(|operand| 1.0 - operand.selectivity).product();
-                (1.0 - rejected, Operation::Or(operands))
-            }
-        };
-        Self { selectivity, operation }
-    }
-
-    fn from_conjunction(operands: Vec<Self>) -> Self {
-        let mut flattened = Vec::with_capacity(operands.len());
-        for operand in operands {
-            match operand.operation {
-                Operation::And(nested) => flattened.extend(nested),
-                _ => flattened.push(operand),
-            }
-        }
-        flattened.sort_by(|left, right| left.selectivity.total_cmp(&right.selectivity));
-        Self {
-            selectivity: flattened.iter().map(|operand| operand.selectivity).product(),
-            operation: Operation::And(flattened),
-        }
-    }
-
-    /// Returns the range that holds the code of every match, if `sort_path` is single-valued in `run`.
-    fn get_code_bounds(&self, sort_path: &str, run: usize) -> Range<u32> {
-        match &self.operation {
-            Operation::Condition { path, codes, .. } if *path == sort_path => {
-                let ranges = codes[run].ranges();
-                ranges
-                    .first()
-                    .zip(ranges.last())
-                    .map_or(0..0, |(first, last)| first.start..last.end)
-            }
-            Operation::And(operands) => operands.iter().fold(0..u32::MAX, |bounds, operand| {
-                let other = operand.get_code_bounds(sort_path, run);
-                bounds.start.max(other.start)..bounds.end.min(other.end)
-            }),
-            _ => 0..u32::MAX,
-        }
-    }
-
-    /// Returns the matching documents of `universe`.
-    fn select_documents(&self, universe: &Bitmap) -> Bitmap {
-        if universe.is_empty() {
-            return Bitmap::new();
-        }
-        match &self.operation {
-            Operation::Condition { field, codes, .. } => field.select_documents(codes, universe),
-            Operation::Not(operand) => universe.andnot(&operand.select_documents(universe)),
-            Operation::And(operands) => Self::select_conjunction(operands, universe),
-            Operation::Or(operands) => {
-                let mut documents = Bitmap::new();
-                for operand in operands {
-                    documents.or_inplace(&operand.select_documents(universe));
-                }
-                documents
-            }
-        }
-    }
-
-    /// Reads the postings of the operands for which that is cheap, and then tests the others in one
-    /// pass, without a bitmap of their intermediate results.
-    fn select_conjunction(operands: &[Self], universe: &Bitmap) -> Bitmap {
-        let (mut documents, mut tested) = (Cow::Borrowed(universe), Vec::<&Self>::new());
-        for operand in operands {
-            let tested_selectivity: f64 = tested.iter().map(|node| node.selectivity).product();
-            let selected = match &operand.operation {
-                Operation::Condition { field, codes, .. } if !documents.is_empty() => {
-                    let test_count = documents.cardinality() as f64 * tested_selectivity;
-                    field.select_from_postings(codes, &documents, test_count as usize)
-                }
-                _ => Some(operand.select_documents(&documents)),
-            };
-            match selected {
-                Some(selected) => documents = Cow::Owned(selected),
-                None => tested.push(operand),
-            }
-        }
-        if tested.is_empty() {
-            return documents.into_owned();
-        }
-        filter_bitmap(&documents, |batch| Self::retain_conjunction(tested.iter().copied(), batch))
-    }
-
-    fn retain_conjunction<'b>(
-        operands: impl Iterator<Item = &'b Self>,
-        ordinals: &mut [u32],
-    ) -> usize
-    where
-        Self: 'b,
-    {
-        operands
-            .fold(ordinals.len(), |length, operand| operand.retain_matches(&mut ordinals[..length]))
-    }
-
-    /// Moves the matching ordinals to the front, in their original order, and returns their count.
-    fn retain_matches(&self, ordinals: &mut [u32]) -> usize {
-        match &self.operation {
-            Operation::Condition { field, codes, .. } => field.retain_matches(codes, ordinals),
-            Operation::Not(operand) => {
-                retain_complement(ordinals, |batch| operand.retain_matches(batch))
-            }
-            Operation::And(operands) => Self::retain_conjunction(operands.iter(), ordinals),
-            Operation::Or(operands) => retain_complement(ordinals, |rejected| {
-                operands.iter().fold(rejected.len(), |length, operand| {
-                    retain_complement(&mut rejected[..length], |batch| {
-                        operand.retain_matches(batch)
-                    })
-                })
-            }),
-        }
-    }
-}
-
-/// Retains the ordinals that the order-preserving function `retain` rejects.
-fn retain_complement(ordinals: &mut [u32], retain: impl FnOnce(&mut [u32]) -> usize) -> usize {
-    let mut accepted = ordinals.to_vec();
-    let length = retain(&mut accepted);
-    let mut accepted = accepted[..length].iter().peekable();
-    compact_ordinals(ordinals, |ordinal| accepted.next_if_eq(&&ordinal).is_none())
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 /// Longer symbols precede their prefixes.
-const SYMBOLS: [&str; 11] = ["!=", "<=", ">=", "=", "<", ">", "(", ")", "[", "]", ","];
+const SYMBOLS: [&str; 13] = ["!=", "<=", ">=", "=", "<", ">", "(", ")", "[", "]", ",", "{", "}"];
 const KEYWORDS: [&str; 12] =
     ["AND", "OR", "NOT", "IN", "TO", "EXISTS", "IS", "NULL", "EMPTY", "CONTAINS", "STARTS", "WITH"];
 

@@ -2,33 +2,52 @@
 //!
 //! `docs/filters.md` defines the grammar and the comparison rules.
 
+mod bind;
+mod budget;
 mod condition;
+mod deletion;
 mod evaluate;
 mod lexer;
+mod node;
 mod parser;
+mod plan;
 
 use croaring::Bitmap;
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::Value;
 
+use self::bind::Binder;
+pub use self::budget::WorkScale;
 use self::condition::Condition;
+pub use self::deletion::{check_deletion_filter, evaluate_deletion_filter, parse_deletion_filter};
 pub use self::evaluate::{SegmentFilter, SplitFilter};
+pub use self::plan::select_matches;
+use crate::columns::{FieldView, Scope};
 use crate::{FilterableFeatures, IndexView, SegmentView, Settings};
 
-/// Deepest nesting of parentheses and `NOT`.
+/// Deepest nesting of parentheses, braces and `NOT`.
 pub const MAX_FILTER_DEPTH: usize = 150;
 
-/// Most conditions in one filter. An `IN` list counts as one, and so do equalities on one attribute
-/// that `OR` joins.
+/// Most conditions in one filter. An `IN` list counts as one, and so do equalities or `CONTAINS`
+/// conditions on one attribute that `OR` joins.
 pub const MAX_CONDITION_COUNT: usize = 10_000;
 
 /// A parsed filter, independent of any index.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Filter(Expression);
 
-#[derive(Clone, Debug)]
+/// Every path is complete, also inside an element condition.
+#[derive(Clone, Debug, Hash)]
 enum Expression {
-    Condition { path: String, condition: Condition },
+    Condition {
+        path: String,
+        condition: Condition,
+    },
+    /// One object at `path` satisfies `inner`.
+    Elements {
+        path: String,
+        inner: Box<Expression>,
+    },
     Not(Box<Expression>),
     And(Vec<Expression>),
     Or(Vec<Expression>),
@@ -44,6 +63,15 @@ impl Filter {
     /// expressions. Returns `None` if there is no condition.
     pub fn from_json(json: &Value, error_code: ErrorCode) -> Result<Option<Self>, ApiError> {
         Self::check_size(parse_json(json, 0, error_code)?, error_code)
+    }
+
+    /// Whether `json` is or contains a blank string or an empty array, which parsing ignores.
+    pub fn has_empty_part(json: &Value) -> bool {
+        match json {
+            Value::String(text) => text.trim().is_empty(),
+            Value::Array(parts) => parts.is_empty() || parts.iter().any(Self::has_empty_part),
+            _ => false,
+        }
     }
 
     fn check_size(
@@ -104,35 +132,42 @@ impl Filter {
     /// Resolves the filter against the dictionaries of `segment`. Call [`Self::validate`] first: an
     /// attribute without a column has no values.
     pub fn bind_segment<'a>(&'a self, segment: &'a SegmentView) -> SegmentFilter<'a> {
-        SegmentFilter::new(&self.0, segment)
+        SegmentFilter::new(&self.0, segment, None)
+    }
+
+    /// Like [`Self::bind_segment`]. Once `work` is canceled, evaluations end early with a wrong
+    /// result, so the caller must check for that before it uses one.
+    pub fn bind_cancelable<'a>(
+        &'a self,
+        segment: &'a SegmentView,
+        work: &'a WorkContext,
+    ) -> SegmentFilter<'a> {
+        SegmentFilter::new(&self.0, segment, Some(work))
+    }
+
+    /// Whether [`Self::open_field`] could restrict a field.
+    pub fn has_element_condition(&self) -> bool {
+        self.0.has_element_condition()
+    }
+
+    /// Opens the field at `path` for facets and sorting. If `filter` has element conditions on an
+    /// object that holds the field, only the elements that satisfy one of them have values.
+    pub fn open_field<'a>(
+        filter: Option<&Self>,
+        segment: &'a SegmentView,
+        path: &str,
+    ) -> FieldView<'a> {
+        match filter.filter(|_| path.contains('.')) {
+            Some(filter) => Binder { scope: Scope::from_segment(segment), work: None }
+                .open_restricted_field(&filter.0, path),
+            None => FieldView::new(segment, path),
+        }
     }
 
     /// Returns the live matching documents of each segment of `index`.
     pub fn evaluate(&self, index: &IndexView) -> Vec<Bitmap> {
         index.segments().iter().map(|segment| self.bind_segment(segment).evaluate()).collect()
     }
-}
-
-/// Returns the documents of each segment that a deletion by `filter` removes.
-pub fn evaluate_deletion_filter(
-    index: &IndexView,
-    filter: &Value,
-) -> Result<Vec<Bitmap>, ApiError> {
-    Ok(check_deletion_filter(index, filter)?.evaluate(index))
-}
-
-/// Parses the filter of a deletion and checks it against `index`, without evaluating it.
-pub fn check_deletion_filter(index: &IndexView, filter: &Value) -> Result<Filter, ApiError> {
-    let filter = parse_deletion_filter(filter)?;
-    filter.validate(index.settings(), ErrorCode::InvalidDocumentFilter)?;
-    Ok(filter)
-}
-
-/// Parses the filter of a deletion, which must not be empty.
-pub fn parse_deletion_filter(filter: &Value) -> Result<Filter, ApiError> {
-    let error_code = ErrorCode::InvalidDocumentFilter;
-    Filter::from_json(filter, error_code)?
-        .ok_or_else(|| ApiError::new(error_code, "Sending an empty filter is forbidden."))
 }
 
 /// Returns a sentence that lists the filterable attributes, for error messages.
@@ -181,19 +216,50 @@ impl Expression {
         if operands.len() == 1 { operands.remove(0) } else { Self::And(operands) }
     }
 
-    /// Also merges adjacent equalities on one attribute into one `IN` list.
-    fn join_with_or(mut operands: Vec<Self>) -> Self {
-        operands.dedup_by(|next, previous| match (previous, next) {
-            (
-                Self::Condition { path, condition: Condition::In(literals) },
-                Self::Condition { path: next_path, condition: Condition::In(next_literals) },
-            ) if path == next_path => {
-                literals.append(next_literals);
-                true
+    /// Also merges the equalities on one attribute into one `IN` list, and its `CONTAINS`
+    /// conditions into one scan.
+    fn join_with_or(operands: Vec<Self>) -> Self {
+        if let [_] = operands[..] {
+            return Self::join_with_and(operands);
+        }
+        let (mut merged, mut positions) = (Vec::new(), foldhash::HashMap::default());
+        for operand in operands {
+            let mut position = merged.len();
+            if let Self::Condition {
+                path,
+                condition: it @ (Condition::In(_) | Condition::Contains(_)),
+            } = &operand
+            {
+                position = *positions
+                    .entry((path.clone(), std::mem::discriminant(it)))
+                    .or_insert(position);
             }
-            _ => false,
+            match (merged.get_mut(position), operand) {
+                (
+                    Some(Self::Condition { condition, .. }),
+                    Self::Condition { condition: other, .. },
+                ) => condition.add_alternatives(other),
+                (_, operand) => merged.push(operand),
+            }
+        }
+        if merged.len() == 1 { merged.remove(0) } else { Self::Or(merged) }
+    }
+
+    fn has_element_condition(&self) -> bool {
+        match self {
+            Self::Elements { .. } => true,
+            Self::Condition { .. } | Self::Not(_) => false,
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().any(Self::has_element_condition)
+            }
+        }
+    }
+
+    fn visit_paths(&self, visit: &mut impl FnMut(&str)) {
+        let _ = self.visit_conditions(&mut |path, _| {
+            visit(path);
+            Ok(())
         });
-        if operands.len() == 1 { operands.remove(0) } else { Self::Or(operands) }
     }
 
     fn visit_conditions(
@@ -202,7 +268,9 @@ impl Expression {
     ) -> Result<(), ApiError> {
         match self {
             Self::Condition { path, condition } => visit(path, condition),
-            Self::Not(operand) => operand.visit_conditions(visit),
+            Self::Not(operand) | Self::Elements { inner: operand, .. } => {
+                operand.visit_conditions(visit)
+            }
             Self::And(operands) | Self::Or(operands) => {
                 operands.iter().try_for_each(|operand| operand.visit_conditions(visit))
             }

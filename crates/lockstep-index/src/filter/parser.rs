@@ -7,6 +7,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use super::condition::{Condition, Literal};
 use super::lexer::{Token, read_token};
 use super::{Expression, MAX_FILTER_DEPTH};
+use crate::limits::MAX_FIELD_PATH_BYTES;
 
 /// Names that Meilisearch reserves for geographic, vector, join and shard filters.
 const UNSUPPORTED_NAMES: [&str; 8] = [
@@ -25,7 +26,14 @@ pub(super) fn parse_expression(
     text: &str,
     error_code: ErrorCode,
 ) -> Result<Option<Expression>, ApiError> {
-    let mut parser = Parser { text, error_code, token: Token::End, token_start: 0, token_end: 0 };
+    let mut parser = Parser {
+        text,
+        error_code,
+        prefix: String::new(),
+        token: Token::End,
+        token_start: 0,
+        token_end: 0,
+    };
     parser.take_token()?;
     if parser.token == Token::End {
         return Ok(None);
@@ -40,6 +48,8 @@ pub(super) fn parse_expression(
 struct Parser<'a> {
     text: &'a str,
     error_code: ErrorCode,
+    /// Inside an element condition, its path and a dot.
+    prefix: String,
     /// The lookahead.
     token: Token<'a>,
     token_start: usize,
@@ -109,18 +119,28 @@ impl<'a> Parser<'a> {
             self.expect_syntax(")")?;
             Ok(expression)
         } else {
-            self.parse_condition()
+            self.parse_condition(depth)
         }
     }
 
-    fn parse_condition(&mut self) -> Result<Expression, ApiError> {
-        let path = self.get_value("an attribute name")?.to_owned();
+    fn parse_condition(&mut self, depth: usize) -> Result<Expression, ApiError> {
+        let mut path = [&self.prefix, self.get_value("an attribute name")?].concat();
         let top_level_name = path.split('.').next().unwrap_or_default();
         if matches!(self.token, Token::Word(_)) && UNSUPPORTED_NAMES.contains(&top_level_name) {
             let message = format!("Filtering with `{top_level_name}` is not supported.");
             return Err(ApiError::new(ErrorCode::FeatureNotSupported, message));
         }
-        self.take_token()?;
+        let is_quoted = matches!(self.take_token()?, Token::Quoted(_));
+        if is_quoted
+            && self.token == Token::Word(".")
+            && self.text[self.token_end..].starts_with('{')
+        {
+            self.take_token()?;
+            path.push('.');
+        }
+        if self.token == Token::Syntax("{") {
+            return self.parse_element_condition(path, depth);
+        }
 
         let is_marker_test = self.accept_syntax("IS")?;
         let has_not = self.accept_syntax("NOT")?;
@@ -139,6 +159,28 @@ impl<'a> Parser<'a> {
         Ok(if is_negated { Expression::Not(Box::new(expression)) } else { expression })
     }
 
+    /// `prefix` is the text before the lookahead `{`.
+    fn parse_element_condition(
+        &mut self,
+        prefix: String,
+        depth: usize,
+    ) -> Result<Expression, ApiError> {
+        let Some(path) = prefix.strip_suffix('.').map(str::to_owned) else {
+            return Err(self.create_error("expected `.` before `{`, as in `fits.{make = Ford}`"));
+        };
+        if path.len() > MAX_FIELD_PATH_BYTES {
+            return Err(
+                self.create_error(&format!("the path exceeds {MAX_FIELD_PATH_BYTES} bytes"))
+            );
+        }
+        self.take_token()?;
+        let outer_prefix = std::mem::replace(&mut self.prefix, prefix);
+        let inner = Box::new(self.parse_disjunction(depth + 1)?);
+        self.prefix = outer_prefix;
+        self.expect_syntax("}")?;
+        Ok(Expression::Elements { path, inner })
+    }
+
     fn parse_marker_test(&mut self) -> Result<Option<Condition>, ApiError> {
         if self.accept_syntax("NULL")? {
             return Ok(Some(Condition::IsNull));
@@ -154,9 +196,18 @@ impl<'a> Parser<'a> {
             Token::Syntax(">") => |literal| Condition::Range(Excluded(literal), Unbounded),
             Token::Syntax(">=") => |literal| Condition::Range(Included(literal), Unbounded),
             Token::Word(_) | Token::Quoted(_) => {
-                let lower = Included(self.parse_literal()?);
+                let lower = self.parse_literal()?;
                 self.expect_syntax("TO")?;
-                return Ok(Some(Condition::Range(lower, Included(self.parse_literal()?))));
+                let upper = self.parse_literal()?;
+                let bounds = [&lower, &upper];
+                if bounds.iter().any(|it| it.is_unquoted_number())
+                    && bounds.iter().any(|it| it.is_text())
+                {
+                    return Err(self.create_error(
+                        "one bound of `TO` is a number and the other is text; quote both to compare text",
+                    ));
+                }
+                return Ok(Some(Condition::Range(Included(lower), Included(upper))));
             }
             _ => return self.parse_keyword_operator(),
         };
@@ -170,9 +221,9 @@ impl<'a> Parser<'a> {
             Some(Condition::In(self.parse_list()?))
         } else if self.accept_syntax("STARTS")? {
             self.expect_syntax("WITH")?;
-            Some(Condition::StartsWith(self.parse_literal()?.text))
+            Some(self.parse_text(Condition::from_prefix)?)
         } else if self.accept_syntax("CONTAINS")? {
-            Some(Condition::Contains(self.parse_literal()?.text))
+            Some(self.parse_text(Condition::from_substring)?)
         } else {
             self.accept_syntax("EXISTS")?.then_some(Condition::Exists)
         })
@@ -196,6 +247,12 @@ impl<'a> Parser<'a> {
             Literal::new(self.get_value("a value")?, matches!(self.token, Token::Quoted(_)));
         self.take_token()?;
         Ok(literal)
+    }
+
+    fn parse_text(&mut self, create: fn(&str) -> Condition) -> Result<Condition, ApiError> {
+        let condition = create(self.get_value("a value")?);
+        self.take_token()?;
+        Ok(condition)
     }
 
     /// Returns the text of the lookahead, which must be a word or a quoted string.

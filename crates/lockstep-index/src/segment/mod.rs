@@ -231,8 +231,15 @@ impl SegmentView {
             return Ok(());
         }
         ScalarOverlay::add_patches(&mut self.scalar_overlay, &builder.schema.settings, patches);
-        let update_columns =
-            || extend_overlay(&mut self.overlay, builder.files, &builder.schema.settings, patches);
+        let update_columns = || {
+            extend_overlay(
+                &mut self.overlay,
+                &self.columns.reader,
+                builder.files,
+                &builder.schema.settings,
+                patches,
+            )
+        };
         run_both(|| self.patches.add_patches(builder.create_writer(), patches), update_columns).0
     }
 
@@ -250,7 +257,7 @@ impl SegmentView {
         settings: &Settings,
     ) {
         let new_patches = patches.list_patches_since(&self.patches);
-        extend_overlay(&mut self.overlay, files, settings, &new_patches);
+        extend_overlay(&mut self.overlay, &self.columns.reader, files, settings, &new_patches);
         ScalarOverlay::add_patches(&mut self.scalar_overlay, settings, &new_patches);
         self.patches = patches;
     }

@@ -1,11 +1,9 @@
 //! The set of all matching documents, for totals, facets and distinct.
 
-use std::sync::Arc;
-
 use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::columns::LiveTerm;
-use lockstep_index::text::{DocumentSetBuilder, TermDocuments, retain_values};
+use lockstep_index::text::{DocumentSetBuilder, retain_values};
 
 use super::expansion::ANY_TYPO_COUNT;
 use super::planner::{create_term_clauses, select_sources};
@@ -22,8 +20,6 @@ pub struct SegmentCandidates {
     pub documents: Bitmap,
     /// A frequent term whose live documents all match. Leaving them implicit saves several passes.
     pub base: Option<LiveTerm>,
-    /// The other frequent terms whose documents, before filters and deletes, make up most of the set.
-    pub frequent_terms: Vec<Arc<TermDocuments>>,
 }
 
 impl SegmentCandidates {
@@ -89,7 +85,7 @@ fn unite_sources(
         documents = documents.andnot(&term.documents);
         LiveTerm::new(segment.view, term)
     });
-    SegmentCandidates { documents, base, frequent_terms }
+    SegmentCandidates { documents, base }
 }
 
 impl Searcher<'_, '_> {

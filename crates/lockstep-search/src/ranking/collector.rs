@@ -86,7 +86,13 @@ impl<'a, 'r> Collector<'a, 'r> {
                 .rules
                 .sort_rules
                 .iter()
-                .map(|rule| FieldView::new(view, &rule.criterion.field))
+                .map(|rule| {
+                    lockstep_index::filter::Filter::open_field(
+                        self.rules.element_filter.as_ref(),
+                        view,
+                        &rule.criterion.field,
+                    )
+                })
                 .collect(),
         }
     }

@@ -72,7 +72,7 @@ impl<'a> DistinctFilter<'a> {
                         allowed.remove(hit.ordinal);
                     }
                     for value in self.fields[hit.segment].iterate_values(hit.ordinal) {
-                        allowed.andnot_inplace(&field.find_documents(value, &allowed));
+                        allowed.andnot_inplace(&field.find_documents(&[value], &allowed));
                     }
                 }
                 segment.set_allowed_documents(allowed);

@@ -86,6 +86,8 @@ pub struct RankingRequest<'a> {
     /// For each segment, the live documents that pass the filter.
     pub filters: Option<&'a [SplitFilter<'a>]>,
     pub sort: &'a [SortCriterion],
+    /// Its element conditions select the values that sort rules compare.
+    pub element_filter: Option<&'a lockstep_index::filter::Filter>,
     pub distinct: Option<&'a str>,
     pub score_threshold: Option<f64>,
     pub offset: usize,

@@ -55,6 +55,7 @@ pub(super) struct SortRule {
 pub(super) struct RuleSet {
     pub rules: Vec<Rule>,
     pub sort_rules: Vec<SortRule>,
+    pub element_filter: Option<lockstep_index::filter::Filter>,
     /// The cost of one penalty of each text rule. Zero if the rule is not used.
     units: [Cost; TextRule::COUNT],
     next_shift: u32,
@@ -65,6 +66,7 @@ impl RuleSet {
         let mut set = Self {
             rules: Vec::with_capacity(10),
             sort_rules: Vec::new(),
+            element_filter: request.element_filter.cloned(),
             units: [0; TextRule::COUNT],
             next_shift: Cost::BITS - 2,
         };

@@ -26,7 +26,7 @@ impl Restrictions {
     pub fn new(filter: Option<&Value>, excluded: ExcludedAttributes) -> Result<Self, ApiError> {
         let code = ErrorCode::InvalidSearchFilter;
         let Some(filter) = filter else { return Ok(Self { filter: None, excluded }) };
-        if has_empty_part(filter) {
+        if Filter::has_empty_part(filter) {
             let message = "The filter of the tenant token is empty, or contains an empty string or \
                            list. Omit `filter` to allow every document.";
             return Err(ApiError::new(code, message));
@@ -50,14 +50,6 @@ impl Restrictions {
     ) -> Result<Option<Filter>, ApiError> {
         filter.iter().try_for_each(|filter| self.excluded.check_filter(filter, code))?;
         Ok(self.filter.clone().into_iter().chain(filter).reduce(Filter::intersect_with))
-    }
-}
-
-fn has_empty_part(filter: &Value) -> bool {
-    match filter {
-        Value::String(text) => text.trim().is_empty(),
-        Value::Array(elements) => elements.is_empty() || elements.iter().any(has_empty_part),
-        _ => false,
     }
 }
 

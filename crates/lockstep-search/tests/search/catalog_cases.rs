@@ -88,7 +88,7 @@ fn identifiers_that_look_like_numbers_stay_distinct() {
         ])),
         &[
             ("value = 7", &[1]),
-            ("value > 1234567890123456789012341", &[7, 2]),
+            ("value > '1234567890123456789012341'", &[7, 2]),
             ("value = 007", &[0]),
             ("value = 1E5", &[2]),
             ("value = '1.1'", &[5]),

@@ -2,18 +2,52 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use lockstep_bench::workload::Random;
 use serde_json::{Value, json};
 
-pub const TOP_LEVEL_NAMES: [&str; 7] =
-    ["price", "stock", "brand", "tags", "mixed", "rare", "offer"];
-pub const PATHS: [&str; 8] =
-    ["price", "stock", "brand", "tags", "mixed", "rare", "offer", "offer.size"];
+pub const TOP_LEVEL_NAMES: [&str; 10] =
+    ["price", "stock", "brand", "tags", "mixed", "rare", "offer", "family", "sold", "fits"];
+pub const PATHS: [&str; 14] = [
+    "price",
+    "stock",
+    "brand",
+    "tags",
+    "mixed",
+    "rare",
+    "offer",
+    "offer.size",
+    "family",
+    "sold",
+    "fits.brand",
+    "fits.stock",
+    "fits.tags",
+    "fits.offer.size",
+];
+/// The fields of an element of `fits`.
+const ELEMENT_NAMES: [&str; 4] = ["brand", "stock", "tags", "offer"];
 
 fn generate_scalar(path: &str, random: &mut Random) -> Value {
-    match path {
-        "price" => json!((random.sample_below(4000) as f64 - 400.0) / 4.0),
+    match path.trim_start_matches("fits.") {
+        "price" => {
+            let price = (random.sample_below(12_000) as f64 - 400.0) / 4.0;
+            match random.sample_below(40) {
+                0 => json!(format!("{price:.2} USD")),
+                1 => json!(format!("{price:.2}").replace('.', ",")),
+                _ => json!(price),
+            }
+        }
+        "family" => json!(format!("f{}", random.sample_zipf(12))),
+        "sold" => {
+            let (day, hour) = (2 + random.sample_below(7), random.sample_below(24));
+            let offset = random.choose_item(&["Z", "+09:00", "-11:00"]);
+            let time = format!(
+                "T{hour:02}:{:02}:00{offset}",
+                ["Z", "+09:00", "-11:00"].iter().position(|it| *it == offset).unwrap()
+            );
+            json!(format!("2026-06-0{day}{}", if random.sample_percent(80) { &time } else { "" }))
+        }
         "stock" => json!(random.sample_zipf(40)),
         "brand" | "tags" => json!(format!(
             "{}{}",
@@ -43,9 +77,15 @@ pub fn generate_field(name: &str, random: &mut Random) -> Option<Value> {
     Some(match (name, random.sample_below(20)) {
         (_, 0) | ("rare", 2..) => return None,
         ("price" | "mixed" | "offer", 1) => Value::Null,
-        ("mixed", 2) => [json!(""), json!({}), json!([null, ""]), json!([[]])]
-            [random.sample_below(4) as usize]
+        ("mixed", 2) => [json!(""), json!("  "), json!({}), json!([null, " "]), json!([[]])]
+            [random.sample_below(5) as usize]
             .clone(),
+        ("family", _) => {
+            (0..1 + random.sample_zipf(2)).map(|_| generate_scalar(name, random)).collect()
+        }
+        ("stock", 1) if random.sample_percent(5) => generate_array(random),
+        ("fits", 1..3) => generate_element(random),
+        ("fits", _) => (0..random.sample_zipf(5)).map(|_| generate_element(random)).collect(),
         ("tags" | "rare", _) | ("mixed", 3..8) => generate_array(random),
         ("offer", 2..6) => {
             json!([{"size": generate_field("mixed", random)}, {"size": generate_field("mixed", random)}])
@@ -53,6 +93,24 @@ pub fn generate_field(name: &str, random: &mut Random) -> Option<Value> {
         ("offer", 6..16) => json!({"size": generate_field("mixed", random)}),
         _ => generate_scalar(name, random),
     })
+}
+
+/// Half of the elements come from a small set, so that documents share them.
+fn generate_element(random: &mut Random) -> Value {
+    let seed = if random.sample_percent(50) {
+        random.sample_zipf(50)
+    } else {
+        random.sample_below(1 << 40)
+    };
+    let random = &mut Random::from_key(&[seed]);
+    let names = &ELEMENT_NAMES[..2 + random.sample_zipf(3) as usize];
+    names.iter().filter_map(|&name| Some((name, generate_field(name, random)?))).collect()
+}
+
+/// Returns the non-empty objects at `path`.
+pub fn find_elements<'a>(document: &'a Value, path: &str) -> Vec<&'a Value> {
+    let values = find_members(document, path).into_iter().flat_map(flatten_arrays);
+    values.filter(|value| value.as_object().is_some_and(|object| !object.is_empty())).collect()
 }
 
 fn flatten_arrays(value: &Value) -> Vec<&Value> {
@@ -73,28 +131,47 @@ pub struct Scalar {
     /// The numeric value in hundredths, which is exact for all generated values.
     pub hundredths: Option<i128>,
     text: String,
+    /// For a timestamp, its text in UTC.
+    instant: Option<String>,
     is_string: bool,
 }
 
 impl Scalar {
     fn new(value: &Value) -> Option<Self> {
         let text = match value {
-            Value::String(text) if !text.is_empty() => text.to_lowercase(),
+            Value::String(text) if !text.trim().is_empty() => text.to_lowercase(),
             Value::Bool(_) | Value::Number(_) => {
                 value.to_string().trim_end_matches(".0").to_owned()
             }
             _ => return None,
         };
-        let (integer, fraction) = text.split_once('.').unwrap_or((&text, ""));
+        let digits = text.trim_end_matches(" usd").replace(',', ".");
+        let (integer, fraction) = digits.split_once('.').unwrap_or((&digits, ""));
         let hundredths = format!("{integer}{fraction:0<2}").parse().ok();
-        Some(Self { hundredths, text, is_string: !value.is_number() })
+        let instant = text.strip_prefix("2026-06-0").filter(|rest| rest.len() > 1).map(|rest| {
+            let parse = |digits: &str| digits.parse::<i32>().unwrap_or(0);
+            let hours =
+                parse(&rest[..1]) * 24 + parse(&rest[2..4]) - parse(rest.get(10..13).unwrap_or(""));
+            format!("2026-06-0{}t{:02}{}", hours / 24, hours % 24, &rest[4..10])
+        });
+        Some(Self { hundredths, text, instant, is_string: !value.is_number() })
+    }
+
+    fn get_sort_text(&self) -> &str {
+        self.instant.as_ref().unwrap_or(&self.text)
     }
 
     fn compare_to(&self, literal: &Self, is_numeric: bool) -> Option<Ordering> {
         if is_numeric && self.hundredths.is_some() {
             return Some(self.hundredths.cmp(&literal.hundredths));
         }
-        self.is_string.then(|| self.text.cmp(&literal.text))
+        let text = if literal.instant.is_some() { self.get_sort_text() } else { &self.text };
+        self.is_string.then(|| text.cmp(literal.get_sort_text()))
+    }
+
+    /// Whether the literal, as a bound, compares only numbers.
+    fn is_unquoted_number(&self) -> bool {
+        !self.is_string
     }
 
     /// A literal is quoted if it is a string.
@@ -112,44 +189,73 @@ pub fn find_scalars(document: &Value, path: &str) -> Vec<Scalar> {
         .collect()
 }
 
-pub type Predicate = Box<dyn Fn(&Value) -> bool>;
+pub type Predicate = Rc<dyn Fn(&Value) -> bool>;
 
 fn test_scalars(path: &'static str, test: impl Fn(&Scalar) -> bool + 'static) -> Predicate {
-    Box::new(move |document| find_scalars(document, path).iter().any(&test))
+    Rc::new(move |document| find_scalars(document, path).iter().any(&test))
 }
 
 fn test_members(path: &'static str, test: fn(&Value) -> bool) -> Predicate {
-    Box::new(move |document| find_members(document, path).into_iter().any(test))
+    Rc::new(move |document| find_members(document, path).into_iter().any(test))
 }
 
 pub fn generate_filter(random: &mut Random, depth: u32) -> (String, Predicate) {
+    generate_expression(random, &PATHS, depth)
+}
+
+pub fn generate_equality(path: &'static str, text: &'static str) -> (String, Predicate) {
+    (format!("{path} = '{text}'"), test_scalars(path, move |value| value.text == text))
+}
+
+/// Returns a condition on `fits`, and the predicate on one of its elements.
+pub fn generate_element_condition(random: &mut Random) -> (String, Predicate) {
+    let (text, predicate) =
+        generate_expression(random, &["brand", "brand", "stock", "tags", "offer.size"], 2);
+    (format!("fits.{{{text}}}"), predicate)
+}
+
+fn generate_expression(
+    random: &mut Random,
+    paths: &[&'static str],
+    depth: u32,
+) -> (String, Predicate) {
     if depth == 0 || random.sample_percent(35) {
-        return generate_condition(random);
+        let path = random.choose_item(paths);
+        let Some(parent) = path.strip_suffix(".size").filter(|_| random.sample_percent(50)) else {
+            return generate_condition(random, path);
+        };
+        // Under `NOT`, an element condition does not restrict facets or sorting.
+        let (text, inner) = generate_expression(random, &["size"], 1);
+        let test = move |document: &Value| find_elements(document, parent).into_iter().any(&*inner);
+        return (format!("NOT NOT {parent}.{{{text}}}"), Rc::new(test));
     }
-    let (left_text, left) = generate_filter(random, depth - 1);
-    let (right_text, right) = generate_filter(random, depth - 1);
+    let (left_text, left) = generate_expression(random, paths, depth - 1);
+    let (right_text, right) = generate_expression(random, paths, depth - 1);
     match random.sample_below(5) {
-        0 => (format!("NOT ({left_text})"), Box::new(move |document| !left(document))),
+        0 => (format!("NOT ({left_text})"), Rc::new(move |document| !left(document))),
         1 | 2 => (
             format!("{left_text} AND {right_text}"),
-            Box::new(move |document| left(document) && right(document)),
+            Rc::new(move |document| left(document) && right(document)),
         ),
         _ => (
             format!("({left_text} OR {right_text})"),
-            Box::new(move |document| left(document) || right(document)),
+            Rc::new(move |document| left(document) || right(document)),
         ),
     }
 }
 
-fn generate_condition(random: &mut Random) -> (String, Predicate) {
-    let path = random.choose_item(&PATHS);
+fn generate_condition(random: &mut Random, path: &'static str) -> (String, Predicate) {
     let values: Vec<_> =
         (0..2 + random.sample_zipf(30)).map(|_| generate_scalar(path, random)).collect();
     let literals: Vec<_> = values.iter().filter_map(Scalar::new).collect();
     let (first, second) = (literals[0].clone(), literals[1].clone());
     let is_numeric = first.hundredths.is_some();
-    let prefix = format!("{:.2}", first.text);
-    let operator_index = random.sample_below(12);
+    let prefix = format!("{:.*}", if path == "sold" { 10 } else { 2 }, first.text);
+    let operator_index = match random.sample_below(14) {
+        // A number and a text cannot be the bounds of one range.
+        7 | 8 if is_numeric != second.hundredths.is_some() => 9,
+        index => index % 13,
+    };
     let is_negated = operator_index < 7 && random.sample_percent(30);
     let (not, equals) = if is_negated { ("NOT ", "!=") } else { ("", "=") };
     let (text, predicate) = match operator_index {
@@ -163,11 +269,15 @@ fn generate_condition(random: &mut Random) -> (String, Predicate) {
                 literals.iter().any(|literal| value.is_equal_to(literal))
             }),
         ),
+        12 => (
+            "= ''".to_owned(),
+            test_members(path, |value| flatten_arrays(value).into_iter().any(is_blank)),
+        ),
         2 => (format!("{not}EXISTS"), test_members(path, |_| true)),
         3 => (format!("IS {not}NULL"), test_members(path, Value::is_null)),
         4 => (
             format!("IS {not}EMPTY"),
-            test_members(path, |value| [json!(""), json!([]), json!({})].contains(value)),
+            test_members(path, |value| is_blank(value) || [json!([]), json!({})].contains(value)),
         ),
         5 => (
             format!("{not}STARTS WITH '{prefix}'"),
@@ -178,9 +288,10 @@ fn generate_condition(random: &mut Random) -> (String, Predicate) {
             test_scalars(path, |value| value.is_string && value.text.contains('1')),
         ),
         7 | 8 => {
-            let is_numeric = is_numeric && second.hundredths.is_some();
+            let is_strict = first.is_unquoted_number() || second.is_unquoted_number();
             let test = move |value: &Scalar| {
-                value.compare_to(&first, is_numeric).is_some_and(Ordering::is_ge)
+                (!is_strict || value.hundredths.is_some())
+                    && value.compare_to(&first, is_numeric).is_some_and(Ordering::is_ge)
                     && value.compare_to(&second, is_numeric).is_some_and(Ordering::is_le)
             };
             (format!("{} TO {}", values[0], values[1]), test_scalars(path, test))
@@ -188,6 +299,7 @@ fn generate_condition(random: &mut Random) -> (String, Predicate) {
         _ => {
             let operator = random.choose_item(&["<", "<=", ">", ">="]);
             let test = move |value: &Scalar| match value.compare_to(&first, is_numeric) {
+                _ if first.is_unquoted_number() && value.hundredths.is_none() => false,
                 Some(Ordering::Less) => operator.contains('<'),
                 Some(Ordering::Equal) => operator.contains('='),
                 Some(Ordering::Greater) => operator.contains('>'),
@@ -196,7 +308,11 @@ fn generate_condition(random: &mut Random) -> (String, Predicate) {
             (format!("{operator} {}", values[0]), test_scalars(path, test))
         }
     };
-    (format!("{path} {text}"), Box::new(move |document| predicate(document) != is_negated))
+    (format!("{path} {text}"), Rc::new(move |document| predicate(document) != is_negated))
+}
+
+fn is_blank(value: &Value) -> bool {
+    value.as_str().is_some_and(|text| text.trim().is_empty())
 }
 
 /// Returns a key whose ascending order is the sort order.
@@ -204,20 +320,29 @@ pub fn compute_sort_key(document: &Value, path: &str, direction: &str) -> (u8, V
     let sign = if direction == "desc" { -1 } else { 1 };
     let keys = find_scalars(document, path).into_iter().map(|value| match value.hundredths {
         Some(hundredths) => (0, vec![sign * hundredths]),
-        None => (1, value.text.bytes().chain([0]).map(|byte| sign * i128::from(byte)).collect()),
+        None => (
+            1,
+            value.get_sort_text().bytes().chain([0]).map(|byte| sign * i128::from(byte)).collect(),
+        ),
     });
     keys.min().unwrap_or((2, Vec::new()))
 }
 
-/// Returns the lowercased values of `path` in ascending order, with their document counts.
-pub fn count_facet(documents: &[&Value], path: &str) -> Vec<(String, u64)> {
-    let mut counts = BTreeMap::new();
-    for document in documents {
-        let values = find_scalars(document, path).into_iter();
-        let keys: BTreeSet<_> = values
-            .map(|value| (value.hundredths.unwrap_or(i128::MAX), value.is_string, value.text))
-            .collect();
-        keys.into_iter().for_each(|key| *counts.entry(key).or_default() += 1);
+/// Returns the lowercased values of `path` in ascending order, with the number of groups that have
+/// each. Without `distinct`, or without a value there, a document is a group by itself.
+pub fn count_facet(documents: &[&Value], path: &str, distinct: Option<&str>) -> Vec<(String, u64)> {
+    let list_keys = |document, path| {
+        find_scalars(document, path).into_iter().map(|value| {
+            let number = value.hundredths.unwrap_or(i128::MAX);
+            (number, value.is_string, value.get_sort_text().to_owned(), value.text)
+        })
+    };
+    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+    for (position, &document) in documents.iter().enumerate() {
+        let group =
+            distinct.and_then(|distinct| list_keys(document, distinct).min()).ok_or(position);
+        list_keys(document, path)
+            .for_each(|key| groups.entry(key).or_default().extend([group.clone()]));
     }
-    counts.into_iter().map(|((.., text), count)| (text, count)).collect()
+    groups.into_iter().map(|((.., text), groups)| (text, groups.len() as u64)).collect()
 }

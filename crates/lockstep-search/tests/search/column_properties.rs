@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 use lockstep_bench::workload::Random;
+use lockstep_index::filter::check_deletion_filter;
 use lockstep_types::{ErrorCode, IndexOperation, WriteMethod};
 use serde_json::{Value, json};
 
@@ -22,6 +23,8 @@ struct Scenario {
     id_count: u64,
     /// In order of first insertion.
     documents: Vec<Value>,
+    /// Conditions that many searches begin with, so that caches outlive updates.
+    recurring_filters: Vec<(String, Predicate)>,
 }
 
 impl Scenario {
@@ -35,8 +38,13 @@ impl Scenario {
             "faceting": {"maxValuesPerFacet": MAX_FACET_VALUES, "sortFacetValuesBy": {"tags": "count"}},
         });
         engine.update_settings(INDEX_UID, &settings);
+        let equalities =
+            [("brand", "b1"), ("family", "f3"), ("tags", "ac 2"), ("fits.brand", "b2")];
+        let recurring_filters =
+            Vec::from(equalities.map(|(path, text)| generate_equality(path, text)));
+        let random = Random::from_key(&[seed]);
         let mut scenario =
-            Self { engine, random: Random::from_key(&[seed]), id_count, documents: Vec::new() };
+            Self { engine, random, id_count, documents: Vec::new(), recurring_filters };
         scenario.replace_documents((0..id_count).collect());
         scenario
     }
@@ -83,12 +91,18 @@ impl Scenario {
             }
             4 => {
                 let (text, predicate) = generate_filter(&mut self.random, 2);
+                let index = self.engine.get_version().get_index(INDEX_UID).unwrap().clone();
+                // In a small index, no document may have a negated attribute.
+                if self.id_count < 100 && check_deletion_filter(&index, &json!(text)).is_err() {
+                    return;
+                }
                 let operation = IndexOperation::DeleteDocumentsByFilter {
                     index_uid: INDEX_UID.into(),
                     version: None,
                 };
-                self.engine.apply_task(operation, json!([text, "stock = 3"]).to_string());
-                self.documents.retain(|document| !(predicate(document) && document["stock"] == 3));
+                self.engine.apply_task(operation, json!([text, "brand = b3"]).to_string());
+                let (_, has_brand) = generate_equality("brand", "b3");
+                self.documents.retain(|document| !(predicate(document) && has_brand(document)));
             }
             _ => {
                 let names: Vec<_> = TOP_LEVEL_NAMES
@@ -116,9 +130,29 @@ impl Scenario {
 
     fn check_random_reads(&mut self) {
         let (engine, random) = (&self.engine, &mut self.random);
-        let (filter, predicate) = match random.sample_percent(80) {
-            true => generate_filter(random, 2),
-            false => (String::new(), Box::new(|_: &Value| true) as Predicate),
+        let mut conjuncts =
+            Vec::from_iter(random.sample_percent(70).then(|| generate_filter(random, 2)));
+        if random.sample_percent(40) {
+            conjuncts.push(self.recurring_filters[random.sample_below(4) as usize].clone());
+        }
+        let element_conditions = Vec::from_iter(
+            (0..random.choose_item(&[0, 0, 0, 1, 1, 2]))
+                .map(|_| generate_element_condition(random)),
+        );
+        let filter =
+            conjuncts.iter().chain(&element_conditions).map(|(text, _)| text).join(" AND ");
+        let predicate = |document: &Value| {
+            let elements = find_elements(document, "fits");
+            conjuncts.iter().all(|(_, test)| test(document))
+                && element_conditions.iter().all(|(_, test)| elements.iter().any(|it| test(it)))
+        };
+        // What facets and sorting see of a document.
+        let restrict_elements = |document: &Value| {
+            let mut elements = find_elements(document, "fits");
+            elements.retain(|it| element_conditions.iter().any(|(_, test)| test(it)));
+            let mut restricted = document.clone();
+            restricted["fits"] = json!(elements);
+            restricted
         };
         let criteria: Vec<_> = (0..random.choose_item(&[0, 1, 1, 1, 2]))
             .map(|_| (random.choose_item(&PATHS), random.choose_item(&["asc", "desc"])))
@@ -127,6 +161,8 @@ impl Scenario {
         let mut matches: Vec<_> =
             self.documents.iter().filter(|document| predicate(document)).collect();
         let compute_keys = |document: &Value| {
+            let restricted = (!element_conditions.is_empty()).then(|| restrict_elements(document));
+            let document = restricted.as_ref().unwrap_or(document);
             criteria
                 .iter()
                 .map(|(path, direction)| compute_sort_key(document, path, direction))
@@ -169,7 +205,30 @@ impl Scenario {
         let path = random.choose_item(&PATHS);
         let mut body = json!({"q": query, "filter": filter, "sort": sort, "facets": [path]});
         let faceted = engine.run_search(body.clone()).unwrap();
-        check_facet(&faceted, &matches, path, &body);
+        let restricted = matches.iter().filter(|_| !element_conditions.is_empty());
+        let restricted = restricted.map(|document| restrict_elements(document)).collect_vec();
+        let counted = if element_conditions.is_empty() {
+            matches.clone()
+        } else {
+            restricted.iter().collect()
+        };
+        check_facet(&faceted, &counted, (path, None), &body);
+        assert_eq!(faceted["estimatedTotalHits"], matches.len().min(MAX_TOTAL_HITS), "{body}");
+        if random.sample_percent(20) {
+            let mut body = body.clone();
+            let distinct = random.choose_item(&["brand", "price", "family"]);
+            (body["distinct"], body["offset"]) = (distinct.into(), random.sample_below(30).into());
+            check_facet(
+                &engine.run_search(body.clone()).unwrap(),
+                &counted,
+                (path, Some(distinct)),
+                &body,
+            );
+        }
+        if query.is_empty() {
+            let expected = json!(matches.iter().take(20).collect_vec());
+            assert_eq!(get_ids(&faceted["hits"]), get_ids(&expected), "{body}");
+        }
 
         if matches!(query, "p" | "pad") {
             // All matches tie under the rules that precede `sort`.
@@ -189,8 +248,13 @@ impl Scenario {
     }
 }
 
-fn check_facet(response: &Value, matches: &[&Value], path: &str, body: &Value) {
-    let mut expected = count_facet(matches, path);
+fn check_facet(
+    response: &Value,
+    matches: &[&Value],
+    (path, distinct): (&str, Option<&str>),
+    body: &Value,
+) {
+    let mut expected = count_facet(matches, path, distinct);
     if path == "tags" {
         expected.sort_by_key(|&(_, count)| Reverse(count));
     }
@@ -198,7 +262,6 @@ fn check_facet(response: &Value, matches: &[&Value], path: &str, body: &Value) {
     let actual = response["facetDistribution"][path].as_object().into_iter().flatten();
     let actual = actual.map(|(value, count)| (value.to_lowercase(), count.as_u64().unwrap()));
     assert_eq!(actual.collect_vec(), expected, "{body}");
-    assert_eq!(response["estimatedTotalHits"], matches.len().min(MAX_TOTAL_HITS), "{body}");
 
     let numbers = matches
         .iter()
@@ -272,7 +335,8 @@ fn a_range_on_the_sort_attribute_matches_the_model() {
     scenario.apply_random_task();
     for (path, minimum) in [("price", 400), ("stock", 1)] {
         let mut expected = scenario.documents.iter().collect_vec();
-        expected.retain(|document| document[path].as_f64() >= Some(minimum.into()));
+        let is_match = |value: &Scalar| value.hundredths >= Some(minimum * 100);
+        expected.retain(|document| find_scalars(document, path).iter().any(is_match));
         expected.sort_by_cached_key(|document| compute_sort_key(document, path, "asc"));
         let body =
             json!({"filter": format!("{path} >= {minimum}"), "sort": [format!("{path}:asc")]});
@@ -287,7 +351,7 @@ fn mutated_filters_succeed_or_report_invalid_search_filter() {
     let Scenario { engine, mut random, .. } = Scenario::new(0, 50);
     let fragments = [
         "", "(", ")", "[", "]", ",", "'", "\"", "\\", "\\u", "é", " NOT ", " TO ", "!", "=", "-",
-        "e999",
+        "e999", ".{", "}",
     ];
     let mut accepted_count = 0;
     for _ in 0..20_000 {

@@ -1,6 +1,6 @@
 //! Builds and merges column sections, and derives their overlays from patches.
 
-use std::convert::Infallible;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,18 +8,20 @@ use std::sync::Arc;
 use lockstep_types::versions::{COLUMN_SECTION, Format};
 
 use super::{OpenSection, SectionFormat};
-use crate::columns::{ColumnOverlay, Columns, ColumnsBuilder, OverlayPatch};
-use crate::parallel::{map_in_parallel, split_range};
+use crate::columns::{ChunkWriter, ColumnOverlay, Columns, merge_columns};
 use crate::segment::patches::prefetch_patch_texts;
 use crate::segment::{
     DocumentSource, MergeSource, Patch, ReadBuffers, SegmentBuilder, SegmentView,
 };
 use crate::storage::{FileStore, SectionWriter};
-use crate::{Blob, Flattener, Settings};
+use crate::{Blob, Settings, get_top_level_name};
 
-/// Documents or patches whose column values one thread collects at a time.
-const COLUMN_CHUNK_LENGTH: u32 = 1 << 16;
-const COLUMN_CHUNKS_IN_MEMORY: usize = 16;
+/// A merge has up to six scratch arrays, each of which moves to a file above 64 MiB.
+const MAX_SCRATCH_HEAP_BYTES: u64 = 6 * (64 << 20);
+/// The lane codes of the row table, which are collected before it is written.
+const LANE_BYTES_PER_DOCUMENT: u64 = 16;
+/// A build checks for cancellation after this many documents.
+const DOCUMENTS_PER_CANCELLATION_CHECK: u32 = 1 << 14;
 
 impl SectionFormat for Columns {
     const KIND: &'static str = "columns";
@@ -30,25 +32,19 @@ impl SectionFormat for Columns {
         source: &impl DocumentSource,
         writer: &mut SectionWriter,
     ) -> io::Result<()> {
-        let settings = &builder.schema.settings;
-        let read_chunk = |ordinals: Range<u32>| {
-            writer.check_cancellation()?;
-            let mut builder = ColumnsBuilder::new(settings);
-            let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
+        let add_documents = |chunks: &mut ChunkWriter, ordinals: Range<u32>| {
+            let (buffers, monitor) = (&mut ReadBuffers::default(), builder.create_writer());
             for ordinal in ordinals {
-                builder.add_document(&flattener.flatten(source.read_document(ordinal, buffers)));
+                if ordinal % DOCUMENTS_PER_CANCELLATION_CHECK == 0 {
+                    monitor.check_cancellation()?;
+                }
+                chunks.add_document(ordinal, source.read_document(ordinal, buffers));
             }
-            io::Result::Ok(builder)
+            Ok(())
         };
-        let mut builder = ColumnsBuilder::new(settings);
-        let ranges = split_range(0..source.document_count(), COLUMN_CHUNK_LENGTH);
-        for ranges in ranges.chunks(COLUMN_CHUNKS_IN_MEMORY) {
-            map_in_parallel(ranges.to_vec(), read_chunk)?
-                .into_iter()
-                .for_each(|chunk| builder.append(chunk));
-        }
-        writer.append_bytes(&builder.finish())?;
-        Ok(())
+        let context = (builder.files, &builder.schema.settings);
+        let documents = (source.document_count(), std::convert::identity);
+        ChunkWriter::write_section(writer, context, true, documents, add_documents).map(drop)
     }
 
     fn merge(
@@ -56,11 +52,18 @@ impl SectionFormat for Columns {
         source: &MergeSource,
         writer: &mut SectionWriter,
     ) -> io::Result<()> {
-        Self::build(builder, source, writer)
+        let inputs = source.inputs.iter().enumerate();
+        let inputs =
+            inputs.map(|(index, it)| (it.columns(), it.overlay(), source.map.get_input_map(index)));
+        let context = (builder.files, &builder.schema.settings);
+        merge_columns(writer, context, inputs, source.map.document_count())
     }
 
     fn estimate_merge_heap(inputs: &[SegmentView]) -> u64 {
-        inputs.iter().map(|input| input.columns.section.bytes.len() as u64 * 4).sum()
+        let section_bytes: u64 =
+            inputs.iter().map(|it| it.columns.section.bytes.len() as u64).sum();
+        let document_count: u64 = inputs.iter().map(|it| u64::from(it.document_count())).sum();
+        (2 * section_bytes).min(MAX_SCRATCH_HEAP_BYTES) + document_count * LANE_BYTES_PER_DOCUMENT
     }
 
     fn open(bytes: Blob) -> io::Result<Self> {
@@ -72,31 +75,48 @@ impl SectionFormat for Columns {
     }
 }
 
+/// Replaces the top-level fields that each of `patches` has. Their ordinals must ascend.
 pub(in crate::segment) fn extend_overlay(
     overlay: &mut Arc<ColumnOverlay>,
+    base: &Columns,
     files: &FileStore,
     settings: &Settings,
     patches: &[Patch],
 ) {
-    let read_chunk = |patches: &[Patch]| {
-        let (mut chunk, mut flattener) = (OverlayPatch::new(settings), Flattener::new());
-        for patch in prefetch_patch_texts(patches) {
-            chunk.add_document(patch.ordinal, &flattener.flatten(patch.json));
-        }
-        Ok::<_, Infallible>(chunk)
-    };
-    let mut column_patch = None::<OverlayPatch>;
-    let chunk_length = COLUMN_CHUNK_LENGTH as usize;
-    for patches in patches.chunks(chunk_length * COLUMN_CHUNKS_IN_MEMORY) {
-        let Ok(chunks) = map_in_parallel(patches.chunks(chunk_length).collect(), read_chunk);
-        for chunk in chunks {
-            match &mut column_patch {
-                Some(column_patch) => column_patch.append(chunk),
-                None => column_patch = Some(chunk),
+    let add_patches = |chunks: &mut ChunkWriter, positions: Range<u32>| {
+        // By top-level name. `None` for a field that cannot have columns.
+        let mut fields = foldhash::HashMap::<String, Option<Vec<u32>>>::default();
+        for patch in
+            prefetch_patch_texts(&patches[positions.start as usize..positions.end as usize])
+        {
+            for field in chunks.add_document(patch.ordinal, patch.json).iter() {
+                let name = get_top_level_name(field.path);
+                match fields.get_mut(name) {
+                    Some(Some(list)) if list.last() != Some(&patch.ordinal) => {
+                        list.push(patch.ordinal)
+                    }
+                    Some(_) => {}
+                    None => {
+                        let list = settings.may_have_columns(name).then(|| vec![patch.ordinal]);
+                        fields.insert(name.to_owned(), list);
+                    }
+                }
             }
         }
+        Ok(fields)
+    };
+    let (mut section, mut ordinals) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let documents = (patches.len() as u32, |position| patches[position as usize].ordinal);
+    let chunks =
+        ChunkWriter::write_section(&mut section, (files, settings), false, documents, add_patches);
+    for (name, list) in
+        chunks.expect("the section of a layer is built in memory").into_iter().flatten()
+    {
+        if let Some(list) = list {
+            ordinals.entry(name).or_default().extend(list);
+        }
     }
-    if let Some(column_patch) = column_patch {
-        Arc::make_mut(overlay).apply(column_patch, files);
+    if !ordinals.is_empty() {
+        Arc::make_mut(overlay).apply_section(base, section, ordinals, files);
     }
 }

@@ -20,7 +20,7 @@ pub use probe::{PREFETCHED_PROBE_COUNT, ProbeMatch};
 use super::encoding::{get_index_bits, prefetch_range, read_u32, write_u32};
 use super::kernels::{self, PADDING_BYTES, WINDOW_BITS, read_bits, read_window};
 use super::{Occurrence, PositionSet, Slot};
-use crate::columns::packed::{PackedLayout, find_partition_point};
+use lockstep_codec::packed::{PackedLayout, find_partition_point};
 
 pub(super) const DESCRIPTOR_BYTES: usize = 34;
 const SAMPLE_INTERVAL: u32 = 16;

@@ -1,0 +1,29 @@
+//! The fields that have columns under an index's settings.
+
+use crate::{RankingRule, Settings, get_top_level_name};
+
+impl Settings {
+    /// Whether the dotted `path` is filterable, facet-searchable, sortable, distinct or ranked by.
+    pub fn has_column(&self, path: &str) -> bool {
+        let features = self.get_filterable_features(path);
+        features.is_some_and(|features| features.is_filterable() || features.facet_search)
+            || self.distinct_attribute.as_deref() == Some(path)
+            || self.is_sort_key(path)
+    }
+
+    /// Whether a search or a ranking rule can sort by the dotted `path`.
+    pub(crate) fn is_sort_key(&self, path: &str) -> bool {
+        self.is_sortable(path)
+            || self.ranking_rules.iter().any(|rule| rule.attribute() == Some(path))
+    }
+
+    /// Whether the top-level field `name`, or one nested in it, could have a column.
+    pub(crate) fn may_have_columns(&self, name: &str) -> bool {
+        let patterns = self.filterable_attributes.iter().flat_map(|rule| rule.patterns());
+        let paths = patterns.chain(&self.sortable_attributes).chain(&self.distinct_attribute);
+        let mut paths = paths
+            .map(String::as_str)
+            .chain(self.ranking_rules.iter().filter_map(RankingRule::attribute));
+        paths.any(|path| path.contains('*') || get_top_level_name(path) == name)
+    }
+}

@@ -1,0 +1,213 @@
+//! Facets and sort keys over the elements that satisfy a filter's element conditions.
+
+use std::sync::Arc;
+
+use croaring::Bitmap;
+use itertools::Itertools;
+
+use super::layout::FIRST_VALUE_CODE;
+use super::select::{create_bitset, visit_batches};
+use super::*;
+
+/// Reading the elements of one document costs about as much as this many postings.
+const POSTINGS_PER_DOCUMENT: usize = 24;
+
+/// The part of a nested field that counts.
+pub(crate) struct ElementRestriction<'a> {
+    arrays: Vec<RestrictedArray<'a>>,
+    /// The documents that have one satisfying object instead of an array. All their values count.
+    pub(super) objects: Bitmap,
+}
+
+struct RestrictedArray<'a> {
+    elements: FieldView<'a>,
+    /// For each run, the elements that count, and the field's column in their table.
+    codes: RunCodes,
+    values: Vec<Option<Column<'a>>>,
+}
+
+impl<'a> FieldView<'a> {
+    /// Restricts the field at `path` to `objects`, and to some elements of `arrays`. Each array
+    /// comes with the codes of each of its conditions.
+    pub(crate) fn restrict_elements(
+        mut self,
+        path: &str,
+        arrays: impl Iterator<Item = (FieldView<'a>, Vec<RunCodes>)>,
+        objects: Bitmap,
+    ) -> Self {
+        let restrict_array = |(elements, conditions): (FieldView<'a>, Vec<RunCodes>)| {
+            let runs = 0..conditions[0].len();
+            let unite_codes = |run| match (&conditions[..], elements.get_column(run)) {
+                ([_, _, ..], Some(column)) => {
+                    let lists = conditions.iter().map(|codes| codes[run].iterate_ranges());
+                    let ranges = lists.kmerge_by(|left, right| left.start < right.start);
+                    Arc::new(CodeSet::from_sorted(column, ranges))
+                }
+                _ => conditions[0][run].clone(),
+            };
+            let find_values = |run| {
+                elements.get_column(run)?.get_element_table().find_column(ColumnKind::Values, path)
+            };
+            let (codes, values) =
+                (runs.clone().map(unite_codes).collect(), runs.map(find_values).collect());
+            RestrictedArray { elements, codes, values }
+        };
+        let arrays = arrays.map(restrict_array).collect();
+        self.restriction = Some(Box::new(ElementRestriction { arrays, objects }));
+        self.lane = None;
+        self
+    }
+}
+
+impl<'a> ElementRestriction<'a> {
+    /// Calls `visit` with the field's column and each element of the document that counts.
+    fn visit_elements(&self, ordinal: u32, mut visit: impl FnMut(&Column<'a>, u32)) {
+        for RestrictedArray { elements, codes, values } in &self.arrays {
+            let run = elements.find_run(ordinal);
+            if let (Some(column), Some(values)) = (elements.get_column(run), &values[run]) {
+                let all = column.open_forward().iterate_codes(ordinal);
+                all.filter(|&code| codes[run].contains(code)).for_each(|code| visit(values, code));
+            }
+        }
+    }
+
+    pub(super) fn get_sort_key(&self, ordinal: u32, direction: SortDirection) -> SortKey<'a> {
+        let mut key = SortKey::Missing;
+        self.visit_elements(ordinal, |values, element| {
+            key = key.min(values.get_sort_key(element, direction))
+        });
+        key
+    }
+
+    pub(super) fn visit_values(&self, ordinal: u32, mut visit: impl FnMut(ColumnValue<'a>)) {
+        self.visit_elements(ordinal, |values, element| {
+            let codes = values.open_forward().iterate_codes(element);
+            codes
+                .filter(|&code| code >= FIRST_VALUE_CODE)
+                .for_each(|code| visit(values.get_value(code)));
+        });
+    }
+
+    /// Returns the `candidates` with an element that counts and has one of the codes that
+    /// `find_codes` returns for the field's column.
+    pub(super) fn select_documents(
+        &self,
+        find_codes: impl Fn(&Column) -> CodeSet,
+        candidates: &Bitmap,
+    ) -> Bitmap {
+        let mut documents = Bitmap::new();
+        for RestrictedArray { elements, codes, values } in &self.arrays {
+            let narrow_codes = |(run, allowed): (usize, &Arc<CodeSet>)| {
+                let (column, values) = (elements.get_column(run)?, values[run].as_ref()?);
+                let (codes, mut ranges) = (find_codes(values), Vec::new());
+                for batch in &allowed.iterate_ranges().flatten().chunks(BATCH_SIZE) {
+                    let batch = Vec::from_iter(batch);
+                    values.test_matches(&codes, &batch, |index, is_match| {
+                        ranges.extend(is_match.then(|| batch[index]..batch[index] + 1))
+                    });
+                }
+                Some(Arc::new(CodeSet::from_sorted(column, ranges)))
+            };
+            let codes = codes.iter().enumerate().map(|run| narrow_codes(run).unwrap_or_default());
+            documents
+                .or_inplace(&elements.select_documents(&RunCodes::from_iter(codes), candidates));
+        }
+        documents
+    }
+
+    /// Counts each of `candidates` once for each value of its elements that count.
+    pub(super) fn count_values(&self, candidates: &Bitmap, output: &mut Vec<ColumnCounts<'a>>) {
+        for RestrictedArray { elements, codes, values } in &self.arrays {
+            for (run, column, documents) in elements.partition_by_run(candidates) {
+                let Some(values) = values[run].as_ref().filter(|_| !documents.is_empty()) else {
+                    continue;
+                };
+                let counter = ElementCounter { elements: column, allowed: &codes[run], values };
+                let max_posting_count = documents.cardinality() as usize * POSTINGS_PER_DOCUMENT;
+                let counts = if codes[run].posting_count < max_posting_count {
+                    counter.count_by_value(&documents)
+                } else {
+                    counter.count_by_document(&documents)
+                };
+                output.push(ColumnCounts::new(values.clone(), counts));
+            }
+        }
+    }
+}
+
+/// Both methods return pairs of an ascending code and a count. A document that has several
+/// spellings of a value counts for the first.
+struct ElementCounter<'a> {
+    elements: &'a Column<'a>,
+    allowed: &'a CodeSet,
+    values: &'a Column<'a>,
+}
+
+impl ElementCounter<'_> {
+    fn is_same_value(&self, left: u32, right: u32) -> bool {
+        let get_identity = |code| self.values.get_value(code).get_identity();
+        left == right || get_identity(left) == get_identity(right)
+    }
+
+    fn count_by_document(&self, documents: &Bitmap) -> Vec<(u32, u32)> {
+        let (forward, mut counts, mut row) =
+            (self.values.open_forward(), foldhash::HashMap::default(), Vec::new());
+        let bounds = self.allowed.get_bounds();
+        visit_batches(documents, |batch| {
+            self.elements.open_forward().visit_codes(batch, |_, elements| {
+                let elements = elements.take_while(|&element| element < bounds.end);
+                for element in elements.filter(|&element| self.allowed.contains(element)) {
+                    row.extend(forward.iterate_codes(element).filter(|&it| it >= FIRST_VALUE_CODE));
+                }
+                row.sort_unstable();
+                row.dedup_by(|next, previous| self.is_same_value(*previous, *next));
+                row.drain(..).for_each(|code| *counts.entry(code).or_insert(0) += 1);
+            });
+        });
+        counts.into_iter().sorted_unstable().collect()
+    }
+
+    fn count_by_value(&self, documents: &Bitmap) -> Vec<(u32, u32)> {
+        // Each is a code and consecutive elements that have it.
+        let mut runs = Vec::<(u32, u32, u32)>::new();
+        for batch in &self.allowed.iterate_ranges().flatten().chunks(BATCH_SIZE) {
+            let batch = Vec::from_iter(batch);
+            self.values.open_forward().visit_codes(&batch, |index, codes| {
+                for code in codes.filter(|&code| code >= FIRST_VALUE_CODE) {
+                    match runs.last_mut() {
+                        Some((last, _, end)) if (*last, *end) == (code, batch[index]) => *end += 1,
+                        _ => runs.push((code, batch[index], batch[index] + 1)),
+                    }
+                }
+            });
+        }
+        runs.sort_unstable();
+        // Counting a document clears its bit until the next value.
+        let mut uncounted =
+            create_bitset(documents, documents.maximum().map_or(0, |last| last + 1));
+        let (mut counts, mut counted) = (Vec::<(u32, u32)>::new(), Vec::<u32>::new());
+        for group in runs.chunk_by(|left, right| left.0 == right.0) {
+            if counts.last().is_some_and(|&(previous, _)| !self.is_same_value(previous, group[0].0))
+            {
+                lockstep_codec::bitsets::set_bits(&mut uncounted, 0, &counted);
+                counted.clear();
+            }
+            let previous_count = counted.len();
+            for &(_, start, end) in group {
+                self.elements.visit_postings(start..end, |ordinals| {
+                    let offset = counted.len();
+                    counted.extend_from_slice(ordinals);
+                    let length = compact_ordinals(&mut counted[offset..], |ordinal| {
+                        let (word, bit) =
+                            (uncounted.get_mut(ordinal as usize / 64), 1 << (ordinal % 64));
+                        word.is_some_and(|word| std::mem::replace(word, *word & !bit) & bit != 0)
+                    });
+                    counted.truncate(offset + length);
+                });
+            }
+            counts.push((group[0].0, (counted.len() - previous_count) as u32));
+        }
+        counts.retain(|&(_, count)| count > 0);
+        counts
+    }
+}

@@ -1,0 +1,149 @@
+//! The rows of the candidate sets that searches repeat, such as a category or a vehicle.
+//!
+//! Reading a cached row costs a tenth of gathering it. An entry follows the segment's updates by
+//! gathering only the rows in changed pages, so at worst it costs as much as having no cache.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+
+use super::pages::gather_rows;
+use super::{PAGE_LENGTH, RowSet, WordSet};
+use crate::SegmentView;
+use crate::cache::SectionCache;
+use crate::columns::CacheKey;
+use crate::columns::overlay::UpdateStamp;
+use crate::segment::LiveSetId;
+
+/// The memory request, in bytes per document of the segment.
+const ROW_SET_BYTES: u64 = 40;
+/// The number of remembered misses grows with the capacity of the cache.
+const DOCUMENTS_PER_REMEMBERED_MISS: u32 = 1024;
+const MIN_REMEMBERED_MISS_COUNT: u32 = 256;
+/// Finding one deleted document in a set costs about as much as testing this many of its rows.
+const ROWS_PER_LOGGED_DELETE: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct RowSetCache {
+    entries: SectionCache<(CacheKey, WordSet), Mutex<Arc<CachedRows>>, ROW_SET_BYTES>,
+    /// Fingerprints of the keys that were recently not found.
+    misses: OnceLock<Box<[AtomicU32]>>,
+}
+
+/// The rows of a set of documents, deleted ones included.
+#[derive(Clone)]
+pub(crate) struct CachedRows {
+    pub rows: RowSet,
+    pub live_mask: Vec<u64>,
+    stamp: UpdateStamp,
+    live_set_id: LiveSetId,
+}
+
+impl CachedRows {
+    /// Gathers the rows of the ascending `ordinals`.
+    pub fn new(segment: &SegmentView, ordinals: Vec<u32>, words: WordSet) -> Self {
+        Self {
+            live_mask: compute_live_mask(segment, &ordinals),
+            rows: RowSet::gather(segment, ordinals, words),
+            stamp: segment.overlay().rows.get_stamp(),
+            live_set_id: segment.live.log.id,
+        }
+    }
+
+    /// Returns the current rows of the set `key`. If they are not cached but were recently asked
+    /// for, `list_ordinals` supplies the set. It returns `None` if it was canceled.
+    pub fn find(
+        segment: &SegmentView,
+        key: CacheKey,
+        words: WordSet,
+        list_ordinals: impl FnOnce() -> Option<Vec<u32>>,
+    ) -> Option<Arc<Self>> {
+        let cache = &segment.columns().caches.row_sets;
+        if let Some(entry) = cache.entries.get(&(key, words)) {
+            let mut rows = entry.lock();
+            let (stamp, live_set_id) = (segment.overlay().rows.get_stamp(), segment.live.log.id);
+            if rows.stamp > stamp {
+                // This search reads an older version than the entry, which should not go back.
+                return None;
+            } else if (rows.stamp, rows.live_set_id) != (stamp, live_set_id) {
+                Arc::make_mut(&mut rows).refresh(segment);
+            }
+            return Some(rows.clone());
+        }
+        let misses = cache.misses.get_or_init(|| {
+            let count = segment.document_count() / DOCUMENTS_PER_REMEMBERED_MISS;
+            (0..count.max(MIN_REMEMBERED_MISS_COUNT)).map(|_| AtomicU32::new(0)).collect()
+        });
+        let (slot, fingerprint) = (key.0[0] as usize % misses.len(), key.0[1] as u32);
+        if misses[slot].swap(fingerprint, Relaxed) != fingerprint {
+            return None;
+        }
+        let rows = Arc::new(Self::new(segment, list_ordinals()?, words));
+        let (entry, byte_count) = (Arc::new(Mutex::new(rows.clone())), rows.rows.count_bytes());
+        cache.entries.insert(segment.document_count(), (key, words), &entry, byte_count);
+        Some(rows)
+    }
+
+    fn refresh(&mut self, segment: &SegmentView) {
+        let (changes, RowSet { ordinals, words }) = (&segment.overlay().rows, &mut self.rows);
+        let mut positions = Vec::new();
+        for (word, rows) in words.iter_mut().enumerate().filter(|(_, rows)| !rows.is_empty()) {
+            positions.clear();
+            match changes.get_page_stamps(word, self.stamp) {
+                _ if self.stamp == changes.get_stamp() => break,
+                Some(stamps) => find_changed_rows(ordinals, stamps, self.stamp, &mut positions),
+                None => positions.extend(0..ordinals.len() as u32),
+            }
+            let mut targets = positions.iter();
+            let changed = positions.iter().map(|&position| ordinals[position as usize]);
+            gather_rows(segment, word, changed, |row| {
+                rows[*targets.next().expect("each row has a position") as usize] = row
+            });
+        }
+        let max_cost = ordinals.len() / ROWS_PER_LOGGED_DELETE;
+        match segment.live.log.list_deletes_since(self.live_set_id, max_cost) {
+            None => self.live_mask = compute_live_mask(segment, ordinals),
+            Some(deleted) => {
+                for position in deleted.iter().filter_map(|it| ordinals.binary_search(&it).ok()) {
+                    self.live_mask[position / 64] &= !(1 << (position % 64));
+                }
+            }
+        }
+        (self.stamp, self.live_set_id) = (changes.get_stamp(), segment.live.log.id);
+    }
+}
+
+/// Appends the positions of the `ordinals` whose page has a larger stamp than `stamp`.
+fn find_changed_rows(
+    ordinals: &[u32],
+    stamps: &[u64],
+    stamp: UpdateStamp,
+    positions: &mut Vec<u32>,
+) {
+    let get_page = |ordinal: u32| ordinal as usize / PAGE_LENGTH;
+    let mut start = 0;
+    for (page, _) in stamps.iter().enumerate().filter(|(_, page_stamp)| **page_stamp > stamp) {
+        let mut step = 8;
+        while ordinals.get(start + step).is_some_and(|&ordinal| get_page(ordinal) < page) {
+            (start, step) = (start + step, 2 * step);
+        }
+        let window = &ordinals[start..ordinals.len().min(start + step)];
+        start += window.partition_point(|&ordinal| get_page(ordinal) < page);
+        while ordinals.get(start).is_some_and(|&ordinal| get_page(ordinal) == page) {
+            positions.push(start as u32);
+            start += 1;
+        }
+    }
+}
+
+fn compute_live_mask(segment: &SegmentView, ordinals: &[u32]) -> Vec<u64> {
+    let chunks = ordinals.chunks(64);
+    if segment.live_count() == segment.document_count() {
+        return chunks.map(|chunk| u64::MAX >> (64 - chunk.len())).collect();
+    }
+    let live = segment.get_live_bitset().as_slice();
+    let get_bit =
+        |ordinal: u32| live.get(ordinal as usize / 64).unwrap_or(&0) >> (ordinal % 64) & 1;
+    chunks.map(|chunk| chunk.iter().rev().fold(0, |word, &it| word << 1 | get_bit(it))).collect()
+}

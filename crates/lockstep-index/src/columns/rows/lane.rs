@@ -1,0 +1,156 @@
+//! The *lane codes* of one field in the row table.
+//!
+//! An odd lane code is exact: `2 * i + 1` denotes entry `i` of the lane's coding. An even one is
+//! not, and the field's columns have the document's values. So every future value has a lane code,
+//! and an update renumbers nothing.
+
+use std::ops::Range;
+
+use lockstep_codec::packed::{PackedLayout, find_partition_point};
+use lockstep_codec::row_kernels::FieldRange;
+use serde::{Deserialize, Serialize};
+
+use crate::columns::layout::FIRST_VALUE_CODE;
+use crate::columns::{Column, ColumnOverlay, ColumnValue, Columns};
+
+/// The lane code that says nothing about a document's values.
+pub(super) const EXCEPTION: u32 = 0;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct LaneLayout {
+    pub path: String,
+    pub word: usize,
+    pub shift: u32,
+    pub entry_count: u32,
+    pub coding: LaneCoding,
+    pub has_exceptions: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum LaneCoding {
+    /// For one value per document. The entries are ascending codes of the segment's column, and
+    /// `2 * i` denotes the values between entries `i - 1` and `i`.
+    Ordered {
+        /// All markers and a sample of the values, or `None` for every code.
+        boundaries: Option<PackedLayout>,
+        /// The largest distance between the lane codes of two values with one sort key.
+        max_tie_distance: u32,
+    },
+    /// The entries are the distinct sets of codes, in lexicographic order.
+    Sets { ranges: PackedLayout, codes: PackedLayout },
+}
+
+impl LaneLayout {
+    pub fn get_bit_width(&self) -> u32 {
+        (2 * self.entry_count).ilog2() + 1
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(in crate::columns) struct Lane<'a> {
+    pub(super) layout: &'a LaneLayout,
+    section: &'a [u8],
+    /// Whether a row may have an even code, and whether it may have [`EXCEPTION`].
+    pub(super) has_inexact_rows: bool,
+    pub has_exceptions: bool,
+}
+
+impl<'a> Lane<'a> {
+    pub fn find(columns: &'a Columns, overlay: &ColumnOverlay, path: &str) -> Option<Self> {
+        let index = columns.rows.lanes.iter().position(|lane| lane.path == path)?;
+        let mut lane = Self::new(columns, index);
+        lane.has_inexact_rows |= overlay.rows.inexact_lanes >> index & 1 == 1;
+        lane.has_exceptions |= overlay.rows.exception_lanes >> index & 1 == 1;
+        Some(lane)
+    }
+
+    /// Returns the lane as it is before any update.
+    pub(super) fn new(columns: &'a Columns, index: usize) -> Self {
+        let (layout, section) = (&columns.rows.lanes[index], &*columns.section);
+        let has_exceptions = layout.has_exceptions;
+        let lane = Self { layout, section, has_inexact_rows: false, has_exceptions };
+        Self { has_inexact_rows: has_exceptions || lane.is_sampled(), ..lane }
+    }
+
+    pub fn get_word(&self) -> usize {
+        self.layout.word
+    }
+
+    /// Whether some values of the segment's column have no exact code.
+    pub fn is_sampled(&self) -> bool {
+        matches!(self.layout.coding, LaneCoding::Ordered { boundaries: Some(_), .. })
+    }
+
+    /// The exclusive upper bound of lane codes.
+    pub(super) fn get_code_count(&self) -> u32 {
+        2 * self.layout.entry_count + 1
+    }
+
+    pub(super) fn get_field_mask(&self) -> u64 {
+        ((1 << self.layout.get_bit_width()) - 1) << self.layout.shift
+    }
+
+    /// Returns the function from a row to its lane code.
+    #[inline]
+    pub(super) fn create_extractor(&self) -> impl Fn(u64) -> u32 + Copy + use<> {
+        let (field, shift) = (self.get_field_mask(), self.layout.shift);
+        move |row| ((row & field) >> shift) as u32
+    }
+
+    /// `codes` must not be empty.
+    pub(super) fn select_range(&self, codes: Range<u32>) -> FieldRange {
+        let [low, span] = [codes.start, codes.end - 1 - codes.start].map(u64::from);
+        let shift = self.layout.shift;
+        FieldRange { field: self.get_field_mask(), low: low << shift, span: span << shift }
+    }
+
+    pub(super) fn select_inexact(&self) -> FieldRange {
+        FieldRange { field: 1 << self.layout.shift, low: 0, span: 0 }
+    }
+
+    /// Iterates over the column's codes in entry `index`.
+    #[inline]
+    pub(super) fn iterate_entry(&self, index: u32) -> impl Iterator<Item = u32> + use<'a> {
+        let (positions, array) = match self.layout.coding {
+            LaneCoding::Ordered { boundaries, .. } => {
+                (index as usize..index as usize + 1, boundaries)
+            }
+            LaneCoding::Sets { ranges, codes } => {
+                (ranges.open(self.section).get_range(index as usize), Some(codes))
+            }
+        };
+        let array = array.map(|array| array.open(self.section));
+        positions.map(move |position| array.map_or(position, |array| array.get(position)) as u32)
+    }
+
+    fn get_boundary(&self, index: u32) -> u32 {
+        self.iterate_entry(index).next().expect("an ordered entry has one code")
+    }
+
+    /// Returns the even lane code that precedes the boundaries from `code` on.
+    pub(super) fn find_gap(&self, code: u32) -> u32 {
+        if !self.is_sampled() {
+            return 2 * code;
+        }
+        2 * find_partition_point(0..self.layout.entry_count, |index| {
+            self.get_boundary(index) < code
+        })
+    }
+
+    /// Returns the lane code of a single value in an ordered lane over `column`.
+    pub(super) fn encode_value(&self, column: &Column, value: ColumnValue<'_>) -> u32 {
+        let get_value = |index| column.get_value(self.get_boundary(index));
+        let indexes = FIRST_VALUE_CODE..self.layout.entry_count;
+        let index = find_partition_point(indexes.clone(), |index| get_value(index) < value);
+        2 * index + u32::from(index < indexes.end && get_value(index) == value)
+    }
+
+    /// Returns the lane code of ascending `codes` in a lane of sets.
+    pub(super) fn encode_set(&self, codes: &[u32]) -> u32 {
+        let compare = |index| self.iterate_entry(index).cmp(codes.iter().copied());
+        let index =
+            find_partition_point(0..self.layout.entry_count, |index| compare(index).is_lt());
+        let is_known = index < self.layout.entry_count && compare(index).is_eq();
+        if is_known { 2 * index + 1 } else { EXCEPTION }
+    }
+}

@@ -1,0 +1,411 @@
+//! Builds a column section from documents that fit in memory.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use compact_str::CompactString;
+use foldhash::HashMap;
+use twox_hash::{XxHash3_64, XxHash3_128};
+
+use super::Output;
+use super::dictionary::ValueSource;
+use super::encode::encode_column;
+use super::entries::EntrySource;
+use crate::columns::layout::*;
+use crate::columns::rows::RowTableBuilder;
+use crate::columns::{ColumnValue, Number, ValueKey, normalize_facet_text, normalize_timestamp};
+use crate::{FlatDocument, FlatElement, FlatValue, Flattener, Settings, iterate_parent_paths};
+
+/// The approximate heap bytes of each part of a builder, including those of encoding it.
+const PATH_BYTES: usize = 500;
+const VALUE_BYTES: usize = 160;
+const ENTRY_BYTES: usize = 24;
+
+/// The bytes of an element's key that each of its first values decides. Similar elements then get
+/// adjacent codes, and the postings that a condition selects are contiguous.
+const CLUSTERING_BYTES: [usize; 5] = [2, 2, 1, 1, 1];
+/// The rest of the key is a hash of all values, with 7 bits in each byte.
+const HASH_BYTES: usize = 15;
+
+/// Accumulates the values of filterable, sortable and distinct fields.
+pub(crate) struct ColumnsBuilder<'a> {
+    flattener: Flattener,
+    context: BuildContext<'a>,
+    table: TableBuilder,
+    document_count: u32,
+}
+
+struct BuildContext<'a> {
+    settings: &'a Settings,
+    heap_bytes: usize,
+}
+
+#[derive(Default)]
+struct TableBuilder {
+    /// By `FlatField::path_id`, for the documents' own table.
+    dense_targets: Vec<Option<PathTargets>>,
+    /// The same for a table of elements, which has few of all paths.
+    sparse_targets: HashMap<u32, Option<PathTargets>>,
+    column_indexes: BTreeMap<String, usize>,
+    columns: Vec<ColumnBuilder>,
+    element_columns: BTreeMap<String, ElementColumnBuilder>,
+}
+
+/// The columns that a value at one path is written to.
+struct PathTargets {
+    column_index: Option<usize>,
+    /// The length of the path and the column of each enclosing object, for `EXISTS` and for element
+    /// conditions on objects outside arrays.
+    ancestors: Vec<(usize, usize)>,
+}
+
+/// Codes are provisional: they number the distinct values in order of appearance.
+#[derive(Default)]
+struct ColumnBuilder {
+    number_codes: HashMap<Number, u32>,
+    string_codes: HashMap<CompactString, u32>,
+    /// Pairs of an ordinal and a code.
+    entries: Vec<(u32, u32)>,
+}
+
+#[derive(Default)]
+struct ElementColumnBuilder {
+    /// Its strings are the keys of the elements.
+    column: ColumnBuilder,
+    /// By the hash of an element's JSON. `None` if it has no value that has a column.
+    known_codes: HashMap<u128, Option<u32>>,
+    /// Its ordinals are the provisional codes of `column`.
+    table: TableBuilder,
+}
+
+/// A document, or one element of it.
+#[derive(Clone)]
+struct Scope<'a> {
+    document: FlatDocument<'a>,
+    /// The length of the element's path plus one, or 0 for the document.
+    prefix_length: usize,
+    fields: Range<usize>,
+    /// The index of the first element that may lie inside.
+    first_element: u32,
+}
+
+impl<'a> ColumnsBuilder<'a> {
+    pub fn new(settings: &'a Settings) -> Self {
+        let context = BuildContext { settings, heap_bytes: 0 };
+        Self { flattener: Flattener::new(), context, table: Default::default(), document_count: 0 }
+    }
+
+    pub fn estimate_heap_bytes(&self) -> usize {
+        self.context.heap_bytes
+    }
+
+    /// Ordinals must ascend. Returns the values of the canonical document `json`.
+    pub fn add_document<'b>(&'b mut self, ordinal: u32, json: &'b str) -> FlatDocument<'b> {
+        assert!(ordinal >= self.document_count, "ordinal {ordinal} is not ascending");
+        self.document_count = ordinal + 1;
+        let document = self.flattener.flatten(json);
+        let fields = 0..document.iter().len();
+        let scope = Scope { document, prefix_length: 0, fields, first_element: 0 };
+        self.table.add_scope(&mut self.context, ordinal, scope);
+        document
+    }
+
+    /// Returns the section. With `has_row_table`, it is ready to be a whole segment's.
+    pub fn finish(self, has_row_table: bool) -> Vec<u8> {
+        let mut section = Vec::new();
+        let mut output = Output::new(&mut section, None);
+        let mut rows = RowTableBuilder::new(Some(self.context.settings).filter(|_| has_row_table));
+        let table = self.table.write(&mut output, self.document_count, None, Some(&mut rows));
+        let layout = SectionLayout { table, rows: rows.write(&mut output) };
+        output.finish(&layout).expect("a Vec accepts every write");
+        section
+    }
+
+    #[cfg(test)]
+    pub fn finish_in_memory(self) -> crate::columns::Columns {
+        crate::columns::Columns::open(self.finish(true).into()).unwrap()
+    }
+}
+
+impl<'a> Scope<'a> {
+    /// Iterates over the objects in arrays that lie in no other array of the scope.
+    fn iterate_array_elements(&self) -> impl Iterator<Item = (u32, FlatElement<'a>)> + use<'a> {
+        let (document, Range { mut start, end }) = (self.document, self.fields.clone());
+        (self.first_element..document.elements().len() as u32)
+            .map(move |index| (index, document.get_element(index)))
+            .take_while(move |(_, element)| element.fields.start < end)
+            .filter(move |(_, element)| {
+                let is_outermost = element.in_array && element.fields.start >= start;
+                start = if is_outermost { element.fields.end } else { start };
+                is_outermost
+            })
+    }
+
+    /// Returns a text that identifies the values that have columns, or `None` if there are none.
+    fn compute_key(&self, settings: &Settings) -> Option<CompactString> {
+        let (mut key, mut content, mut value_count) = (CompactString::default(), Vec::new(), 0);
+        let append_hash = |key: &mut CompactString, hash: u128, byte_count: usize| {
+            key.extend((0..byte_count).map(|index| char::from((hash >> (7 * index)) as u8 & 0x7f)));
+        };
+        for field in self.document.iterate_fields(self.fields.clone()) {
+            let mut paths = iterate_parent_paths(field.path).chain([field.path]).rev();
+            if !paths.any(|path| settings.has_column(path)) {
+                continue;
+            }
+            let (tag, text) = match field.value {
+                FlatValue::String(text) => (0_u8, text),
+                FlatValue::Number(digits) => (1, digits),
+                FlatValue::Bool(value) => (2 + u8::from(value), ""),
+                FlatValue::Null => (4, ""),
+                FlatValue::EmptyArray | FlatValue::EmptyObject => (5, ""),
+            };
+            let mut element = field.element.filter(|&index| index >= self.first_element);
+            while let Some(index) = element {
+                let nested = self.document.get_element(index);
+                let position = (index - self.first_element, nested.path.len(), nested.in_array);
+                content = postcard::to_extend(&Some(position), content).ok()?;
+                element = nested.parent.filter(|&index| index >= self.first_element);
+            }
+            let value = (None::<()>, field.path, field.in_array, tag, text);
+            content = postcard::to_extend(&value, content).ok()?;
+            let byte_count = CLUSTERING_BYTES.get(value_count).copied().unwrap_or(0);
+            append_hash(&mut key, XxHash3_64::oneshot(text.as_bytes()).into(), byte_count);
+            value_count += 1;
+        }
+        append_hash(&mut key, XxHash3_128::oneshot(&content), HASH_BYTES);
+        (value_count > 0).then_some(key)
+    }
+}
+
+impl TableBuilder {
+    fn add_scope(&mut self, context: &mut BuildContext, ordinal: u32, scope: Scope<'_>) {
+        let Scope { document, fields: Range { mut start, end }, .. } = scope;
+        for (index, element) in scope.iterate_array_elements() {
+            self.add_values(context, ordinal, &scope, start..element.fields.start, usize::MAX);
+            start = element.fields.end;
+            let (path, fields) = (element.path, element.fields);
+            if self.add_values(context, ordinal, &scope, fields.clone(), path.len()) {
+                let (prefix_length, first_element) = (path.len() + 1, index + 1);
+                let scope = Scope { document, prefix_length, fields, first_element };
+                if !self.element_columns.contains_key(path) {
+                    context.heap_bytes += 2 * PATH_BYTES + path.len();
+                    self.element_columns.insert(path.to_owned(), Default::default());
+                }
+                let column = self.element_columns.get_mut(path).expect("the column exists");
+                column.add_element(context, ordinal, element.json, scope);
+            }
+        }
+        self.add_values(context, ordinal, &scope, start..end, usize::MAX);
+    }
+
+    /// Adds the values at `positions`, which lie in an array whose path has `array_path_length`
+    /// bytes, or in none. Returns whether one has a column.
+    fn add_values(
+        &mut self,
+        context: &mut BuildContext,
+        ordinal: u32,
+        scope: &Scope<'_>,
+        positions: Range<usize>,
+        array_path_length: usize,
+    ) -> bool {
+        let mut has_column = false;
+        for field in scope.document.iterate_fields(positions) {
+            let targets = if scope.prefix_length == 0 {
+                let length = self.dense_targets.len().max(field.path_id as usize + 1);
+                self.dense_targets.resize_with(length, || None);
+                &mut self.dense_targets[field.path_id as usize]
+            } else {
+                self.sparse_targets.entry(field.path_id).or_default()
+            };
+            let targets = targets.get_or_insert_with(|| {
+                context.heap_bytes += PATH_BYTES + 3 * field.path.len();
+                let (settings, has_column) =
+                    (context.settings, context.settings.has_column(field.path));
+                let mut find_column = |path: &str| {
+                    self.column_indexes.get(path).copied().unwrap_or_else(|| {
+                        context.heap_bytes += PATH_BYTES + path.len();
+                        self.column_indexes.insert(path.to_owned(), self.columns.len());
+                        self.columns.push(ColumnBuilder::default());
+                        self.columns.len() - 1
+                    })
+                };
+                let column_index = has_column.then(|| find_column(field.path));
+                let ancestors = iterate_parent_paths(field.path)
+                    .filter(|path| path.len() >= scope.prefix_length)
+                    .filter(|path| has_column || settings.has_column(path))
+                    .map(|path| (path.len(), find_column(path)));
+                PathTargets { column_index, ancestors: ancestors.collect() }
+            });
+            for &(path_length, index) in &targets.ancestors {
+                let code = if path_length < array_path_length { OBJECT_CODE } else { OTHER_CODE };
+                if self.columns[index].entries.last() != Some(&(ordinal, code)) {
+                    self.columns[index].add_entry(context, ordinal, code);
+                }
+            }
+            if let Some(index) = targets.column_index {
+                let column = &mut self.columns[index];
+                let code = column.intern_value(context, field.value, field.in_array);
+                column.add_entry(context, ordinal, code);
+            }
+            has_column |= targets.column_index.is_some() || !targets.ancestors.is_empty();
+        }
+        has_column
+    }
+
+    /// `ordinal_map` replaces the ordinals, if it is present.
+    fn write(
+        mut self,
+        output: &mut Output,
+        document_count: u32,
+        ordinal_map: Option<&[u32]>,
+        mut rows: Option<&mut RowTableBuilder>,
+    ) -> TableLayout {
+        let mut offsets = [Vec::new(), Vec::new()];
+        for (path, index) in &self.column_indexes {
+            let column = std::mem::take(&mut self.columns[*index]);
+            let normalize = |original: &CompactString| {
+                let text = normalize_facet_text(original);
+                normalize_timestamp(&text).unwrap_or(text)
+            };
+            let texts = Vec::from_iter(column.string_codes.keys().map(normalize));
+            let strings = column.string_codes.iter().zip(&texts);
+            let strings =
+                strings.map(|((text, &code), key)| (code, ColumnValue::from_text(key, text)));
+            let source = column.create_source(strings, ordinal_map);
+            let rows = rows.as_deref_mut().map(|rows| (rows, path.as_str()));
+            if let Some(encoded) = encode_column(output, &source, document_count, rows) {
+                offsets[0].push(output.write_record(path, encoded.start, &encoded.layout));
+            }
+        }
+        for (path, ElementColumnBuilder { column, table, .. }) in self.element_columns {
+            let keys = column.string_codes.iter().map(|(key, &code)| {
+                (code, ColumnValue { key: ValueKey::String(key), normalized: key, original: key })
+            });
+            let source = column.create_source(keys, ordinal_map);
+            if let Some(mut encoded) = encode_column(output, &source, document_count, None) {
+                let code_count = FIRST_VALUE_CODE + encoded.layout.dictionary.value_count;
+                let elements = table.write(output, code_count, Some(&encoded.code_map), None);
+                encoded.layout.elements = Some(elements);
+                offsets[1].push(output.write_record(&path, encoded.start, &encoded.layout));
+            }
+        }
+        TableLayout { document_count, directories: offsets.map(|list| output.write_slice(&list)) }
+    }
+}
+
+impl ElementColumnBuilder {
+    fn add_element(&mut self, context: &mut BuildContext, ordinal: u32, json: &str, scope: Scope) {
+        let hash = XxHash3_128::oneshot(json.as_bytes());
+        let code = *self.known_codes.entry(hash).or_insert_with(|| {
+            context.heap_bytes += VALUE_BYTES;
+            let next_code = self.column.get_code_count();
+            let code = self.column.intern_text(context, &scope.compute_key(context.settings)?);
+            if code == next_code {
+                self.table.add_scope(context, code, scope);
+            }
+            Some(code)
+        });
+        code.inspect(|&code| self.column.add_entry(context, ordinal, code));
+    }
+}
+
+impl ColumnBuilder {
+    fn get_code_count(&self) -> u32 {
+        FIRST_VALUE_CODE + (self.number_codes.len() + self.string_codes.len()) as u32
+    }
+
+    #[inline]
+    fn add_entry(&mut self, context: &mut BuildContext, ordinal: u32, code: u32) {
+        context.heap_bytes += ENTRY_BYTES;
+        self.entries.push((ordinal, code));
+    }
+
+    fn intern_value(
+        &mut self,
+        context: &mut BuildContext,
+        value: FlatValue,
+        in_array: bool,
+    ) -> u32 {
+        let next_code = self.get_code_count();
+        match value {
+            FlatValue::Number(digits) => Number::parse(digits).map_or(OTHER_CODE, |number| {
+                *self.number_codes.entry(number).or_insert_with(|| {
+                    context.heap_bytes += VALUE_BYTES;
+                    next_code
+                })
+            }),
+            FlatValue::Bool(value) => {
+                self.intern_text(context, if value { "true" } else { "false" })
+            }
+            FlatValue::String(text) if !text.trim_start().is_empty() => {
+                self.intern_text(context, text)
+            }
+            FlatValue::String(_) if in_array => BLANK_ELEMENT_CODE,
+            FlatValue::String(_) => BLANK_CODE,
+            _ if in_array => OTHER_CODE,
+            FlatValue::Null => NULL_CODE,
+            FlatValue::EmptyArray | FlatValue::EmptyObject => EMPTY_CONTAINER_CODE,
+        }
+    }
+
+    fn intern_text(&mut self, context: &mut BuildContext, text: &str) -> u32 {
+        self.string_codes.get(text).copied().unwrap_or_else(|| {
+            let code = self.get_code_count();
+            context.heap_bytes += VALUE_BYTES + 3 * text.len();
+            self.string_codes.insert(text.into(), code);
+            code
+        })
+    }
+
+    fn create_source<'a>(
+        &'a self,
+        strings: impl Iterator<Item = (u32, ColumnValue<'a>)>,
+        ordinal_map: Option<&'a [u32]>,
+    ) -> BuiltColumn<'a> {
+        let numbers = self.number_codes.iter();
+        let numbers = numbers.map(|(&number, &code)| (code, ColumnValue::from_number(number)));
+        let mut values = Vec::from_iter(numbers.chain(strings));
+        values.sort_unstable_by(|left, right| left.1.cmp(&right.1));
+        let mut ranks = vec![0; self.get_code_count() as usize];
+        values.iter().zip(0..).for_each(|(&(code, _), rank)| ranks[code as usize] = rank);
+        BuiltColumn { entries: &self.entries, ordinal_map, values, ranks }
+    }
+}
+
+struct BuiltColumn<'a> {
+    entries: &'a [(u32, u32)],
+    ordinal_map: Option<&'a [u32]>,
+    /// In ascending order, with their codes.
+    values: Vec<(u32, ColumnValue<'a>)>,
+    /// For each code, its index in `values`.
+    ranks: Vec<u32>,
+}
+
+impl EntrySource for BuiltColumn<'_> {
+    fn estimate_entry_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    fn visit_entries(&self, mut visit: impl FnMut(u32, u32)) {
+        for &(ordinal, code) in self.entries {
+            visit(self.ordinal_map.map_or(ordinal, |map| map[ordinal as usize]), code);
+        }
+    }
+}
+
+impl ValueSource for BuiltColumn<'_> {
+    fn get_code_count(&self) -> usize {
+        self.ranks.len()
+    }
+
+    fn get_value(&self, source_code: u32) -> ColumnValue<'_> {
+        self.values[self.ranks[source_code as usize] as usize].1
+    }
+
+    fn iterate_values(
+        &self,
+        is_used: impl Fn(u32) -> bool + Copy,
+    ) -> impl Iterator<Item = (u32, ColumnValue<'_>)> {
+        self.values.iter().copied().filter(move |&(code, _)| is_used(code))
+    }
+}

@@ -1,0 +1,115 @@
+//! Builds a section of any size as chunks of bounded size, on all threads, and merges them.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use super::{ColumnsBuilder, MergeInput, OrdinalTranslation, write_merged_section};
+use crate::columns::Columns;
+use crate::parallel::{map_in_parallel, split_range};
+use crate::storage::{FileStore, SpilledFile, spill_bytes};
+use crate::{FlatDocument, Settings};
+
+/// The documents are divided into about this many tasks, within the bounds on a task's length.
+const TASK_COUNT: u32 = 16;
+const MIN_TASK_LENGTH: u32 = 1 << 14;
+const MAX_TASK_LENGTH: u32 = 1 << 19;
+/// A thread ends its chunk when its builder takes this much memory.
+const MAX_BUILDER_BYTES: usize = 48 << 20;
+/// Further chunks are files.
+const MAX_HEAP_CHUNK_BYTES: usize = 192 << 20;
+
+struct Chunk {
+    first_ordinal: u32,
+    columns: Columns,
+    file: Option<Arc<SpilledFile>>,
+}
+
+/// Receives the documents of one task.
+pub(crate) struct ChunkWriter<'a> {
+    files: &'a FileStore,
+    settings: &'a Settings,
+    /// `None` if every chunk stays on the heap.
+    heap_chunk_bytes: Option<&'a AtomicUsize>,
+    builder: ColumnsBuilder<'a>,
+    first_ordinal: u32,
+    chunks: Vec<Chunk>,
+}
+
+impl ChunkWriter<'_> {
+    /// Ordinals must ascend. Returns the values of the canonical document `json`.
+    pub fn add_document<'b>(&'b mut self, ordinal: u32, json: &'b str) -> FlatDocument<'b> {
+        if self.builder.estimate_heap_bytes() > MAX_BUILDER_BYTES {
+            self.finish_chunk();
+            self.first_ordinal = ordinal;
+        }
+        self.builder.add_document(ordinal - self.first_ordinal, json)
+    }
+
+    fn finish_chunk(&mut self) {
+        let builder = std::mem::replace(&mut self.builder, ColumnsBuilder::new(self.settings));
+        let section = builder.finish(false);
+        let heap_bytes =
+            self.heap_chunk_bytes.map_or(0, |sum| sum.fetch_add(section.len(), Relaxed));
+        let (section, file) = if heap_bytes > MAX_HEAP_CHUNK_BYTES {
+            spill_bytes(self.files, section)
+        } else {
+            (section.into_boxed_slice().into(), None)
+        };
+        let columns = Columns::open(section).expect("the builder wrote a valid section");
+        self.chunks.push(Chunk { first_ordinal: self.first_ordinal, columns, file });
+    }
+
+    /// Writes the section of `input_count` documents. `add_documents` adds those at a range of
+    /// positions, and `get_ordinal` returns the ordinal at one. Returns the results of the former.
+    ///
+    /// With `is_segment`, the section gets a row table. Otherwise it is an overlay layer's, and only
+    /// `sink` and `add_documents` can fail.
+    pub fn write_section<T: Send>(
+        sink: &mut dyn Write,
+        (files, settings): (&FileStore, &Settings),
+        is_segment: bool,
+        (input_count, get_ordinal): (u32, impl Fn(u32) -> u32 + Sync),
+        add_documents: impl Fn(&mut ChunkWriter, std::ops::Range<u32>) -> io::Result<T> + Sync,
+    ) -> io::Result<Vec<T>> {
+        let heap_chunk_bytes = AtomicUsize::new(0);
+        let heap_chunk_bytes = is_segment.then_some(&heap_chunk_bytes);
+        let task_length = input_count.div_ceil(TASK_COUNT).clamp(MIN_TASK_LENGTH, MAX_TASK_LENGTH);
+        let run_task = |positions: std::ops::Range<u32>| {
+            let is_only_task = positions.len() == input_count as usize;
+            let mut writer = ChunkWriter {
+                files,
+                settings,
+                heap_chunk_bytes,
+                builder: ColumnsBuilder::new(settings),
+                first_ordinal: if is_only_task { 0 } else { get_ordinal(positions.start) },
+                chunks: Vec::new(),
+            };
+            let result = add_documents(&mut writer, positions)?;
+            if is_only_task && writer.chunks.is_empty() {
+                return io::Result::Ok((
+                    result,
+                    Vec::new(),
+                    Some(writer.builder.finish(is_segment)),
+                ));
+            }
+            writer.finish_chunk();
+            Ok((result, writer.chunks, None))
+        };
+        let tasks = map_in_parallel(split_range(0..input_count, task_length), run_task)?;
+        if let [(_, _, Some(section))] = &tasks[..] {
+            sink.write_all(section)?;
+        } else {
+            let chunks = tasks.iter().flat_map(|(_, chunks, _)| chunks);
+            let inputs = Vec::from_iter(chunks.clone().map(|chunk| {
+                let translation = OrdinalTranslation::Offset(chunk.first_ordinal);
+                MergeInput::new(chunk.columns.get_table(), translation)
+            }));
+            let document_count = input_count.checked_sub(1).map_or(0, |last| get_ordinal(last) + 1);
+            let settings = Some(settings).filter(|_| is_segment);
+            write_merged_section(sink, files, &inputs, document_count, settings)?;
+            chunks.flat_map(|chunk| &chunk.file).try_for_each(|file| file.verify_content())?;
+        }
+        Ok(tasks.into_iter().map(|(result, ..)| result).collect())
+    }
+}

@@ -1,0 +1,19 @@
+//! Writes column sections in bounded memory.
+//!
+//! A [`ColumnsBuilder`] turns a bounded number of documents into a section. Every larger section,
+//! whether it is built, merged or an overlay layer, is the structural merge of smaller ones. That
+//! handles one column at a time, and its arrays move to files when they are large.
+
+mod builder;
+mod chunks;
+mod dictionary;
+mod encode;
+mod entries;
+mod merge;
+mod output;
+
+pub(crate) use builder::ColumnsBuilder;
+pub(crate) use chunks::ChunkWriter;
+pub(super) use entries::Entries;
+pub(super) use merge::{MergeInput, OrdinalTranslation, write_merged_section};
+pub(super) use output::{Output, Scratch};

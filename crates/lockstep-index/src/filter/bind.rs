@@ -1,0 +1,145 @@
+//! Resolves an expression against the dictionaries of one segment or one table of elements.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use croaring::Bitmap;
+use lockstep_types::WorkContext;
+
+use super::node::{Leaf, Node, Operation};
+use super::{Condition, Expression};
+use crate::columns::layout::{FIRST_VALUE_CODE, OBJECT_CODE};
+use crate::columns::*;
+use crate::{iterate_parent_paths, strip_parent_path};
+
+/// `'a` is the lifetime of the segment, and `'w` that of the request.
+#[derive(Clone, Copy)]
+pub(super) struct Binder<'a, 'w> {
+    pub scope: Scope<'a>,
+    /// Once it is canceled, results are incomplete and are not cached.
+    pub work: Option<&'w WorkContext>,
+}
+
+impl<'a: 'w, 'w> Binder<'a, 'w> {
+    pub fn is_canceled(self) -> bool {
+        self.work.is_some_and(|work| work.check_cancellation().is_err())
+    }
+
+    pub fn bind_expression(self, expression: &'w Expression) -> Node<'w> {
+        let bind_all = |operands: &'w [Expression]| {
+            Vec::from_iter(operands.iter().map(|operand| self.bind_expression(operand)))
+        };
+        let operation = match expression {
+            Expression::Condition { path, condition } => {
+                let field = self.scope.open_field(ColumnKind::Values, path);
+                let codes = field.resolve_codes(|column| match condition.is_expensive() {
+                    true => column.get_cached_codes(CacheKey::new(condition), || {
+                        (!self.is_canceled()).then(|| condition.resolve_codes(column))
+                    }),
+                    false => Arc::new(condition.resolve_codes(column)),
+                });
+                self.create_leaf(field, codes, Some(condition))
+            }
+            Expression::Elements { path, inner } => {
+                let arrays = self.bind_arrays(expression).into_iter();
+                let mut operands = Vec::from_iter(arrays.map(|(_, field, codes)| {
+                    Node::new(expression, self.create_leaf(field, codes, None))
+                }));
+                match self.bind_object(expression, path, inner) {
+                    None if operands.len() == 1 => return operands.remove(0),
+                    object => operands.extend(object),
+                }
+                Operation::Or(operands)
+            }
+            Expression::Not(operand) => Operation::Not(Box::new(self.bind_expression(operand))),
+            Expression::And(operands) => Operation::from_conjunction(bind_all(operands)),
+            Expression::Or(operands) => Operation::Or(bind_all(operands)),
+        };
+        Node::new(expression, operation)
+    }
+
+    fn create_leaf(
+        self,
+        field: FieldView<'w>,
+        codes: RunCodes,
+        condition: Option<&'w Condition>,
+    ) -> Operation<'w> {
+        let (lane_test, work) = (OnceLock::new(), self.work);
+        Operation::Leaf(Box::new(Leaf { field, codes, condition, lane_test, work }))
+    }
+
+    /// Returns the arrays whose elements can satisfy an element condition, with their paths and
+    /// the codes of the elements that do. Those are the array at its path, and any that it lies in.
+    fn bind_arrays(self, expression: &'w Expression) -> Vec<(&'w str, FieldView<'a>, RunCodes)> {
+        let Expression::Elements { path, inner } = expression else { return Vec::new() };
+        let outer_arrays = iterate_parent_paths(path).map(|parent| (parent, expression));
+        let arrays =
+            outer_arrays.chain([(path.as_str(), &**inner)]).filter_map(|(path, expression)| {
+                let field = Some(self.scope.open_field(ColumnKind::Elements, path));
+                let (field, key) =
+                    (field.filter(FieldView::has_column)?, CacheKey::new(expression));
+                let codes = field.resolve_codes(|column| {
+                    column.get_cached_codes(key, || self.find_elements(column, expression))
+                });
+                Some((path, field, codes))
+            });
+        arrays.collect()
+    }
+
+    /// Returns `None` if the request was canceled.
+    fn find_elements(self, column: &Column<'a>, expression: &'w Expression) -> Option<CodeSet> {
+        let root = Self { scope: Scope::from_elements(column), ..self }.bind_expression(expression);
+        let elements =
+            root.select_documents(&Bitmap::from_range(FIRST_VALUE_CODE..column.get_code_count()));
+        let ranges = elements.iter().map(|code| code..code + 1);
+        (!self.is_canceled()).then(|| CodeSet::from_sorted(column, ranges))
+    }
+
+    /// Returns the condition on documents that have one object at `path`, if there are any. The
+    /// columns of their own table then hold the values of just that object.
+    fn bind_object(
+        self,
+        expression: &'w Expression,
+        path: &str,
+        inner: &'w Expression,
+    ) -> Option<Node<'w>> {
+        let field = self.scope.open_field(ColumnKind::Values, path);
+        let codes = field.resolve_codes(|column| {
+            Arc::new(CodeSet::new(column, std::iter::once(OBJECT_CODE..OBJECT_CODE + 1)))
+        });
+        codes.iter().any(|codes| codes.posting_count > 0).then(|| {
+            let is_object = Node::new(expression, self.create_leaf(field, codes, None));
+            let operands = vec![is_object, self.bind_expression(inner)];
+            Node::new(expression, Operation::from_conjunction(operands))
+        })
+    }
+
+    /// Opens the field at `path`, restricted to the elements that satisfy an element condition of
+    /// `filter` on an object that holds it, if there is one.
+    pub fn open_restricted_field(self, filter: &'w Expression, path: &str) -> FieldView<'a> {
+        let (mut pending, mut arrays, mut objects) = (vec![filter], BTreeMap::new(), None);
+        while let Some(expression) = pending.pop() {
+            match expression {
+                Expression::And(operands) | Expression::Or(operands) => pending.extend(operands),
+                Expression::Elements { path: parent, inner }
+                    if strip_parent_path(path, parent).is_some() =>
+                {
+                    for (array_path, field, codes) in self.bind_arrays(expression) {
+                        arrays.entry(array_path).or_insert((field, Vec::new())).1.push(codes);
+                    }
+                    let objects = objects.get_or_insert_with(Bitmap::new);
+                    if let Some(node) = self.bind_object(expression, parent, inner) {
+                        let universe = Bitmap::from_range(0..self.scope.get_document_count());
+                        objects.or_inplace(&node.select_documents(&universe));
+                    }
+                }
+                _ => {}
+            }
+        }
+        let field = self.scope.open_field(ColumnKind::Values, path);
+        match objects {
+            Some(objects) => field.restrict_elements(path, arrays.into_values(), objects),
+            None => field,
+        }
+    }
+}

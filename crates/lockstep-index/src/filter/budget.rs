@@ -1,0 +1,75 @@
+//! The work that a read is charged before it runs.
+//!
+//! Every replica must refuse the same requests, so a charge follows from the request and from the
+//! index's totals, never from its segments or caches. Each is about the time in nanoseconds that the
+//! operation takes when most documents match.
+
+use super::{Condition, Expression, Filter};
+use crate::IndexView;
+
+/// Charges stop growing here, so that ordinary requests fit the budget on an index of any size.
+const MAX_CHARGED_DOCUMENT_COUNT: u64 = 16_000_000;
+/// Looking one value up in the dictionaries of all segments.
+const LOOKUP_UNITS: u64 = 2000;
+
+/// The size of an index, as far as work depends on it.
+#[derive(Clone, Copy)]
+pub struct WorkScale {
+    document_count: u64,
+    document_bytes: u64,
+}
+
+impl WorkScale {
+    pub fn new(index: &IndexView) -> Self {
+        let count = index.document_count();
+        let document_count = count.min(MAX_CHARGED_DOCUMENT_COUNT);
+        let mean_bytes = index.metadata.totals.document_bytes / count.max(1);
+        Self { document_count, document_bytes: document_count * mean_bytes }
+    }
+
+    /// One facet or one sort criterion.
+    pub fn get_field_units(self) -> u64 {
+        10 * LOOKUP_UNITS + self.document_count / 2
+    }
+
+    /// Matching one text, whose own budget shortens it instead of refusing it.
+    pub fn get_text_units(self) -> u64 {
+        10 * LOOKUP_UNITS + self.document_count / 8
+    }
+
+    /// Reading one field of every match under `distinct`.
+    pub fn get_distinct_units(self) -> u64 {
+        8 * self.document_count
+    }
+
+    /// Ranking the first `hit_count` documents.
+    pub fn get_ranking_units(self, hit_count: usize) -> u64 {
+        100 * self.document_count.min(hit_count as u64)
+    }
+
+    pub fn get_filter_units(self, filter: &Filter) -> u64 {
+        self.sum_units(&filter.0)
+    }
+
+    fn sum_units(self, expression: &Expression) -> u64 {
+        let count = self.document_count;
+        match expression {
+            Expression::Condition { condition: Condition::In(literals), .. } => {
+                let literal_count = literals.len() as u64;
+                literal_count * LOOKUP_UNITS + (literal_count * count / 64).min(2 * count)
+            }
+            // It reads the attribute's distinct values, which the size of the documents bounds.
+            Expression::Condition { condition: Condition::Contains(substrings), .. } => {
+                let pattern_bytes: usize = substrings.patterns.iter().map(String::len).sum();
+                let scan_units = (self.document_bytes / 32).max(10 * count);
+                100 * pattern_bytes as u64 + scan_units * substrings.patterns.len().min(2) as u64
+            }
+            Expression::Condition { .. } => LOOKUP_UNITS + count / 4,
+            Expression::Elements { inner, .. } => count / 4 + self.sum_units(inner),
+            Expression::Not(operand) => count / 64 + self.sum_units(operand),
+            Expression::And(operands) | Expression::Or(operands) => {
+                operands.iter().map(|operand| self.sum_units(operand)).sum()
+            }
+        }
+    }
+}

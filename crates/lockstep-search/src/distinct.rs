@@ -1,0 +1,143 @@
+//! Keeps, of the documents that share a value of the distinct attribute, only the first.
+
+use croaring::Bitmap;
+use foldhash::HashSet;
+use itertools::Itertools;
+use lockstep_index::IndexView;
+use lockstep_index::columns::{ColumnValue, FieldView, MatchSet};
+use lockstep_index::filter::WorkScale;
+use lockstep_types::ApiError;
+
+use crate::plan::{QueryPlan, QueryResult, QueryScope};
+use crate::ranking::RankedHit;
+
+/// The first round ranks this many documents for each hit, and each later round that many times
+/// as many as the one before.
+const ROUND_GROWTH: usize = 2;
+/// The values of this many documents load at once.
+const PREFETCH_BATCH_LENGTH: usize = 128;
+
+/// Ranks in rounds of growing size. After each, the hits and their duplicates leave the candidates.
+pub(crate) fn rank_distinct<'a>(
+    plan: &QueryPlan<'a, '_>,
+    path: &str,
+    scope: &QueryScope<'a, '_>,
+) -> Result<QueryResult<'a>, ApiError> {
+    plan.work.charge_units(WorkScale::new(plan.index).get_distinct_units())?;
+    let (count, needs_total) =
+        (scope.hit_range.end, scope.needs_exact_total || scope.facet_paths.is_some());
+    let mut capacity = count.saturating_mul(ROUND_GROWTH);
+    let mut result = plan.rank_documents(capacity, needs_total)?;
+    let mut groups = Groups::new(plan.index, path);
+    let ranked = result.ranking.as_mut().map(|it| std::mem::take(&mut it.hits)).unwrap_or_default();
+    let mut is_exhausted = ranked.len() < capacity;
+    let mut hits = groups.admit_hits(ranked, count);
+    let is_estimate =
+        !needs_total && hits.len() == count && result.total_hits == plan.max_total_hits;
+    if !needs_total && !is_estimate && (hits.len() == count || !is_exhausted) {
+        result.matches = plan.rank_documents(0, true)?.matches;
+    }
+    let (mut candidates, mut excluded_count) = (Vec::new(), 0);
+    while hits.len() < count && !is_exhausted {
+        plan.work.check_cancellation()?;
+        if candidates.is_empty() {
+            candidates = result.matches.iter().map(|it| it.get_documents().clone()).collect();
+        }
+        groups.exclude_duplicates(&hits[excluded_count..], &mut candidates);
+        (excluded_count, capacity) = (hits.len(), capacity.saturating_mul(ROUND_GROWTH));
+        let ranked = plan.rank_among(&candidates, capacity)?.hits;
+        is_exhausted = ranked.len() < capacity;
+        hits.extend(groups.admit_hits(ranked, count - hits.len()));
+    }
+    if hits.len() < count {
+        result.total_hits = hits.len();
+    } else if !is_estimate {
+        let max_count = plan.max_total_hits.saturating_sub(hits.len());
+        result.total_hits = hits.len() + groups.count_remaining(&result.matches, &hits, max_count);
+    }
+    result.ranking.iter_mut().for_each(|ranking| ranking.hits = std::mem::take(&mut hits));
+    Ok(result)
+}
+
+/// Returns the number of distinct documents among `matches`, up to `max_count`.
+pub(crate) fn count_distinct<'a>(
+    index: &'a IndexView,
+    path: &str,
+    matches: &[MatchSet<'a>],
+    max_count: usize,
+) -> usize {
+    Groups::new(index, path).count_remaining(matches, &[], max_count)
+}
+
+struct Groups<'a> {
+    index: &'a IndexView,
+    /// The attribute in each segment.
+    fields: Vec<FieldView<'a>>,
+    seen_values: HashSet<ColumnValue<'a>>,
+}
+
+impl<'a> Groups<'a> {
+    fn new(index: &'a IndexView, path: &str) -> Self {
+        let fields = index.segments().iter().map(|segment| FieldView::new(segment, path)).collect();
+        Self { index, fields, seen_values: HashSet::default() }
+    }
+
+    /// Returns `false` if the document shares a value with one that was admitted earlier.
+    fn admit_document(&mut self, segment: usize, ordinal: u32) -> bool {
+        let values = self.fields[segment].iterate_values(ordinal).map(ColumnValue::get_identity);
+        let values: smallvec::SmallVec<[_; 2]> = values.collect();
+        let is_new = !values.iter().any(|value| self.seen_values.contains(value));
+        if is_new {
+            self.seen_values.extend(values);
+        }
+        is_new
+    }
+
+    fn admit_hits(&mut self, ranked: Vec<RankedHit<'a>>, count: usize) -> Vec<RankedHit<'a>> {
+        ranked
+            .into_iter()
+            .filter(|hit| self.admit_document(hit.segment, hit.ordinal))
+            .take(count)
+            .collect()
+    }
+
+    fn exclude_duplicates(&self, hits: &[RankedHit<'a>], candidates: &mut [Bitmap]) {
+        let values =
+            hits.iter().flat_map(|hit| self.fields[hit.segment].iterate_values(hit.ordinal));
+        let values = Vec::from_iter(values);
+        for (field, candidates) in self.fields.iter().zip(&mut *candidates) {
+            *candidates = candidates.andnot(&field.find_documents(&values, candidates));
+        }
+        hits.iter().for_each(|hit| candidates[hit.segment].remove(hit.ordinal));
+    }
+
+    /// Counts up to `max_count` distinct documents other than `hits`, admitted in sequence order.
+    fn count_remaining(
+        &mut self,
+        matches: &[MatchSet<'a>],
+        hits: &[RankedHit<'a>],
+        max_count: usize,
+    ) -> usize {
+        let hits: HashSet<_> = hits.iter().map(|hit| (hit.segment, hit.ordinal)).collect();
+        let segments = self.index.segments().iter().zip(matches).enumerate();
+        let documents = segments.map(|(number, (segment, matches))| {
+            matches.get_documents().iter().map(move |it| (segment.get_sequence(it), number, it))
+        });
+        let mut count = 0;
+        for batch in &documents.kmerge().chunks(PREFETCH_BATCH_LENGTH) {
+            let batch = Vec::from_iter(batch.map(|(_, number, ordinal)| (number, ordinal)));
+            for (number, field) in self.fields.iter().enumerate() {
+                let ordinals = batch.iter().filter(|it| it.0 == number).map(|it| it.1);
+                field.prefetch_values(&Vec::from_iter(ordinals));
+            }
+            count += batch
+                .iter()
+                .filter(|it| !hits.contains(it) && self.admit_document(it.0, it.1))
+                .count();
+            if count >= max_count {
+                return max_count;
+            }
+        }
+        count
+    }
+}

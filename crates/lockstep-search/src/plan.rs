@@ -1,0 +1,286 @@
+//! Finds the hits, the total and, if they are needed, all matches of one query.
+//!
+//! A text search without facets leaves the filter to the ranking, which stops early. A search that
+//! counts finds its matches first and then ranks only those. Without text, the columns select the
+//! first documents, and the ranking only orders them.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::rc::Rc;
+
+use croaring::Bitmap;
+use itertools::Itertools;
+use lockstep_index::columns::{FieldView, MatchSet, SortDirection, TopSelection};
+use lockstep_index::filter::{Filter, SegmentFilter, SplitFilter, WorkScale, select_matches};
+use lockstep_index::{IndexView, RankingRule, SegmentView};
+use lockstep_types::{ApiError, WorkContext};
+
+use crate::SearchRequest;
+use crate::distinct::rank_distinct;
+use crate::ranking::Ranking;
+use crate::text::SharedText;
+
+/// With more matches in a segment, ranking tests the filter instead of getting a bitmap of them.
+const MAX_CONVERTED_MATCH_COUNT: u64 = 20_000;
+/// From this selectivity on, the first matches of a filter are found early in the sort order.
+const MIN_TRAVERSAL_SELECTIVITY: f64 = 1.0 / 64.0;
+
+/// What the queries of one request share.
+pub(crate) struct RequestContext<'a> {
+    pub work: &'a WorkContext,
+    texts: Vec<Rc<SharedText<'a>>>,
+}
+
+impl<'a> RequestContext<'a> {
+    pub fn new(work: &'a WorkContext) -> Self {
+        Self { work, texts: Vec::new() }
+    }
+
+    fn get_text(
+        &mut self,
+        index: &'a IndexView,
+        request: &'a SearchRequest,
+    ) -> Result<Rc<SharedText<'a>>, ApiError> {
+        /// A text holds its matches, so a long multi-search keeps only the latest.
+        const MAX_TEXT_COUNT: usize = 8;
+        if let Some(text) = self.texts.iter().find(|text| text.is_text_of(index, request)) {
+            return Ok(text.clone());
+        }
+        self.work.charge_units(WorkScale::new(index).get_text_units())?;
+        let text = Rc::new(SharedText::new(index, request));
+        self.texts.truncate(MAX_TEXT_COUNT - 1);
+        self.texts.insert(0, text.clone());
+        Ok(text)
+    }
+}
+
+/// What the caller needs from a query.
+pub(crate) struct QueryScope<'a, 'p> {
+    pub hit_range: Range<usize>,
+    /// Under `distinct`, an estimate of the total is not enough.
+    pub needs_exact_total: bool,
+    /// Present if all matches are needed, with the paths that will be counted.
+    pub facet_paths: Option<&'p [&'p str]>,
+    pub distinct: Option<&'a str>,
+}
+
+pub(crate) struct QueryResult<'a> {
+    /// It has the hits of the scope's range, and is absent if none were asked for.
+    pub ranking: Option<Ranking<'a>>,
+    /// At most `maxTotalHits`.
+    pub total_hits: usize,
+    pub is_degraded: bool,
+    /// For each segment, if the scope needs them. `distinct` removes none.
+    pub matches: Vec<MatchSet<'a>>,
+}
+
+/// A validated query.
+pub(crate) struct QueryPlan<'a, 'p> {
+    pub index: &'a IndexView,
+    pub work: &'a WorkContext,
+    pub max_total_hits: usize,
+    request: &'a SearchRequest,
+    text: Rc<SharedText<'a>>,
+    /// The order of documents that the text does not tell apart.
+    criteria: Vec<(&'a str, SortDirection)>,
+    facet_paths: &'p [&'p str],
+}
+
+/// `request` must be valid for `index`.
+pub(crate) fn execute_query<'a>(
+    context: &mut RequestContext<'a>,
+    index: &'a IndexView,
+    request: &'a SearchRequest,
+    scope: &QueryScope<'a, '_>,
+) -> Result<QueryResult<'a>, ApiError> {
+    let plan = QueryPlan {
+        index,
+        work: context.work,
+        max_total_hits: index.settings().pagination.max_total_hits,
+        request,
+        text: context.get_text(index, request)?,
+        criteria: list_criteria(index, request),
+        facet_paths: scope.facet_paths.unwrap_or_default(),
+    };
+    let (scale, count) = (WorkScale::new(index), scope.hit_range.end);
+    plan.work.charge_units(
+        request.filter.as_ref().map_or(0, |filter| scale.get_filter_units(filter))
+            + scale.get_field_units() * plan.criteria.len() as u64
+            + scale.get_ranking_units(count),
+    )?;
+    let mut result = match scope.distinct {
+        Some(path) => rank_distinct(&plan, path, scope)?,
+        None => plan.rank_documents(count, scope.facet_paths.is_some())?,
+    };
+    // A canceled filter has given a wrong result.
+    plan.work.check_cancellation()?;
+    if let Some(Ranking { hits, .. }) = &mut result.ranking {
+        hits.truncate(count);
+        hits.drain(..scope.hit_range.start.min(hits.len()));
+    }
+    Ok(result)
+}
+
+fn list_criteria<'a>(
+    index: &'a IndexView,
+    request: &'a SearchRequest,
+) -> Vec<(&'a str, SortDirection)> {
+    let mut criteria = Vec::new();
+    for rule in &index.settings().ranking_rules {
+        match rule {
+            RankingRule::Sort => {
+                criteria.extend(request.sort.iter().map(|it| (&*it.field, it.get_direction())))
+            }
+            RankingRule::Ascending(path) => criteria.push((path, SortDirection::Ascending)),
+            RankingRule::Descending(path) => criteria.push((path, SortDirection::Descending)),
+            _ => {}
+        }
+    }
+    let criteria =
+        criteria.into_iter().filter(|(path, _)| !request.restrictions.excluded.contains(path));
+    criteria.unique_by(|&(path, _)| path).collect()
+}
+
+impl<'a> QueryPlan<'a, '_> {
+    /// Returns the first `count` hits.
+    pub fn rank_documents(
+        &self,
+        count: usize,
+        needs_matches: bool,
+    ) -> Result<QueryResult<'a>, ApiError> {
+        let has_threshold = self.request.score_threshold.is_some() && self.text.has_terms();
+        if needs_matches && !has_threshold {
+            return self.rank_matches(count);
+        } else if !self.text.has_terms() {
+            return self.rank_listing(count);
+        }
+        // Only ranking tells whether a document reaches the threshold.
+        let count = if needs_matches { self.index.document_count() as usize } else { count };
+        if needs_matches {
+            self.work.charge_units(WorkScale::new(self.index).get_distinct_units())?;
+        }
+        let filters = self.request.filter.as_ref().map(|filter| {
+            let segments = self.index.segments().iter();
+            Vec::from_iter(
+                segments.map(|it| filter.bind_cancelable(it, self.work).evaluate_selective()),
+            )
+        });
+        let ranking = self.text.rank_documents(self.request, filters.as_deref(), count)?;
+        let mut documents =
+            vec![Bitmap::new(); if needs_matches { self.index.segments().len() } else { 0 }];
+        if needs_matches {
+            ranking.hits.iter().for_each(|hit| documents[hit.segment].add(hit.ordinal));
+        }
+        let matches = self.index.segments().iter().zip(documents);
+        Ok(QueryResult {
+            total_hits: ranking.total_hits,
+            is_degraded: ranking.degraded,
+            ranking: Some(ranking),
+            matches: matches
+                .map(|(segment, it)| MatchSet::from_documents(segment, it, self.facet_paths))
+                .collect(),
+        })
+    }
+
+    /// Returns the first `count` hits among the `documents` of each segment, which all match.
+    pub fn rank_among(&self, documents: &[Bitmap], count: usize) -> Result<Ranking<'a>, ApiError> {
+        let filters =
+            documents.iter().map(|it| SplitFilter { documents: Cow::Borrowed(it), deferred: None });
+        self.text.rank_documents(self.request, Some(&Vec::from_iter(filters)), count)
+    }
+
+    fn bind_filter(&self, segment: &'a SegmentView) -> Option<SegmentFilter<'a>> {
+        Some(self.request.filter.as_ref()?.bind_cancelable(segment, self.work))
+    }
+
+    /// Returns the paths whose rows a search reads after its filter.
+    fn list_output_paths(&self) -> Vec<&str> {
+        let sort_path = self.criteria.first().filter(|_| !self.text.has_terms());
+        self.facet_paths.iter().copied().chain(sort_path.map(|&(path, _)| path)).collect()
+    }
+
+    fn select_top(&self, segment: &'a SegmentView, matches: &MatchSet<'a>, count: usize) -> Bitmap {
+        let criteria = self.criteria.iter().filter(|_| count > 0 && matches.count_documents() > 0);
+        let open_field = |path| Filter::open_field(self.request.filter.as_ref(), segment, path);
+        let fields: Vec<(FieldView, _)> =
+            criteria.map(|&(path, order)| (open_field(path), order)).collect();
+        matches
+            .select_top(&Vec::from_iter(fields.iter().map(|(field, order)| (field, *order))), count)
+    }
+
+    fn rank_matches(&self, count: usize) -> Result<QueryResult<'a>, ApiError> {
+        let texts = self.text.has_terms().then(|| self.text.find_matches()).transpose()?;
+        let (paths, mut matches, mut filters) = (self.list_output_paths(), Vec::new(), Vec::new());
+        for (number, segment) in self.index.segments().iter().enumerate() {
+            let text = texts.map(|texts| &texts[number]);
+            let filter = text
+                .is_none_or(|it| !it.documents.is_empty())
+                .then(|| self.bind_filter(segment))
+                .flatten();
+            matches.push(select_matches(segment, filter.as_ref(), text, &paths));
+            filters.push(filter);
+        }
+        let total_hits: u64 = matches.iter().map(MatchSet::count_documents).sum();
+        let rank = || {
+            let segments = self.index.segments().iter().zip(&matches).zip(filters);
+            let filters = segments.map(|((segment, matches), filter)| match filter {
+                _ if texts.is_none() => self.select_top(segment, matches, count).into(),
+                Some(filter) if matches.count_documents() > MAX_CONVERTED_MATCH_COUNT => {
+                    filter.evaluate_selective()
+                }
+                _ => SplitFilter {
+                    documents: Cow::Borrowed(matches.get_documents()),
+                    deferred: None,
+                },
+            });
+            let is_filtered = texts.is_none() || self.request.filter.is_some();
+            let filters = is_filtered.then(|| Vec::from_iter(filters));
+            self.text.rank_documents(self.request, filters.as_deref(), count)
+        };
+        let ranking = (count > 0).then(rank).transpose()?;
+        let total_hits = self.max_total_hits.min(total_hits as usize);
+        Ok(QueryResult { ranking, total_hits, is_degraded: self.text.is_degraded(), matches })
+    }
+
+    /// Ranks a search without text or facets, which needs the filter only as far as the total.
+    fn rank_listing(&self, count: usize) -> Result<QueryResult<'a>, ApiError> {
+        let keep_ties = self.criteria.len() > 1;
+        let mut selection =
+            (self.criteria.first().filter(|(path, _)| count > 0 && !self.is_restricted(path)))
+                .map(|&(path, direction)| (path, TopSelection::new(count, direction, keep_ties)));
+        let (paths, mut total_hits, mut tops) = (self.list_output_paths(), 0, Vec::new());
+        for segment in self.index.segments() {
+            let filter = self.bind_filter(segment);
+            let uncounted = self.max_total_hits.saturating_sub(total_hits);
+            if let Some(filter) = &filter {
+                let is_broad = filter.get_selectivity() >= MIN_TRAVERSAL_SELECTIVITY;
+                let top = selection
+                    .as_mut()
+                    .filter(|_| is_broad)
+                    .and_then(|(path, it)| filter.traverse_top(path, it));
+                if top.is_some() || self.criteria.is_empty() || count == 0 {
+                    let counted = filter.evaluate_prefix(if top.is_some() {
+                        uncounted
+                    } else {
+                        uncounted.max(count)
+                    });
+                    total_hits += counted.cardinality() as usize;
+                    tops.push(top.unwrap_or(counted));
+                    continue;
+                }
+            }
+            let matches = select_matches(segment, filter.as_ref(), None, &paths);
+            total_hits += matches.count_documents() as usize;
+            tops.push(self.select_top(segment, &matches, count));
+        }
+        let (ranking, total_hits) =
+            (Some(self.rank_among(&tops, count)?), total_hits.min(self.max_total_hits));
+        Ok(QueryResult { ranking, total_hits, is_degraded: false, matches: Vec::new() })
+    }
+
+    /// Whether the filter may restrict the values at `path` to some elements.
+    fn is_restricted(&self, path: &str) -> bool {
+        path.contains('.')
+            && self.request.filter.as_ref().is_some_and(Filter::has_element_condition)
+    }
+}
