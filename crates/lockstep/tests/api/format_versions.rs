@@ -1,102 +1,85 @@
-//! Opens a data directory that an earlier build wrote. Once a format version is released, its
-//! fixture is never regenerated: a failure here means that a change needs a new format version.
+//! Opens data directories that format version 1 wrote. The fixtures are never regenerated.
+//!
+//! Both hold the same 34 tasks. In `killed`, the checkpoint ends at task 6, with compressed documents,
+//! patches and deletions. The log alone holds the other tasks, most of which have another result
+//! under later rules. In `stopped`, the checkpoint covers every task.
 
-use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lockstep_types::FORMAT_VERSION;
 use lockstep_verify::{Client, Cluster, Method, Response};
 use serde_json::{Value, json};
 
 use crate::support::*;
 
-/// Stored in the archive: the answers of the node that wrote it.
+/// Stored in each archive: the responses of the node that wrote it, by path.
 const ANSWERS_FILE_NAME: &str = "answers.json";
 
-fn run_tar(mode: &str, archive: &str, directory: &Path) -> Result<()> {
+/// Returns a node that has not started yet, and the expected responses.
+async fn unpack_fixture(name: &str) -> Result<(Cluster, Value)> {
+    let cluster = Cluster::create(create_options(1, &[])).await?;
+    let directory = cluster.get_data_directory(0);
+    std::fs::create_dir_all(directory)?;
+    let archive = format!("{}/tests/fixtures/format-1-{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut command = Command::new("tar");
-    command.args([mode, "--gzip", "--no-same-owner", "--exclude=reserve", "--file", archive, "."]);
-    ensure!(command.current_dir(directory).status()?.success(), "tar {mode} failed on {archive}");
+    command.args(["--extract", "--gzip", "--no-same-owner", "--file", &archive]);
+    ensure!(command.current_dir(directory).status()?.success(), "cannot unpack {archive}");
+    let answers = serde_json::from_slice(&std::fs::read(directory.join(ANSWERS_FILE_NAME))?)?;
+    Ok((cluster, answers))
+}
+
+/// Later releases may add fields to an object.
+fn assert_contains(path: &str, actual: &Value, expected: &Value) {
+    match (actual, expected) {
+        (_, Value::Object(fields)) => {
+            fields.iter().for_each(|(name, value)| assert_contains(&format!("{path}.{name}"), &actual[name], value))
+        }
+        (Value::Array(actual), Value::Array(expected)) => {
+            assert_eq!(actual.len(), expected.len(), "{path}");
+            actual.iter().zip(expected).for_each(|(actual, expected)| assert_contains(path, actual, expected));
+        }
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+/// Compares every stored answer, writes under the current rules, and returns the resulting digest.
+async fn check_migrated_node(cluster: &mut Cluster, answers: &Value) -> Result<Value> {
+    cluster.verify_convergence().await?;
+    let client: Client = cluster.get_client(0);
+    for (path, expected) in answers.as_object().unwrap() {
+        assert_contains(path, &client.get_json(path).await?, expected);
+    }
+    let request = client.build_request(Method::POST, DOCUMENTS_PATH).header("Idempotency-Key", "k");
+    let documents = json!([{"id": 4000, "name": "brake hose", "shop": "south", "price": 12}]);
+    assert_eq!(Response::receive(request.json(&documents)).await?.into_success()?["taskUid"], 33);
+    let answer = client.get_json(&format!("{SEARCH_PATH}?q=hose&filter=price<30&facets=shop")).await?;
+    assert_eq!(answer["facetDistribution"], json!({"shop": {"south": 1}}));
+
+    client.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": "W 712/52"}, {"id": 100}])).await?;
+    client.run_task(Method::POST, "/indexes/spare/documents", &json!([{"id": "d"}])).await?;
+    assert_eq!(client.get_json(&format!("{DOCUMENTS_PATH}?limit=1")).await?["results"], json!([{"id": 100}]));
+    let verification = client.send_json(Method::POST, "/cluster/verify", &json!({})).await?.body;
+    assert_eq!(verification["verified"], true, "{verification}");
+    Ok(client.get_json("/cluster/digest").await?["digest"].take())
+}
+
+#[tokio::test]
+async fn an_early_and_a_late_checkpoint_migrate_to_the_same_state() -> Result<()> {
+    let (mut killed, answers) = unpack_fixture("killed").await?;
+    let (mut stopped, _) = unpack_fixture("stopped").await?;
+    let digest = check_migrated_node(&mut killed, &answers).await?;
+    assert_eq!(check_migrated_node(&mut stopped, &answers).await?, digest);
     Ok(())
 }
 
-async fn send_idempotent_write(client: &Client) -> Result<Value> {
-    let request = client.build_request(Method::POST, DOCUMENTS_PATH).header("Idempotency-Key", "k");
-    let documents = json!([{"id": 4, "name": "brake hose", "shop": "south", "price": 12}]);
-    Response::receive(request.json(&documents)).await?.into_success()
-}
-
-async fn collect_answers(client: &Client) -> Result<Value> {
-    let mut answers = json!({"write": send_idempotent_write(client).await?});
-    for (path, field) in [
-        ("/cluster/digest", "digest"),
-        ("/tasks", "results"),
-        ("/keys", "results"),
-        ("/indexes", "results"),
-        ("/indexes/parts/documents?limit=1000", "results"),
-        ("/indexes/parts/search?q=brkae&filter=price<30&sort=price:asc", "hits"),
-        ("/indexes/parts/search?q=ab150", "hits"),
-        ("/indexes/parts/search?q=spark+pl&facets=shop", "facetDistribution"),
-    ] {
-        answers[path] = client.get_json(path).await?[field].take();
-        ensure!(answers[path].to_string().len() > "null".len(), "{path} has no {field}");
+#[tokio::test]
+async fn a_migration_that_is_killed_repeatedly_completes() -> Result<()> {
+    let (mut cluster, answers) = unpack_fixture("killed").await?;
+    for step in 1..=24 {
+        cluster.start_node(0)?;
+        tokio::time::sleep(Duration::from_millis(step * step)).await;
+        cluster.kill_node(0);
     }
-    Ok(answers)
-}
-
-#[tokio::test]
-async fn opens_a_data_directory_of_format_version_1() -> Result<()> {
-    let mut cluster = Cluster::create(create_options(1, &[])).await?;
-    let directory = cluster.get_data_directory(0);
-    std::fs::create_dir_all(directory)?;
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
-    run_tar("--extract", archive, directory)?;
-    let expected: Value =
-        serde_json::from_slice(&std::fs::read(directory.join(ANSWERS_FILE_NAME))?)?;
-    cluster.verify_convergence().await?;
-
-    let client = cluster.get_client(0);
-    assert_eq!(collect_answers(&client).await?, expected);
-    client.run_task(Method::PUT, DOCUMENTS_PATH, &json!([{"id": 2, "name": "disc"}])).await?;
-    let verification = client.send_json(Method::POST, "/cluster/verify", &json!({})).await?.body;
-    assert_eq!(verification["verified"], true, "{verification}");
-    cluster.verify_convergence().await
-}
-
-/// Writes a checkpoint with an overlay and a deletion, followed by a task that only the log and its
-/// payload hold.
-#[tokio::test]
-#[ignore = "writes the fixture of the current format version to target/tmp"]
-async fn write_fixture() -> Result<()> {
-    let (mut cluster, client) = start_cluster(1, &["--checkpoint-interval-ms=3600000"]).await?;
-    let settings = json!({
-        "searchableAttributes": ["number", "name"],
-        "sortableAttributes": ["price"],
-        "partNumberAttributes": ["number"],
-    });
-    client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
-    load_parts(&client).await?;
-    let build_document = |id| json!({"id": id, "number": format!("AB-{id}"), "name": "spark plug", "shop": "east", "price": id});
-    client
-        .run_task(Method::POST, DOCUMENTS_PATH, &(100..600).map(build_document).collect())
-        .await?;
-    let prices = json!([{"id": 2, "price": 9.5}, {"id": 150, "price": 1}]);
-    client.run_task(Method::PUT, DOCUMENTS_PATH, &prices).await?;
-    let checkpoint_uid =
-        client.run_task(Method::DELETE, "/indexes/parts/documents/151", &json!({})).await?;
-    create_key(&client, &["search"], &["parts"]).await?;
-    cluster.terminate_node(0).await?;
-    cluster.verify_convergence().await?;
-
-    send_idempotent_write(&client).await?;
-    cluster.verify_convergence().await?;
-    let answers = collect_answers(&client).await?;
-    assert_eq!(client.get_json("/cluster").await?["replica"]["checkpointTaskUid"], checkpoint_uid);
-    cluster.kill_node(0);
-    let directory = cluster.get_data_directory(0);
-    std::fs::write(directory.join(ANSWERS_FILE_NAME), answers.to_string())?;
-    let archive = format!("{}/format-{FORMAT_VERSION}.tar.gz", env!("CARGO_TARGET_TMPDIR"));
-    run_tar("--create", &archive, directory)?;
-    cluster.verify_convergence().await
+    check_migrated_node(&mut cluster, &answers).await.map(drop)
 }
