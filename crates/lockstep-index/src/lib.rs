@@ -12,6 +12,7 @@ mod engine;
 pub mod filter;
 pub mod limits;
 mod merge;
+mod migration;
 mod ordinal_map;
 mod parallel;
 mod payload;

@@ -200,7 +200,7 @@ pub(super) fn open_version(
     let indexes = map_in_parallel(manifest.indexes, |record| decoder.open_index(record))?;
     let version =
         Version { position: Some(checkpoint.position), indexes: indexes.into_iter().collect() };
-    if version.compute_digest() != checkpoint.position.digest {
+    if !crate::migration::has_digest(&version, checkpoint.position.digest) {
         return Err(create_corruption_error("the manifest does not match the checkpoint's digest"));
     }
     Ok(version)

@@ -15,12 +15,12 @@ pub(crate) use scrub::Scrubber;
 use self::manifest::{
     decode_versioned, encode_manifest, encode_versioned, list_sections, open_version,
 };
-use crate::Version;
 use crate::parallel::map_in_parallel;
 use crate::publisher::VersionPublisher;
 use crate::storage::{
     Downloads, FileStore, Section, StoredFile, create_corruption_error, pack_sections,
 };
+use crate::{MergePolicy, Version, migration};
 
 /// Holds the BLAKE3 hash of the rest of the file, the format version, and the committed checkpoint.
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
@@ -178,7 +178,9 @@ impl Checkpointer {
         };
         match bytes.split_first_chunk::<{ blake3::OUT_LEN }>() {
             Some((hash, content)) if blake3::hash(content) == *hash => {
-                decode_versioned(content).map(Some)
+                migration::decode_checkpoint(content)
+                    .unwrap_or_else(|| decode_versioned(content))
+                    .map(Some)
             }
             _ => Err(create_corruption_error("the checkpoint file does not match its checksum")),
         }
@@ -197,12 +199,18 @@ impl Checkpointer {
         }
     }
 
-    pub fn load_committed_state(&self) -> io::Result<Option<AppliedPosition>> {
+    pub fn load_committed_state(
+        &self,
+        policy: &MergePolicy,
+    ) -> io::Result<Option<AppliedPosition>> {
         let _guard = self.commit_lock.lock();
         self.retention.lock().may_delete_files = false;
         let result = self.read_committed_checkpoint().and_then(|checkpoint| {
             let Some(checkpoint) = checkpoint.map(Arc::new) else { return Ok(Version::default()) };
             self.retention.lock().unconfirmed = vec![checkpoint.clone()];
+            if migration::needs_migration(&checkpoint) {
+                return self.migrate_checkpoint(&checkpoint, policy);
+            }
             let files = map_in_parallel(checkpoint.files.clone(), |id| self.files.open_file(id))?;
             let version = open_version(&self.files, &checkpoint, files)?;
             // The process that renamed the checkpoint file may have ended before it synced that.
@@ -239,7 +247,14 @@ impl Checkpointer {
             .collect())
     }
 
-    pub fn install_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+    pub fn install_checkpoint(
+        &self,
+        checkpoint: &Checkpoint,
+        policy: &MergePolicy,
+    ) -> io::Result<()> {
+        if migration::needs_migration(checkpoint) {
+            return self.migrate_checkpoint(checkpoint, policy).map(drop);
+        }
         let open_file = |id| -> io::Result<Arc<StoredFile>> {
             self.files.find_intact_file(id).map_or_else(|| self.files.open_file(id), Ok)
         };
@@ -247,6 +262,13 @@ impl Checkpointer {
         let version = open_version(&self.files, checkpoint, files)?;
         self.sync_files(&list_sections(&version))?;
         self.commit_and_publish(Arc::new(checkpoint.clone()), version)
+    }
+
+    /// Replaces a checkpoint of format version 1, whose files stay until the new one is durable.
+    fn migrate_checkpoint(&self, old: &Checkpoint, policy: &MergePolicy) -> io::Result<Version> {
+        let version = migration::rebuild_version(&self.files, policy, old)?;
+        self.install_version(version.clone())?;
+        Ok(version)
     }
 
     /// Writes, commits and publishes a version that was not built by batches.

@@ -27,7 +27,7 @@ use crate::priority::{PoolThreads, create_foreground_pool};
 use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
 use crate::update::{TaskApplier, estimate_input_bytes, read_write_set};
-use crate::{MergePolicy, StorageLimits, Version, catch_failures};
+use crate::{MergePolicy, StorageLimits, Version, catch_failures, migration};
 
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
 const MIN_PARALLEL_PAYLOAD_BYTES: usize = 32 << 10;
@@ -132,16 +132,9 @@ impl Engine {
         catch_failures(|| self.components.preparer.refresh_preparations(0))
     }
 
-    /// Commits and publishes the version that `build` returns, which must have a position. It runs
-    /// on the indexing threads.
-    #[allow(dead_code)]
-    pub(crate) fn install_built_version(
-        &self,
-        build: impl FnOnce(&FileStore, &MergePolicy) -> io::Result<Version> + Send,
-    ) -> Result<(), EngineError> {
-        self.replace_state(|checkpointer| {
-            checkpointer.install_version(build(&self.components.files, &self.options.merge_policy)?)
-        })
+    #[cfg(test)]
+    pub(crate) fn install_version(&self, version: Version) -> Result<(), EngineError> {
+        self.replace_state(|checkpointer| checkpointer.install_version(version))
     }
 
     /// Runs an operation that publishes a version which does not descend from the current one.
@@ -193,6 +186,7 @@ impl Engine {
         if version.position.is_some_and(|position| position.batch_uid >= batch.uid) {
             return Err(io::Error::other(format!("batch {} is already applied", batch.uid)));
         }
+        let has_version_1_rules = batch.engine_version == migration::ENGINE_VERSION;
         let mut outcomes = Vec::with_capacity(batch.tasks.len());
         for task in &batch.tasks {
             let preparation = preparer.cache.take_preparation(task);
@@ -204,7 +198,9 @@ impl Engine {
                 task,
                 preparation: preparation.as_deref(),
             };
-            outcomes.push(if is_small {
+            outcomes.push(if has_version_1_rules {
+                self.foreground_pool.install(|| migration::apply_task(applier))?
+            } else if is_small {
                 applier.apply_task()?
             } else {
                 self.foreground_pool.install(|| applier.apply_task())?
@@ -213,7 +209,11 @@ impl Engine {
         let position = AppliedPosition {
             batch_uid: batch.uid,
             task_uid: last_task.uid,
-            digest: version.compute_digest(),
+            digest: if has_version_1_rules {
+                migration::compute_digest(&version)
+            } else {
+                version.compute_digest()
+            },
         };
         version.position = Some(position);
         let has_pending_merges = version.has_pending_merges();
@@ -237,7 +237,9 @@ fn is_small_task(version: &Version, task: &TaskInput) -> bool {
 
 impl IndexEngine for Engine {
     fn load_committed_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
-        self.replace_state(Checkpointer::load_committed_state)
+        self.replace_state(|checkpointer| {
+            checkpointer.load_committed_state(&self.options.merge_policy)
+        })
     }
 
     fn prepare_task(
@@ -314,7 +316,9 @@ impl IndexEngine for Engine {
     }
 
     fn install_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), EngineError> {
-        self.replace_state(|checkpointer| checkpointer.install_checkpoint(checkpoint))
+        self.replace_state(|checkpointer| {
+            checkpointer.install_checkpoint(checkpoint, &self.options.merge_policy)
+        })
     }
 
     fn withdraw_state(&self) -> Result<(), EngineError> {

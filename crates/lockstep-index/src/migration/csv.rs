@@ -73,7 +73,8 @@ fn detect_delimiter(input: &str) -> char {
 /// Returns the canonical JSON of each row.
 pub(super) fn read_documents(mut input: &str, delimiter: Option<u8>) -> Vec<String> {
     let mut delimiter = delimiter.map(char::from);
-    let is_padding = |character| " \"".contains(character) || COMMON_DELIMITERS.contains(&character);
+    let is_padding =
+        |character| " \"".contains(character) || COMMON_DELIMITERS.contains(&character);
     while !input.is_empty() {
         let (line, rest) = input.split_once(LINE_ENDS).unwrap_or((input, ""));
         match line.as_bytes() {
@@ -106,7 +107,8 @@ fn parse_label(label: &str) -> (String, &'static str) {
         let types = ["string", "number", "boolean"];
         Some((name, types.into_iter().find(|known| suffix.eq_ignore_ascii_case(known))?))
     };
-    let (name, column_type) = label.rsplit_once(':').and_then(find_type).unwrap_or((label, "string"));
+    let (name, column_type) =
+        label.rsplit_once(':').and_then(find_type).unwrap_or((label, "string"));
     let quoted_name = Value::from(name).to_string();
     (quoted_name[1..quoted_name.len() - 1].to_owned(), column_type)
 }
@@ -120,7 +122,8 @@ fn convert_cell(cell: &str, column_type: &str) -> String {
         (_, text) => {
             let sign = if text.starts_with('-') { "-" } else { "" };
             let digits = text.trim_start_matches(['+', '-', '0']).trim_end_matches('.');
-            let zero = if digits.starts_with(|first: char| first.is_ascii_digit()) { "" } else { "0" };
+            let zero =
+                if digits.starts_with(|first: char| first.is_ascii_digit()) { "" } else { "0" };
             format!("{sign}{zero}{digits}")
         }
     }

@@ -119,7 +119,11 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_disjunction(&mut self) -> Filter {
-        Filter::Or(self.parse_list("OR", |parser| Filter::And(parser.parse_list("AND", Self::parse_operand))))
+        Filter::Or(
+            self.parse_list("OR", |parser| {
+                Filter::And(parser.parse_list("AND", Self::parse_operand))
+            }),
+        )
     }
 
     fn parse_operand(&mut self) -> Filter {
@@ -138,7 +142,9 @@ impl<'a> Parser<'a> {
             "EXISTS" => Condition::Exists,
             "CONTAINS" => Condition::Contains(self.parse_literal()),
             "STARTS" => Condition::StartsWith((self.take_token(), self.parse_literal()).1),
-            "IN" => Condition::In((self.take_token(), self.parse_list(",", Self::parse_literal), self.take_token()).1),
+            "IN" => Condition::In(
+                (self.take_token(), self.parse_list(",", Self::parse_literal), self.take_token()).1,
+            ),
             "=" | "!=" => Condition::In(vec![self.parse_literal()]),
             "<" => Condition::Range(Unbounded, Excluded(self.parse_literal())),
             "<=" => Condition::Range(Unbounded, Included(self.parse_literal())),
@@ -146,7 +152,8 @@ impl<'a> Parser<'a> {
             ">=" => Condition::Range(Included(self.parse_literal()), Unbounded),
             _ => {
                 self.0 = before_operator;
-                let (lower, _, upper) = (self.parse_literal(), self.take_token(), self.parse_literal());
+                let (lower, _, upper) =
+                    (self.parse_literal(), self.take_token(), self.parse_literal());
                 Condition::Range(Included(lower), Included(upper))
             }
         };
@@ -162,8 +169,13 @@ impl Filter {
         if let Some(text) = json.as_str() {
             return (!text.trim().is_empty()).then(|| Parser(text).parse_disjunction());
         }
-        let operands = Vec::from_iter(json.as_array()?.iter().filter_map(|json| Self::from_json(json, true)));
-        (!operands.is_empty()).then(|| if is_nested { Self::Or(operands) } else { Self::And(operands) })
+        let operands =
+            Vec::from_iter(json.as_array()?.iter().filter_map(|json| Self::from_json(json, true)));
+        (!operands.is_empty()).then_some(if is_nested {
+            Self::Or(operands)
+        } else {
+            Self::And(operands)
+        })
     }
 
     /// Returns an attribute whose condition `settings` do not allow.
@@ -218,17 +230,23 @@ impl Condition {
             Self::In(literals) => literals.iter().any(|literal| {
                 let is_equal_number = number.is_some() && number == literal.number;
                 text == Some(&literal.text)
-                    || is_equal_number && text.is_none_or(|text| literal.is_quantity && is_quantity(text))
+                    || is_equal_number
+                        && text.is_none_or(|text| literal.is_quantity && is_quantity(text))
             }),
             Self::Range(lower, upper) => {
                 let to_number = |bound: &Bound<Literal>| match bound {
-                    Included(literal) | Excluded(literal) => literal.number.map(|number| bound.as_ref().map(|_| number)),
+                    Included(literal) | Excluded(literal) => {
+                        literal.number.map(|number| bound.as_ref().map(|_| number))
+                    }
                     Unbounded => Some(Unbounded),
                 };
-                let [lower_text, upper_text] = [lower, upper].map(|bound| bound.as_ref().map(|literal| literal.text.as_str()));
+                let [lower_text, upper_text] =
+                    [lower, upper].map(|bound| bound.as_ref().map(|literal| literal.text.as_str()));
                 match to_number(lower).zip(to_number(upper)).zip(number) {
                     Some((bounds, number)) => bounds.contains(&number),
-                    None => text.is_some_and(|text| RangeBounds::<str>::contains(&(lower_text, upper_text), text)),
+                    None => text.is_some_and(|text| {
+                        RangeBounds::<str>::contains(&(lower_text, upper_text), text)
+                    }),
                 }
             }
             Self::StartsWith(prefix) => text.is_some_and(|text| text.starts_with(&prefix.text)),

@@ -10,7 +10,6 @@ mod segments;
 mod stored;
 mod tasks;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -38,11 +37,15 @@ const SETTING_NAMES: &str = "displayedAttributes searchableAttributes filterable
     searchCutoffMs facetSearch prefixSearch";
 
 /// Builds the state of a version 1 checkpoint in the current format, and changes none of its files.
-pub(crate) fn rebuild_version(files: &FileStore, policy: &MergePolicy, checkpoint: &Checkpoint) -> io::Result<Version> {
-    let stored_files: Vec<_> = checkpoint.files.iter().map(|id| files.open_file(*id)).try_collect()?;
-    let contents = BTreeMap::from_iter(stored_files.iter().map(|file| (file.id.hash, file.bytes.clone())));
+pub(crate) fn rebuild_version(
+    files: &FileStore,
+    policy: &MergePolicy,
+    checkpoint: &Checkpoint,
+) -> io::Result<Version> {
+    let stored_files: Vec<_> =
+        checkpoint.files.iter().map(|id| files.open_file(*id)).try_collect()?;
     let mut version = Version { position: Some(checkpoint.position), ..Version::default() };
-    for stored in stored::open_indexes(checkpoint, &contents)? {
+    for stored in stored::open_indexes(checkpoint, &stored_files)? {
         tracing::info!(index = stored.uid, "migrating an index from format version 1");
         version.indexes.insert(stored.uid.clone(), Arc::new(rebuild_index(files, policy, stored)?));
     }
@@ -52,7 +55,11 @@ pub(crate) fn rebuild_version(files: &FileStore, policy: &MergePolicy, checkpoin
     Ok(version)
 }
 
-fn rebuild_index(files: &FileStore, policy: &MergePolicy, stored: StoredIndex) -> io::Result<IndexView> {
+fn rebuild_index(
+    files: &FileStore,
+    policy: &MergePolicy,
+    stored: StoredIndex,
+) -> io::Result<IndexView> {
     let StoredIndex { metadata, settings_json, segments, .. } = stored;
     let mut index = IndexView::create_empty(metadata.epoch, metadata.created_at);
     index.schema = Schema::new(serde_json::from_slice(&settings_json)?);
@@ -68,7 +75,9 @@ fn rebuild_index(files: &FileStore, policy: &MergePolicy, stored: StoredIndex) -
         entries: &entries,
         read: &|(segment, ordinal), document| segment.load_document(*ordinal, document),
     };
-    for entries in entries.chunks(source.estimate_document_count(files.limits.max_build_bytes) as usize) {
+    for entries in
+        entries.chunks(source.estimate_document_count(files.limits.max_build_bytes) as usize)
+    {
         add_documents(files, &mut index, entries[0].0, &ListedDocuments { entries, ..source })?;
         plan_merges(&mut index, policy, &files.limits);
     }
@@ -80,7 +89,8 @@ pub(crate) fn compute_digest(version: &Version) -> Digest {
     let mut hasher = blake3::Hasher::new();
     for (uid, index) in version.indexes.iter() {
         let documents = (index.document_count(), index.metadata.totals.hash_sum);
-        let summary = (uid, index.primary_key(), *hash_settings(index.settings()).as_bytes(), documents);
+        let summary =
+            (uid, index.primary_key(), *hash_settings(index.settings()).as_bytes(), documents);
         hasher.update(&postcard::to_stdvec(&summary).expect("the summary has a known length"));
     }
     Digest(hasher.finalize().into())
@@ -94,7 +104,8 @@ pub(crate) fn has_digest(version: &Version, digest: Digest) -> bool {
 
 fn hash_settings(settings: &Settings) -> blake3::Hash {
     let mut current = json!(settings);
-    let mut fields: Value = SETTING_NAMES.split(' ').map(|name| (name, current[name].take())).collect();
+    let mut fields: Value =
+        SETTING_NAMES.split(' ').map(|name| (name, current[name].take())).collect();
     if !settings.part_number_attributes.is_empty() {
         fields["partNumberAttributes"] = json!(settings.part_number_attributes);
     }

@@ -35,7 +35,11 @@ impl<Entry: Sync> DocumentSource for ListedDocuments<'_, Entry> {
     }
 }
 
-fn count_documents<Entry: Sync>(index: &mut IndexView, documents: &ListedDocuments<Entry>, sign: i64) -> io::Result<()> {
+fn count_documents<Entry: Sync>(
+    index: &mut IndexView,
+    documents: &ListedDocuments<Entry>,
+    sign: i64,
+) -> io::Result<()> {
     let primary_key = index.primary_key().unwrap_or_default();
     let count_chunk = |entries: &[(u64, Entry)]| {
         let (mut delta, mut document) = (TotalsDelta::default(), String::new());
@@ -60,7 +64,9 @@ pub(super) fn add_documents<Entry: Sync>(
     documents: &ListedDocuments<Entry>,
 ) -> io::Result<()> {
     let max_length = documents.estimate_document_count(files.limits.max_build_bytes);
-    for entries in documents.entries.chunks(max_length.min(files.limits.max_segment_document_count) as usize) {
+    for entries in
+        documents.entries.chunks(max_length.min(files.limits.max_segment_document_count) as usize)
+    {
         let source = ListedDocuments { entries, read: documents.read };
         let mut segment = SegmentBuilder::new(files, index).build_segment(&source)?;
         segment.metadata.group = group;
@@ -73,8 +79,10 @@ pub(super) fn add_documents<Entry: Sync>(
 pub(super) fn remove_documents(index: &mut IndexView, ordinals: &[Bitmap]) -> io::Result<u64> {
     for (segment_index, ordinals) in ordinals.iter().enumerate() {
         let segment = index.segments[segment_index].clone();
-        let entries = Vec::from_iter(ordinals.iter().map(|ordinal| (segment.get_sequence(ordinal), ordinal)));
-        let read = &|ordinal: &u32, document: &mut String| segment.load_document(*ordinal, document);
+        let entries =
+            Vec::from_iter(ordinals.iter().map(|ordinal| (segment.get_sequence(ordinal), ordinal)));
+        let read =
+            &|ordinal: &u32, document: &mut String| segment.load_document(*ordinal, document);
         count_documents(index, &ListedDocuments { entries: &entries, read }, -1)?;
         index.segments[segment_index].delete_documents(ordinals);
     }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use croaring::{Bitmap, Portable};
 use lockstep_types::{AppliedPosition, Checkpoint, Digest, IndexFile};
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::merge_fields;
 use crate::Blob;
+use crate::storage::StoredFile;
 
 /// The first byte of a version 1 manifest, and of a checkpoint file after its checksum.
 const VERSION_BYTE: u8 = 1;
@@ -123,14 +125,21 @@ pub(crate) fn needs_migration(checkpoint: &Checkpoint) -> bool {
     checkpoint.manifest.first() == Some(&VERSION_BYTE)
 }
 
-/// `files` holds the verified content of each file of `checkpoint`.
-pub(super) fn open_indexes(checkpoint: &Checkpoint, files: &BTreeMap<Digest, Blob>) -> io::Result<Vec<StoredIndex>> {
+/// `files` are the verified files of `checkpoint`.
+pub(super) fn open_indexes(
+    checkpoint: &Checkpoint,
+    files: &[Arc<StoredFile>],
+) -> io::Result<Vec<StoredIndex>> {
     let manifest: Manifest = decode_value(&checkpoint.manifest[1..])?;
-    let sections = Vec::from_iter(manifest.sections.into_iter().map(|(hash, range)| files[&hash].slice(range)));
+    let find_section =
+        |(hash, range)| files.iter().find(|file| file.id.hash == hash)?.get_bytes(range);
+    let sections: Option<Vec<_>> = manifest.sections.into_iter().map(find_section).collect();
+    let sections = sections.ok_or(io::ErrorKind::InvalidData)?;
     let open_segment = |record: SegmentRecord| {
         let layers = record.patch_layers.iter().map(|(id, _)| open_section(&sections[*id]));
         Ok(StoredSegment {
-            live: Bitmap::try_deserialize::<Portable>(&sections[record.live]).ok_or(io::ErrorKind::InvalidData)?,
+            live: Bitmap::try_deserialize::<Portable>(&sections[record.live])
+                .ok_or(io::ErrorKind::InvalidData)?,
             sequence_base: record.sequence_base,
             documents: open_section(&sections[record.documents])?,
             patch_layers: layers.collect::<io::Result<_>>()?,
@@ -179,13 +188,16 @@ impl StoredSegment {
                     let bit_offset = range.start * 8 + index * code_bits;
                     let bits = load_u64(section, bit_offset / 8) >> (bit_offset % 8);
                     let code = bits as usize & ((1 << code_bits) - 1);
-                    bytes.extend_from_slice(&tokens[offsets[code] as usize..offsets[code + 1] as usize]);
+                    bytes.extend_from_slice(
+                        &tokens[offsets[code] as usize..offsets[code + 1] as usize],
+                    );
                 }
             }
         }
         *document = String::from_utf8(bytes).expect("a verified document is UTF-8");
         if let Some(patch) = self.find_patch(ordinal) {
-            *document = merge_fields(document, str::from_utf8(patch).expect("a verified patch is UTF-8"));
+            *document =
+                merge_fields(document, str::from_utf8(patch).expect("a verified patch is UTF-8"));
         }
     }
 

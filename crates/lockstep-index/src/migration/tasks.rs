@@ -5,7 +5,9 @@ use std::io;
 use croaring::Bitmap;
 use indexmap::IndexMap;
 use itertools::Itertools;
-use lockstep_types::{ApiError, DocumentFormat, ErrorCode, IndexOperation, TaskOutcome, WriteMethod};
+use lockstep_types::{
+    ApiError, DocumentFormat, ErrorCode, IndexOperation, TaskOutcome, WriteMethod,
+};
 use serde_json::value::RawValue;
 use serde_json::{Deserializer, json};
 
@@ -16,7 +18,9 @@ use crate::document::Normalizer;
 use crate::parallel::map_in_parallel;
 use crate::storage::FileStore;
 use crate::update::{TaskApplier, TaskError, split_error};
-use crate::{DocumentAddress, Flattener, IndexView, extract_document_id, iterate_fields, unescape_string};
+use crate::{
+    DocumentAddress, Flattener, IndexView, extract_document_id, iterate_fields, unescape_string,
+};
 
 const MAX_FIELD_COUNT: usize = 65_535;
 
@@ -27,7 +31,13 @@ pub(crate) fn apply_task(mut applier: TaskApplier) -> io::Result<TaskOutcome> {
     let payload = payload.strip_prefix('\u{feff}').unwrap_or(payload);
     let (name, result) = match &task.operation {
         Some(IndexOperation::WriteDocuments {
-            index_uid, method, format, primary_key, skip_creation, allow_index_creation, ..
+            index_uid,
+            method,
+            format,
+            primary_key,
+            skip_creation,
+            allow_index_creation,
+            ..
         }) => {
             let documents = read_documents(*format, payload)?;
             let write = |index: &mut IndexView| {
@@ -36,12 +46,14 @@ pub(crate) fn apply_task(mut applier: TaskApplier) -> io::Result<TaskOutcome> {
             };
             ("indexedDocuments", applier.change_index(index_uid, *allow_index_creation, write))
         }
-        Some(IndexOperation::DeleteDocumentsById { index_uid, .. }) => {
-            ("deletedDocuments", applier.change_index(index_uid, false, |index| delete_by_id(index, payload)))
-        }
-        Some(IndexOperation::DeleteDocumentsByFilter { index_uid, .. }) => {
-            ("deletedDocuments", applier.change_index(index_uid, false, |index| delete_by_filter(index, payload)))
-        }
+        Some(IndexOperation::DeleteDocumentsById { index_uid, .. }) => (
+            "deletedDocuments",
+            applier.change_index(index_uid, false, |index| delete_by_id(index, payload)),
+        ),
+        Some(IndexOperation::DeleteDocumentsByFilter { index_uid, .. }) => (
+            "deletedDocuments",
+            applier.change_index(index_uid, false, |index| delete_by_filter(index, payload)),
+        ),
         _ => return applier.apply_task(),
     };
     let result = split_error(result)?;
@@ -66,7 +78,11 @@ fn read_documents(format: DocumentFormat, payload: &str) -> io::Result<Vec<Strin
 }
 
 /// Infers the key from the only field of the first document whose name ends with `id`.
-fn select_primary_key(index: &mut IndexView, requested: Option<&str>, first_document: Option<&String>) -> Result<(), ApiError> {
+fn select_primary_key(
+    index: &mut IndexView,
+    requested: Option<&str>,
+    first_document: Option<&String>,
+) -> Result<(), ApiError> {
     let primary_key = match (index.primary_key(), requested, first_document) {
         (Some(current), Some(requested), _) if current != requested => {
             let message = format!("Index already has a primary key: `{current}`.");
@@ -75,13 +91,17 @@ fn select_primary_key(index: &mut IndexView, requested: Option<&str>, first_docu
         (None, Some(requested), _) => requested.to_owned(),
         (None, None, Some(document)) => {
             let names = iterate_fields(document).map(|field| field.name().into_owned());
-            let mut candidates = names.filter(|name| name.to_lowercase().ends_with("id")).collect_vec();
+            let mut candidates =
+                names.filter(|name| name.to_lowercase().ends_with("id")).collect_vec();
             let code = match candidates.len() {
                 0 => ErrorCode::IndexPrimaryKeyNoCandidateFound,
                 _ => ErrorCode::IndexPrimaryKeyMultipleCandidatesFound,
             };
             let message = "The primary key inference failed. Specify it with `primaryKey`.";
-            candidates.pop().filter(|_| candidates.is_empty()).ok_or(ApiError::new(code, message))?
+            candidates
+                .pop()
+                .filter(|_| candidates.is_empty())
+                .ok_or(ApiError::new(code, message))?
         }
         _ => return Ok(()),
     };
@@ -94,7 +114,8 @@ fn read_id<'a>(document: &'a str, primary_key: &str) -> Result<&'a str, ApiError
     if id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte)) {
         return Ok(id);
     }
-    let message = format!("Document identifier `{id}` is invalid: only `A-Z a-z 0-9 _ -` are allowed.");
+    let message =
+        format!("Document identifier `{id}` is invalid: only `A-Z a-z 0-9 _ -` are allowed.");
     Err(ApiError::new(ErrorCode::InvalidDocumentId, message))
 }
 
@@ -111,7 +132,9 @@ fn write_documents(
     let primary_key = base.primary_key().unwrap_or_default();
     let mut documents_by_id = IndexMap::<_, (u64, Vec<&str>)>::new();
     for (sequence, document) in (first_sequence..).zip(documents) {
-        let entry = documents_by_id.entry(read_id(document, primary_key)?).or_insert((sequence, Vec::new()));
+        let entry = documents_by_id
+            .entry(read_id(document, primary_key)?)
+            .or_insert((sequence, Vec::new()));
         if method == WriteMethod::Replace {
             *entry = (sequence, Vec::new());
         }
@@ -126,12 +149,17 @@ fn write_documents(
             sequence = base.segments[segment_index].get_sequence(ordinal);
         }
         replaced.extend(address);
-        entries.extend((address.is_some() || !skips_creation).then_some((sequence, (updated, updates))));
+        entries.extend(
+            (address.is_some() || !skips_creation).then_some((sequence, (updated, updates))),
+        );
     }
     entries.sort_unstable_by_key(|(sequence, _)| *sequence);
-    let read = &|(updated, updates): &(Option<DocumentAddress>, Vec<&str>), document: &mut String| {
+    let read = &|(updated, updates): &(Option<DocumentAddress>, Vec<&str>),
+                 document: &mut String| {
         match updated {
-            Some(address) => base.segments[address.segment_index].load_document(address.ordinal, document),
+            Some(address) => {
+                base.segments[address.segment_index].load_document(address.ordinal, document)
+            }
             None => "{}".clone_into(document),
         }
         updates.iter().for_each(|update| *document = merge_fields(document, update));
@@ -140,7 +168,8 @@ fn write_documents(
     add_documents(files, index, first_sequence, &ListedDocuments { entries: &entries, read })?;
     index.metadata.next_sequence += documents.len() as u64;
     if index.field_distribution().len() > MAX_FIELD_COUNT {
-        let message = format!("An index cannot contain more than {MAX_FIELD_COUNT} top-level fields.");
+        let message =
+            format!("An index cannot contain more than {MAX_FIELD_COUNT} top-level fields.");
         return Err(ApiError::new(ErrorCode::DocumentFieldsLimitReached, message).into());
     }
     Ok(id_count)
@@ -167,9 +196,12 @@ fn delete_by_id(index: &mut IndexView, payload: &str) -> Result<u64, TaskError> 
 fn delete_by_filter(index: &mut IndexView, payload: &str) -> Result<u64, TaskError> {
     let reject = |message| ApiError::new(ErrorCode::InvalidDocumentFilter, message);
     let filter = Filter::from_json(&serde_json::from_str(payload).map_err(io::Error::from)?, false);
-    let filter = filter.ok_or_else(|| reject("Sending an empty filter is forbidden.".to_owned()))?;
+    let filter =
+        filter.ok_or_else(|| reject("Sending an empty filter is forbidden.".to_owned()))?;
     if let Some(path) = filter.find_forbidden_attribute(index.settings()) {
-        return Err(reject(format!("Attribute `{path}` is not filterable with this operator.")).into());
+        return Err(
+            reject(format!("Attribute `{path}` is not filterable with this operator.")).into()
+        );
     }
     let mut ordinals = Vec::new();
     for segment in &index.segments {
@@ -181,7 +213,10 @@ fn delete_by_filter(index: &mut IndexView, payload: &str) -> Result<u64, TaskErr
             };
             io::Result::Ok(ordinals.iter().copied().filter(is_match).collect_vec())
         };
-        let matches = map_in_parallel(segment.live().to_vec().chunks(CHUNK_LENGTH).collect(), select_matches)?;
+        let matches = map_in_parallel(
+            segment.live().to_vec().chunks(CHUNK_LENGTH).collect(),
+            select_matches,
+        )?;
         ordinals.push(Bitmap::of(&matches.concat()));
     }
     Ok(remove_documents(index, &ordinals)?)

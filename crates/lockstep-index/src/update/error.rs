@@ -5,7 +5,7 @@ use std::io;
 use lockstep_types::ApiError;
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum TaskError {
+pub(crate) enum TaskError {
     /// Caused by the input: the outcome of the task on every replica.
     #[error(transparent)]
     Rejected(#[from] ApiError),
@@ -15,7 +15,7 @@ pub(super) enum TaskError {
 }
 
 /// Separates the outcome of a task from a failure of this node.
-pub(super) fn split_error<T>(result: Result<T, TaskError>) -> io::Result<Result<T, ApiError>> {
+pub(crate) fn split_error<T>(result: Result<T, TaskError>) -> io::Result<Result<T, ApiError>> {
     match result {
         Ok(value) => Ok(Ok(value)),
         Err(TaskError::Rejected(error)) => Ok(Err(error)),

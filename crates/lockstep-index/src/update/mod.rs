@@ -27,7 +27,8 @@ use lockstep_types::{IndexOperation, TaskInput, TaskOutcome, VerifiedPayload};
 use serde_json::json;
 
 use self::change::DocumentChange;
-use self::error::{TaskError, add_index_context, split_error};
+use self::error::add_index_context;
+pub(crate) use self::error::{TaskError, split_error};
 pub(crate) use self::preparation::*;
 use self::summary::DocumentCounts;
 use crate::merge::{MergePolicy, plan_merges};
@@ -169,7 +170,7 @@ impl<'a> TaskApplier<'a> {
 
     /// Runs `change` on a copy of the index, and keeps the copy if it succeeds. As in Meilisearch,
     /// an index that a task creates implicitly remains, empty, if the task fails.
-    fn change_index<T>(
+    pub fn change_index<T>(
         &mut self,
         uid: &str,
         allow_creation: bool,

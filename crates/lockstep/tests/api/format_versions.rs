@@ -32,12 +32,15 @@ async fn unpack_fixture(name: &str) -> Result<(Cluster, Value)> {
 /// Later releases may add fields to an object.
 fn assert_contains(path: &str, actual: &Value, expected: &Value) {
     match (actual, expected) {
-        (_, Value::Object(fields)) => {
-            fields.iter().for_each(|(name, value)| assert_contains(&format!("{path}.{name}"), &actual[name], value))
-        }
+        (_, Value::Object(fields)) => fields.iter().for_each(|(name, value)| {
+            assert_contains(&format!("{path}.{name}"), &actual[name], value)
+        }),
         (Value::Array(actual), Value::Array(expected)) => {
             assert_eq!(actual.len(), expected.len(), "{path}");
-            actual.iter().zip(expected).for_each(|(actual, expected)| assert_contains(path, actual, expected));
+            actual
+                .iter()
+                .zip(expected)
+                .for_each(|(actual, expected)| assert_contains(path, actual, expected));
         }
         _ => assert_eq!(actual, expected, "{path}"),
     }
@@ -51,14 +54,25 @@ async fn check_migrated_node(cluster: &mut Cluster, answers: &Value) -> Result<V
         assert_contains(path, &client.get_json(path).await?, expected);
     }
     let request = client.build_request(Method::POST, DOCUMENTS_PATH).header("Idempotency-Key", "k");
-    let documents = json!([{"id": 4000, "name": "brake hose", "shop": "south", "price": 12}]);
-    assert_eq!(Response::receive(request.json(&documents)).await?.into_success()?["taskUid"], 33);
-    let answer = client.get_json(&format!("{SEARCH_PATH}?q=hose&filter=price<30&facets=shop")).await?;
+    let documents = r#"[{"id": 4000, "name": "brake hose", "shop": "south", "price": 12}]"#;
+    assert_eq!(
+        Response::receive(request.header("Content-Type", JSON).body(documents))
+            .await?
+            .into_success()?["taskUid"],
+        33
+    );
+    let answer =
+        client.get_json(&format!("{SEARCH_PATH}?q=hose&filter=price<30&facets=shop")).await?;
     assert_eq!(answer["facetDistribution"], json!({"shop": {"south": 1}}));
 
-    client.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": "W 712/52"}, {"id": 100}])).await?;
+    client
+        .run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": "W 712/52"}, {"id": 100}]))
+        .await?;
     client.run_task(Method::POST, "/indexes/spare/documents", &json!([{"id": "d"}])).await?;
-    assert_eq!(client.get_json(&format!("{DOCUMENTS_PATH}?limit=1")).await?["results"], json!([{"id": 100}]));
+    assert_eq!(
+        client.get_json(&format!("{DOCUMENTS_PATH}?limit=1")).await?["results"],
+        json!([{"id": 100}])
+    );
     let verification = client.send_json(Method::POST, "/cluster/verify", &json!({})).await?.body;
     assert_eq!(verification["verified"], true, "{verification}");
     Ok(client.get_json("/cluster/digest").await?["digest"].take())
