@@ -41,6 +41,11 @@ pub trait DiskFile: Send + Sync + 'static {
 
     fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// Like `read_exact_at`, but adds no pages to the page cache where the system supports that.
+    fn read_uncached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(offset, buffer)
+    }
+
     /// Fails with `StorageFull` on a full disk, possibly after a partial write.
     fn write_all_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 

@@ -8,7 +8,8 @@ use lockstep_runtime::OpenMode;
 use lockstep_types::{Digest, IndexFile};
 use parking_lot::Mutex;
 
-use crate::files::{finish_file_id, hash_content, parse_file_name, write_back_in_steps};
+use crate::content::{ReadMode, finish_file_id, hash_content, write_back_in_steps};
+use crate::files::parse_file_name;
 use crate::{FileStore, create_corruption_error, is_corruption};
 
 const DOWNLOAD_EXTENSION: &str = "download";
@@ -87,7 +88,8 @@ impl Downloads {
         }
         self.store.ensure_space(bytes.len() as u64)?;
         let hasher = self.hashers.lock().remove(&id.hash).filter(|hasher| hasher.count() == offset);
-        let mut hasher = hasher.map_or_else(|| hash_content(&*file, |_, _| Ok(())), Ok)?;
+        let mut hasher =
+            hasher.map_or_else(|| hash_content(&*file, ReadMode::Cached, |_, _| Ok(())), Ok)?;
         hasher.update(bytes);
         let completed_steps = offset - offset % WRITE_BACK_BYTES..end - end % WRITE_BACK_BYTES;
         if let Err(error) = file.write_all_at(offset, bytes) {

@@ -8,20 +8,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use lockstep_runtime::{Disk, DiskFile, OpenMode};
+use lockstep_runtime::{Disk, OpenMode};
 use lockstep_types::{Digest, IndexFile, SharedBytes};
 use parking_lot::Mutex;
 
-use crate::create_corruption_error;
+use crate::content::{
+    ReadMode, finish_file_id, hash_content, populate_page_tables, write_back_in_steps,
+};
 use crate::spare::{MIN_SPARE_BYTES, SpareFiles};
+use crate::{StorageLimits, create_corruption_error};
 
 const FILE_EXTENSION: &str = "index";
 const TEMPORARY_EXTENSION: &str = "tmp";
-const READ_BUFFER_BYTES: u64 = 256 << 10;
-
-/// Files are written in aligned blocks of one huge page, so that the kernel can cache and map them
-/// as huge pages. Searches then take fewer TLB misses.
-pub(crate) const WRITE_BLOCK_BYTES: usize = 2 << 20;
 
 /// Work that can fail leaves this share of the disk free, up to a maximum.
 const HEADROOM_DIVISOR: u64 = 50;
@@ -29,35 +27,6 @@ const MAX_HEADROOM_BYTES: u64 = 512 << 20;
 
 /// Spare files take at most as much space as the used files, and leave this share of the disk free.
 const FREE_SPACE_DIVISOR: u64 = 10;
-
-/// Size thresholds, which tests shrink. They never affect answers, but replicas share files only
-/// if theirs are equal.
-#[derive(Clone, Copy, Debug)]
-pub struct StorageLimits {
-    /// A larger section is a file of its own.
-    pub max_heap_section_bytes: usize,
-    /// Most documents in one segment.
-    pub max_segment_document_count: u32,
-    /// JSON in the largest segment that a task builds, which takes about twice as much heap. A
-    /// larger payload becomes several segments.
-    pub max_build_bytes: usize,
-    /// A merge that is estimated to need more heap writes several segments, one after the other.
-    pub max_merge_heap_bytes: u64,
-    /// Segments with less JSON are short-lived, and are not compressed.
-    pub min_compressed_bytes: usize,
-}
-
-impl Default for StorageLimits {
-    fn default() -> Self {
-        Self {
-            max_heap_section_bytes: 1 << 20,
-            max_segment_document_count: 4_000_000,
-            max_build_bytes: 384 << 20,
-            max_merge_heap_bytes: 1 << 30,
-            min_compressed_bytes: 1 << 20,
-        }
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Durability {
@@ -110,6 +79,7 @@ pub struct FileStore {
     directory: Arc<Directory>,
     pub limits: StorageLimits,
     keeps_headroom: bool,
+    read_mode: ReadMode,
 }
 
 impl FileStore {
@@ -138,7 +108,12 @@ impl FileStore {
             spares: Mutex::new(spares),
             next_temporary_number: AtomicU64::new(next_number),
         };
-        Ok(Self { directory: Arc::new(directory), limits, keeps_headroom: false })
+        Ok(Self {
+            directory: Arc::new(directory),
+            limits,
+            keeps_headroom: false,
+            read_mode: ReadMode::Cached,
+        })
     }
 
     /// Opens a directory of the operating system, with the default limits.
@@ -150,6 +125,11 @@ impl FileStore {
     /// there is still space for the log, batches and checkpoints.
     pub fn with_headroom(&self) -> Self {
         Self { keeps_headroom: true, ..self.clone() }
+    }
+
+    /// A handle whose verifications do not displace the cached pages that searches use.
+    pub fn without_caching(&self) -> Self {
+        Self { read_mode: ReadMode::Uncached, ..self.clone() }
     }
 
     pub fn disk(&self) -> &dyn Disk {
@@ -243,7 +223,7 @@ impl FileStore {
         let problem = match self.disk().open_file(&self.get_path(id.hash), OpenMode::Read) {
             Err(error) if error.kind() == ErrorKind::NotFound => Some("is missing"),
             handle => {
-                let hasher = hash_content(&*handle?, |_, bytes| {
+                let hasher = hash_content(&*handle?, self.read_mode, |_, bytes| {
                     on_read(bytes.len());
                     Ok(())
                 })?;
@@ -299,8 +279,9 @@ impl FileStore {
         if *durability == Durability::SyncFailed {
             // Writing the same bytes in place marks the pages as dirty again.
             let handle = self.disk().open_file(&path, OpenMode::OpenOrCreate)?;
-            let hasher =
-                hash_content(&*handle, |offset, bytes| handle.write_all_at(offset, bytes))?;
+            let hasher = hash_content(&*handle, ReadMode::Cached, |offset, bytes| {
+                handle.write_all_at(offset, bytes)
+            })?;
             if finish_file_id(&hasher) != file.id {
                 file.is_damaged.store(true, Relaxed);
                 return Err(create_error());
@@ -386,44 +367,7 @@ impl FileStore {
     }
 }
 
-pub(crate) fn finish_file_id(hasher: &blake3::Hasher) -> IndexFile {
-    IndexFile { hash: Digest(hasher.finalize().into()), size_bytes: hasher.count() }
-}
-
-/// Reads with system calls, which return an I/O error where a map would raise `SIGBUS`. `on_read`
-/// receives each offset and its bytes.
-pub(crate) fn hash_content(
-    file: &dyn DiskFile,
-    mut on_read: impl FnMut(u64, &[u8]) -> io::Result<()>,
-) -> io::Result<blake3::Hasher> {
-    let (size_bytes, mut hasher) = (file.get_size()?, blake3::Hasher::new());
-    let mut buffer = vec![0; size_bytes.min(READ_BUFFER_BYTES) as usize];
-    for offset in (0..size_bytes).step_by(READ_BUFFER_BYTES as usize) {
-        let bytes = &mut buffer[..(size_bytes - offset).min(READ_BUFFER_BYTES) as usize];
-        file.read_exact_at(offset, bytes)?;
-        hasher.update(bytes);
-        on_read(offset, bytes)?;
-    }
-    Ok(hasher)
-}
-
 pub(crate) fn parse_file_name(name: &str, extension: &str) -> Option<Digest> {
     let stem = name.strip_suffix(extension)?.strip_suffix('.')?;
     Some(Digest(blake3::Hash::from_hex(stem).ok()?.into()))
-}
-
-/// Takes the page faults of a new map, so that searches do not. Short steps keep other threads
-/// from waiting for the address space lock.
-fn populate_page_tables(map: &[u8]) {
-    const FAULT_AROUND_BYTES: usize = 64 << 10;
-    for byte in map.iter().step_by(FAULT_AROUND_BYTES) {
-        std::hint::black_box(*byte);
-    }
-}
-
-/// One fsync of a large file would fill the device queue, and the fsyncs of the Raft log would
-/// wait behind it.
-pub(crate) fn write_back_in_steps(file: &dyn DiskFile, range: Range<u64>) -> io::Result<()> {
-    let mut offsets = range.step_by(WRITE_BLOCK_BYTES);
-    offsets.try_for_each(|offset| file.write_back_range(offset, WRITE_BLOCK_BYTES as u64))
 }

@@ -3,9 +3,11 @@
 //! Only a failed checksum is corruption. An I/O error changes nothing and can be retried, and a
 //! damaged file stays on disk until a verified copy replaces it or nothing refers to it.
 
+mod content;
 mod download;
 mod error;
 mod files;
+mod limits;
 mod scratch;
 mod section;
 mod spare;
@@ -13,7 +15,8 @@ mod writer;
 
 pub use download::Downloads;
 pub use error::{catch_failures, create_corruption_error, is_corruption, raise_corruption};
-pub use files::{FileStore, StorageLimits, StoredFile};
+pub use files::{FileStore, StoredFile};
+pub use limits::StorageLimits;
 pub use scratch::{SpilledFile, spill_bytes};
 pub use section::{
     CancellationCheck, Section, SectionLocation, SectionWriter, pack_sections, read_footer,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lockstep_runtime::{MutableBytes, OpenMode};
 
-use crate::files::write_back_in_steps;
+use crate::content::write_back_in_steps;
 use crate::writer::FileWriter;
 use crate::{FileStore, StoredFile, is_corruption};
 

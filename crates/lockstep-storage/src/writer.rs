@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use lockstep_runtime::{DiskFile, OpenMode};
 
-use crate::files::{WRITE_BLOCK_BYTES, finish_file_id};
+use crate::content::{WRITE_BLOCK_BYTES, finish_file_id};
 use crate::{FileStore, StoredFile};
 
 pub(crate) struct FileWriter<'a> {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use super::Checkpointer;
 use super::manifest::list_sections;
 use crate::Version;
-use crate::storage::{Section, create_corruption_error, is_corruption};
+use crate::storage::{FileStore, Section, create_corruption_error, is_corruption};
 use crate::totals::Totals;
 
 /// Bytes read between two sleeps.
@@ -16,14 +16,16 @@ const THROTTLE_STEP_BYTES: usize = 1 << 20;
 
 /// One pass over a version, at a limited rate.
 pub(crate) struct Scrubber {
+    files: FileStore,
     bytes_per_second: f64,
     step_start: Instant,
     step_bytes: usize,
 }
 
 impl Scrubber {
-    pub fn new(bytes_per_second: u64) -> Self {
+    pub fn new(files: FileStore, bytes_per_second: u64) -> Self {
         Self {
+            files,
             bytes_per_second: bytes_per_second.max(1) as f64,
             step_start: Instant::now(),
             step_bytes: 0,
@@ -47,7 +49,7 @@ impl Scrubber {
         version: &Version,
     ) -> io::Result<()> {
         // Both bindings keep their files from being deleted.
-        let (store, committed) = (&checkpointer.files, checkpointer.get_committed());
+        let (store, committed) = (self.files.clone(), checkpointer.get_committed());
         let list_files = |section: &Arc<Section>| {
             [section.get_location().map(|location| location.file), section.mapped_file.clone()]
         };

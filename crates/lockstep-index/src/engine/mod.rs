@@ -149,19 +149,19 @@ impl Engine {
         result
     }
 
-    /// Verifies the files of the published version, then runs `verify_content` on it, and rebuilds
-    /// its corrupt overlays.
-    fn scrub_version(
-        &self,
-        verify_content: fn(&mut Scrubber, &Version) -> io::Result<()>,
-    ) -> io::Result<Option<AppliedPosition>> {
+    /// Verifies the files of the published version, and rebuilds its corrupt overlays.
+    fn scrub_version(&self, verifies_documents: bool) -> io::Result<Option<AppliedPosition>> {
         let Components { files, publisher, checkpointer, preparer, .. } = &*self.components;
         let Some(version) = self.get_version() else { return Ok(None) };
         let threads = PoolThreads::wait_for_spare_time(1, MAX_SPARE_TIME_TIMEOUT, || false);
         let corrupt_overlays = threads.create_pool("index-scrub")?.install(|| {
-            let mut scrubber = Scrubber::new(self.options.scrub_bytes_per_second);
+            // The documents are read through their maps, whose page faults read nothing ahead.
+            let store = if verifies_documents { files.clone() } else { files.without_caching() };
+            let mut scrubber = Scrubber::new(store, self.options.scrub_bytes_per_second);
             scrubber.verify_files(checkpointer, &version)?;
-            verify_content(&mut scrubber, &version)?;
+            if verifies_documents {
+                scrubber.verify_documents(&version)?;
+            }
             io::Result::Ok(maintenance::find_corrupt_overlays(&version))
         })?;
         for segment in corrupt_overlays {
@@ -328,11 +328,11 @@ impl IndexEngine for Engine {
     }
 
     fn verify_files(&self) -> Result<(), EngineError> {
-        catch_failures(|| self.scrub_version(|_, _| Ok(())).map(drop))
+        catch_failures(|| self.scrub_version(false).map(drop))
     }
 
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
-        catch_failures(|| self.scrub_version(Scrubber::verify_documents))
+        catch_failures(|| self.scrub_version(true))
     }
 
     fn list_held_merges(&self, min_input_bytes: u64) -> Vec<Digest> {

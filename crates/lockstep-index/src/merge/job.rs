@@ -90,7 +90,7 @@ impl<'a> MergeJob<'a> {
             let kept_file = segment.text.get_own_file().filter(|_| merge.is_fold);
             segment.iterate_mapped_files().filter(move |file| Some(file.id) != kept_file)
         });
-        files.verify_mapped_files(read_files.filter(|_| copied_files.len() < 3))?;
+        files.verify_mapped_files(read_files.filter(|_| copied_files.len() < 4))?;
         if input.segments.iter().any(|segment| segment.overlay().is_corrupt()) {
             return Err(create_corruption_error("an overlay file does not match its checksum"));
         }

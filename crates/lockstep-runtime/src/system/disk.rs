@@ -81,6 +81,17 @@ impl DiskFile for SystemFile {
         self.0.read_exact_at(buffer, offset)
     }
 
+    #[cfg(target_os = "linux")]
+    fn read_uncached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        const RWF_DONTCACHE: u32 = 0x80;
+        let flags = rustix::io::ReadWriteFlags::from_bits_retain(RWF_DONTCACHE);
+        let result =
+            rustix::io::preadv2(&self.0, &mut [io::IoSliceMut::new(buffer)], offset, flags);
+        // Linux before 6.14 and some file systems reject the flag. A real error occurs again.
+        let length = result.unwrap_or(0);
+        self.read_exact_at(offset + length as u64, &mut buffer[length..])
+    }
+
     fn write_all_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
     }
