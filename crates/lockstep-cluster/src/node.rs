@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::ClusterConfig;
 use crate::background_tasks::BackgroundTasks;
-use crate::backup::OpenBackups;
+use crate::backup::{BackupSource, ChangeBackups, run_pin_expiry};
 use crate::components::ReplicaComponents;
 use crate::consensus::{ClusterView, Consensus, StoreError};
 use crate::leader_call::RecentAttempts;
@@ -41,7 +41,7 @@ pub struct Node {
     pub(crate) recent_attempts: Mutex<RecentAttempts>,
     /// Held by the leader throughout each membership change.
     pub(crate) membership_lock: tokio::sync::Mutex<()>,
-    pub(crate) open_backups: OpenBackups,
+    backups: BackupSource,
     background_tasks: BackgroundTasks,
     weak_self: Weak<Self>,
 }
@@ -97,13 +97,15 @@ impl Node {
             registrar,
             recent_attempts: Mutex::default(),
             membership_lock: Default::default(),
-            open_backups: OpenBackups::default(),
+            backups: BackupSource::default(),
             background_tasks: BackgroundTasks::default(),
             weak_self: weak_self.clone(),
         });
         register_write_services(&node);
         node.register_read_barrier_service();
         node.register_membership_services();
+        node.register_leader_service::<ChangeBackups>();
+        BackupSource::register_service(&node);
         node.spawn_task(|node| node.consensus.clone().run());
         node.spawn_task(async |node| node.follow_membership().await);
         node.spawn_task(async |node| node.registrar.run().await);
@@ -112,7 +114,8 @@ impl Node {
         node.spawn_task(async |node| node.run_voter_changes().await);
         node.spawn_task(async |node| run_version_changes(&node.config, &node.consensus).await);
         node.spawn_task(async |node| node.run_leader_watchdog().await);
-        node.spawn_task(async |node| node.run_backup_expiry().await);
+        node.spawn_task(async |node| node.backups.run_expiry(&node).await);
+        node.spawn_task(async |node| run_pin_expiry(&node).await);
         Ok(node)
     }
 
@@ -130,6 +133,10 @@ impl Node {
 
     pub fn runtime(&self) -> &Runtime {
         &self.runtime
+    }
+
+    pub fn backups(&self) -> &BackupSource {
+        &self.backups
     }
 
     pub fn payloads(&self) -> &PayloadStore {

@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub quorum: QuorumStatus,
     /// Reports tasks that this node has applied and that the cluster's history lacks.
     pub forked_history: Option<String>,
+    /// The age of the newest state that a backup holds. `None` if the cluster has no backup.
+    pub backup_age_seconds: Option<u64>,
     pub payload_store: PayloadStoreStatus,
     pub replica: ReplicaStatus,
 }
@@ -157,6 +159,9 @@ impl Node {
             storage_error: self.consensus.get_storage_error(),
             quorum: self.consensus.get_quorum_status(),
             forked_history: self.consensus.get_forked_history(),
+            backup_age_seconds: self.read_state(|state| state.backups().covered_until).map(
+                |time| self.runtime.clock.get_wall_time_micros().saturating_sub(time) / 1_000_000,
+            ),
             payload_store: self.get_payload_store_status(),
             replica,
         }

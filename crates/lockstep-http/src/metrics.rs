@@ -133,6 +133,10 @@ fn register_node_metrics(registry: &mut Registry, status: &NodeStatus) {
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+    if let Some(age) = status.backup_age_seconds {
+        let help = "Age of the newest state that a backup holds";
+        registry.register("backup_age_seconds", help, ConstGauge::new(age as i64));
+    }
     let staleness = ConstGauge::new(replica.staleness_ms as f64 / 1000.0);
     registry.register("staleness_seconds", "Upper bound of the index state's age", staleness);
     let counters = replica.counters;

@@ -78,6 +78,7 @@ fn build_pending_write(request: &Request, operation: TaskOperation) -> ApiResult
             }
         };
     let task = TaskRequest {
+        original_enqueued_at: None,
         operation,
         custom_metadata,
         idempotency_key,

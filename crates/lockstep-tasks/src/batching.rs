@@ -13,7 +13,7 @@ use crate::{FinishBatch, Reply, TaskState, TaskStatus};
 pub const MAX_BATCH_TASK_COUNT: u64 = 256;
 
 /// What a replica needs to apply a task. Kept until the retention floor passes its batch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplayTask {
     pub uid: TaskUid,
     pub enqueued_at: TimestampMicros,
@@ -24,6 +24,15 @@ pub struct ReplayTask {
     /// As in [`RegisterTask`](crate::RegisterTask).
     #[serde(default)]
     pub engine_version: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_enqueued_at: Option<TimestampMicros>,
+}
+
+impl ReplayTask {
+    /// The time that the index sees, which is the version of a write that has none.
+    pub fn get_effective_time(&self) -> TimestampMicros {
+        self.original_enqueued_at.unwrap_or(self.enqueued_at)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApiKey, ApiKeyChange, IdempotencyKey, MemberRetention, QueuedWrite, RequestId, TaskFilter,
-    TaskSummary,
+    TaskSummary, UpdateBackups,
 };
 
 /// Exclusive limit on the encoded size of a task record (I1).
@@ -54,6 +54,7 @@ pub enum Command {
         #[serde(default)]
         authorizing_key_uid: Option<String>,
     },
+    UpdateBackups(UpdateBackups),
     /// Enables the log entries, settings and indexing behavior of `version`, which every member
     /// supports. Has no effect if the cluster version is already as high.
     RaiseClusterVersion {
@@ -103,6 +104,9 @@ pub struct RegisterTask {
     /// Set by the migration: the task applies under this engine version, whatever its batch names.
     #[serde(default)]
     pub engine_version: Option<u32>,
+    /// For a task that `restore-index` repeats, the time that the index sees in place of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_enqueued_at: Option<TimestampMicros>,
 }
 
 impl RegisterTask {
@@ -119,6 +123,7 @@ impl RegisterTask {
             preceding_request_id: None,
             authorizing_key_uid: None,
             engine_version: None,
+            original_enqueued_at: None,
         }
     }
 

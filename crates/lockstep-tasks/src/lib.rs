@@ -5,6 +5,7 @@
 //! [`TaskState::take_changes`] returns, and restores the state with [`TaskState::from_records`].
 
 mod api_keys;
+mod backups;
 mod batching;
 mod command;
 mod history;
@@ -18,6 +19,7 @@ mod table;
 mod write_queue;
 
 pub use api_keys::{ApiKey, ApiKeyChange};
+pub use backups::{BackupPin, Backups, UpdateBackups};
 pub use batching::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};
 pub use command::*;
 pub use history::{

@@ -4,9 +4,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use croaring::Bitmap64;
 use lockstep_types::{AppliedPosition, BatchUid, TaskUid, TimestampMicros};
 
-use crate::{TaskState, TaskStatus};
+use crate::{ApiKey, ReplayBatch, ReplayTask, Task, TaskState, TaskStatus};
 
 impl TaskState {
     /// The uids that disaster recoveries skipped, because lost tasks may have had them.
@@ -22,6 +23,7 @@ impl TaskState {
     /// Forgets the old members, and releases the finished batches up to `checkpoint`.
     pub fn reset_retention(&mut self, checkpoint: Option<BatchUid>) {
         self.header.retention.members.clear();
+        self.header.backups = Default::default();
         let request_ids = Vec::from_iter(self.queued_writes().map(|write| write.request_id));
         self.write_queue.close_writes(&request_ids);
         self.set_voters(Vec::new(), None);
@@ -64,6 +66,115 @@ impl TaskState {
         {
             self.reopen_last_finished_batch(position.batch_uid);
         }
+    }
+
+    /// Adds an archived task, which the new cluster applies again. If the state already has the
+    /// task, it only learns that the task was canceled or failed by an operator afterward.
+    pub fn recover_task(&mut self, replay: ReplayTask, record: Option<Task>) {
+        let canceled_by = record.as_ref().and_then(|task| task.canceled_by);
+        if replay.uid < self.header.next_task_uid {
+            if let Some(known) = self.replay_tasks.get_mut(&replay.uid)
+                && replay.operation.is_none()
+                && known.operation.take().is_some()
+            {
+                known.is_failed_by_operator = replay.is_failed_by_operator;
+                self.tasks.update(replay.uid, |task| task.canceled_by = canceled_by);
+            }
+            return;
+        }
+        assert_eq!(replay.uid, self.header.next_task_uid, "archived tasks have no gap");
+        self.header.next_task_uid += 1;
+        self.header.last_timestamp = replay.enqueued_at.max(self.header.last_timestamp);
+        // A task without a record was deleted from the history.
+        if let Some(task) = record {
+            let (status, batch_uid, error) = (TaskStatus::Enqueued, None, None);
+            let (started_at, finished_at) = (None, None);
+            self.tasks.insert(Task { status, batch_uid, error, started_at, finished_at, ..task });
+        }
+        if let Some(payload) = replay.payload {
+            self.header.term = payload.id.term.max(self.header.term);
+            self.retain_payload(payload);
+        }
+        self.replay_tasks.insert(replay.uid, replay);
+    }
+
+    pub fn replace_api_keys(&mut self, keys: Vec<ApiKey>) {
+        for uid in Vec::from_iter(self.api_keys.keys().cloned()) {
+            self.api_keys.remove(&uid);
+        }
+        self.header.has_created_default_keys |= !keys.is_empty();
+        keys.into_iter().for_each(|key| self.api_keys.insert(key.uid.clone(), key));
+        self.header.api_key_revision += 1;
+        self.changed_api_key_uids.clear();
+    }
+
+    /// Moves the retention floor back to `checkpoint`. The released tasks after it get replay records
+    /// without an operation. Returns their uids, which the caller passes to
+    /// [`Self::fail_tasks_without_payload`], or `None` if skipped uids lie among them.
+    pub fn rewind_to_checkpoint(&mut self, checkpoint: AppliedPosition) -> Option<Range<TaskUid>> {
+        let floor = self.header.retention.floor?;
+        let lost_uids = checkpoint.task_uid + 1..floor.task_uid + 1;
+        let overlaps = |gap: &Range<_>| gap.start < lost_uids.end && lost_uids.start < gap.end;
+        if self.header.skipped_task_uids.iter().any(overlaps) {
+            return None;
+        }
+        let (engine_version, enqueued_at) = (self.cluster_version(), self.header.floor_enqueued_at);
+        let log_index = self.header.retention.floor_log_index?;
+        let mut first_task_uid = lost_uids.start;
+        // The boundaries of the released batches are unknown, and do not matter to empty tasks.
+        for uid in checkpoint.batch_uid + 1..=floor.batch_uid {
+            let task_count = (lost_uids.end - first_task_uid).div_ceil(floor.batch_uid + 1 - uid);
+            let last_task_uid = first_task_uid + task_count - 1;
+            let digest = Some(floor.digest);
+            let batch = ReplayBatch {
+                uid,
+                first_task_uid,
+                last_task_uid,
+                engine_version,
+                log_index,
+                digest,
+            };
+            self.replay_batches.insert(uid, batch);
+            first_task_uid += task_count;
+        }
+        for uid in lost_uids.clone() {
+            let task =
+                ReplayTask { uid, enqueued_at, is_failed_by_operator: true, ..Default::default() };
+            self.replay_tasks.insert(uid, task);
+        }
+        self.header.retention.floor = Some(checkpoint);
+        Some(lost_uids)
+    }
+
+    /// Continues after `checkpoint`, which a node has copied from a peer ahead of its own log. Returns
+    /// the uids of the tasks whose effects it holds and whose outcomes are unknown. They leave the
+    /// history.
+    pub fn advance_to_checkpoint(&mut self, checkpoint: AppliedPosition) -> Range<TaskUid> {
+        let finished = self.header.last_finished_position;
+        let uids = finished.map_or(0, |position| position.task_uid + 1)..checkpoint.task_uid + 1;
+        let mut recorded_uids = Bitmap64::new();
+        while let Some((uid, task)) = self.replay_tasks.first_key_value()
+            && *uid < uids.end
+        {
+            let (uid, payload) = (*uid, task.payload);
+            self.replay_tasks.remove(&uid);
+            payload.into_iter().for_each(|payload| self.release_payload(payload));
+            if uids.contains(&uid) && self.get_task(uid).is_some() {
+                recorded_uids.add(uid);
+            }
+        }
+        self.tasks.remove_tasks(&recorded_uids);
+        while self.replay_batches.keys().next().is_some_and(|uid| *uid <= checkpoint.batch_uid) {
+            self.replay_batches.pop_first();
+        }
+        let header = &mut self.header;
+        header.next_task_uid = uids.end.max(header.next_task_uid);
+        header.next_unbatched_task_uid = uids.end.max(header.next_unbatched_task_uid);
+        header.next_batch_uid = header.next_batch_uid.max(checkpoint.batch_uid + 1);
+        header.last_finished_position = Some(checkpoint);
+        header.retention.floor = Some(checkpoint);
+        header.retention.floor_log_index.get_or_insert(0);
+        uids
     }
 
     fn reopen_last_finished_batch(&mut self, uid: BatchUid) {

@@ -78,6 +78,7 @@ impl TaskState {
                 payload: record.payload,
                 is_failed_by_operator: false,
                 engine_version: record.engine_version,
+                original_enqueued_at: record.original_enqueued_at,
             },
         );
         self.idempotency.insert(record.idempotency_key, summary.clone());

@@ -118,7 +118,8 @@ impl TaskState {
             checkpoints.sort_unstable_by(|left, right| right.cmp(left));
             floor = floor.min((*checkpoints.get(voters.len() / 2)?)?);
         }
-        for pin in members.values().filter_map(|member| member.pin) {
+        let member_pins = members.values().filter_map(|member| member.pin);
+        for pin in member_pins.chain(self.header.backups.find_lowest_pin()) {
             floor = floor.min(pin.checked_sub(1)?);
         }
         Some(floor)

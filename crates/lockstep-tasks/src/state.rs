@@ -15,8 +15,8 @@ use crate::idempotency::IdempotencyTable;
 use crate::table::{StoredTable, Table};
 use crate::write_queue::WriteQueue;
 use crate::{
-    ApiKey, Command, DecodeError, LogPosition, RecordChange, ReplayBatch, ReplayTask, Reply,
-    Retention,
+    ApiKey, Backups, Command, DecodeError, LogPosition, RecordChange, ReplayBatch, ReplayTask,
+    Reply, Retention,
 };
 
 /// The first byte of a record key names its table.
@@ -68,6 +68,7 @@ pub(crate) struct Header {
     pub retention: Retention,
     pub lease_duration_millis: Option<u64>,
     pub cluster_version: u32,
+    pub backups: Backups,
     pub api_key_revision: u64,
     pub has_created_default_keys: bool,
     pub recent_api_key_replies: VecDeque<(u128, Reply)>,
@@ -107,6 +108,10 @@ impl TaskState {
             Command::UpdateApiKey { request_id, timestamp, change, authorizing_key_uid } => {
                 Ok(self.update_api_key_once(request_id, timestamp, change, authorizing_key_uid))
             }
+            Command::UpdateBackups(update) => {
+                self.header.backups.apply_update(update, &self.header.retention);
+                Ok(Reply::Applied)
+            }
             Command::RaiseClusterVersion { version } => {
                 self.header.cluster_version = version.max(self.header.cluster_version);
                 Ok(Reply::Applied)
@@ -134,6 +139,10 @@ impl TaskState {
         let next_uid = self.header.next_task_uid;
         let gap = self.header.skipped_task_uids.last().filter(|gap| gap.end == next_uid);
         gap.map_or(next_uid, |gap| gap.start).checked_sub(1)
+    }
+
+    pub fn backups(&self) -> &Backups {
+        &self.header.backups
     }
 
     /// Gates log entries, settings and indexing behavior. New batches have it as their engine version.

@@ -27,6 +27,8 @@ enum Command {
     Backup(client::backup::BackupOptions),
     /// Found a new cluster from a backup, in an empty data directory
     Restore(Box<serve::recovery::RestoreOptions>),
+    /// Rebuild one index from a backup, and put it into the running cluster
+    RestoreIndex(client::restore_index::RestoreIndexOptions),
     /// Inspect and administer a cluster
     #[command(subcommand)]
     Cluster(client::cluster::ClusterCommand),
@@ -51,6 +53,7 @@ fn main() -> ExitCode {
         Command::Serve(options) => serve::run_node(*options),
         Command::Backup(options) => client::backup::create_backup(options),
         Command::Restore(options) => serve::recovery::restore_backup(*options),
+        Command::RestoreIndex(options) => client::restore_index::restore_index(options),
         Command::Dev(options) => dev::run_cluster(options),
         Command::Cluster(command) => client::cluster::run_cluster_command(command),
         Command::Import(options) => client::import::import_file(*options),

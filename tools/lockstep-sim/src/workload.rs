@@ -133,6 +133,7 @@ fn start_write(simulation: &Simulation, host: &Host, operation: TaskOperation) {
         let repeat_count = 1 + random.sample_index(random.choose_item(&[3, 3, 3, 30, 200, 1200]));
         let body = format!("{PAYLOAD_MARKER}{write_id}").repeat(repeat_count);
         let request = TaskRequest {
+            original_enqueued_at: None,
             authorizing_key_uid: None,
             client: Default::default(),
             operation,

@@ -324,7 +324,8 @@ impl Applier {
         task: ReplayTask,
         is_finished: bool,
     ) -> Result<TaskInput, ApplierError> {
-        let ReplayTask { uid, enqueued_at, operation, payload, .. } = task;
+        let enqueued_at = task.get_effective_time();
+        let ReplayTask { uid, operation, payload, .. } = task;
         let payload = payload.filter(|_| operation.is_some());
         if let Some(payload) = payload.filter(|_| is_finished) {
             let fetch = tokio::time::timeout(

@@ -1,7 +1,5 @@
-//! The layout of a backup on disk: `manifest`, and `files/<hash>` for each file that it names.
-//!
-//! The manifest is replaced only after its files are durable, and older files are deleted only
-//! after that, so an interrupted backup leaves the previous one intact. All methods block.
+//! The files of a backup directory: checksummed records by name, and `files/<hash>` for large
+//! content. All methods block.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -9,13 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use lockstep_runtime::{Disk, DiskFile, OpenMode};
-use lockstep_types::{IndexFile, SharedBytes};
+use lockstep_types::{Digest, IndexFile, SharedBytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::{BackupError, BackupManifest, compute_hash};
+use super::BackupError;
+use super::format::{compute_hash, decode_record, encode_record};
 
-const MANIFEST_NAME: &str = "manifest";
-const FILES_NAME: &str = "files";
-const PARTIAL_NAME: &str = "partial";
+pub(super) const FILES_NAME: &str = "files";
 
 #[derive(Clone)]
 pub struct BackupDirectory {
@@ -27,6 +26,7 @@ pub struct BackupDirectory {
 pub struct BackupFileWriter<'a> {
     directory: &'a BackupDirectory,
     file: IndexFile,
+    partial_path: PathBuf,
     output: Arc<dyn DiskFile>,
     hasher: blake3::Hasher,
 }
@@ -38,28 +38,59 @@ fn access_path<T>(
     access(path).map_err(|source| BackupError::Io { path: path.to_owned(), source })
 }
 
+fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result,
+    }
+}
+
 impl BackupDirectory {
     pub fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
         Self { disk, path }
     }
 
-    /// Refuses a directory that holds anything but a backup, such as a node's data.
-    pub fn check_entries(&self) -> Result<(), BackupError> {
-        let names = access_path(&self.path, |path| self.disk.list_directory(path))?;
-        let is_known = |name: &str| {
-            [MANIFEST_NAME, FILES_NAME, "lost+found"].contains(&name.trim_end_matches(".tmp"))
-        };
-        match names.iter().find(|name| !is_known(name)) {
-            Some(name) => {
-                Err(BackupError::Unusable(format!("`{name}` in it is not part of a backup")))
-            }
-            None => Ok(()),
-        }
+    /// Returns the sorted names in the subdirectory `name`, or none if it is missing.
+    pub(super) fn list_entries(&self, name: &str) -> Result<Vec<String>, BackupError> {
+        access_path(&self.path.join(name), |path| {
+            default_if_missing(self.disk.list_directory(path))
+        })
     }
 
-    pub fn read_manifest(&self) -> Result<BackupManifest, BackupError> {
-        let bytes = access_path(&self.path.join(MANIFEST_NAME), |path| self.disk.read_file(path))?;
-        BackupManifest::from_bytes(&bytes)
+    pub(super) fn read_bytes(&self, name: &str) -> Result<Option<Vec<u8>>, BackupError> {
+        let read = |path: &Path| default_if_missing(self.disk.read_file(path).map(Some));
+        access_path(&self.path.join(name), read)
+    }
+
+    pub(super) fn read_record<T: DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> Result<Option<T>, BackupError> {
+        let path = self.path.join(name).display().to_string();
+        self.read_bytes(name)?.map(|bytes| decode_record(&bytes, &path)).transpose()
+    }
+
+    /// Durably and atomically writes `record`, after the files that it may name. Returns its size.
+    pub(super) fn write_record(
+        &self,
+        name: &str,
+        record: &impl Serialize,
+    ) -> Result<usize, BackupError> {
+        let sync = |path: &Path| default_if_missing(self.disk.sync_directory(path));
+        access_path(&self.path.join(FILES_NAME), sync)?;
+        let bytes = encode_record(record);
+        access_path(&self.path.join(name), |path| {
+            self.disk.create_directory(path.parent().expect("the path is inside the directory"))?;
+            self.disk.write_file_atomically(path, &bytes).map(|()| bytes.len())
+        })
+    }
+
+    /// Durably removes a record, so that it cannot outlive its files.
+    pub(super) fn remove_record(&self, name: &str) -> Result<(), BackupError> {
+        access_path(&self.path.join(name), |path| {
+            self.disk.remove_file(path)?;
+            self.disk.sync_directory(path.parent().expect("the path is inside the directory"))
+        })
     }
 
     /// Returns the content of `file` after verifying its hash.
@@ -73,28 +104,28 @@ impl BackupDirectory {
         }
     }
 
-    /// The exclusive borrow allows one writer at a time, since all use one temporary file.
-    pub fn create_file(&mut self, file: IndexFile) -> Result<BackupFileWriter<'_>, BackupError> {
+    /// Writers that run at the same time need different values of `partial_name`.
+    pub fn create_file(
+        &self,
+        file: IndexFile,
+        partial_name: &str,
+    ) -> Result<BackupFileWriter<'_>, BackupError> {
         access_path(&self.path.join(FILES_NAME), |path| self.disk.create_directory(path))?;
-        let output = access_path(&self.get_partial_path(), |path| {
+        let partial_path = self.path.join(FILES_NAME).join(partial_name);
+        let output = access_path(&partial_path, |path| {
             self.disk.remove_file_if_present(path)?;
             self.disk.open_file(path, OpenMode::CreateNew)
         })?;
-        Ok(BackupFileWriter { directory: self, file, output, hasher: blake3::Hasher::new() })
+        let hasher = blake3::Hasher::new();
+        Ok(BackupFileWriter { directory: self, file, partial_path, output, hasher })
     }
 
-    /// Makes `manifest`, whose files are all written, the directory's backup.
-    pub fn commit_manifest(&self, manifest: &BackupManifest) -> Result<(), BackupError> {
-        let files_path = self.path.join(FILES_NAME);
-        access_path(&files_path, |path| self.disk.sync_directory(path))?;
-        access_path(&self.path.join(MANIFEST_NAME), |path| {
-            self.disk.write_file_atomically(path, &manifest.to_bytes())
-        })?;
-        let names: BTreeSet<String> =
-            manifest.list_files().iter().map(|file| file.hash.to_string()).collect();
-        for name in access_path(&files_path, |path| self.disk.list_directory(path))? {
-            if blake3::Hash::from_hex(&name).is_ok() && !names.contains(&name) {
-                access_path(&files_path.join(name), |path| self.disk.remove_file(path))?;
+    pub(super) fn remove_other_files(&self, kept: &BTreeSet<Digest>) -> Result<(), BackupError> {
+        for name in self.list_entries(FILES_NAME)? {
+            if blake3::Hash::from_hex(&name).is_ok_and(|hash| !kept.contains(&Digest(hash.into())))
+            {
+                let path = self.path.join(FILES_NAME).join(name);
+                access_path(&path, |path| self.disk.remove_file(path))?;
             }
         }
         Ok(())
@@ -102,10 +133,6 @@ impl BackupDirectory {
 
     fn get_file_path(&self, file: IndexFile) -> PathBuf {
         self.path.join(FILES_NAME).join(file.hash.to_string())
-    }
-
-    fn get_partial_path(&self) -> PathBuf {
-        self.path.join(FILES_NAME).join(PARTIAL_NAME)
     }
 }
 
@@ -115,8 +142,8 @@ impl BackupFileWriter<'_> {
     }
 
     pub fn append_chunk(&mut self, chunk: &[u8]) -> Result<(), BackupError> {
-        let path = self.directory.get_partial_path();
-        access_path(&path, |_| self.output.write_all_at(self.get_written_bytes(), chunk))?;
+        let offset = self.get_written_bytes();
+        access_path(&self.partial_path, |_| self.output.write_all_at(offset, chunk))?;
         self.hasher.update(chunk);
         Ok(())
     }
@@ -125,7 +152,7 @@ impl BackupFileWriter<'_> {
         if self.hasher.finalize() != self.file.hash.0 {
             return Err(BackupError::Corrupt(format!("the node's file {}", self.file.hash)));
         }
-        access_path(&self.directory.get_partial_path(), |path| {
+        access_path(&self.partial_path, |path| {
             self.output.sync_data()?;
             self.directory.disk.rename_file(path, &self.directory.get_file_path(self.file))
         })

@@ -8,11 +8,14 @@ use std::sync::Arc;
 
 use lockstep_payload::{PayloadError, PayloadStore};
 use lockstep_runtime::{Endpoint, Runtime};
-use lockstep_tasks::TaskState;
+use lockstep_tasks::{ReplayTask, TaskState};
 use lockstep_types::{AppliedPosition, IndexEngine, TaskUid, VerifiedPayload};
 
-use super::{BackupDirectory, BackupError, to_file};
-use crate::consensus::{decode_task_state, found_cluster, load_task_state};
+use super::BackupError;
+use super::catalog::BackupCatalog;
+use super::format::{ApiKeys, Generation, to_file};
+use super::timeline::Timeline;
+use crate::consensus::{found_cluster, load_task_state};
 use crate::replica::{DigestCheck, verify_position};
 use crate::{ClusterConfig, StartError};
 
@@ -20,7 +23,6 @@ const MIN_SKIPPED_UID_COUNT: u64 = 1_000_000;
 /// The gap grows faster than any sustained update stream, so a later restore of the same backup
 /// also skips the uids that an earlier restore has used since.
 const SKIPPED_UIDS_PER_SECOND: u64 = 100;
-const COPY_CHUNK_BYTES: usize = 8 << 20;
 
 /// What a new cluster has, and what it may have lost.
 #[derive(Clone, Debug)]
@@ -30,6 +32,69 @@ pub struct RecoveryReport {
     pub skipped_task_uids: Range<TaskUid>,
     /// Tasks that fail in the new cluster, because this node lacks their payloads.
     pub failed_task_uids: BTreeSet<TaskUid>,
+    /// Tasks whose effects the index holds, and whose records this node lacks.
+    pub unlisted_task_uids: Range<TaskUid>,
+}
+
+/// The state that a restore founds a cluster from. Building it changes no file.
+pub struct RestorePlan {
+    catalog: BackupCatalog,
+    /// Not yet read.
+    timeline: Timeline,
+    state: TaskState,
+}
+
+impl RestorePlan {
+    /// Selects the tasks through `until_uid`, or through the end of the archive. Keys that were
+    /// revoked later stay revoked.
+    pub fn new(catalog: BackupCatalog, until_uid: Option<TaskUid>) -> Result<Self, BackupError> {
+        let (mut tasks, mut state) = Timeline::open(&catalog, |generation| {
+            until_uid.is_none_or(|uid| generation.last_task_uid <= Some(uid))
+        })?;
+        let timeline = tasks.clone();
+        loop {
+            let (task, engine_version) = match tasks.read_next_task(until_uid) {
+                Ok(Some(task)) => task,
+                Ok(None) => break,
+                Err(BackupError::Gap(_)) if until_uid.is_none() => break,
+                Err(error) => return Err(error),
+            };
+            let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
+            state.recover_task(replay, task.record);
+        }
+        let newest_keys = catalog.read_api_keys()?;
+        if let Some(ApiKeys { mut keys, .. }) =
+            newest_keys.filter(|keys| keys.revision > state.api_key_revision())
+        {
+            keys.retain(|key| until_uid.is_none() || key.created_at <= state.last_timestamp());
+            state.replace_api_keys(keys);
+        }
+        Ok(Self { catalog, timeline, state })
+    }
+
+    /// The size of the generation's files.
+    pub fn count_bytes(&self) -> u64 {
+        self.timeline.generation.manifest.list_files().iter().map(|file| file.size_bytes).sum()
+    }
+}
+
+/// Makes `state` continue from `checkpoint`. Returns the tasks that the cluster had released and that
+/// the checkpoint lacks.
+fn align_with_checkpoint(
+    state: &mut TaskState,
+    checkpoint: Option<AppliedPosition>,
+) -> Result<Range<TaskUid>, BackupError> {
+    let cause = match checkpoint.map(|position| (position, verify_position(state, position))) {
+        Some((_, DigestCheck::Matches)) => return Ok(0..0),
+        None if state.retention().floor.is_none() => return Ok(0..0),
+        None => "this node has no index",
+        Some((position, DigestCheck::BelowFloor)) => match state.rewind_to_checkpoint(position) {
+            Some(lost_uids) => return Ok(lost_uids),
+            None => "this node's index predates the cluster's last recovery",
+        },
+        Some(_) => "this node's index differs from its log",
+    };
+    Err(BackupError::Unusable(format!("{cause}; use another node or a backup")))
 }
 
 /// A locked data directory on which no node runs.
@@ -42,38 +107,34 @@ pub struct StoppedNode {
 }
 
 impl StoppedNode {
-    /// Founds a cluster from `backup` in an empty data directory. `report_progress` receives the
-    /// size of each copied chunk.
+    /// Founds a cluster from `plan` in an empty data directory. `report_progress` receives the size
+    /// of each copied chunk.
     pub async fn restore_backup(
         &self,
-        backup: &BackupDirectory,
+        plan: RestorePlan,
         report_progress: impl Fn(u64),
     ) -> Result<RecoveryReport, BackupError> {
-        let manifest = backup.read_manifest()?;
-        let state = decode_task_state(
-            (*backup.read_file(manifest.task_state)?).as_ref(),
-            lockstep_types::versions::TASK_STORE.current,
-        )
-        .map_err(|error| BackupError::Unusable(format!("cannot decode the task state: {error}")))?;
+        let RestorePlan { catalog, mut timeline, state } = plan;
         let next_task_uid = self.select_next_task_uid(&state)?;
-        self.engine.load_committed_state()?;
-        if let Some(checkpoint) = &manifest.checkpoint {
-            for (file, mut offset) in self.engine.set_transfer_target(checkpoint)? {
-                let content = backup.read_file(file)?;
-                for chunk in (*content).as_ref()[offset as usize..].chunks(COPY_CHUNK_BYTES) {
-                    self.engine.append_to_download(file, offset, chunk)?;
-                    offset += chunk.len() as u64;
-                    report_progress(chunk.len() as u64);
-                }
-            }
-            self.engine.install_checkpoint(checkpoint)?;
-        }
+        timeline.install_checkpoint(&*self.engine, &report_progress)?;
         let payloads = self.open_payload_store().await?;
+        let Generation { manifest, last_task_uid, .. } = timeline.generation.clone();
         for payload in &manifest.payloads {
-            let content =
-                VerifiedPayload { hash: payload.hash, bytes: backup.read_file(to_file(payload))? };
-            payloads.import_payload(payload.id, content).await?;
+            let bytes = catalog.directory.read_file(to_file(payload))?;
+            payloads
+                .import_payload(payload.id, VerifiedPayload { hash: payload.hash, bytes })
+                .await?;
             report_progress(payload.size_bytes);
+        }
+        while Some(timeline.get_next_task_uid()) <= state.last_task_uid()
+            && let Some((task, _)) = timeline.read_next_task(None)?
+        {
+            if let Some(payload) =
+                task.replay.payload.filter(|_| Some(task.replay.uid) > last_task_uid)
+                && let Some(content) = timeline.read_payload(&task)?
+            {
+                payloads.import_payload(payload.id, content).await?;
+            }
         }
         let position = manifest.checkpoint.map(|checkpoint| checkpoint.position);
         self.found_from_state(state, position, &payloads, next_task_uid).await
@@ -81,15 +142,21 @@ impl StoppedNode {
 
     /// Founds a cluster from this node's own log, checkpoint and payloads.
     pub async fn recover_cluster(&self) -> Result<RecoveryReport, BackupError> {
-        let state = load_task_state(&self.config, &self.runtime).await?;
+        let mut state = load_task_state(&self.config, &self.runtime).await?;
         if state.last_task_uid().is_none() {
             let path = self.config.data_directory.display();
             return Err(BackupError::Unusable(format!("the data directory {path} holds no task")));
         }
-        let next_task_uid = self.select_next_task_uid(&state)?;
+        self.config.validate().map_err(StartError::Config)?;
         let position = self.engine.load_committed_state()?;
-        self.found_from_state(state, position, &self.open_payload_store().await?, next_task_uid)
-            .await
+        // A node copies batches and checkpoints from its peers, so its index can be ahead of its log.
+        let unlisted_task_uids = position
+            .filter(|position| verify_position(&state, *position) == DigestCheck::Unfinished)
+            .map_or(0..0, |position| state.advance_to_checkpoint(position));
+        let next_task_uid = self.select_next_task_uid(&state)?;
+        let payloads = self.open_payload_store().await?;
+        let report = self.found_from_state(state, position, &payloads, next_task_uid).await?;
+        Ok(RecoveryReport { unlisted_task_uids, ..report })
     }
 
     async fn open_payload_store(&self) -> Result<PayloadStore, PayloadError> {
@@ -124,17 +191,9 @@ impl StoppedNode {
         payloads: &PayloadStore,
         next_task_uid: TaskUid,
     ) -> Result<RecoveryReport, BackupError> {
-        let is_checkpoint_usable = checkpoint
-            .map_or(state.retention().floor.is_none(), |position| {
-                verify_position(&state, position) == DigestCheck::Matches
-            });
-        if !is_checkpoint_usable {
-            let message = "the index checkpoint is older than the retained tasks or differs from \
-                           the log; use another node or a backup";
-            return Err(BackupError::Unusable(message.into()));
-        }
+        let mut failed_task_uids =
+            BTreeSet::from_iter(align_with_checkpoint(&mut state, checkpoint)?);
         state.reset_retention(checkpoint.map(|position| position.batch_uid));
-        let mut failed_task_uids = BTreeSet::new();
         for task in state.get_replay_tasks_from(0) {
             let Some(payload) = task.payload else { continue };
             match payloads.repair_payload(payload).await {
@@ -153,6 +212,7 @@ impl StoppedNode {
             last_task_uid: state.last_task_uid(),
             skipped_task_uids,
             failed_task_uids,
+            unlisted_task_uids: 0..0,
         };
         found_cluster(&self.config, &self.runtime, state).await;
         Ok(report)

@@ -1,40 +1,63 @@
-//! Holds a consistent set of files open on a running node while a client copies them.
+//! Serves generations and archive pages from a running node, and holds their files open while a
+//! client copies them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lockstep_runtime::Priority;
-use lockstep_types::{ApiError, ErrorCode, IndexFile, PayloadRef, SharedBytes, TaskUid};
+use lockstep_runtime::{Lane, Priority, Request};
+use lockstep_tasks::TaskState;
+use lockstep_types::versions::TASK_STORE;
+use lockstep_types::{
+    ApiError, BatchUid, Checkpoint, ErrorCode, IndexFile, PayloadRef, SharedBytes, TaskUid,
+};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{BackupManifest, compute_hash, to_file};
+use super::format::{
+    ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest,
+    compute_hash, to_file,
+};
 use crate::Node;
 
 /// A backup is closed after this long without a request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-const MAX_OPEN_BACKUP_COUNT: usize = 4;
+const MAX_OPEN_BACKUP_COUNT: usize = 8;
 /// Each payload is held as a memory map or a small buffer, which outlives its deletion.
 const MAX_PAYLOAD_COUNT: usize = 10_000;
 const CHUNK_BYTES: u64 = 2 << 20;
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_INLINE_PAYLOAD_BYTES: u64 = 64 << 10;
+/// An archive page ends with the batch that reaches either limit.
+const MAX_PAGE_TASK_COUNT: usize = 1000;
+const MAX_PAGE_PAYLOAD_BYTES: u64 = 16 << 20;
 
 struct OpenBackup {
-    /// Keeps the files of its checkpoint on disk.
-    manifest: BackupManifest,
+    /// Keeps its files on disk.
+    _checkpoint: Option<Arc<Checkpoint>>,
     /// Each file by its hexadecimal hash, with its content unless it is an index file.
     files: BTreeMap<String, (IndexFile, Option<SharedBytes>)>,
 }
-
-/// Each open backup by id, with the time of its last request.
-#[derive(Default)]
-pub(crate) struct OpenBackups(Mutex<BTreeMap<u64, (Arc<OpenBackup>, Instant)>>);
 
 /// The payloads of the tasks from a checkpoint up to `next_task_uid`.
 struct CollectedPayloads {
     next_task_uid: TaskUid,
     contents: Vec<(PayloadRef, SharedBytes)>,
+}
+
+/// Reads a chunk of the file with a hexadecimal hash from an offset, or closes the backup.
+#[derive(Serialize, Deserialize)]
+struct AccessBackup {
+    id: u64,
+    chunk: Option<(String, u64)>,
+}
+
+impl Request for AccessBackup {
+    type Response = Result<Bytes, ApiError>;
+    const SERVICE: &'static str = "backup.access";
+    const LANE: Lane = Lane::Bulk;
 }
 
 fn build_unavailable_error(cause: impl std::fmt::Display) -> ApiError {
@@ -43,101 +66,188 @@ fn build_unavailable_error(cause: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::ReplicaUnavailable, message)
 }
 
-impl Node {
+#[derive(Default)]
+pub struct BackupSource {
+    /// Each open backup by id, with the time of its last request.
+    open_backups: Mutex<BTreeMap<u64, (Arc<OpenBackup>, Instant)>>,
+}
+
+impl BackupSource {
+    pub(crate) fn register_service(node: &Arc<Node>) {
+        let handler = node.clone();
+        node.endpoint.register_service(move |request: AccessBackup| {
+            let node = handler.clone();
+            async move { node.backups().access_own_backup(&node, request).await }
+        });
+    }
+
     /// Opens a backup of every task that was acknowledged before the call, or, without a leader,
     /// of every task that this node knows to be committed.
-    pub async fn open_backup(&self) -> Result<BackupManifest, ApiError> {
-        if self.open_backups.0.lock().len() >= MAX_OPEN_BACKUP_COUNT {
-            let message = format!("This node already has {MAX_OPEN_BACKUP_COUNT} open backups.");
-            return Err(ApiError::new(ErrorCode::TooManyRequests, message));
-        }
-        let is_stale = !self.pass_read_barrier().await;
-        if is_stale && self.read_state(|state| state.last_task_uid().is_none()) {
+    pub async fn open_backup(&self, node: &Node) -> Result<BackupManifest, ApiError> {
+        self.check_capacity()?;
+        let started_at = node.runtime.clock.get_wall_time_micros();
+        let is_stale = !node.pass_read_barrier().await;
+        if is_stale && node.read_state(|state| state.last_task_uid().is_none()) {
             return Err(build_unavailable_error("it has no task and reaches no leader"));
         }
-        let checkpoint = self.replica.snapshot_server.get_verified_checkpoint();
+        let checkpoint = node.replica.snapshot_server.get_verified_checkpoint();
         let next_task_uid =
             checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.position.task_uid + 1);
         let mut payloads = CollectedPayloads { next_task_uid, contents: Vec::new() };
         // The retention floor keeps moving during the export, so payloads are collected meanwhile.
-        let mut export = std::pin::pin!(self.consensus.export_task_state());
+        let mut export = std::pin::pin!(node.consensus.export_task_state());
         let records = loop {
-            self.collect_payloads(&mut payloads).await?;
-            let interval = self.config.replica.retention_interval / 4;
+            collect_payloads(node, &mut payloads).await?;
+            let interval = node.config.replica.retention_interval / 4;
             if let Ok(result) = tokio::time::timeout(interval, &mut export).await {
                 break result.map_err(build_unavailable_error)?;
             }
         };
-        self.collect_payloads(&mut payloads).await?;
+        collect_payloads(node, &mut payloads).await?;
 
-        let records = Arc::new(records);
         let hashed_records = records.clone();
         let hash =
-            self.runtime.run_blocking(Priority::Background, move || compute_hash(&hashed_records));
-        let manifest = BackupManifest {
-            id: self.runtime.random.generate_u64(),
+            node.runtime.run_blocking(Priority::Background, move || compute_hash(&hashed_records));
+        let task_state = IndexFile { hash: hash.await, size_bytes: records.len() as u64 };
+        let payload_refs = payloads.contents.iter().map(|(payload, _)| *payload).collect();
+        let contents =
+            payloads.contents.into_iter().map(|(payload, bytes)| (to_file(&payload), bytes));
+        let contents = contents.chain([(task_state, Arc::new(records) as SharedBytes)]).collect();
+        Ok(BackupManifest {
+            location: self.hold_files(node, checkpoint.clone(), contents),
             checkpoint,
-            task_state: IndexFile { hash: hash.await, size_bytes: records.len() as u64 },
-            payloads: payloads.contents.iter().map(|(payload, _)| *payload).collect(),
+            task_state,
+            task_store_version: TASK_STORE.current,
+            payloads: payload_refs,
+            started_at,
             is_stale,
-        };
-        let mut contents: BTreeMap<IndexFile, SharedBytes> = payloads
-            .contents
-            .into_iter()
-            .map(|(payload, bytes)| (to_file(&payload), bytes))
-            .collect();
-        contents.insert(manifest.task_state, records);
-        let files = manifest
-            .list_files()
-            .into_iter()
-            .map(|file| (file.hash.to_string(), (file, contents.remove(&file))));
-        let backup = OpenBackup { manifest: manifest.clone(), files: files.collect() };
-        self.open_backups.0.lock().insert(manifest.id, (Arc::new(backup), Instant::now()));
-        Ok(manifest)
+        })
     }
 
-    async fn collect_payloads(&self, collected: &mut CollectedPayloads) -> Result<(), ApiError> {
-        let first_uid = collected.next_task_uid;
-        let tasks: Option<Vec<_>> = self.read_state(|state| {
-            let tasks = state.get_replay_tasks_from(first_uid).map(|task| (task.uid, task.payload));
-            state
-                .retention()
-                .floor
-                .is_none_or(|floor| floor.task_uid < first_uid)
-                .then(|| tasks.collect())
-        });
-        let tasks =
-            tasks.filter(|tasks| collected.contents.len() + tasks.len() <= MAX_PAYLOAD_COUNT);
-        for (uid, payload) in
-            tasks.ok_or_else(|| build_unavailable_error("its checkpoint is too far behind"))?
-        {
-            if let Some(payload) = payload {
-                let content =
-                    self.payloads.read_payload(payload).await.map_err(build_unavailable_error)?;
-                collected.contents.push((payload, content.bytes));
-            }
-            collected.next_task_uid = uid + 1;
+    /// Returns finished batches from `first_uid` on, and the API keys if they are newer than
+    /// `api_key_revision`.
+    pub async fn read_archive_page(
+        &self,
+        node: &Node,
+        first_uid: BatchUid,
+        api_key_revision: Option<u64>,
+    ) -> Result<ArchivePage, ApiError> {
+        let started_at = node.runtime.clock.get_wall_time_micros();
+        if !node.pass_read_barrier().await {
+            return Err(build_unavailable_error("it reaches no leader"));
         }
-        Ok(())
+        let mut page = node.read_state(|state| {
+            let mut page = build_archive_page(state, first_uid);
+            page.covered_until = Some(page.covered_until.unwrap_or(started_at).min(started_at));
+            let are_keys_newer = Some(state.api_key_revision()) > api_key_revision;
+            page.api_keys = are_keys_newer.then(|| ApiKeys::from_state(state));
+            page
+        });
+        page.cluster_id = node.endpoint.get_cluster_id();
+        let mut contents = Vec::new();
+        for task in page.batches.iter_mut().flat_map(|batch| &mut batch.tasks) {
+            let Some(payload) = task.replay.payload else { continue };
+            let content = node.payloads.read_payload(payload).await;
+            let bytes = content.map_err(build_unavailable_error)?.bytes;
+            match payload.size_bytes <= MAX_INLINE_PAYLOAD_BYTES {
+                true => task.inline_payload = Some(Bytes::copy_from_slice((*bytes).as_ref())),
+                false => contents.push((to_file(&payload), bytes)),
+            }
+        }
+        if !contents.is_empty() {
+            self.check_capacity()?;
+            page.location = Some(self.hold_files(node, None, contents));
+        }
+        Ok(page)
     }
 
     /// Returns at most 2 MiB from `offset` of the file with the hexadecimal `hash`.
-    pub async fn read_backup_file(
+    pub async fn read_file(
         &self,
-        id: u64,
-        hash: &str,
+        node: &Node,
+        location: BackupLocation,
+        hash: String,
         offset: u64,
     ) -> Result<Bytes, ApiError> {
-        let backup = self.open_backups.0.lock().get_mut(&id).map(|(backup, last_request_at)| {
-            *last_request_at = Instant::now();
+        self.access_backup(node, location, Some((hash, offset))).await
+    }
+
+    /// Releases the files of a backup. Does nothing if it is not open.
+    pub async fn close_backup(
+        &self,
+        node: &Node,
+        location: BackupLocation,
+    ) -> Result<(), ApiError> {
+        self.access_backup(node, location, None).await.map(drop)
+    }
+
+    /// Never returns.
+    pub(crate) async fn run_expiry(&self, node: &Node) {
+        loop {
+            tokio::time::sleep(IDLE_TIMEOUT / 10).await;
+            self.close_backups(node, |_, requested_at| requested_at.elapsed() > IDLE_TIMEOUT).await;
+        }
+    }
+
+    fn check_capacity(&self) -> Result<(), ApiError> {
+        if self.open_backups.lock().len() < MAX_OPEN_BACKUP_COUNT {
+            return Ok(());
+        }
+        let message = format!("This node already has {MAX_OPEN_BACKUP_COUNT} open backups.");
+        Err(ApiError::new(ErrorCode::TooManyRequests, message))
+    }
+
+    fn hold_files(
+        &self,
+        node: &Node,
+        checkpoint: Option<Arc<Checkpoint>>,
+        contents: Vec<(IndexFile, SharedBytes)>,
+    ) -> BackupLocation {
+        let index_files = checkpoint.iter().flat_map(|checkpoint| &checkpoint.files);
+        let files = index_files.map(|file| (*file, None));
+        let files = files.chain(contents.into_iter().map(|(file, bytes)| (file, Some(bytes))));
+        let files = files.map(|entry| (entry.0.hash.to_string(), entry)).collect();
+        let (id, backup) =
+            (node.runtime.random.generate_u64(), OpenBackup { _checkpoint: checkpoint, files });
+        self.open_backups.lock().insert(id, (Arc::new(backup), Instant::now()));
+        BackupLocation { node_name: node.config.name.clone(), id }
+    }
+
+    /// A load balancer sends each request of one backup to any node.
+    async fn access_backup(
+        &self,
+        node: &Node,
+        BackupLocation { node_name, id }: BackupLocation,
+        chunk: Option<(String, u64)>,
+    ) -> Result<Bytes, ApiError> {
+        let (request, view) = (AccessBackup { id, chunk }, node.consensus.get_view());
+        let mut members = view.members.values().filter(|_| node_name != node.config.name);
+        match members.find(|member| member.name == node_name) {
+            Some(member) => (node.endpoint.call(&member.address, &request, FORWARD_TIMEOUT).await)
+                .map_err(|error| build_unavailable_error(format!("`{node_name}`: {error}")))?,
+            None => self.access_own_backup(node, request).await,
+        }
+    }
+
+    async fn access_own_backup(
+        &self,
+        node: &Node,
+        request: AccessBackup,
+    ) -> Result<Bytes, ApiError> {
+        let AccessBackup { id, chunk } = request;
+        let Some((hash, offset)) = chunk else {
+            self.close_backups(node, |other_id, _| other_id == id).await;
+            return Ok(Bytes::new());
+        };
+        let backup = self.open_backups.lock().get_mut(&id).map(|(backup, requested_at)| {
+            *requested_at = Instant::now();
             backup.clone()
         });
         let (file, content) =
-            backup.as_ref().and_then(|backup| backup.files.get(hash)).ok_or_else(|| {
-                let message = format!(
-                    "Node `{}` has no open backup `{id}` with the file `{hash}`.",
-                    self.config.name
-                );
+            backup.as_ref().and_then(|b| b.files.get(&hash)).ok_or_else(|| {
+                let name = &node.config.name;
+                let message =
+                    format!("Node `{name}` has no open backup `{id}` with the file `{hash}`.");
                 ApiError::new(ErrorCode::BackupNotFound, message)
             })?;
         let offset = offset.min(file.size_bytes);
@@ -146,35 +256,72 @@ impl Node {
                 let end = file.size_bytes.min(offset + CHUNK_BYTES);
                 Ok(Bytes::copy_from_slice(&(**bytes).as_ref()[offset as usize..end as usize]))
             }
-            None => self
-                .replica
-                .snapshot_server
-                .read_index_file(*file, offset, CHUNK_BYTES)
-                .await
-                .map_err(build_unavailable_error),
-        }
-    }
-
-    /// Releases the files of a backup. Does nothing if it is not open.
-    pub async fn close_backup(&self, id: u64) {
-        self.close_backups(|backup, _| backup.manifest.id == id).await;
-    }
-
-    pub(crate) async fn run_backup_expiry(&self) {
-        loop {
-            tokio::time::sleep(IDLE_TIMEOUT / 10).await;
-            self.close_backups(|_, last_request_at| last_request_at.elapsed() > IDLE_TIMEOUT).await;
+            None => {
+                (node.replica.snapshot_server.read_index_file(*file, offset, CHUNK_BYTES).await)
+                    .map_err(build_unavailable_error)
+            }
         }
     }
 
     /// Dropping a backup may delete files, so it runs as a blocking job.
-    async fn close_backups(&self, is_closed: impl Fn(&OpenBackup, Instant) -> bool) {
+    async fn close_backups(&self, node: &Node, is_closed: impl Fn(u64, Instant) -> bool) {
         let closed: Vec<_> = self
             .open_backups
-            .0
             .lock()
-            .extract_if(.., |_, (backup, time)| is_closed(backup, *time))
+            .extract_if(.., |id, (_, time)| is_closed(*id, *time))
             .collect();
-        self.runtime.run_blocking(Priority::Background, move || drop(closed)).await;
+        node.runtime.run_blocking(Priority::Background, move || drop(closed)).await;
     }
+}
+
+/// Leaves `covered_until` at the time of the first task that the page lacks.
+fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage {
+    let floor = state.retention().floor;
+    let previous_digest = requested_uid.checked_sub(1).and_then(|uid| {
+        let floor_digest = floor.filter(|floor| floor.batch_uid == uid).map(|floor| floor.digest);
+        floor_digest.or_else(|| state.get_replay_batch(uid)?.digest)
+    });
+    let mut page = ArchivePage { previous_digest, ..Default::default() };
+    let (mut task_count, mut payload_bytes) = (0, 0);
+    let mut next_task_uid = state.last_finished_position().map_or(0, |last| last.task_uid + 1);
+    let first_uid = requested_uid.max(floor.map_or(0, |floor| floor.batch_uid + 1));
+    for batch in (first_uid..).map_while(|uid| state.get_replay_batch(uid)) {
+        let Some(digest) = batch.digest else { break };
+        if task_count >= MAX_PAGE_TASK_COUNT || payload_bytes >= MAX_PAGE_PAYLOAD_BYTES {
+            (page.has_more, next_task_uid) = (true, batch.first_task_uid);
+            break;
+        }
+        let tasks = Vec::from_iter(state.get_replay_tasks(batch).map(|task| {
+            let mut replay = task.clone();
+            replay.payload = replay.payload.filter(|_| replay.operation.is_some());
+            payload_bytes += replay.payload.map_or(0, |payload| payload.size_bytes);
+            ArchivedTask { replay, record: state.get_task(task.uid), inline_payload: None }
+        }));
+        task_count += tasks.len();
+        let (uid, engine_version) = (batch.uid, batch.engine_version);
+        page.batches.push(ArchivedBatch { uid, engine_version, digest, tasks });
+    }
+    page.covered_until = state.get_replay_tasks_from(next_task_uid).next().map(|t| t.enqueued_at);
+    page
+}
+
+async fn collect_payloads(node: &Node, collected: &mut CollectedPayloads) -> Result<(), ApiError> {
+    let first_uid = collected.next_task_uid;
+    let tasks: Option<Vec<_>> = node.read_state(|state| {
+        let tasks = state.get_replay_tasks_from(first_uid).map(|task| (task.uid, task.payload));
+        let is_retained = state.retention().floor.is_none_or(|floor| floor.task_uid < first_uid);
+        is_retained.then(|| tasks.collect())
+    });
+    let tasks = tasks.filter(|tasks| collected.contents.len() + tasks.len() <= MAX_PAYLOAD_COUNT);
+    for (uid, payload) in
+        tasks.ok_or_else(|| build_unavailable_error("its checkpoint is too far behind"))?
+    {
+        if let Some(payload) = payload {
+            let content =
+                node.payloads.read_payload(payload).await.map_err(build_unavailable_error)?;
+            collected.contents.push((payload, content.bytes));
+        }
+        collected.next_task_uid = uid + 1;
+    }
+    Ok(())
 }

@@ -171,9 +171,13 @@ impl RetentionPlanner {
             };
             (input, state.next_unfinished_batch_uid())
         });
-        let plan = plan_retention(&input);
-        let blocker =
+        let mut plan = plan_retention(&input);
+        let mut blocker =
             (plan.floor < finished_batch_count).then(|| describe_floor_blocker(&plan, view));
+        let backup_pin = self.context.consensus.read_state(|s| s.backups().find_lowest_pin());
+        if let Some(pin) = backup_pin.filter(|pin| *pin < plan.floor) {
+            (plan.floor, blocker) = (pin, Some(format!("batch {pin} is pinned by a backup")));
+        }
         *self.blocker.lock() = blocker;
 
         let removed_ids = input.records.keys().filter(|id| !plan.records.contains_key(id));

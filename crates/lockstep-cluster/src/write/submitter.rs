@@ -33,12 +33,21 @@ pub struct TaskRequest {
     /// The request's API key, unless that is the master key. Its deletion refuses the write.
     pub authorizing_key_uid: Option<String>,
     pub client: ClientState,
+    /// As in [`RegisterTask`].
+    pub original_enqueued_at: Option<lockstep_types::TimestampMicros>,
 }
 
 impl TaskRequest {
     pub fn new(operation: TaskOperation) -> Self {
         let (custom_metadata, idempotency_key, authorizing_key_uid, client) = Default::default();
-        Self { operation, custom_metadata, idempotency_key, authorizing_key_uid, client }
+        Self {
+            operation,
+            custom_metadata,
+            idempotency_key,
+            authorizing_key_uid,
+            client,
+            original_enqueued_at: None,
+        }
     }
 }
 
@@ -101,6 +110,7 @@ impl SubmitTask {
             details_json,
             custom_metadata: request.custom_metadata,
             authorizing_key_uid: request.authorizing_key_uid,
+            original_enqueued_at: request.original_enqueued_at,
             ..RegisterTask::new(request.operation, key)
         };
         check_record_size(&record)?;

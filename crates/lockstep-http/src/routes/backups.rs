@@ -1,35 +1,114 @@
-//! The routes that `lockstep backup` calls. Their bodies are binary.
+//! The routes that `lockstep backup` and `lockstep restore-index` call.
 
-use lockstep_types::ErrorCode;
+use lockstep_cluster::backup::{
+    BackupLocation, ReplayRequest, encode_record, replay_index_tasks, update_backups,
+};
+use lockstep_parameters::{Fields, Parameters};
+use lockstep_tasks::UpdateBackups;
+use lockstep_types::{BatchUid, ErrorCode, TaskUid, TimestampMicros};
+use schemars::JsonSchema;
+use serde::Serialize;
 
 use crate::Api;
 use crate::auth::Access;
 use crate::dispatch::Request;
-use crate::parameters::parse_integer;
-use crate::response::{ApiResult, api_error, build_empty_response, build_response};
+use crate::parameters::{parse_integer, validate_index_uid};
+use crate::response::{ApiResult, api_error, build_empty_response, build_response, respond_ok};
 
 const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 
-fn parse_backup_id(request: &Request) -> ApiResult<u64> {
-    parse_integer(&request.resource_id)
-        .map_err(|cause| api_error!(ErrorCode::BadRequest, "Invalid backup id: {cause}."))
+#[derive(Default)]
+pub(super) struct ArchiveUpdate {
+    pin_id: Option<u64>,
+    batch_uid: Option<BatchUid>,
+    covered_until: Option<TimestampMicros>,
+}
+
+impl Parameters for ArchiveUpdate {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        fields.add("pinId", &mut self.pin_id, ErrorCode::BadRequest);
+        (fields.add("batchUid", &mut self.batch_uid, ErrorCode::BadRequest))
+            .describe("The first batch that the pin retains. Without it, the pin is removed");
+        fields.add("coveredUntil", &mut self.covered_until, ErrorCode::BadRequest);
+    }
+}
+
+#[derive(Serialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct RetainedRange {
+    first_batch_uid: BatchUid,
+    first_task_uid: TaskUid,
+}
+
+#[derive(Default)]
+pub(super) struct IndexReplay(ReplayRequest);
+
+impl Parameters for IndexReplay {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        let (request, code) = (&mut self.0, ErrorCode::BadRequest);
+        fields.add("indexUid", &mut request.index_uid, code).require(code);
+        fields.add("copyUid", &mut request.copy_uid, code).require(code);
+        fields.add("nextTaskUid", &mut request.next_task_uid, code).require(code);
+        fields.add("skippedTaskUids", &mut request.skipped_task_uids, code);
+        fields.add("swapsIndexes", &mut request.swaps_indexes, code);
+    }
+}
+
+fn parse_location(request: &Request) -> ApiResult<BackupLocation> {
+    let id = parse_integer(&request.resource_id)
+        .map_err(|cause| api_error!(ErrorCode::BadRequest, "Invalid backup id: {cause}."))?;
+    Ok(BackupLocation { node_name: request.query.get_text("node").unwrap_or_default().into(), id })
+}
+
+fn parse_number(request: &Request, name: &str) -> ApiResult<Option<u64>> {
+    request.query.parse_with(name, ErrorCode::BadRequest, parse_integer)
 }
 
 pub(super) async fn open_backup(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
-    let manifest = api.call_node(|node| async move { node.open_backup().await }).await?;
-    Ok(build_response(BINARY_CONTENT_TYPE, manifest.to_bytes()))
+    let manifest = api.call_node(|node| async move { node.backups().open_backup(&node).await });
+    Ok(build_response(BINARY_CONTENT_TYPE, encode_record(&manifest.await?)))
 }
 
 pub(super) async fn read_file(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
-    let id = parse_backup_id(request)?;
+    let (location, offset) = (parse_location(request)?, parse_number(request, "offset")?);
     let hash = request.query.get_text("file").unwrap_or_default().to_owned();
-    let offset = request.query.read("offset", ErrorCode::BadRequest)?.unwrap_or(0);
-    let chunk = api.call_node(|node| async move { node.read_backup_file(id, &hash, offset).await });
+    let chunk = api.call_node(|node| async move {
+        node.backups().read_file(&node, location, hash, offset.unwrap_or(0)).await
+    });
     Ok(build_response(BINARY_CONTENT_TYPE, chunk.await?))
 }
 
 pub(super) async fn close_backup(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
-    let id = parse_backup_id(request)?;
-    api.call_node(|node| async move { node.close_backup(id).await }).await;
+    let location = parse_location(request)?;
+    api.call_node(|node| async move { node.backups().close_backup(&node, location).await }).await?;
     Ok(build_empty_response(hyper::StatusCode::NO_CONTENT))
+}
+
+pub(super) async fn read_archive(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let batch_uid = parse_number(request, "batch")?.unwrap_or(0);
+    let key_revision = parse_number(request, "keyRevision")?;
+    let page = api.call_node(|node| async move {
+        node.backups().read_archive_page(&node, batch_uid, key_revision).await
+    });
+    Ok(build_response(BINARY_CONTENT_TYPE, encode_record(&page.await?)))
+}
+
+pub(super) async fn update_archive(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let ArchiveUpdate { pin_id, batch_uid, covered_until } = request.read_parameters().await?;
+    let update = UpdateBackups { pin: pin_id.map(|id| (id, batch_uid)), covered_until };
+    let (first_batch_uid, first_task_uid) =
+        api.call_node(|node| async move { update_backups(&node, update).await }).await?;
+    respond_ok(&RetainedRange { first_batch_uid, first_task_uid })
+}
+
+pub(super) async fn replay_index(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+    let IndexReplay(replay) = request.read_parameters().await?;
+    for uid in [&replay.index_uid, &replay.copy_uid] {
+        validate_index_uid(uid)?;
+        access.check_body_index_uid(uid)?;
+    }
+    if replay.index_uid == replay.copy_uid {
+        return Err(api_error!(ErrorCode::BadRequest, "`copyUid` must differ from `indexUid`."));
+    }
+    respond_ok(&api.call_node(|node| async move { replay_index_tasks(&node, replay).await }).await?)
 }

@@ -343,10 +343,22 @@ fn add_cluster_routes(table: &mut RouteTable) {
         .with_summary("Hold a backup open, and get its binary manifest");
     table.add("GET /cluster/backups/{id}", ClusterUpdate, call!(backups::read_file))
         .with_summary("Read part of a file of an open backup")
-        .with_query(&["file", "offset"]);
+        .with_query(&["node", "file", "offset"]);
     table.add("DELETE /cluster/backups/{id}", ClusterUpdate, call!(backups::close_backup))
         .with_summary("Release an open backup")
+        .with_query(&["node"])
         .with_status(StatusCode::NO_CONTENT);
+    table.add("GET /cluster/archive", ClusterUpdate, call!(backups::read_archive))
+        .with_summary("Get finished batches with their payloads, in a binary encoding")
+        .with_query(&["batch", "keyRevision"]);
+    table.add("POST /cluster/archive", ClusterUpdate, call!(backups::update_archive))
+        .with_summary("Pin the batches that a backup needs, and record its age")
+        .with_body::<backups::ArchiveUpdate>()
+        .with_response::<backups::RetainedRange>();
+    table.add("POST /cluster/replay-index", ClusterUpdate, call!(backups::replay_index))
+        .with_summary("Repeat the recent tasks of an index on a restored copy, and swap the two")
+        .with_body::<backups::IndexReplay>()
+        .with_response::<lockstep_cluster::backup::ReplayProgress>();
     table.add("POST /cluster/verify", ClusterUpdate, call!(cluster::verify_replicas))
         .with_summary("Recompute checksums and digests on every member")
         .with_response::<cluster::Verification>();

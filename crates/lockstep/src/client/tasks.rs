@@ -62,8 +62,13 @@ impl<'a> TaskSubmitter<'a> {
             Err(error) if !is_rejection(&error) => Err(error.context(UnacknowledgedWrite)),
             result => Ok(serde_json::from_slice(&result?)?),
         }?;
-        let task_uid = &summary["taskUid"];
+        let task_uid = summary["taskUid"].as_u64().context("the response has no `taskUid`")?;
         progress.set_message(format!("saved as task {task_uid}, indexing"));
+        self.wait_for_task(task_uid).await.inspect(|_| progress.finish_and_clear())
+    }
+
+    /// Returns the task once it has succeeded.
+    pub async fn wait_for_task(&self, task_uid: u64) -> Result<Value> {
         let (path, start_time) = (format!("/tasks/{task_uid}"), Instant::now());
         let task = loop {
             let task = self.fetch_json(Method::GET, &path, None).await.with_context(|| {
@@ -74,7 +79,6 @@ impl<'a> TaskSubmitter<'a> {
             }
             tokio::time::sleep(start_time.elapsed().min(MAX_POLL_INTERVAL)).await;
         };
-        progress.finish_and_clear();
         ensure!(
             task["status"] == "succeeded",
             "task {task_uid} changed nothing: {}",

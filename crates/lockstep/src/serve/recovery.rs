@@ -1,18 +1,18 @@
 //! `lockstep restore` and `lockstep cluster recover`: prepare a data directory from which
 //! `lockstep serve`, with the same flags, founds a new cluster.
 
-use std::fs::File;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use lockstep_cluster::backup::{BackupDirectory, RecoveryReport, StoppedNode};
+use lockstep_cluster::backup::{RecoveryReport, RestorePlan, StoppedNode};
 use lockstep_index::Engine;
-use lockstep_runtime::system::{SystemDisk, create_runtime};
+use lockstep_runtime::system::create_runtime;
 
 use super::ServeOptions;
 use super::options::NodeConfig;
+use crate::client::backup::{lock_for_reading, open_catalog};
 use crate::client::create_progress_bar;
 use crate::data_directory::{
     INDEX_DIRECTORY_NAME, find_state_directory, inherit_directory_owner, lock_data_directory,
@@ -33,6 +33,9 @@ pub struct RestoreOptions {
     /// Directory that `lockstep backup` wrote
     #[arg(value_name = "DIR")]
     backup_directory: PathBuf,
+    /// Restore the state right after this task [default: the last task in the backup]
+    #[arg(long, value_name = "UID")]
+    until_task: Option<u64>,
     #[command(flatten)]
     recovery: RecoveryOptions,
 }
@@ -50,20 +53,17 @@ fn open_stopped_node(config: NodeConfig, next_task_uid: Option<u64>) -> Result<S
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
-    let RestoreOptions { backup_directory, recovery } = options;
+    let RestoreOptions { backup_directory, until_task, recovery } = options;
     let config = recovery.node.build_config()?;
     let data_directory = &config.cluster.data_directory.clone();
     if let Some(name) = find_state_directory(data_directory) {
         bail!("--data-dir {} is not empty: it contains {name}/", data_directory.display());
     }
-    let lock = File::open(&backup_directory)
-        .with_context(|| format!("cannot open {}", backup_directory.display()))?;
-    lock.try_lock_shared().context("a backup is writing to the backup directory")?;
-    let backup = BackupDirectory::new(Arc::new(SystemDisk), backup_directory);
-    let files = backup.read_manifest()?.list_files();
-    let progress = create_progress_bar(files.iter().map(|file| file.size_bytes).sum())?;
+    let _lock = lock_for_reading(&backup_directory)?;
+    let plan = RestorePlan::new(open_catalog(&backup_directory), until_task)?;
+    let progress = create_progress_bar(plan.count_bytes())?;
     let node = open_stopped_node(config, recovery.next_task_uid)?;
-    let result = node.restore_backup(&backup, |bytes| progress.inc(bytes)).await;
+    let result = node.restore_backup(plan, |bytes| progress.inc(bytes)).await;
     progress.finish_and_clear();
     print_report(&result.context("the restore failed; empty the data directory before a retry")?);
     inherit_directory_owner(data_directory)
@@ -81,15 +81,34 @@ pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
     inherit_directory_owner(data_directory)
 }
 
+/// Joins runs of three or more uids into ranges.
+fn format_task_uids(uids: impl Iterator<Item = u64>) -> String {
+    let uids = Vec::from_iter(uids);
+    let runs = uids.chunk_by(|left, right| left + 1 == *right).flat_map(|run| match run {
+        [first, _, .., last] => vec![format!("{first} to {last}")],
+        _ => run.iter().map(u64::to_string).collect(),
+    });
+    Vec::from_iter(runs).join(", ")
+}
+
 fn print_report(report: &RecoveryReport) {
-    let RecoveryReport { last_task_uid, skipped_task_uids: gap, failed_task_uids } = report;
+    let RecoveryReport {
+        last_task_uid,
+        skipped_task_uids: gap,
+        failed_task_uids,
+        unlisted_task_uids,
+    } = report;
     match last_task_uid {
         Some(uid) => println!("Recovered tasks up to {uid}."),
         None => println!("Recovered no task."),
     }
     if !failed_task_uids.is_empty() {
-        let uids = Vec::from_iter(failed_task_uids.iter().map(u64::to_string)).join(", ");
+        let uids = format_task_uids(failed_task_uids.iter().copied());
         println!("These tasks are lost with their payloads, and will be listed as failed: {uids}.");
+    }
+    if !unlisted_task_uids.is_empty() {
+        let uids = format_task_uids(unlisted_task_uids.clone());
+        println!("The indexes include these tasks, which will not be listed: {uids}.");
     }
     println!("Tasks from {} on may have been lost. The next task gets uid {}.", gap.start, gap.end);
     println!(

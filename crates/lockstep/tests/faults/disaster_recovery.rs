@@ -10,7 +10,11 @@ use crate::catalog::*;
 use crate::create_options;
 
 /// Runs `command` with the flags that identify `node`, and returns its output.
-async fn run_on_data_directory(cluster: &Cluster, node: usize, command: &[&str]) -> Result<String> {
+pub async fn run_on_data_directory(
+    cluster: &Cluster,
+    node: usize,
+    command: &[&str],
+) -> Result<String> {
     let name = cluster.get_name(node);
     let peers = format!("{name}={}", cluster.get_peer_address(node));
     let data_directory = cluster.get_data_directory(node).to_string_lossy();
@@ -90,8 +94,19 @@ async fn backup_under_load_restores_to_the_same_digest() -> Result<()> {
             let uid =
                 wait_for_status_number(&cluster, 1, "/lastRegisteredTaskUid", |uid| uid > min_uid)
                     .await?;
-            result =
-                (uid, cluster.run_command(&["backup", &backup_path, "--url", &client.url]).await?);
+            result = (
+                uid,
+                cluster
+                    .run_command(&[
+                        "backup",
+                        &backup_path,
+                        "--url",
+                        &client.url,
+                        "--keep-generations",
+                        "1",
+                    ])
+                    .await?,
+            );
         }
         is_done.set(true);
         Ok(result)

@@ -18,6 +18,7 @@ mod random_schedule;
 mod rejoining;
 mod replica_faults;
 mod retention;
+mod undo;
 
 use lockstep_verify::ClusterOptions;
 

@@ -129,6 +129,7 @@ impl Simulation {
         let writes = &mut self.checker.lock().writes;
         let write_id = writes.add_write(|write_id| {
             let request = TaskRequest {
+                original_enqueued_at: None,
                 authorizing_key_uid: None,
                 client: Default::default(),
                 operation: create_document_write(VALID_INDEX),

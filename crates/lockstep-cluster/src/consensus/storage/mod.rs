@@ -18,8 +18,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use durable_file::{DurableFile, restore_reserve_file};
-use lockstep_runtime::{Priority, Runtime};
-use lockstep_tasks::TaskState;
+use lockstep_runtime::{ClusterId, Priority, Runtime};
+use lockstep_tasks::{Command, LogPosition, TaskState};
 use lockstep_types::NodeId;
 use lockstep_types::versions::{LOG_STORE, TASK_STORE};
 pub use log::{Identity, Log};
@@ -32,7 +32,7 @@ use state_store::{AppliedState, StateStore};
 pub use state_store::{Snapshot, SnapshotData, StateMachine};
 
 use super::Member;
-use super::types::{Entry, LogId, Membership, Vote, build_log_id};
+use super::types::{Entry, LogId, Membership, Vote, build_log_id, to_position};
 use crate::{ClusterConfig, StartError};
 
 /// A dropped last commit makes the log an old image, which the quorum rule tolerates.
@@ -258,13 +258,17 @@ fn align_log(log: &mut Log, applied: Option<LogId>) {
 
 /// Decodes the result of [`Consensus::export_task_state`](super::Consensus::export_task_state), which
 /// a release with the task store format `version` has written.
-pub fn decode_task_state(bytes: &[u8], version: u32) -> Result<TaskState, StoreError> {
+pub fn decode_task_state(
+    bytes: &[u8],
+    version: u32,
+) -> Result<(Option<ClusterId>, LogPosition, TaskState), StoreError> {
     let mut records = Records(bytes.to_vec().into());
     match version {
         1 => records = migration::migrate_state(&records)?,
         _ => TASK_STORE.check_version(version)?,
     }
-    Ok(AppliedState::from_records(&records)?.tasks)
+    let AppliedState { header, tasks, .. } = AppliedState::from_records(&records)?;
+    Ok((header.cluster_id, header.meta.last_log_id.map(to_position).unwrap_or_default(), tasks))
 }
 
 /// Returns the task state of a stopped node after its whole log, for disaster recovery. That
@@ -288,7 +292,11 @@ pub async fn load_task_state(
         });
     }
     align_log(&mut log, applied);
-    for entry in log.read_entries(applied.next_index()..u64::MAX) {
+    for mut entry in log.read_entries(applied.next_index()..u64::MAX) {
+        // The other nodes' checkpoints are gone, so this node may need the tasks that they released.
+        if let EntryPayload::Normal(Command::UpdateRetention(update)) = &mut entry.payload {
+            update.floor = None;
+        }
         state.apply_entry(entry);
     }
     Ok(state.tasks)

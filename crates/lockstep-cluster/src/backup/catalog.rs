@@ -1,0 +1,258 @@
+//! The generations and the archive in a backup directory.
+//!
+//! | Name | Content |
+//! | --- | --- |
+//! | `generations/<number>` | A [`Generation`]. A higher number is newer |
+//! | `manifest` | The generation of a backup of format version 1, which is the oldest |
+//! | `archive/<batch uid>` | Consecutive batches from that uid on |
+//! | `api-keys` | The newest API keys that any backup has seen |
+//! | `owner` | The cluster of all these, and the id of the archive's pin |
+//!
+//! A record is written only after its files, and removed before them, so an interruption at any
+//! point leaves every remaining record whole.
+
+use std::collections::BTreeSet;
+
+use lockstep_runtime::ClusterId;
+use lockstep_tasks::TaskState;
+use lockstep_types::{BatchUid, Digest};
+use serde::{Deserialize, Serialize};
+
+use super::directory::{BackupDirectory, FILES_NAME};
+use super::format::{ApiKeys, ArchivedBatch, ArchivedTask, Generation};
+use super::{BackupError, migration};
+
+const GENERATIONS_NAME: &str = "generations";
+const ARCHIVE_NAME: &str = "archive";
+const API_KEYS_NAME: &str = "api-keys";
+const OWNER_NAME: &str = "owner";
+const VERSION_1_MANIFEST_NAME: &str = "manifest";
+/// New batches are appended to a smaller archive file by replacing it.
+const MIN_ARCHIVE_FILE_BYTES: usize = 256 << 10;
+
+#[derive(Serialize, Deserialize)]
+struct Owner {
+    cluster_id: Option<ClusterId>,
+    pin_id: u64,
+}
+
+fn format_record_name(directory: &str, number: u64) -> String {
+    format!("{directory}/{number:020}")
+}
+
+#[derive(Clone)]
+pub struct BackupCatalog {
+    pub directory: BackupDirectory,
+}
+
+impl BackupCatalog {
+    /// The name of an empty file that a writer may lock.
+    pub const LOCK_NAME: &str = "lock";
+
+    /// Refuses a directory that holds anything but a backup, such as a node's data.
+    pub fn check_entries(&self) -> Result<(), BackupError> {
+        let known_names = [
+            GENERATIONS_NAME,
+            ARCHIVE_NAME,
+            API_KEYS_NAME,
+            OWNER_NAME,
+            VERSION_1_MANIFEST_NAME,
+            FILES_NAME,
+            Self::LOCK_NAME,
+            "lost+found",
+        ];
+        let mut names = self.directory.list_entries("")?.into_iter();
+        names
+            .find(|name| !known_names.contains(&name.trim_end_matches(".tmp")))
+            .map_or(Ok(()), |name| {
+                Err(BackupError::Unusable(format!("`{name}` in it is not part of a backup")))
+            })
+    }
+
+    /// Binds an unused directory to `cluster_id`, and refuses one of another cluster. Returns the id
+    /// of the archive's pin, which is `new_pin_id` for an unused directory.
+    pub fn claim_directory(
+        &self,
+        cluster_id: Option<ClusterId>,
+        new_pin_id: u64,
+    ) -> Result<u64, BackupError> {
+        let stored: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
+        let owner_id = match &stored {
+            Some(owner) => owner.cluster_id,
+            None => self.find_newest_generation()?.map_or(cluster_id, |newest| newest.cluster_id),
+        };
+        if owner_id != cluster_id {
+            return Err(BackupError::Unusable(format!(
+                "the directory holds backups of cluster {:032x}, and the node belongs to cluster \
+                 {:032x}; give each cluster, also a restored one, its own directory",
+                owner_id.unwrap_or_default(),
+                cluster_id.unwrap_or_default()
+            )));
+        }
+        let Some(owner) = stored else {
+            self.directory.write_record(OWNER_NAME, &Owner { cluster_id, pin_id: new_pin_id })?;
+            return Ok(new_pin_id);
+        };
+        Ok(owner.pin_id)
+    }
+
+    /// Returns the names of the generations, oldest first.
+    pub fn list_generations(&self) -> Result<Vec<String>, BackupError> {
+        let mut names = self.directory.list_entries("")?;
+        names.retain(|name| name == VERSION_1_MANIFEST_NAME);
+        let numbers = self.list_numbers(GENERATIONS_NAME)?.into_iter();
+        names.extend(numbers.map(|number| format_record_name(GENERATIONS_NAME, number)));
+        Ok(names)
+    }
+
+    pub fn read_generation(&self, name: &str) -> Result<Generation, BackupError> {
+        let build_error = || BackupError::Unusable(format!("`{name}` has disappeared"));
+        if name != VERSION_1_MANIFEST_NAME {
+            return self.directory.read_record(name)?.ok_or_else(build_error);
+        }
+        let bytes = self.directory.read_bytes(name)?.ok_or_else(build_error)?;
+        let manifest = migration::decode_manifest(&bytes, "the backup manifest")?;
+        let task_state = self.directory.read_file(manifest.task_state)?;
+        Ok(Generation::new(manifest, (*task_state).as_ref())?.0)
+    }
+
+    pub fn find_newest_generation(&self) -> Result<Option<Generation>, BackupError> {
+        self.list_generations()?.last().map(|name| self.read_generation(name)).transpose()
+    }
+
+    /// Refuses a generation that is older than the newest one, which it would push out.
+    pub fn check_successor(&self, generation: &Generation) -> Result<(), BackupError> {
+        let Some(newest) = self.find_newest_generation()? else { return Ok(()) };
+        if generation.log_position >= newest.log_position
+            && generation.last_task_uid >= newest.last_task_uid
+        {
+            return Ok(());
+        }
+        let format_uid = |uid: Option<u64>| uid.map_or("none".into(), |uid| uid.to_string());
+        Err(BackupError::Unusable(format!(
+            "the node's state (last task {}) is older than the directory's newest backup (last task \
+             {}); use another node",
+            format_uid(generation.last_task_uid),
+            format_uid(newest.last_task_uid)
+        )))
+    }
+
+    /// Adds `generation`, whose files are all written. It replaces one of the same log position.
+    pub fn add_generation(
+        &self,
+        generation: &Generation,
+        state: &TaskState,
+    ) -> Result<(), BackupError> {
+        self.write_api_keys(&ApiKeys::from_state(state))?;
+        let newest = self.find_newest_generation()?;
+        let is_repeated =
+            newest.is_some_and(|newest| newest.log_position == generation.log_position);
+        let last_number = self.list_numbers(GENERATIONS_NAME)?.pop();
+        let number = last_number.map_or(1, |number| number + u64::from(!is_repeated));
+        self.directory
+            .write_record(&format_record_name(GENERATIONS_NAME, number), generation)
+            .map(drop)
+    }
+
+    pub fn read_api_keys(&self) -> Result<Option<ApiKeys>, BackupError> {
+        self.directory.read_record(API_KEYS_NAME)
+    }
+
+    /// Has no effect unless `keys` are newer than the stored ones.
+    pub fn write_api_keys(&self, keys: &ApiKeys) -> Result<(), BackupError> {
+        if self.read_api_keys()?.is_none_or(|stored| stored.revision < keys.revision) {
+            self.directory.write_record(API_KEYS_NAME, keys)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the first batch uid of each archive file that may hold `batch_uid` or a later one.
+    pub(super) fn list_archive_files(
+        &self,
+        batch_uid: BatchUid,
+    ) -> Result<Vec<BatchUid>, BackupError> {
+        let mut first_uids = self.list_numbers(ARCHIVE_NAME)?;
+        let earlier_count = first_uids.partition_point(|uid| *uid <= batch_uid).saturating_sub(1);
+        Ok(first_uids.split_off(earlier_count))
+    }
+
+    pub(super) fn read_archive_file(
+        &self,
+        first_uid: BatchUid,
+    ) -> Result<Vec<ArchivedBatch>, BackupError> {
+        let name = format_record_name(ARCHIVE_NAME, first_uid);
+        Ok(self.directory.read_record(&name)?.unwrap_or_default())
+    }
+
+    pub fn open_archive(&self) -> Result<ArchiveWriter, BackupError> {
+        let last_file =
+            self.list_numbers(ARCHIVE_NAME)?.pop().map(|uid| self.read_archive_file(uid));
+        let last_batch = last_file.transpose()?.and_then(|mut batches| batches.pop());
+        let end = last_batch.map(|batch| (batch.uid, batch.digest));
+        Ok(ArchiveWriter { directory: self.directory.clone(), open_batches: Vec::new(), end })
+    }
+
+    /// Keeps the newest `kept_count` generations, the archive from the oldest of them on, and their
+    /// files. No other writer or reader may use the directory meanwhile.
+    pub fn prune_generations(&self, kept_count: usize) -> Result<(), BackupError> {
+        let names = self.list_generations()?;
+        let (removed, kept) = names.split_at(names.len().saturating_sub(kept_count));
+        let generations = kept.iter().map(|name| self.read_generation(name));
+        let generations: Vec<_> = generations.collect::<Result<_, _>>()?;
+        let Some((first_uid, _)) = generations.iter().map(Generation::get_replay_start).min()
+        else {
+            return Ok(());
+        };
+        let files = generations.iter().flat_map(|generation| generation.manifest.list_files());
+        let mut hashes = BTreeSet::from_iter(files.map(|file| file.hash));
+        let kept_uids = self.list_archive_files(first_uid)?;
+        for uid in &kept_uids {
+            let batches = self.read_archive_file(*uid)?;
+            let tasks = batches.iter().flat_map(|batch| &batch.tasks);
+            hashes.extend(tasks.filter_map(ArchivedTask::get_payload_file).map(|file| file.hash));
+        }
+        removed.iter().try_for_each(|name| self.directory.remove_record(name))?;
+        for uid in
+            self.list_numbers(ARCHIVE_NAME)?.into_iter().take_while(|u| Some(u) < kept_uids.first())
+        {
+            self.directory.remove_record(&format_record_name(ARCHIVE_NAME, uid))?;
+        }
+        self.directory.remove_other_files(&hashes)
+    }
+
+    fn list_numbers(&self, name: &str) -> Result<Vec<u64>, BackupError> {
+        Ok(self.directory.list_entries(name)?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+}
+
+pub struct ArchiveWriter {
+    directory: BackupDirectory,
+    /// The content of the last file while it is small.
+    open_batches: Vec<ArchivedBatch>,
+    end: Option<(BatchUid, Digest)>,
+}
+
+impl ArchiveWriter {
+    /// The uid and the digest of the last archived batch.
+    pub fn get_end(&self) -> Option<(BatchUid, Digest)> {
+        self.end
+    }
+
+    /// Durably appends `batches`, whose payload files are all written.
+    pub fn append_batches(&mut self, batches: Vec<ArchivedBatch>) -> Result<(), BackupError> {
+        let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(()) };
+        assert!(self.end.is_none_or(|(uid, _)| uid < first.uid), "batch {} is archived", first.uid);
+        let end = Some((last.uid, last.digest));
+        let mut content = std::mem::take(&mut self.open_batches);
+        if content.last().is_some_and(|previous| previous.uid + 1 != first.uid) {
+            content.clear();
+        }
+        content.extend(batches);
+        let name = format_record_name(ARCHIVE_NAME, content[0].uid);
+        if self.directory.write_record(&name, &content)? < MIN_ARCHIVE_FILE_BYTES {
+            self.open_batches = content;
+        }
+        self.end = end;
+        Ok(())
+    }
+}

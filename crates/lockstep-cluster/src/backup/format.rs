@@ -1,0 +1,186 @@
+//! The records that a node sends and a backup directory holds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lockstep_runtime::ClusterId;
+use lockstep_tasks::{ApiKey, LogPosition, ReplayTask, Task, TaskState};
+use lockstep_types::encoding::{decode_tagged, encode_tagged};
+use lockstep_types::versions::BACKUP;
+use lockstep_types::{
+    BatchUid, Checkpoint, Digest, IndexFile, PayloadRef, TaskUid, TimestampMicros,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::BackupError;
+use crate::consensus::decode_task_state;
+
+/// Names files that a node holds open. Any node forwards requests for them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupLocation {
+    pub node_name: String,
+    pub id: u64,
+}
+
+/// Names the files of one generation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupManifest {
+    pub location: BackupLocation,
+    /// `None` if the cluster has taken no checkpoint yet.
+    pub checkpoint: Option<Arc<Checkpoint>>,
+    pub task_state: IndexFile,
+    pub task_store_version: u32,
+    pub payloads: Vec<PayloadRef>,
+    pub started_at: TimestampMicros,
+    /// Whether no leader confirmed that the backup has every task acknowledged before it began.
+    pub is_stale: bool,
+}
+
+impl BackupManifest {
+    pub fn list_files(&self) -> BTreeSet<IndexFile> {
+        let index_files = self.checkpoint.iter().flat_map(|checkpoint| &checkpoint.files).copied();
+        index_files.chain(self.payloads.iter().map(to_file)).chain([self.task_state]).collect()
+    }
+}
+
+/// A manifest, and what its task state says about it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    pub manifest: BackupManifest,
+    pub cluster_id: Option<ClusterId>,
+    pub log_position: LogPosition,
+    pub last_task_uid: Option<TaskUid>,
+}
+
+impl Generation {
+    /// Verifies and decodes `task_state`, the content of the manifest's file.
+    pub fn new(
+        manifest: BackupManifest,
+        task_state: &[u8],
+    ) -> Result<(Self, TaskState), BackupError> {
+        if compute_hash(task_state) != manifest.task_state.hash {
+            return Err(BackupError::Corrupt(format!("the file {}", manifest.task_state.hash)));
+        }
+        let (cluster_id, log_position, state) =
+            decode_task_state(task_state, manifest.task_store_version).map_err(|error| {
+                BackupError::Unusable(format!("cannot decode the task state: {error}"))
+            })?;
+        let last_task_uid = state.last_task_uid();
+        Ok((Self { manifest, cluster_id, log_position, last_task_uid }, state))
+    }
+
+    /// The first batch and the first task that the checkpoint lacks.
+    pub fn get_replay_start(&self) -> (BatchUid, TaskUid) {
+        let position = self.manifest.checkpoint.as_ref().map(|checkpoint| checkpoint.position);
+        position.map_or((0, 0), |position| (position.batch_uid + 1, position.task_uid + 1))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApiKeys {
+    pub revision: u64,
+    pub keys: Vec<ApiKey>,
+}
+
+impl ApiKeys {
+    pub fn from_state(state: &TaskState) -> Self {
+        Self { revision: state.api_key_revision(), keys: state.api_keys().cloned().collect() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedTask {
+    pub replay: ReplayTask,
+    /// `None` if the task was deleted from the history.
+    pub record: Option<Task>,
+    /// The content of a small payload. A large one is a file.
+    pub inline_payload: Option<Bytes>,
+}
+
+impl ArchivedTask {
+    pub fn get_payload_file(&self) -> Option<IndexFile> {
+        self.replay.payload.as_ref().filter(|_| self.inline_payload.is_none()).map(to_file)
+    }
+}
+
+/// A finished batch, so no task of it can still be canceled or failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedBatch {
+    pub uid: BatchUid,
+    pub engine_version: u32,
+    pub digest: Digest,
+    pub tasks: Vec<ArchivedTask>,
+}
+
+/// A node's answer to a request for the batches from some uid on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ArchivePage {
+    pub cluster_id: Option<ClusterId>,
+    /// Consecutive. They begin later than requested if the cluster has released some.
+    pub batches: Vec<ArchivedBatch>,
+    /// The digest of the batch before the requested one, if the node still knows it.
+    pub previous_digest: Option<Digest>,
+    /// Holds the large payloads open.
+    pub location: Option<BackupLocation>,
+    /// Present if they are newer than the client's.
+    pub api_keys: Option<ApiKeys>,
+    /// Every task that was acknowledged before this time is in these or in earlier batches.
+    pub covered_until: Option<TimestampMicros>,
+    pub has_more: bool,
+}
+
+/// The encoding is the format version, the hash of the body, and the body.
+pub fn encode_record(record: &impl Serialize) -> Vec<u8> {
+    let body = encode_tagged(record);
+    [&BACKUP.current.to_le_bytes()[..], &compute_hash(&body).0, &body].concat()
+}
+
+/// `name` describes the record in an error.
+pub fn decode_record<T: DeserializeOwned>(bytes: &[u8], name: &str) -> Result<T, BackupError> {
+    let (version, body) = verify_record(bytes, name)?;
+    BACKUP.check_version(version)?;
+    decode_tagged(body)
+        .map_err(|error| BackupError::Unusable(format!("cannot decode {name}: {error}")))
+}
+
+/// Returns the format version and the body.
+pub(super) fn verify_record<'a>(
+    bytes: &'a [u8],
+    name: &str,
+) -> Result<(u32, &'a [u8]), BackupError> {
+    let verified = bytes.split_first_chunk().and_then(|(version, rest)| {
+        let (hash, body) = rest.split_first_chunk()?;
+        (compute_hash(body).0 == *hash).then(|| (u32::from_le_bytes(*version), body))
+    });
+    verified.ok_or_else(|| BackupError::Corrupt(name.to_owned()))
+}
+
+pub(super) fn to_file(payload: &PayloadRef) -> IndexFile {
+    IndexFile { hash: payload.hash, size_bytes: payload.size_bytes }
+}
+
+pub(super) fn compute_hash(bytes: &[u8]) -> Digest {
+    Digest(blake3::hash(bytes).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damaged_record_is_refused() {
+        let record = BackupLocation { node_name: "n1".into(), id: 7 };
+        let decode = |bytes: &[u8]| decode_record::<BackupLocation>(bytes, "the record");
+        let bytes = encode_record(&record);
+        assert_eq!(decode(&bytes).unwrap(), record);
+        for index in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 4;
+            let error = decode(&damaged).unwrap_err();
+            assert_eq!(matches!(error, BackupError::Unsupported(_)), index < 4, "{error}");
+            assert!(decode(&bytes[..index]).is_err());
+        }
+    }
+}

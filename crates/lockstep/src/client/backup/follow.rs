@@ -1,0 +1,174 @@
+//! `lockstep backup --follow`: archives every finished batch, and takes a generation periodically.
+//!
+//! A pin in the cluster's log retains the payloads that are not archived yet, so a restart of this
+//! command or of any node leaves no gap.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use lockstep_cluster::backup::{ArchivePage, ArchiveWriter, ArchivedTask, BackupError};
+use lockstep_types::BatchUid;
+use serde_json::json;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::remote::RemoteCluster;
+use super::{BackupWriter, is_transient};
+use crate::client::Client;
+use crate::signal::listen_for_termination;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How often an idle archive renews its pin and the age of the backup.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(super) async fn follow_cluster(
+    writer: &BackupWriter,
+    client: &Client,
+    generation_interval: Duration,
+) -> Result<()> {
+    let termination = listen_for_termination()?;
+    // `None` until the pin exists, and then the first batch of the archive's last gapless range if
+    // that range begins in this run.
+    let (range_start, range_starts) = watch::channel(None);
+    let archive = writer.catalog.open_archive()?;
+    let mut follower =
+        Follower { writer, archive, pin_id: None, renewed_at: Instant::now(), range_start };
+    tokio::select! {
+        result = follower.run_archive(RemoteCluster::new(client)) => result,
+        result = run_generations(writer, RemoteCluster::new(client), generation_interval, range_starts) => result,
+        _ = termination => Ok(()),
+    }
+}
+
+/// Takes a generation when the newest is `interval` old, or does not reach the archive.
+async fn run_generations(
+    writer: &BackupWriter,
+    mut cluster: RemoteCluster<'_>,
+    interval: Duration,
+    mut range_starts: watch::Receiver<Option<BatchUid>>,
+) -> Result<()> {
+    loop {
+        let range_start = range_starts.wait_for(Option::is_some).await?.unwrap_or_default();
+        let newest = writer.catalog.find_newest_generation()?;
+        let newest = newest.filter(|generation| generation.get_replay_start().0 >= range_start);
+        let started_at =
+            Duration::from_micros(newest.map_or(0, |newest| newest.manifest.started_at));
+        let remaining = (started_at + interval).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?);
+        if !remaining.is_zero()
+            && timeout(remaining.min(interval), range_starts.changed()).await.is_ok()
+        {
+            continue;
+        }
+        match writer.create_generation(&cluster).await {
+            Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
+            // The node's clock may be behind this machine's by more than `interval`.
+            Ok(()) => drop(timeout(interval, range_starts.changed()).await),
+            error => return error,
+        }
+    }
+}
+
+struct Follower<'a> {
+    writer: &'a BackupWriter,
+    archive: ArchiveWriter,
+    pin_id: Option<u64>,
+    renewed_at: Instant,
+    range_start: watch::Sender<Option<BatchUid>>,
+}
+
+impl Follower<'_> {
+    async fn run_archive(&mut self, mut cluster: RemoteCluster<'_>) -> Result<()> {
+        let mut api_key_revision = None;
+        loop {
+            match self.archive_page(&cluster, &mut api_key_revision).await {
+                Ok(true) => {}
+                Ok(false) => sleep(POLL_INTERVAL).await,
+                Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn get_next_batch_uid(&self) -> BatchUid {
+        self.archive.get_end().map_or(0, |(uid, _)| uid + 1)
+    }
+
+    /// Returns whether the next page can be requested at once.
+    async fn archive_page(
+        &mut self,
+        cluster: &RemoteCluster<'_>,
+        api_key_revision: &mut Option<u64>,
+    ) -> Result<bool> {
+        let page = cluster.read_archive_page(self.get_next_batch_uid(), *api_key_revision).await?;
+        let (location, covered_until, has_more) =
+            (page.location.clone(), page.covered_until, page.has_more);
+        let has_batches = !page.batches.is_empty();
+        let result = self.store_page(cluster, page, api_key_revision).await;
+        if let Some(location) = &location {
+            cluster.close_backup(location).await;
+        }
+        let pin_id = result?;
+        if has_batches || self.pin_id.is_none() || self.renewed_at.elapsed() >= RENEWAL_INTERVAL {
+            // Without a generation that it continues, the archive restores nothing.
+            let newest = self.writer.catalog.find_newest_generation()?;
+            let start = newest.map(|generation| generation.get_replay_start().0);
+            let is_restorable = self.pin_id.is_some() && start >= *self.range_start.borrow();
+            let next_uid = self.get_next_batch_uid();
+            let update = json!({
+                "pinId": pin_id,
+                "batchUid": next_uid,
+                "coveredUntil": covered_until.filter(|_| is_restorable),
+            });
+            let retained_uid = cluster.update_backups(update).await?["firstBatchUid"].as_u64();
+            self.record_range_start(retained_uid.filter(|uid| *uid > next_uid).unwrap_or(0));
+            (self.pin_id, self.renewed_at) = (Some(pin_id), Instant::now());
+        }
+        Ok(has_more)
+    }
+
+    /// Returns the id of the directory's pin.
+    async fn store_page(
+        &mut self,
+        cluster: &RemoteCluster<'_>,
+        page: ArchivePage,
+        api_key_revision: &mut Option<u64>,
+    ) -> Result<u64> {
+        let catalog = &self.writer.catalog;
+        let pin_id = catalog.claim_directory(page.cluster_id, rand::random())?;
+        if let Some(((uid, digest), expected)) = self.archive.get_end().zip(page.previous_digest)
+            && digest != expected
+        {
+            let message = format!(
+                "the cluster's batch {uid} differs from the archived one: its history has forked"
+            );
+            return Err(BackupError::Unusable(message).into());
+        }
+        if let Some(keys) = &page.api_keys {
+            catalog.write_api_keys(keys)?;
+            *api_key_revision = Some(keys.revision);
+        }
+        let _guard = self.writer.files_lock.lock().await;
+        let tasks = page.batches.iter().flat_map(|batch| &batch.tasks);
+        for (file, location) in
+            tasks.filter_map(ArchivedTask::get_payload_file).zip(page.location.iter().cycle())
+        {
+            cluster.copy_file(location, file, &catalog.directory, "partial-archive").await?;
+        }
+        let first_uid = page.batches.first().map(|batch| batch.uid);
+        if let Some(uid) = first_uid.filter(|uid| *uid > self.get_next_batch_uid()) {
+            self.record_range_start(uid);
+        }
+        self.archive.append_batches(page.batches)?;
+        Ok(pin_id)
+    }
+
+    /// Records that the cluster has released batches before `batch_uid` that the archive lacks.
+    fn record_range_start(&self, batch_uid: BatchUid) {
+        if self.range_start.borrow().is_some_and(|start| start >= batch_uid) {
+            return;
+        } else if batch_uid > 0 && self.archive.get_end().is_some() {
+            eprintln!("The archive has a gap before batch {batch_uid}; a new generation follows.");
+        }
+        self.range_start.send_replace(Some(batch_uid));
+    }
+}

@@ -1,0 +1,173 @@
+//! `lockstep backup`: copies generations, and optionally every later task, to a directory.
+
+mod follow;
+mod remote;
+
+use std::fs::{DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lockstep_cluster::backup::{
+    BackupCatalog, BackupDirectory, BackupError, BackupManifest, Generation,
+};
+use lockstep_runtime::system::SystemDisk;
+use remote::RemoteCluster;
+use serde_json::json;
+use tokio::sync::Mutex;
+
+use super::{Client, ConnectionOptions, ResponseError, create_progress_bar};
+
+/// Each attempt may reach another node, and reuses the files of the earlier ones.
+const MIN_ATTEMPT_COUNT: usize = 3;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct BackupOptions {
+    /// Directory of one cluster's backups. Its generations share their files
+    #[arg(value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Keep running, and archive every later task
+    #[arg(long)]
+    follow: bool,
+    /// Number of generations to keep, with the archive since the oldest
+    #[arg(long, value_name = "N", default_value_t = 7, value_parser = clap::value_parser!(u16).range(1..))]
+    keep_generations: u16,
+    /// With --follow, the period of new generations
+    #[arg(long, value_name = "SECONDS", default_value_t = 24 * 3600, value_parser = clap::value_parser!(u32).range(1..))]
+    generation_interval: u32,
+    /// Accept a backup from a node that reaches no leader, and so may lack acknowledged tasks
+    #[arg(long, conflicts_with = "follow")]
+    allow_stale: bool,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+pub fn open_catalog(path: &Path) -> BackupCatalog {
+    BackupCatalog { directory: BackupDirectory::new(Arc::new(SystemDisk), path.to_owned()) }
+}
+
+/// Keeps a writer from pruning the directory until the result is dropped.
+pub fn lock_for_reading(path: &Path) -> Result<File> {
+    let lock = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    lock.lock_shared()?;
+    Ok(lock)
+}
+
+/// Refuses a directory that holds anything but a backup, whose files could be replaced.
+fn lock_for_writing(path: &Path) -> Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    open_catalog(path).check_entries()?;
+    let lock = File::create(path.join(BackupCatalog::LOCK_NAME))?;
+    lock.try_lock().context("another backup is using it")?;
+    Ok(lock)
+}
+
+/// Whether another attempt, perhaps on another node, may succeed.
+fn is_transient(error: &anyhow::Error) -> bool {
+    match (error.downcast_ref::<ResponseError>(), error.downcast_ref::<BackupError>()) {
+        (Some(error), _) => !matches!(error.status.as_u16(), 400 | 401 | 403),
+        (_, Some(error)) => matches!(error, BackupError::Io { .. }),
+        _ => true,
+    }
+}
+
+struct BackupWriter {
+    path: PathBuf,
+    catalog: BackupCatalog,
+    kept_count: usize,
+    allows_stale: bool,
+    /// Held by the archive from the first file of a page to its record, and by pruning.
+    files_lock: Mutex<()>,
+}
+
+impl BackupWriter {
+    async fn create_generation(&self, cluster: &RemoteCluster<'_>) -> Result<()> {
+        let manifest = cluster.open_backup().await?;
+        let location = manifest.location.clone();
+        let result = self.copy_generation(cluster, manifest).await;
+        cluster.close_backup(&location).await;
+        result?;
+        let _guard = self.files_lock.lock().await;
+        // A restore that is reading the directory postpones the pruning to the next generation.
+        let lock = File::open(&self.path)?;
+        if lock.try_lock().is_ok() {
+            let pruning = self.catalog.prune_generations(self.kept_count);
+            pruning.context("cannot delete old generations")?;
+        }
+        Ok(())
+    }
+
+    /// Copies the files that the directory lacks or holds corrupt.
+    async fn copy_generation(
+        &self,
+        cluster: &RemoteCluster<'_>,
+        manifest: BackupManifest,
+    ) -> Result<()> {
+        const PARTIAL_NAME: &str = "partial";
+        ensure!(
+            self.allows_stale || !manifest.is_stale,
+            "the node reaches no leader and may lack acknowledged tasks; use another node, or --allow-stale"
+        );
+        let mut task_state = Vec::new();
+        let append_chunk = |chunk: &[u8]| Ok(task_state.write_all(chunk)?);
+        cluster.read_file(&manifest.location, manifest.task_state, append_chunk).await?;
+        let (generation, state) = Generation::new(manifest, &task_state)?;
+        self.catalog.claim_directory(generation.cluster_id, rand::random())?;
+        self.catalog.check_successor(&generation)?;
+
+        let (manifest, directory) = (&generation.manifest, &self.catalog.directory);
+        let mut writer = directory.create_file(manifest.task_state, PARTIAL_NAME)?;
+        writer.append_chunk(&task_state).and_then(|()| writer.finish_file())?;
+        let files = manifest.list_files();
+        let total_bytes = files.iter().map(|file| file.size_bytes).sum();
+        let progress = create_progress_bar(total_bytes)?;
+        let mut copied_bytes = task_state.len() as u64;
+        for file in files {
+            copied_bytes +=
+                cluster.copy_file(&manifest.location, file, directory, PARTIAL_NAME).await?;
+            progress.inc(file.size_bytes);
+        }
+        self.catalog.add_generation(&generation, &state)?;
+        progress.finish_and_clear();
+        println!("The backup is complete. Copied {copied_bytes} of {total_bytes} bytes.");
+        if !manifest.is_stale
+            && let Err(error) =
+                cluster.update_backups(json!({"coveredUntil": manifest.started_at})).await
+        {
+            eprintln!("The cluster has not recorded the time of this backup: {error:#}");
+        }
+        Ok(())
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn create_backup(options: BackupOptions) -> Result<()> {
+    let path = options.output_directory;
+    let _lock = lock_for_writing(&path)
+        .with_context(|| format!("cannot write a backup to {}", path.display()))?;
+    let attempt_count = options.connection.urls.len().max(MIN_ATTEMPT_COUNT);
+    let client = Client::new(options.connection)?;
+    let writer = BackupWriter {
+        catalog: open_catalog(&path),
+        path,
+        kept_count: options.keep_generations.into(),
+        allows_stale: options.allow_stale,
+        files_lock: Mutex::default(),
+    };
+    if options.follow {
+        let interval = Duration::from_secs(options.generation_interval.into());
+        return follow::follow_cluster(&writer, &client, interval).await;
+    }
+    let mut cluster = RemoteCluster::new(&client);
+    for _ in 1..attempt_count {
+        match writer.create_generation(&cluster).await {
+            Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
+            result => return result,
+        }
+    }
+    writer.create_generation(&cluster).await
+}

@@ -1,0 +1,114 @@
+//! The backup routes of a running cluster.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use lockstep_cluster::backup::{
+    ArchivePage, BackupDirectory, BackupLocation, BackupManifest, decode_record,
+};
+use lockstep_types::{BatchUid, IndexFile};
+use reqwest::{Method, RequestBuilder};
+use serde_json::Value;
+
+use super::RETRY_INTERVAL;
+use crate::client::Client;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct RemoteCluster<'a> {
+    client: &'a Client,
+    /// Selects one of the URLs.
+    failure_count: usize,
+}
+
+async fn fetch_bytes(request: RequestBuilder) -> Result<Bytes> {
+    Ok(Client::send_request(request.timeout(REQUEST_TIMEOUT)).await?.bytes().await?)
+}
+
+impl<'a> RemoteCluster<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        Self { client, failure_count: 0 }
+    }
+
+    /// Prints `error`, waits, and turns to the next URL.
+    pub async fn report_failure(&mut self, error: &anyhow::Error) {
+        eprintln!("Retrying: {error:#}");
+        self.failure_count += 1;
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+
+    pub async fn open_backup(&self) -> Result<BackupManifest> {
+        let bytes = fetch_bytes(self.build_request(Method::POST, "backups")).await?;
+        Ok(decode_record(&bytes, "the node's manifest")?)
+    }
+
+    /// Ignores errors, because a node closes an abandoned backup by itself.
+    pub async fn close_backup(&self, location: &BackupLocation) {
+        drop(fetch_bytes(self.build_location_request(Method::DELETE, location)).await);
+    }
+
+    pub async fn read_archive_page(
+        &self,
+        first_batch_uid: BatchUid,
+        api_key_revision: Option<u64>,
+    ) -> Result<ArchivePage> {
+        let query = [("batch", Some(first_batch_uid)), ("keyRevision", api_key_revision)];
+        let bytes = fetch_bytes(self.build_request(Method::GET, "archive").query(&query)).await?;
+        Ok(decode_record(&bytes, "the node's archive page")?)
+    }
+
+    pub async fn update_backups(&self, update: Value) -> Result<Value> {
+        let bytes = fetch_bytes(self.build_request(Method::POST, "archive").json(&update)).await?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    pub async fn read_file(
+        &self,
+        location: &BackupLocation,
+        file: IndexFile,
+        mut append_chunk: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut offset = 0;
+        while offset < file.size_bytes {
+            let query = [("file", file.hash.to_string()), ("offset", offset.to_string())];
+            let request = self.build_location_request(Method::GET, location).query(&query);
+            let chunk = fetch_bytes(request).await?;
+            ensure!(!chunk.is_empty(), "the node's file {} is truncated", file.hash);
+            append_chunk(&chunk)?;
+            offset += chunk.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Copies `file` unless `directory` holds it intact. Returns the number of copied bytes.
+    pub async fn copy_file(
+        &self,
+        location: &BackupLocation,
+        file: IndexFile,
+        directory: &BackupDirectory,
+        partial_name: &str,
+    ) -> Result<u64> {
+        // Hashing a large file must not stall the archive, which shares this thread.
+        let reader = directory.clone();
+        if tokio::task::spawn_blocking(move || reader.read_file(file).is_ok()).await? {
+            return Ok(0);
+        }
+        let mut writer = directory.create_file(file, partial_name)?;
+        self.read_file(location, file, |chunk| Ok(writer.append_chunk(chunk)?)).await?;
+        // A damaged copy on one node is no reason to give up.
+        writer
+            .finish_file()
+            .map_err(|error| anyhow::anyhow!("{:#}", anyhow::Error::from(error)))?;
+        Ok(file.size_bytes)
+    }
+
+    fn build_location_request(&self, method: Method, location: &BackupLocation) -> RequestBuilder {
+        let request = self.build_request(method, &format!("backups/{}", location.id));
+        request.query(&[("node", &location.node_name)])
+    }
+
+    fn build_request(&self, method: Method, route: &str) -> RequestBuilder {
+        self.client.build_request(self.failure_count, method, &format!("/cluster/{route}"))
+    }
+}

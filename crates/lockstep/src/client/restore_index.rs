@@ -1,0 +1,323 @@
+//! `lockstep restore-index`: rebuilds one index from a backup, and puts it into a running cluster.
+//!
+//! The index is rebuilt in a scratch directory and uploaded under a temporary uid. The cluster then
+//! replays the tasks that arrived meanwhile onto that copy, and swaps the two. A pin retains those
+//! tasks' payloads from the start.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lockstep_cluster::backup::{IndexSelection, ReplayProgress, ReplayRequest, Timeline};
+use lockstep_index::{Engine, EngineOptions, Version};
+use lockstep_search::{FetchRequest, fetch_documents};
+use lockstep_types::{TaskUid, WorkContext};
+use reqwest::{Method, StatusCode};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::backup::{lock_for_reading, open_catalog};
+use super::tasks::{TaskRequest, TaskSubmitter};
+use super::{Client, ConnectionOptions, ResponseError, create_progress_bar};
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+const UPLOAD_BYTES: usize = 32 << 20;
+const MAX_PAGE_DOCUMENT_COUNT: usize = 4096;
+
+#[derive(clap::Args)]
+pub struct RestoreIndexOptions {
+    /// Directory that `lockstep backup` wrote
+    #[arg(value_name = "DIR")]
+    backup_directory: PathBuf,
+    /// The index to rebuild
+    #[arg(long, value_name = "NAME", value_parser = parse_index_uid)]
+    index: String,
+    /// Create this index from the result, and leave the original as it is
+    #[arg(long = "as", value_name = "NAME", value_parser = parse_index_uid)]
+    new_index: Option<String>,
+    /// Stop after this task. By default every later write is kept
+    #[arg(long, value_name = "UID")]
+    until_task: Option<TaskUid>,
+    /// Leave this task out. May be repeated
+    #[arg(long, value_name = "UID", value_delimiter = ',')]
+    skip_task: Vec<TaskUid>,
+    /// Directory with room for a copy of the backup's indexes [default: the temporary directory]
+    #[arg(long, value_name = "DIR")]
+    scratch_dir: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+fn parse_index_uid(uid: &str) -> Result<String> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    ensure!(
+        !uid.is_empty() && uid.bytes().all(is_allowed),
+        "expected letters, digits, `-` and `_`"
+    );
+    Ok(uid.to_owned())
+}
+
+#[derive(Deserialize)]
+struct DocumentPage<'a> {
+    #[serde(borrow)]
+    results: Vec<&'a RawValue>,
+    next: Option<String>,
+}
+
+struct IndexRestore<'a> {
+    submitter: TaskSubmitter<'a>,
+    options: &'a Options,
+    copy_uid: String,
+    pin_id: u64,
+}
+
+struct Options {
+    backup_directory: PathBuf,
+    scratch_directory: PathBuf,
+    selection: IndexSelection,
+    new_index_uid: Option<String>,
+}
+
+#[tokio::main]
+pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
+    let client = Client::new(options.connection)?;
+    let options = Options {
+        backup_directory: options.backup_directory,
+        scratch_directory: options.scratch_dir.unwrap_or_else(std::env::temp_dir),
+        new_index_uid: options.new_index.filter(|uid| *uid != options.index),
+        selection: IndexSelection {
+            index_uid: options.index,
+            until_task_uid: options.until_task,
+            skipped_task_uids: options.skip_task.into_iter().collect(),
+        },
+    };
+    let pin_id = rand::random();
+    let restore = IndexRestore {
+        submitter: TaskSubmitter::new(&client, RETRY_TIMEOUT),
+        options: &options,
+        copy_uid: format!("restore-{pin_id:016x}"),
+        pin_id,
+    };
+    let first_retained_uid = restore.set_pin(Some(0)).await?;
+    let renew_pin = async {
+        loop {
+            tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
+            drop(restore.set_pin(Some(0)).await);
+        }
+    };
+    let result = tokio::select! {
+        result = restore.run_steps(first_retained_uid) => result,
+        _ = crate::signal::listen_for_termination()? => Err(anyhow::anyhow!("interrupted")),
+        () = renew_pin => unreachable!("the loop never ends"),
+    };
+    // After a swap the copy holds the replaced content.
+    if restore.has_index(&restore.copy_uid).await.unwrap_or(false) {
+        let path = format!("/indexes/{}", restore.copy_uid);
+        if let Err(error) = restore.run_task(Method::DELETE, path, json!({})).await {
+            eprintln!("Cannot delete the index `{}`: {error:#}", restore.copy_uid);
+        }
+    }
+    drop(restore.set_pin(None).await);
+    result
+}
+
+impl IndexRestore<'_> {
+    async fn run_steps(&self, first_retained_uid: TaskUid) -> Result<()> {
+        let Options { backup_directory, scratch_directory, selection, new_index_uid } =
+            self.options;
+        let index_uid = &selection.index_uid;
+        if let Some(uid) = new_index_uid {
+            ensure!(!self.has_index(uid).await?, "the index `{uid}` of --as already exists");
+        }
+        let lock = lock_for_reading(backup_directory)?;
+        let mut timeline = self.open_timeline()?;
+        let mut checked = timeline.clone();
+        checked.replay_index(selection, None)?;
+        self.check_continuation(&checked, first_retained_uid).await?;
+
+        let scratch =
+            tempfile::Builder::new().prefix("lockstep-restore-").tempdir_in(scratch_directory)?;
+        let engine = Engine::open(scratch.path(), EngineOptions::default())?;
+        tokio::task::block_in_place(|| {
+            let files = timeline.generation.manifest.checkpoint.iter().flat_map(|c| &c.files);
+            let progress = create_progress_bar(files.map(|file| file.size_bytes).sum())?;
+            timeline.install_checkpoint(&engine, &|bytes| progress.inc(bytes))?;
+            progress.finish_and_clear();
+            anyhow::Ok(timeline.replay_index(selection, Some(&engine))?)
+        })?;
+        drop(lock);
+        let version = engine.get_version().context("the rebuilt index is not published")?;
+        self.upload_index(&version).await?;
+
+        let target_uid = new_index_uid.as_ref().unwrap_or(index_uid);
+        let swaps_indexes = new_index_uid.is_none();
+        if swaps_indexes && !self.has_index(index_uid).await? {
+            // A write may create it first.
+            drop(self.run_task(Method::POST, "/indexes".into(), json!({"uid": index_uid})).await);
+        }
+        let mut task_uid = None;
+        if selection.until_task_uid.is_none() {
+            task_uid = self.replay_later_tasks(timeline.get_next_task_uid(), swaps_indexes).await?;
+        }
+        let task = match task_uid {
+            Some(uid) => self.submitter.wait_for_task(uid).await?,
+            None => {
+                let swap =
+                    json!([{"indexes": [self.copy_uid, target_uid], "rename": !swaps_indexes}]);
+                self.run_task(Method::POST, "/swap-indexes".into(), swap).await?
+            }
+        };
+        println!("Task {} has restored the index `{target_uid}`.", task["uid"]);
+        Ok(())
+    }
+
+    fn open_timeline(&self) -> Result<Timeline> {
+        let IndexSelection { until_task_uid, skipped_task_uids, .. } = &self.options.selection;
+        let end_uids = until_task_uid.map(|uid| uid.saturating_add(1)).into_iter();
+        let end_uid =
+            end_uids.chain(skipped_task_uids.first().copied()).min().unwrap_or(TaskUid::MAX);
+        let catalog = open_catalog(&self.options.backup_directory);
+        Ok(Timeline::open(&catalog, |generation| generation.get_replay_start().1 <= end_uid)?.0)
+    }
+
+    /// Checks that the cluster has the tasks after the end of `timeline`, unless none is needed.
+    async fn check_continuation(
+        &self,
+        timeline: &Timeline,
+        first_retained_uid: TaskUid,
+    ) -> Result<()> {
+        let IndexSelection { index_uid, until_task_uid, skipped_task_uids } =
+            &self.options.selection;
+        let next_uid = timeline.get_next_task_uid();
+        for uid in skipped_task_uids.range(next_uid..) {
+            ensure!(until_task_uid.is_none(), "--skip-task is {uid}, which is after --until-task");
+            let task =
+                self.submitter.fetch_json(Method::GET, &format!("/tasks/{uid}"), None).await?;
+            let is_own = task["indexUid"] == **index_uid || task["type"] == "indexSwap";
+            ensure!(is_own, "--skip-task is {uid}, which does not change `{index_uid}`");
+        }
+        if until_task_uid.is_none() {
+            let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
+            let cluster_id = timeline.generation.cluster_id.map(|id| format!("{id:032x}"));
+            let advice = format!("add `--until-task {}`", next_uid.saturating_sub(1));
+            ensure!(
+                status["clusterId"].as_str() == cluster_id.as_deref(),
+                "the backup is of another cluster, so later tasks cannot be replayed; {advice}"
+            );
+            ensure!(
+                first_retained_uid <= next_uid,
+                "the backup has a gap: it ends before task {next_uid}, and the cluster retains tasks \
+                 only from {first_retained_uid}; to accept their loss, {advice}"
+            );
+        }
+        Ok(())
+    }
+
+    async fn upload_index(&self, version: &Version) -> Result<()> {
+        let index_uid = &self.options.selection.index_uid;
+        let index =
+            version.get_index(index_uid).context("the backup lacks the index at that task")?;
+        let creation = json!({"uid": self.copy_uid, "primaryKey": index.primary_key()});
+        self.run_task(Method::POST, "/indexes".into(), creation).await?;
+        // Versions would make the cluster judge the upload itself.
+        let mut settings = index.settings().to_json();
+        let version_attribute = settings["versionAttribute"].take();
+        let settings_path = format!("/indexes/{}/settings", self.copy_uid);
+        self.run_task(Method::PATCH, settings_path.clone(), settings).await?;
+
+        let (mut cursor, mut limit) = (None, MAX_PAGE_DOCUMENT_COUNT);
+        let (mut page_json, mut payload) = (Vec::new(), Vec::new());
+        loop {
+            let request = json!({"limit": limit, "after": cursor}).to_string();
+            let request = FetchRequest::from_json(request.as_bytes())?;
+            page_json.clear();
+            match fetch_documents(
+                version,
+                index_uid,
+                &request,
+                &WorkContext::default(),
+                &mut page_json,
+            ) {
+                // The page exceeds the size limit of a response.
+                Err(_) if limit > 1 => {
+                    limit /= 2;
+                    continue;
+                }
+                result => result?,
+            }
+            let page: DocumentPage = serde_json::from_slice(&page_json)?;
+            for document in page.results {
+                payload.extend(document.get().bytes().chain([b'\n']));
+                if payload.len() >= UPLOAD_BYTES {
+                    self.upload_documents(std::mem::take(&mut payload)).await?;
+                }
+            }
+            cursor = page.next;
+            if cursor.is_none() {
+                break;
+            }
+        }
+        if !payload.is_empty() {
+            self.upload_documents(payload).await?;
+        }
+        if !version_attribute.is_null() {
+            let settings = json!({"versionAttribute": version_attribute});
+            self.run_task(Method::PATCH, settings_path, settings).await?;
+        }
+        Ok(())
+    }
+
+    async fn upload_documents(&self, payload: Vec<u8>) -> Result<()> {
+        let path = format!("/indexes/{}/documents", self.copy_uid);
+        let request =
+            TaskRequest::new(Method::POST, path, "application/x-ndjson".into(), payload.into());
+        self.submitter.run_task(&request).await.map(drop)
+    }
+
+    /// Returns the uid of the swap.
+    async fn replay_later_tasks(
+        &self,
+        next_task_uid: TaskUid,
+        swaps_indexes: bool,
+    ) -> Result<Option<TaskUid>> {
+        let mut request = ReplayRequest {
+            index_uid: self.options.selection.index_uid.clone(),
+            copy_uid: self.copy_uid.clone(),
+            next_task_uid,
+            skipped_task_uids: Vec::from_iter(self.options.selection.skipped_task_uids.clone()),
+            swaps_indexes,
+        };
+        loop {
+            let body = serde_json::to_value(&request)?;
+            let reply =
+                self.submitter.fetch_json(Method::POST, "/cluster/replay-index", Some(&body));
+            let progress: ReplayProgress = serde_json::from_value(reply.await?)?;
+            if progress.is_complete {
+                return Ok(progress.swap_task_uid);
+            }
+            request.next_task_uid = progress.next_task_uid;
+        }
+    }
+
+    /// Sets or removes the pin. Returns the first task that the cluster retains.
+    async fn set_pin(&self, batch_uid: Option<u64>) -> Result<TaskUid> {
+        let body = json!({"pinId": self.pin_id, "batchUid": batch_uid});
+        let reply =
+            self.submitter.fetch_json(Method::POST, "/cluster/archive", Some(&body)).await?;
+        reply["firstTaskUid"].as_u64().context("the response has no `firstTaskUid`")
+    }
+
+    async fn has_index(&self, uid: &str) -> Result<bool> {
+        let is_missing = |error: &ResponseError| error.status == StatusCode::NOT_FOUND;
+        match self.submitter.fetch_json(Method::GET, &format!("/indexes/{uid}"), None).await {
+            Err(error) if error.downcast_ref().is_some_and(is_missing) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    async fn run_task(&self, method: Method, path: String, body: Value) -> Result<Value> {
+        self.submitter.run_task(&TaskRequest::from_json(method, path, &body)).await
+    }
+}
