@@ -55,6 +55,17 @@ pub enum ReadFault {
     Panic,
 }
 
+/// A lasting fault of one node's index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IndexFault {
+    PanickingBatches,
+    UnreadableFiles,
+    NewerFormat,
+    WrongScrubDigest,
+    /// Ends when a checkpoint is installed.
+    WrongPostings,
+}
+
 pub struct ModelEngine {
     disk: SimulatedDisk,
     state: Mutex<EngineState>,
@@ -71,6 +82,8 @@ struct EngineState {
     /// Replaces the content of the next record, as a memory error would.
     wrong_content: Option<Digest>,
     read_fault: Option<ReadFault>,
+    index_fault: Option<IndexFault>,
+    panic_count: u64,
     /// Makes every batch fail with a local error.
     is_stalled: bool,
     /// The payload hashes of the preparations that were not discarded.
@@ -115,6 +128,19 @@ impl ModelEngine {
         self.state.lock().read_fault
     }
 
+    pub fn set_index_fault(&self, fault: Option<IndexFault>) {
+        self.state.lock().index_fault = fault;
+    }
+
+    pub fn has_index_fault(&self, fault: IndexFault) -> bool {
+        self.state.lock().index_fault == Some(fault)
+    }
+
+    #[cfg(test)]
+    pub fn get_panic_count(&self) -> u64 {
+        self.state.lock().panic_count
+    }
+
     pub fn count_preparations(&self) -> usize {
         self.state.lock().preparations.len()
     }
@@ -131,24 +157,22 @@ impl ModelEngine {
         state.version = Some(Arc::new(version));
     }
 
-    /// Returns the records of `file`, or deletes it if it is corrupt.
     fn read_records(&self, file: IndexFile) -> Result<Vec<Record>, EngineError> {
-        let path = get_file_path(file);
-        match self.disk.read_file(&path) {
+        if self.has_index_fault(IndexFault::UnreadableFiles) {
+            return Err(io::Error::other("the file is unreadable").into());
+        }
+        match self.disk.read_file(&get_file_path(file)) {
             Ok(content) if compute_hash(&content) == file.hash => {
                 Ok(postcard::from_bytes(&content).expect("the hash matches"))
             }
-            _ => {
-                self.disk.remove_file_if_present(&path)?;
-                Err(EngineError::Corrupt(format!("file {} is missing or corrupt", file.hash)))
-            }
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => Err(EngineError::Corrupt(format!("file {} is missing or corrupt", file.hash))),
         }
     }
 
     fn read_version(&self, checkpoint: &Checkpoint) -> Result<Version, EngineError> {
-        // Every file is read before the first error returns, to delete all corrupt ones.
-        let files: Vec<_> = checkpoint.files.iter().map(|file| self.read_records(*file)).collect();
-        let records = files.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
+        let files = checkpoint.files.iter().map(|file| self.read_records(*file));
+        let records = files.collect::<Result<Vec<_>, _>>()?.concat();
         Ok(Version { position: Some(checkpoint.position), records })
     }
 
@@ -181,16 +205,22 @@ impl ModelEngine {
 impl IndexEngine for ModelEngine {
     fn load_committed_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
         self.unload_state();
-        let Ok(manifest) = self.disk.read_file(Path::new(MANIFEST_PATH)) else {
-            self.publish_version(Version::default());
-            return Ok(None);
+        if self.has_index_fault(IndexFault::NewerFormat) {
+            return Err(EngineError::Unsupported("the checkpoint has a newer format".into()));
+        }
+        let manifest = match self.disk.read_file(Path::new(MANIFEST_PATH)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.publish_version(Version::default());
+                return Ok(None);
+            }
+            result => result?,
         };
         // The previous process may have crashed between renaming the manifest and syncing that.
         self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
-        let checkpoint = decode_manifest(&manifest)?;
+        let checkpoint = self.track_checkpoint(decode_manifest(&manifest)?);
+        self.state.lock().committed = Some(checkpoint.clone());
         self.publish_version(self.read_version(&checkpoint)?);
-        let checkpoint = self.track_checkpoint(checkpoint);
-        Ok(Some(self.state.lock().committed.insert(checkpoint).position))
+        Ok(Some(checkpoint.position))
     }
 
     fn prepare_task(
@@ -209,6 +239,10 @@ impl IndexEngine for ModelEngine {
     fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
         if self.state.lock().is_stalled {
             return Err(io::Error::other("the engine is stalled").into());
+        }
+        if self.has_index_fault(IndexFault::PanickingBatches) {
+            self.state.lock().panic_count += 1;
+            return Err(EngineError::Bug("model".into()));
         }
         let version = self.get_version().expect("I3: a batch is applied without a version");
         let Version { position, mut records } = Version::clone(&version);
@@ -247,7 +281,7 @@ impl IndexEngine for ModelEngine {
         let mut files = Vec::new();
         for content in version.records.chunks(RECORDS_PER_FILE).map(encode_value) {
             let file = IndexFile { hash: compute_hash(&content), size_bytes: content.len() as u64 };
-            if self.get_size(&get_file_path(file)).is_err() {
+            if self.read_records(file).is_err() {
                 self.disk.write_file_atomically(&get_file_path(file), &content)?;
             }
             files.push(file);
@@ -312,6 +346,7 @@ impl IndexEngine for ModelEngine {
         }
         download.sync_data()?;
         self.disk.rename_file(&path, &get_file_path(file))?;
+        self.state.lock().index_fault.take_if(|fault| *fault == IndexFault::UnreadableFiles);
         Ok(self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?)
     }
 
@@ -322,6 +357,7 @@ impl IndexEngine for ModelEngine {
         self.publish_version(version);
         self.state.lock().transfer_target.clear();
         self.state.lock().has_installed_snapshot = true;
+        self.state.lock().index_fault.take_if(|fault| *fault == IndexFault::WrongPostings);
         Ok(())
     }
 
@@ -338,7 +374,13 @@ impl IndexEngine for ModelEngine {
             decode_manifest(&self.disk.read_file(Path::new(MANIFEST_PATH))?)?;
             self.read_version(&checkpoint)?;
         }
-        Ok(self.get_version().and_then(|version| version.position))
+        let mut position = self.get_version().and_then(|version| version.position);
+        if let Some(position) =
+            position.as_mut().filter(|_| self.has_index_fault(IndexFault::WrongScrubDigest))
+        {
+            position.digest = Digest::default();
+        }
+        Ok(position)
     }
 
     fn set_large_merges_deferred(&self, _deferred: bool) {}

@@ -12,7 +12,7 @@ use lockstep_runtime::{Disk, Random, Runtime};
 use parking_lot::Mutex;
 
 use crate::config::RUNTIME_DIRECTORY;
-use crate::engine::ModelEngine;
+use crate::engine::{IndexFault, ModelEngine};
 use crate::environment::{
     HostNetwork, Router, SeededRandom, SimulatedClock, SimulatedDisk, SimulatedExecutor,
 };
@@ -36,6 +36,8 @@ pub struct Host {
     pub damaged_at_index: Option<u64>,
     /// Whether the host ever lost data. It then counts toward every durability majority.
     pub was_damaged: bool,
+    /// The fault with which the index of the next process starts.
+    pub index_fault: Option<IndexFault>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +85,7 @@ impl Host {
             is_leaving: false,
             damaged_at_index: None,
             was_damaged: false,
+            index_fault: None,
         }
     }
 
@@ -174,6 +177,7 @@ impl Host {
             has_exited: Arc::default(),
             tokio,
         };
+        process.engine.set_index_fault(self.index_fault);
         let runtime = Runtime {
             clock: self.clock.clone(),
             random: Arc::new(random.clone()),

@@ -9,11 +9,12 @@ use lockstep_cluster::Node;
 use lockstep_cluster::read::{
     Decline, LocalOutcome, MinTask, ReadExecutor, ReadGate, ReadMode, ReadOptions, VersionCheck,
 };
+use lockstep_cluster::scrub::SampledVersion;
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use lockstep_types::{ApiError, EngineError, ErrorCode};
 use serde::{Deserialize, Serialize};
 
-use crate::engine::{ModelEngine, ReadFault};
+use crate::engine::{IndexFault, ModelEngine, ReadFault};
 use crate::host::Host;
 use crate::simulation::Simulation;
 
@@ -71,6 +72,15 @@ impl ReadExecutor for ModelSearch {
 }
 
 pub fn register_read_handler(node: &Arc<Node>, engine: Arc<ModelEngine>) {
+    let sampled_engine = engine.clone();
+    node.replica().scrubber.set_sampler(Arc::new(move || {
+        let hash = u64::from(sampled_engine.has_index_fault(IndexFault::WrongPostings));
+        let position = sampled_engine.get_version()?.position?;
+        Some(SampledVersion {
+            position,
+            run_queries: Box::new(move |seed| vec![Some(seed ^ hash)]),
+        })
+    }));
     let weak_node = Arc::downgrade(node);
     node.replica().reads.set_read_handler(Arc::new(move |_, terms| {
         let (node, engine) = (weak_node.upgrade(), engine.clone());

@@ -125,7 +125,7 @@ pub fn create_document_write(index_uid: &str) -> TaskOperation {
     })
 }
 
-fn start_write(simulation: &Simulation, host: &Host, operation: TaskOperation) {
+pub fn start_write(simulation: &Simulation, host: &Host, operation: TaskOperation) {
     let random = &simulation.random;
     let write_id = simulation.checker.lock().writes.add_write(|write_id| {
         let has_body =

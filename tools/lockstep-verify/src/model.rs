@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, HashMap};
 use serde::{Deserialize, Serialize};
 
 pub const INDEX_COUNT: usize = 3;
+/// One more index, with `revision` as its `versionAttribute`. It is never searched, swapped or deleted.
+pub const VERSIONED_INDEX: usize = INDEX_COUNT;
 pub const INDEX_UID_PREFIX: &str = "verify-";
 pub const GROUP_COUNT: u32 = 8;
 /// Small writes use document ids below this value. Bulk writes also use higher ones.
@@ -79,6 +81,10 @@ pub enum Operation {
     UpdatePrices {
         ids: Vec<u32>,
     },
+    /// Replaces these documents and deletes all others, with `deleteMissing`.
+    FullFeed {
+        ids: Vec<u32>,
+    },
     /// Valid documents followed by one with an invalid id. The task must fail atomically.
     ReplaceWithInvalidId {
         ids: Vec<u32>,
@@ -102,6 +108,7 @@ impl Operation {
             Self::Configure => "settingsUpdate",
             Self::Replace { .. }
             | Self::UpdatePrices { .. }
+            | Self::FullFeed { .. }
             | Self::ReplaceWithInvalidId { .. } => "documentAdditionOrUpdate",
             Self::Delete { .. } | Self::DeleteGroup { .. } | Self::DeleteAll => "documentDeletion",
             Self::DeleteIndex => "indexDeletion",
@@ -227,11 +234,30 @@ impl Index {
 /// The expected state of the workload's indexes after a sequence of tasks.
 #[derive(Default)]
 pub struct Model {
-    indexes: [Option<Index>; INDEX_COUNT],
+    indexes: [Option<Index>; INDEX_COUNT + 1],
+    /// The writes to `VERSIONED_INDEX` by write id, which is their version, since its newest full feed.
+    versioned_writes: BTreeMap<u64, Operation>,
 }
 
 impl Model {
     pub fn apply_write(&mut self, write_id: u64, index: usize, operation: &Operation) -> Outcome {
+        if index != VERSIONED_INDEX {
+            return self.apply_in_order(write_id, index, operation);
+        }
+        // The documents are what applying the writes in version order gives.
+        self.versioned_writes.insert(write_id, operation.clone());
+        let mut writes = std::mem::take(&mut self.versioned_writes);
+        let feed = writes.iter().rfind(|(_, write)| matches!(write, Operation::FullFeed { .. }));
+        let writes = writes.split_off(&feed.map_or(0, |(id, _)| *id));
+        self.indexes[index] = Some(Index::default());
+        for (id, write) in &writes {
+            self.apply_in_order(*id, index, write);
+        }
+        self.versioned_writes = writes;
+        Outcome::Succeeded
+    }
+
+    fn apply_in_order(&mut self, write_id: u64, index: usize, operation: &Operation) -> Outcome {
         match (operation, &mut self.indexes[index]) {
             (Operation::Configure, slot) => slot.get_or_insert_default().is_configured = true,
             (Operation::Replace { ids }, slot) => {
@@ -239,6 +265,12 @@ impl Model {
                 for &id in ids {
                     state.replace_document(Document::generate_full(write_id, id));
                 }
+            }
+            (Operation::FullFeed { ids }, slot) => {
+                let state = slot.get_or_insert_default();
+                ids.iter()
+                    .for_each(|&id| state.replace_document(Document::generate_full(write_id, id)));
+                return state.delete_matching(|document| !ids.contains(&document.id));
             }
             (Operation::UpdatePrices { ids }, slot) => {
                 let state = slot.get_or_insert_default();

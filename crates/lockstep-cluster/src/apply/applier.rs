@@ -13,13 +13,14 @@ use parking_lot::Mutex;
 
 use super::Preparer;
 use super::attempts::{AttemptCounter, clear_attempts, open_attempt_counter};
-use super::peer_batches::{BatchCopy, PlannedBatch, fetch_batch, plan_batch};
+use super::peer_batches::{BatchCopy, PlannedBatch, fetch_batch};
 use super::restorer::Restorer;
+use super::step::{Step, select_step};
 use crate::lease::LeaseHolder;
 use crate::read::PeerMonitor;
 use crate::replica::{
-    ApplierPhase, BatchReport, PendingBatch, ReplicaContext, ReplicaState, Restore, count_batches,
-    count_tasks, get_retention_floor,
+    ApplierPhase, BatchReport, PendingBatch, ReplicaContext, ReplicaState, count_batches,
+    count_tasks,
 };
 use crate::snapshot::{Backlog, SnapshotClient, TransferError};
 
@@ -52,19 +53,6 @@ enum ApplierError {
         last_task_uid: TaskUid,
         attempt_count: u32,
     },
-}
-
-enum Step {
-    Restore(Restore),
-    ReplaceUnreadableFiles,
-    /// The next batch is below the retention floor.
-    Transfer,
-    Apply {
-        batch: PlannedBatch,
-        session_nonce: u64,
-    },
-    /// There is no leader, and the peer at this address is ahead.
-    CopyFrom(String),
 }
 
 pub(crate) struct Applier {
@@ -176,24 +164,7 @@ impl Applier {
                 read.skipped_task_uids = state.skipped_task_uids().to_vec()
             });
         }
-        let progress = self.state.get_progress();
-        if let Some(restore) = progress.pending_restore {
-            return Some(Step::Restore(restore));
-        }
-        if progress.needs_replacement {
-            return Some(Step::ReplaceUnreadableFiles);
-        }
-        let uid = count_batches(progress.position);
-        if uid < get_retention_floor(state) {
-            return Some(Step::Transfer);
-        }
-        if progress.includes_failed_task(state) {
-            return None;
-        }
-        if let Some(batch) = plan_batch(state, uid) {
-            return Some(Step::Apply { batch, session_nonce: progress.session_nonce });
-        }
-        self.peers.find_batch_source(uid).map(Step::CopyFrom)
+        select_step(&self.state.get_progress(), state, |uid| self.peers.find_batch_source(uid))
     }
 
     /// Applies the next batch from a peer's log, or its checkpoint if that log begins later.

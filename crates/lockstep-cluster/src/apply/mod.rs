@@ -7,6 +7,7 @@ mod checkpointer;
 mod peer_batches;
 mod preparer;
 mod restorer;
+mod step;
 mod verifier;
 
 pub(crate) use applier::Applier;

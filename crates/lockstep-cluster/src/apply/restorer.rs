@@ -12,8 +12,9 @@ use lockstep_types::EngineError;
 use crate::replica::{ApplierPhase, ReplicaContext, ReplicaState, Restore};
 use crate::snapshot::{SnapshotClient, TransferError};
 
-/// After this many loads have failed without a checksum error, a peer's files are tried too.
-const MAX_LOAD_FAILURE_COUNT: u32 = 5;
+/// Each time this many loads have failed without a checksum error, which takes about half a minute,
+/// a peer's files are tried too.
+const LOAD_FAILURES_PER_TRANSFER: u32 = 32;
 
 pub(super) struct Restorer {
     context: Arc<ReplicaContext>,
@@ -45,7 +46,8 @@ impl Restorer {
             // A peer's files would be as unreadable for this release.
             Err(error @ EngineError::Unsupported(_)) => Err(error.into()),
             Err(error)
-                if self.load_failure_count.fetch_add(1, Relaxed) < MAX_LOAD_FAILURE_COUNT =>
+                if !(self.load_failure_count.fetch_add(1, Relaxed) + 1)
+                    .is_multiple_of(LOAD_FAILURES_PER_TRANSFER) =>
             {
                 Err(error.into())
             }

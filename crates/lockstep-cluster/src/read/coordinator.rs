@@ -273,6 +273,9 @@ impl ReadCoordinator {
                 return Err(build_failure_error(failure));
             }
             let (targets, named_at) = self.list_fresh_targets();
+            // A peer that answers probes as fresh, and that the read did not reach, counts as named.
+            let named_at =
+                named_at.max(self.peers.get_last_fresh_time(&attempts.unreachable_targets));
             if !has_retried && exhausted_at.is_some() && named_at > exhausted_at {
                 has_retried = true;
                 attempts.forget_ended_attempts();
@@ -381,7 +384,7 @@ impl ReadCoordinator {
     }
 
     /// Whether the node is on its way back to a state that it may have served before a restart or
-    /// a restore. An applier that has met an error is not waited for.
+    /// a restore. That ends with its first lease, and an applier that has met an error is not waited for.
     fn is_replaying_log(&self) -> bool {
         let consensus = &self.context.consensus;
         let session_started_at = self.state.get_serving_state().session_started_at;
@@ -392,6 +395,7 @@ impl ReadCoordinator {
         };
         self.context.get_time() < session_started_at.max(self.context.started_at) + MAX_REPLAY_WAIT
             && matches!(self.state.get_phase(), ApplierPhase::Loading | ApplierPhase::Applying)
+            && self.leases.get_notice().granted_at < Some(session_started_at)
             && lacks_entries()
     }
 

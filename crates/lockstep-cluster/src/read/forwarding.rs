@@ -123,6 +123,9 @@ impl Forwarder {
     }
 }
 
+/// `None` if the target was not reached.
+type AttemptResult = Option<Result<Bytes, Decline>>;
+
 /// The newest attempt, until it ends or its target's timeout passes.
 #[derive(Clone, Copy)]
 struct CurrentAttempt {
@@ -136,11 +139,12 @@ struct CurrentAttempt {
 pub(super) struct Attempts<'a> {
     forwarder: &'a Forwarder,
     request: Bytes,
-    calls: FuturesUnordered<AbortOnDropHandle<(NodeId, Result<Bytes, Decline>)>>,
+    calls: FuturesUnordered<AbortOnDropHandle<(NodeId, AttemptResult)>>,
     open_targets: BTreeSet<NodeId>,
     tried_targets: BTreeSet<NodeId>,
     current: Option<CurrentAttempt>,
     pub is_any_overloaded: bool,
+    pub unreachable_targets: BTreeSet<NodeId>,
     pub failed_targets: BTreeSet<NodeId>,
 }
 
@@ -154,6 +158,7 @@ impl<'a> Attempts<'a> {
             tried_targets: BTreeSet::new(),
             current: None,
             is_any_overloaded: false,
+            unreachable_targets: BTreeSet::new(),
             failed_targets: BTreeSet::new(),
         }
     }
@@ -210,12 +215,12 @@ impl<'a> Attempts<'a> {
         self.calls.push(AbortOnDropHandle::new(cluster_runtime.spawn(async move {
             let view = context.consensus.get_view();
             let Some(member) = view.members.get(&target) else {
-                return (target, Err(Decline::Unsuitable));
+                return (target, Some(Err(Decline::Unsuitable)));
             };
             let (request, timeout) =
                 (ForwardedRead { request, terms }, task_wait + MAX_FORWARD_DURATION);
-            let response = context.endpoint.call(&member.address, &request, timeout).await;
-            (target, response.unwrap_or(Err(Decline::Unsuitable)))
+            let response = context.call_with_reconnection(&member.address, &request, timeout).await;
+            (target, response.ok())
         })));
     }
 
@@ -232,16 +237,17 @@ impl<'a> Attempts<'a> {
         self.open_targets.remove(&target);
         self.current.take_if(|current| current.target == target);
         match result {
-            Ok(response) => {
+            Some(Ok(response)) => {
                 // Every older attempt has lost against this one.
                 let slow_targets = self.open_targets.iter().filter(|_| self.current.is_none());
                 slow_targets.for_each(|id| self.forwarder.avoid_target(*id));
                 self.forwarder.state.update_counters(|counters| counters.forwarded_read_count += 1);
                 return Some(response);
             }
-            Err(Decline::Overloaded) => self.is_any_overloaded = true,
-            Err(Decline::Failed) => _ = self.failed_targets.insert(target),
-            Err(Decline::Unsuitable) => {}
+            Some(Err(Decline::Overloaded)) => self.is_any_overloaded = true,
+            Some(Err(Decline::Failed)) => _ = self.failed_targets.insert(target),
+            Some(Err(Decline::Unsuitable)) => {}
+            None => _ = self.unreachable_targets.insert(target),
         }
         self.forwarder.avoid_target(target);
         None

@@ -1,7 +1,7 @@
 //! What a node learns from its peers while it has no lease or hears no leader: which of them are
 //! fresh, which are ahead, and whether they accept it at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ use crate::replica::{ReplicaContext, ReplicaState, count_batches, count_tasks};
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Exceeds `PROBE_TIMEOUT` plus the interval, so that the view has no gaps while a peer is silent.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(1);
+/// How long a node that has lost its log waits to learn its peers before it answers without them.
+const MAX_MEMBERSHIP_WAIT: Duration = Duration::from_secs(4);
 /// Voters are asked by everyone. Asking every read replica too would cost the square of their count.
 const PROBED_READ_REPLICA_COUNT: usize = 3;
 
@@ -97,6 +99,15 @@ impl PeerMonitor {
         self.list_peers(|position| position.is_fresh)
     }
 
+    /// Returns when the newest probe was sent that one of `ids` answered as fresh.
+    pub fn get_last_fresh_time(&self, ids: &BTreeSet<NodeId>) -> Option<Duration> {
+        let view = self.view.borrow();
+        let answers = ids.iter().filter_map(|id| view.positions.get(id));
+        let fresh =
+            answers.filter(|(_, position)| position.is_some_and(|position| position.is_fresh));
+        fresh.map(|(sent_at, _)| *sent_at).max().filter(|sent_at| self.is_recent(*sent_at))
+    }
+
     /// Returns the peers that can answer with at least `min_task_count` tasks, newest state only.
     pub fn list_newest_peers(&self, min_task_count: u64) -> Vec<NodeId> {
         let positions = self.list_positions();
@@ -165,6 +176,9 @@ impl PeerMonitor {
 
     async fn run_round(&self) {
         let (view, sent_at) = (self.context.consensus.get_view(), self.context.get_time());
+        if view.members.is_empty() && sent_at < self.context.started_at + MAX_MEMBERSHIP_WAIT {
+            return;
+        }
         let rotated = view.members.range(view.node_id..).chain(view.members.range(..view.node_id));
         let (voters, read_replicas): (Vec<_>, Vec<_>) = rotated
             .filter(|(_, member)| member.name != self.context.name)
@@ -191,7 +205,8 @@ impl PeerMonitor {
         address: &str,
         sent_at: Duration,
     ) -> Result<(), CallError> {
-        let result = self.context.endpoint.call(address, &PositionProbe, PROBE_TIMEOUT).await;
+        let result =
+            self.context.call_with_reconnection(address, &PositionProbe, PROBE_TIMEOUT).await;
         self.view.send_modify(|view| {
             if view.positions.get(&id).is_none_or(|(time, _)| *time <= sent_at) {
                 view.positions.insert(id, (sent_at, result.as_ref().ok().copied()));

@@ -8,12 +8,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lockstep_payload::PayloadStore;
-use lockstep_runtime::{CallError, DiskSpace, Endpoint, Priority, Request, Runtime};
+use lockstep_runtime::{CallError, DiskSpace, Endpoint, NetworkError, Priority, Request, Runtime};
 use lockstep_types::{EngineError, IndexEngine, NodeId};
+use tokio::time::Instant;
 
 use super::ReplicaConfig;
 use crate::clock::ClusterClock;
 use crate::consensus::{ClusterView, Consensus};
+
+const MAX_RECONNECTION_COUNT: usize = 2;
+const RECONNECTION_DELAY: Duration = Duration::from_millis(15);
 
 pub(crate) struct ReplicaContext {
     pub config: ReplicaConfig,
@@ -70,6 +74,28 @@ impl ReplicaContext {
             })
         };
         self.runtime.run_blocking(priority, job).await
+    }
+
+    /// Repeats an idempotent `request` whose connection was lost. Peers close their connections to a
+    /// paused node, so the first call after a pause fails although they are reachable.
+    pub async fn call_with_reconnection<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response, CallError> {
+        let deadline = Instant::now() + timeout;
+        for _ in 0..MAX_RECONNECTION_COUNT {
+            match self.endpoint.call(address, request, deadline - Instant::now()).await {
+                Err(CallError::Network(
+                    NetworkError::ConnectionLost(_) | NetworkError::Unreachable(_),
+                )) => {
+                    tokio::time::sleep(RECONNECTION_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+        self.endpoint.call(address, request, deadline - Instant::now()).await
     }
 
     /// Returns `None` if no leader is known or the call fails.

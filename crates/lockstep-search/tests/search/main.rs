@@ -8,6 +8,7 @@ mod federation;
 mod formatting;
 mod harness;
 mod parameters;
+mod samples;
 mod text_cases;
 mod text_model;
 mod text_properties;

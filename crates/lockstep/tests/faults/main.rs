@@ -15,6 +15,7 @@ mod membership;
 mod operator_reports;
 mod peer_connections;
 mod random_schedule;
+mod read_routing;
 mod rejoining;
 mod replica_faults;
 mod retention;

@@ -5,6 +5,7 @@ use lockstep_verify::{Cluster, WorkloadOptions};
 
 use crate::catalog::*;
 use crate::create_options;
+use crate::lost_disks::wait_for_status_field;
 
 /// 40 minutes of the reference update stream.
 const MISSED_TASK_COUNT: u64 = 16_000;
@@ -74,11 +75,10 @@ async fn applier_16000_tasks_behind_its_log_replays_without_snapshot() -> Result
     let last_uid = leave_node_behind(&mut cluster, follower).await?;
     wait_for_status_number(&cluster, follower, "/lastRegisteredTaskUid", |uid| uid >= last_uid)
         .await?;
+    // The error is absent only while the node tries, in vain, to install a peer's checkpoint.
+    wait_for_status_field(&cluster, follower, "/replica/error").await?;
     let status = cluster.get_client(follower).get_json("/cluster").await?;
-    assert!(
-        status["lastAppliedTaskUid"].is_null() && status["replica"]["error"].is_string(),
-        "{status}"
-    );
+    assert!(status["lastAppliedTaskUid"].is_null(), "{status}");
 
     // The pause hides the moment at which the path does not exist.
     cluster.pause_node(follower);

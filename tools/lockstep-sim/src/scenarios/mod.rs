@@ -2,9 +2,11 @@
 //! simulated clock makes independent of the machine's load. `RUST_LOG` prints their logs.
 
 mod disk_trust;
+mod index_faults;
 mod latency;
 mod membership;
 mod replica;
+mod staleness;
 mod stores;
 
 use std::sync::Arc;

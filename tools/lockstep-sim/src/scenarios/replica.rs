@@ -11,7 +11,7 @@ use crate::searches::{Answer, SearchResult, start_search};
 const FRESH: ReadOptions = ReadOptions { mode: ReadMode::Fresh, min_task: None };
 
 impl Simulation {
-    fn run_for_millis(&mut self, milliseconds: u64) {
+    pub(super) fn run_for_millis(&mut self, milliseconds: u64) {
         self.run_steps(Duration::from_millis(milliseconds), |_| {});
     }
 
@@ -42,13 +42,13 @@ impl Simulation {
         results.iter().map(|result| result.wait().clone()).collect()
     }
 
-    fn assert_fresh_searches(&mut self, index: usize, milliseconds: u64) {
+    pub(super) fn assert_fresh_searches(&mut self, index: usize, milliseconds: u64) {
         for result in self.search_continuously(index, milliseconds) {
             assert!(matches!(result, Ok(Answer { is_stale: false, .. })), "{result:?}");
         }
     }
 
-    fn is_fresh(&self, index: usize) -> bool {
+    pub(super) fn is_fresh(&self, index: usize) -> bool {
         self.hosts[index].get_node().is_some_and(|node| node.replica().leases.is_fresh())
     }
 
@@ -62,11 +62,6 @@ impl Simulation {
         self.hosts[index].resume_at = self.now + duration;
         self.hosts[index].process.as_mut().expect("the process is running").skipped_time +=
             duration;
-    }
-
-    fn restart_host(&mut self, index: usize) {
-        self.hosts[index].resume_at = self.now;
-        self.wait_until(|simulation| simulation.hosts[index].get_node().is_some());
     }
 
     /// Stalls the applier of `index` until it has lost its lease.
@@ -240,7 +235,7 @@ fn starting_or_resumed_node_asks_its_peers_first() {
         simulation.run_for_millis(3500);
         simulation.crash_host(followers[0]);
         simulation.time_completion(leader);
-        simulation.restart_host(followers[0]);
+        simulation.start_hosts(&[followers[0]]);
         simulation.assert_fresh_searches(followers[0], 1500);
         simulation.pause_host(followers[1], 3000);
         simulation.time_completion(leader);
@@ -274,7 +269,7 @@ fn node_that_restarts_alone_replays_its_log_first() {
         }
         simulation.run_for_millis(100);
         followers.iter().chain([&leader]).for_each(|index| simulation.crash_host(*index));
-        simulation.restart_host(followers[0]);
+        simulation.start_hosts(&[followers[0]]);
         *simulation.get_process(followers[0]).executor.max_job_millis.lock() = 300;
         for result in simulation.search_continuously(followers[0], 3000) {
             assert_eq!(result.map(|answer| answer.task_count), Ok(4));
@@ -316,7 +311,7 @@ fn nodes_with_different_lease_durations_stay_correct() {
         let slow = followers[0];
         simulation.hosts[slow].config.replica.lease_duration = Duration::from_secs(8);
         simulation.crash_host(slow);
-        simulation.restart_host(slow);
+        simulation.start_hosts(&[slow]);
         simulation.wait_until(|simulation| simulation.is_fresh(slow));
         simulation.pause_host(slow, 3000);
         simulation.assert_single_delay(leader, LEASE_DURATION);

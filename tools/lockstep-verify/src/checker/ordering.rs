@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Check, Checker};
 use crate::history::{Failure, Timestamp, Write};
-use crate::model::Operation;
+use crate::model::{Operation, VERSIONED_INDEX};
 
 /// A node may register a write for this long after its client has closed the connection.
 const CLOSE_DETECTION_MICROS: u64 = 250_000;
@@ -27,7 +27,8 @@ fn is_conflict(left: &Write, right: &Write) -> bool {
     let changes_documents = |write: &Write| {
         !matches!(write.operation, Operation::Configure | Operation::ReplaceWithInvalidId { .. })
     };
-    list_indexes(left).iter().any(|index| list_indexes(right).contains(index))
+    left.index != VERSIONED_INDEX
+        && list_indexes(left).iter().any(|index| list_indexes(right).contains(index))
         && changes_documents(left)
         && changes_documents(right)
         && get_ids(left)

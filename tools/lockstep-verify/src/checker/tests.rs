@@ -63,7 +63,7 @@ fn create_history() -> History {
         history.writes.push(write);
     }
     history.reads =
-        vec![create_read(10, 2, &[(1, 2), (1, 3), (2, 1)]), create_read(10, 3, &[(1, 3), (2, 1)])];
+        vec![create_read(10, 2, &[(2, 1), (1, 2), (1, 3)]), create_read(10, 3, &[(2, 1), (1, 3)])];
     add_task_read(&mut history, 5, tasks[3].clone());
     let batches = [0, 1].map(|uid| json!({"uid": uid, "stats": {"totalNbTasks": 2}}));
     history.final_states.extend(["n0", "n1"].map(|node| FinalState {
@@ -236,11 +236,11 @@ fn rejects_outdated_listing_that_is_not_marked_stale() {
 #[test]
 fn rejects_answer_that_differs_from_model() {
     let wrong_reads = [
-        create_read(10, 3, &[(1, 2), (1, 3), (2, 1)]), // Shows the deleted document.
-        create_read(10, 2, &[(1, 3), (2, 1)]),         // Includes a later task.
-        create_read(10, 3, &[(1, 3), (1, 1)]),         // Lacks the replacement.
-        create_read(10, 3, &[(2, 1), (1, 3)]),         // Has the wrong tie order.
-        create_read(10, 4, &[(1, 3), (2, 1)]),         // Reports a task that does not exist.
+        create_read(10, 3, &[(2, 1), (1, 2), (1, 3)]), // Shows the deleted document.
+        create_read(10, 2, &[(2, 1), (1, 3)]),         // Includes a later task.
+        create_read(10, 3, &[(1, 1), (1, 3)]),         // Lacks the replacement.
+        create_read(10, 3, &[(1, 3), (2, 1)]),         // Has the wrong tie order.
+        create_read(10, 4, &[(2, 1), (1, 3)]),         // Reports a task that does not exist.
     ];
     for read in wrong_reads {
         assert_violations(&[Check::Answer], |history| history.reads.push(read));

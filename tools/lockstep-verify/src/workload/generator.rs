@@ -5,6 +5,7 @@ use rand::prelude::*;
 use super::WorkloadOptions;
 use crate::model::{
     GROUP_COUNT, HOT_DOCUMENT_COUNT, INDEX_COUNT, NAMES, Operation, Query, Search, SortOrder,
+    VERSIONED_INDEX,
 };
 
 /// Low ids are far more frequent than high ones.
@@ -42,8 +43,14 @@ pub fn generate_write(random: &mut StdRng, options: &WorkloadOptions) -> (usize,
         };
     }
     let ids = generate_ids(random);
-    match random.random_range(0..100) {
-        0..45 => (index, Operation::Replace { ids }),
+    let is_versioned = random.random_bool(0.2);
+    let index = if is_versioned { VERSIONED_INDEX } else { index };
+    match random.random_range(0..if is_versioned { 95 } else { 100 }) {
+        0..3 => {
+            let kept_ids = (0..HOT_DOCUMENT_COUNT).filter(|id| !ids.contains(id));
+            (index, Operation::FullFeed { ids: kept_ids.collect() })
+        }
+        3..45 => (index, Operation::Replace { ids }),
         45..78 => (index, Operation::UpdatePrices { ids }),
         78..95 => (index, Operation::Delete { ids }),
         95..97 => (index, Operation::DeleteGroup { group: random.random_range(0..GROUP_COUNT) }),
@@ -64,7 +71,9 @@ fn generate_search(random: &mut StdRng, index: usize) -> Search {
 
 pub fn generate_query(random: &mut StdRng) -> Query {
     let index = random.random_range(0..INDEX_COUNT);
-    match random.random_range(0..10) {
+    match random.random_range(0..12) {
+        10 => Query::Document { index: VERSIONED_INDEX, id: generate_id(random) },
+        11 => Query::AllDocuments { index: VERSIONED_INDEX },
         0 => Query::Document { index, id: generate_id(random) },
         1 => Query::DocumentCount { index },
         2 | 3 => Query::MultiSearch(

@@ -21,7 +21,7 @@ use crate::background::{DEFAULT_TIMEOUT, RUNTIME, wait_until};
 use crate::checker::find_missing_progress;
 use crate::client::{Client, wait_for_convergence};
 use crate::history::{Availability, Expectation, FinalState, ReadRequest, Recorder};
-use crate::model::{HOT_DOCUMENT_COUNT, INDEX_COUNT, Operation, Query};
+use crate::model::{HOT_DOCUMENT_COUNT, Operation, Query, VERSIONED_INDEX};
 
 /// Limit on concurrent read sessions, and on concurrent write sessions.
 const MAX_SESSION_COUNT: usize = 1024;
@@ -88,7 +88,7 @@ impl Workload {
         }
         let sessions = Arc::new(Sessions::new(clients, recorder));
         let mut random = StdRng::seed_from_u64(options.seed);
-        for index in 0..INDEX_COUNT {
+        for index in 0..=VERSIONED_INDEX {
             let ids = (0..HOT_DOCUMENT_COUNT).collect();
             for operation in [Operation::Configure, Operation::Replace { ids }] {
                 wait_until("an initial write is acknowledged", async || {
@@ -219,7 +219,7 @@ impl Workload {
 async fn read_final_state(sessions: &Sessions, client: &Client) -> Result<FinalState> {
     let digest = client.get_json("/cluster/digest").await?;
     let min_task_uid = digest["lastAppliedTaskUid"].as_u64();
-    for index in 0..INDEX_COUNT {
+    for index in 0..=VERSIONED_INDEX {
         let query = Query::AllDocuments { index };
         let request = ReadRequest { query, min_task_uid, is_local: true, is_fresh_only: false };
         ensure!(sessions.send_read(client, request).await, "cannot read index {index}");

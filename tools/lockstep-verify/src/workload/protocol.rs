@@ -9,7 +9,7 @@ use crate::client::{Client, Response};
 use crate::history::{Acknowledgement, ReadRequest, ReadResponse, TaskListing, Write};
 use crate::model::{
     Answer, Document, HITS_PER_PAGE, HOT_DOCUMENT_COUNT, Operation, Query, Search, SearchResult,
-    SortOrder, format_index_uid, hash_documents,
+    SortOrder, VERSIONED_INDEX, format_index_uid, hash_documents,
 };
 
 pub fn build_write(
@@ -32,12 +32,23 @@ pub fn build_write(
             "searchableAttributes": ["name"],
             "filterableAttributes": ["id", "group"],
             "sortableAttributes": ["price", "revision"],
+            "versionAttribute": (index == VERSIONED_INDEX).then_some("revision"),
         })),
         Operation::Replace { ids } => {
             build_upload(Method::POST).json(&generate_documents(ids, Document::generate_full))
         }
         Operation::UpdatePrices { ids } => {
             build_upload(Method::PUT).json(&generate_documents(ids, Document::generate_partial))
+        }
+        Operation::FullFeed { ids } => {
+            let parameters =
+                format!("deleteMissing=true&maxDeletedFraction=1&primaryKey=id&{metadata}");
+            build(Method::POST, &format!("/documents?{parameters}"))
+                .json(&generate_documents(ids, Document::generate_full))
+        }
+        Operation::Delete { ids } if index == VERSIONED_INDEX => {
+            build(Method::POST, &format!("/documents/delete-batch?version={id}&{metadata}"))
+                .json(ids)
         }
         Operation::ReplaceWithInvalidId { ids } => {
             let mut documents = generate_documents(ids, Document::generate_full);

@@ -14,13 +14,14 @@ use super::generator::generate_query;
 use super::protocol;
 use crate::client::{Client, Response, is_task_finished};
 use crate::history::{Acknowledgement, Exchange, Failure, Read, ReadRequest, Recorder, Write};
-use crate::model::{HOT_DOCUMENT_COUNT, Operation, Query};
+use crate::model::{HOT_DOCUMENT_COUNT, Operation, Query, VERSIONED_INDEX};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const SDK_TIMEOUT: Duration = Duration::from_secs(3);
 const SDK_ATTEMPT_COUNT: usize = 3;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_VERSION_DELAY: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const TASK_POLL_COUNT: u32 = 10;
 
@@ -190,6 +191,10 @@ impl Sessions {
         index: usize,
         operation: Operation,
     ) -> Option<u64> {
+        if index == VERSIONED_INDEX && random.random_bool(0.3) {
+            // Writes with higher versions overtake it.
+            sleep(MAX_VERSION_DELAY.mul_f64(random.random())).await;
+        }
         let has_key = !operation.has_metadata() || random.random();
         let mut write = Write { id, index, operation, attempts: Vec::new(), key_reuse: None };
         let first = self.send_attempt(random, &write, &write.operation, has_key).await;
@@ -256,7 +261,7 @@ impl Sessions {
     /// Returns whether the read was answered.
     pub async fn send_read(&self, client: &Client, request: ReadRequest) -> bool {
         let mut builder = protocol::build_read(client, &request);
-        if !matches!(request.query, Query::AllDocuments { .. }) {
+        if !matches!(request.query, Query::AllDocuments { index } if index != VERSIONED_INDEX) {
             builder = builder.timeout(READ_TIMEOUT);
         }
         let parse = |response: &Response| protocol::parse_read(&request.query, response);

@@ -1,0 +1,89 @@
+//! The choice of the applier's next step, as a pure function.
+
+use lockstep_tasks::TaskState;
+use lockstep_types::BatchUid;
+
+use super::peer_batches::{PlannedBatch, plan_batch};
+use crate::replica::{Progress, Restore, count_batches, get_retention_floor};
+
+pub(super) enum Step {
+    Restore(Restore),
+    ReplaceUnreadableFiles,
+    /// The next batch is below the retention floor.
+    Transfer,
+    Apply {
+        batch: PlannedBatch,
+        session_nonce: u64,
+    },
+    /// There is no leader, and the peer at this address is ahead.
+    CopyFrom(String),
+}
+
+/// Returns `None` when there is nothing to do.
+pub(super) fn select_step(
+    progress: &Progress,
+    state: &TaskState,
+    find_batch_source: impl FnOnce(BatchUid) -> Option<String>,
+) -> Option<Step> {
+    if let Some(restore) = progress.pending_restore {
+        return Some(Step::Restore(restore));
+    }
+    if progress.needs_replacement {
+        return Some(Step::ReplaceUnreadableFiles);
+    }
+    let uid = count_batches(progress.position);
+    if uid < get_retention_floor(state) {
+        return Some(Step::Transfer);
+    }
+    if progress.includes_failed_task(state) {
+        return None;
+    }
+    if let Some(batch) = plan_batch(state, uid) {
+        return Some(Step::Apply { batch, session_nonce: progress.session_nonce });
+    }
+    find_batch_source(uid).map(Step::CopyFrom)
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_tasks::{Command, IdempotencyKey, LogPosition, RegisterTask, TaskOperation};
+    use lockstep_types::{AppliedPosition, BatchResult, IndexOperation};
+
+    use super::*;
+    use crate::replica::BatchReport;
+
+    /// The next batch would be reported under the new revision, with the failed task's effect.
+    #[test]
+    fn nothing_is_applied_on_top_of_a_task_that_an_operator_has_failed() {
+        let (mut state, mut log_index) = (TaskState::default(), 0);
+        let mut apply_command = |state: &mut TaskState, command| {
+            log_index += 1;
+            state.apply(LogPosition { term: 1, index: log_index }, command);
+        };
+        let mut progress = Progress { pending_restore: None, ..Progress::new(1) };
+        for uid in 0..3 {
+            let operation = TaskOperation::Index(IndexOperation::DeleteAllDocuments {
+                index_uid: "parts".into(),
+            });
+            let record = RegisterTask::new(
+                operation,
+                IdempotencyKey { key: [uid as u8; 16], request_hash: [0; 16], is_generated: true },
+            );
+            apply_command(&mut state, Command::RegisterTask(record.into()));
+            apply_command(&mut state, Command::StartBatch { timestamp: 0, engine_version: 2 });
+            if uid < 2 {
+                let position =
+                    AppliedPosition { batch_uid: uid, task_uid: uid, digest: Default::default() };
+                let result = BatchResult { position, outcomes: vec![Default::default()] };
+                progress.position = Some(position);
+                progress.unverified_reports.push_back(BatchReport { revision: 0, result });
+            }
+        }
+        let has_step = |state: &TaskState| select_step(&progress, state, |_| None).is_some();
+        assert!(has_step(&state));
+        apply_command(&mut state, Command::FailTask { task_uid: 2 });
+        assert!(has_step(&state));
+        apply_command(&mut state, Command::FailTask { task_uid: 1 });
+        assert!(!has_step(&state));
+    }
+}

@@ -1,0 +1,145 @@
+//! What reads and health checks return on a node that is rejected, alone or damaged.
+
+use anyhow::{Context, Result, ensure};
+use lockstep_verify::{Client, Cluster, Method, Response, wait_for_convergence, wait_until};
+use serde_json::{Value, json};
+
+use crate::catalog::*;
+use crate::create_options;
+
+async fn read_with_mode(client: &Client, path: &str, mode: Option<&str>) -> Result<Response> {
+    let mut request = client.build_request(Method::GET, path);
+    if let Some(mode) = mode {
+        request = request.header("Lockstep-Read", mode);
+    }
+    Ok(Response::receive(request).await?)
+}
+
+/// Returns `stale`, or the error code.
+async fn describe_search(client: &Client, mode: Option<&str>) -> Result<Value> {
+    let body = read_with_mode(client, "/indexes/catalog/search", mode).await?.body;
+    Ok(body.get("stale").unwrap_or(&body["code"]).clone())
+}
+
+#[tokio::test]
+async fn stale_reads_can_be_refused_by_header_or_flag() -> Result<()> {
+    let mut cluster = Cluster::create(create_options()).await?;
+    cluster.add_arguments(1, &["--stale-reads", "refuse"]);
+    cluster.recover_all()?;
+    let (serving, refusing) = (cluster.get_client(0), cluster.get_client(1));
+    serving.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    wait_for_convergence(&cluster.list_clients()).await?;
+    assert_eq!(describe_search(&serving, Some("fresh")).await?, false);
+    assert_eq!(describe_search(&refusing, None).await?, false);
+
+    cluster.kill_nodes(&[2, 3, 4]);
+    wait_until("the leases have expired", async || {
+        ensure!(describe_search(&serving, None).await? == true);
+        ensure!(refusing.get("/health").await?.status == 503);
+        Ok(())
+    })
+    .await?;
+    assert_eq!(describe_search(&serving, Some("fresh")).await?, "replica_unavailable");
+    for mode in [None, Some("local")] {
+        assert_eq!(describe_search(&refusing, mode).await?, "replica_unavailable");
+    }
+    serving.get_json("/health").await?;
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn node_with_another_cluster_secret_fails_its_health_check() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let task_uid =
+        cluster.get_client(0).run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    wait_for_status_number(&cluster, 2, "/replica/checkpointTaskUid", |uid| uid == task_uid)
+        .await?;
+    let arguments = ["--cluster-secret", "a-secret-that-the-other-nodes-do-not-have"];
+    cluster.add_arguments(2, &arguments);
+    cluster.restart_node(2)?;
+    let rejected = cluster.get_client(2);
+    wait_until("the node reports the rejection", async || {
+        let body = rejected.get("/health").await?.body;
+        ensure!(body["message"].as_str().context("it is healthy")?.contains("rejected"), "{body}");
+        Ok(())
+    })
+    .await?;
+    cluster.get_client(0).get_json("/health").await?;
+    cluster.remove_arguments(2, &arguments);
+    cluster.restart_node(2)?;
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn node_that_restarts_alone_serves_what_it_had_confirmed() -> Result<()> {
+    let options =
+        create_options().with_node_count(3).with_arguments(&["--checkpoint-interval-ms", "600000"]);
+    let mut cluster = Cluster::start(options).await?;
+    let client = cluster.get_client(0);
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    cluster.terminate_node(0).await?;
+    cluster.start_node(0)?;
+    // Replaying this takes long enough for searches to arrive meanwhile.
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(1..50_000)).await?;
+    let last_uid = client
+        .run_task(Method::POST, &format!("{DOCUMENTS_PATH}/delete-batch"), &json!([0]))
+        .await?;
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(1..2)).await?;
+    cluster.kill_nodes(&[0, 1, 2]);
+    cluster.start_node(0)?;
+    let search = async || client.get_json("/indexes/catalog/search").await;
+    let answer = wait_until("the node answers", search).await?;
+    assert!(answer["lastAppliedTaskUid"].as_u64() >= Some(last_uid), "{answer}");
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn damaged_document_in_an_open_file_is_served_by_a_peer_and_repaired() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let (client, parts) = (cluster.get_client(0), generate_parts(0..20_000));
+    client
+        .run_task(
+            Method::PATCH,
+            "/indexes/catalog/settings",
+            &json!({"searchableAttributes": ["name"]}),
+        )
+        .await?;
+    let task_uid = client.run_task(Method::POST, DOCUMENTS_PATH, &parts).await?;
+    wait_for_status_number(&cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid)
+        .await?;
+    // The stored documents are nearly all of these bytes.
+    let files = cluster.list_files(0, "indexes");
+    let (path, _) = files.iter().max_by_key(|(_, size_bytes)| *size_bytes).context("no file")?;
+    (0..10).try_for_each(|seed| cluster.flip_bit(path, seed))?;
+
+    let listing_path = format!("{DOCUMENTS_PATH}?limit=20000");
+    let response = read_with_mode(&client, &listing_path, None).await?;
+    assert_ne!(response.parse_header("Lockstep-Node"), Some(client.name.clone()));
+    assert!(response.into_success()?["results"] == parts);
+    wait_for_status_number(&cluster, 0, INSTALLED_SNAPSHOTS, |count| count == 1).await?;
+    assert!(
+        read_with_mode(&client, &listing_path, Some("local")).await?.into_success()?["results"]
+            == parts
+    );
+    let verification = client.send_json(Method::POST, "/cluster/verify", &Value::Null).await?;
+    assert_eq!(verification.body["verified"], true, "{}", verification.body);
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn leader_logs_an_absent_member_and_a_failed_task() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let follower = cluster.list_other_nodes(&[cluster.wait_for_leader().await?])[0];
+    cluster.kill_node(follower);
+    let survivors = cluster.list_other_nodes(&[follower]);
+    let client = cluster.get_client(survivors[0]);
+    client.submit_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": ""}])).await?;
+    wait_until("the log has both events", async || {
+        let log = cluster.read_log(survivors[0])? + &cluster.read_log(survivors[1])?;
+        ensure!(log.contains(&format!("a member is absent member=\"n{follower}\"")), "{log}");
+        ensure!(log.contains("a task failed task_uid=0 code=\"invalid_document_id\""), "{log}");
+        Ok(())
+    })
+    .await?;
+    cluster.verify_convergence().await
+}

@@ -1,0 +1,31 @@
+# Routing reads without a lease
+
+## Problem
+
+With a healthy majority, default searches returned a deleted part. A node without a lease answered
+from its own state whenever one forward took 250 ms, whenever the leader's last reply named no holder
+(a new leader's first reply never does), and before its first reply after a start. The logic was in
+the HTTP crate, where the simulator could not run it.
+
+## Options
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| No named holder answers | Refuse at once: if the holders died with the majority, that refuses searches for up to 1 s, against P4 | Wait. Refuse only if the leader names holders again, and they fail again |
+| A target is slow | Cancel after 250 ms: a valid 1 s listing then fails on every target | Move on after 250 ms, but accept the late answer. At most three attempts are open |
+| Survivors are at different tasks | Copy log entries between followers: it needs a way into Raft's log and commit index without a leader | The applier copies started batches, which are committed facts. Its results wait for the local log like any others |
+| Who asks whom | Everyone asks everyone: 50,000 messages a second among 100 replicas | The voters and the next three read replicas |
+| A node is cold or overloaded | Fail its health check: under uniform overload every node fails it, and a check takes 200 ms to notice | Offer the search to one holder, which takes it only without a queue of its own. A decline suspends offers to that holder for 0.5 s |
+| The balancer adds `Lockstep-Read: fresh` until its check fails, 200 ms after the leases end | A second proxy tier that retries without the header | The check asks for 600 ms of remaining lease |
+
+## Bugs that the checks found
+
+- The history checker's new rule (no stale answer beside a fresh, connected node) failed at once, in
+  five tests. Peers close their connections to a paused node, so after a pause every probe failed
+  within a millisecond, and the node took that for a completed round without a fresh peer. The
+  simulator has no connections and had passed. Probes and forwards now reconnect.
+- The same rule failed for a node that had lost its log and kept its index. It knew no members, so
+  its round completed at once. It now waits up to 4 s for its membership.
+- In the simulator, a stopping leader answered stale because a round from before the cluster's first
+  leases was still under 1 s old. A round now counts only if it began after the node's last grant.
+- A target that failed twice counted as two failed nodes, which turned a 503 into a 500.

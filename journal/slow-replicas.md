@@ -1,0 +1,54 @@
+# Slow replicas
+
+## Problem
+
+A task finished only when every lease holder had applied it, so the worst machine set everyone's
+latency. On five hosts, one follower with a slow disk made price changes finish 3.6 s late at p99,
+again and again, because it regained its lease as soon as it had caught up once. In a burst, a
+follower that was slow but moving kept its lease 23,000 tasks behind, and tasks finished 33-49 s late:
+a renewal needed only the oldest overdue batch, and lag was measured only within one report.
+
+## Options
+
+The first three rows are arithmetic.
+
+| Option | Cost of a slow replica | Cost of a healthy one's short stall |
+| --- | --- | --- |
+| Shorter leases (200 ms) | 200 ms each time | Every election makes every search stale |
+| Revoke at the first 20 ms of lag | One round trip if it answers | Replicas lose leases at every large task, and their searches move |
+| Finish after a majority, and check the commit index on each search | None | A round trip for each search |
+| **Ask it to hold its searches; refuse renewals if it is late** | 20 ms and a round trip, or one lease if it does not answer | It forwards searches for the length of the stall |
+
+A hold only raises the batch count that the holder's lease requires. That count already existed, so
+the search path has no new check.
+
+## Decisions
+
+- **A batch is due when half of the holders have it, not only a majority of the voters.** Otherwise
+  three fast replicas of a hundred would put the other 97 on hold, and get all their searches.
+- **Lag is measured in time, from a history of the due count.** Each report carries its batch count,
+  so the size of a report no longer bounds the lag that the leader can see.
+- **The first probation (0.5 s) is shorter than a lease.** One stall of 100 ms then skips two renewals
+  and costs nothing. No surrender message is needed: a replica that stays late is not renewed, and
+  delays tasks only until that lease ends.
+- **Probation grows with the time that a replica was late, not with the number of incidents.**
+  Doubling for each incident would keep a node with one 150 ms stall every 30 s out for good. With
+  three times the decayed lateness it is out for about 3 s in 30, and a node that hangs for 2 s every
+  20 s stays out after its fourth hang.
+- **A hold does not cover a batch with a task that an operator has failed.** The holder may have
+  applied the old revision, which has the same batch count.
+- **Lease replies name at most eight holders**, a different range for each replica. The complete list
+  made the leader's traffic quadratic in the number of replicas.
+- **The log holds an upper bound of all leases.** A leader grants the smaller of that and its own
+  flag, raises the bound before it grants more, and lowers it only after it has waited out its
+  predecessors. A new cluster has no bound yet, so its first task no longer waits 2 s.
+
+## Wrong guesses
+
+- After 30 s with a stuck bare majority the leader sent holds, and the next task then waited 2.8 s
+  more, because it was again not due. A majority that already holds its searches is no longer waited for.
+- The first model of holds kept requests and replies in transit, and had 62.6 million states. A
+  request that may arrive at any time covers the same interleavings.
+
+## Measurements
+

@@ -1,0 +1,195 @@
+//! Damaged, unreadable and wrong index state, also on all replicas at once, and crashing batches.
+
+use lockstep_cluster::replica::{ApplierPhase, ReplicaCounters};
+
+use super::*;
+use crate::config::INDEX_DIRECTORY;
+use crate::engine::{IndexFault, find_durable_checkpoint};
+
+impl Simulation {
+    /// Waits until no replica could rebuild its index from the log.
+    fn wait_for_truncation(&mut self) {
+        self.wait_until(|simulation| {
+            (0..simulation.hosts.len()).all(|index| {
+                let is_truncated = |state: &lockstep_tasks::TaskState| {
+                    state.retention().floor == state.last_finished_position()
+                };
+                simulation.get_node(index).read_state(is_truncated)
+            })
+        });
+    }
+
+    /// Runs `cluster verify`, and returns the number of members that fail it.
+    fn count_failed_members(&mut self, index: usize) -> usize {
+        let results =
+            self.call_node(index, async |node| node.replica().scrubber.scrub_all_replicas().await);
+        results.values().filter(|result| result.is_err()).count()
+    }
+
+    fn set_index_fault(&self, index: usize, fault: Option<IndexFault>) {
+        self.get_process(index).engine.set_index_fault(fault);
+    }
+
+    fn get_counters(&self, index: usize) -> ReplicaCounters {
+        self.get_status(index).replica.counters
+    }
+
+    fn has_intact_checkpoint(&self, index: usize) -> bool {
+        find_durable_checkpoint(&self.hosts[index].disk.lock_image()).is_some()
+    }
+
+    fn flip_bit_in_file(&self, index: usize, file_number: usize) {
+        let mut image = self.hosts[index].disk.lock_image();
+        let paths = image.list_files(INDEX_DIRECTORY).map(|(path, _)| path.to_owned());
+        let path = paths.filter(|path| !path.ends_with("manifest")).nth(file_number);
+        image.flip_bit(&path.expect("the index has that many files"), &self.random);
+    }
+
+    /// Restarts all hosts with `fault`, before any loads its checkpoint.
+    fn restart_with_index_fault(&mut self, fault: IndexFault) {
+        for index in 0..self.hosts.len() {
+            self.hosts[index].stop_process(self.now, Outage::default(), &self.random);
+            self.hosts[index].index_fault = Some(fault);
+        }
+        self.wait_until(|simulation| simulation.hosts.iter().all(|host| host.process.is_some()));
+    }
+}
+
+#[test]
+fn errors_on_all_replicas_withdraw_no_state() {
+    run_cluster(3, |simulation, leader, _| {
+        simulation.wait_for_truncation();
+        (0..3)
+            .for_each(|index| simulation.set_index_fault(index, Some(IndexFault::UnreadableFiles)));
+        for _ in 0..2 {
+            assert_eq!(simulation.count_failed_members(leader), 3);
+            simulation.assert_fresh_searches(leader, 500);
+        }
+        for fault in [IndexFault::UnreadableFiles, IndexFault::NewerFormat] {
+            simulation.restart_with_index_fault(fault);
+            simulation.run_for_millis(35_000);
+            for index in 0..3 {
+                assert_eq!(simulation.get_status(index).replica.phase, ApplierPhase::Retrying);
+                assert!(simulation.has_intact_checkpoint(index));
+                simulation.set_index_fault(index, None);
+            }
+            simulation.wait_until(|simulation| (0..3).all(|index| simulation.is_fresh(index)));
+            assert!((0..3).all(|index| simulation.get_counters(index).corruption_count == 0));
+        }
+    });
+}
+
+#[test]
+fn file_that_stays_unreadable_is_copied_from_a_peer() {
+    run_cluster(3, |simulation, leader, followers| {
+        simulation.wait_for_truncation();
+        simulation.set_index_fault(followers[0], Some(IndexFault::UnreadableFiles));
+        for _ in 0..3 {
+            assert_eq!(simulation.get_counters(followers[0]).installed_snapshot_count, 0);
+            assert_eq!(simulation.count_failed_members(leader), 1);
+        }
+        simulation.assert_fresh_searches(followers[0], 1000);
+        assert_eq!(simulation.count_failed_members(leader), 0);
+
+        simulation.restart_with_index_fault(IndexFault::UnreadableFiles);
+        followers.iter().for_each(|index| simulation.set_index_fault(*index, None));
+        simulation.wait_until(|simulation| simulation.is_fresh(leader));
+        assert_eq!(simulation.get_counters(leader).installed_snapshot_count, 1);
+    });
+}
+
+#[test]
+fn replicas_with_different_damaged_files_repair_each_other() {
+    run_cluster(3, |simulation, leader, _| {
+        for _ in 0..40 {
+            simulation.time_completion(leader);
+        }
+        simulation.wait_for_truncation();
+        simulation.run_for_millis(3500);
+        (0..3).for_each(|index| simulation.flip_bit_in_file(index, index));
+        assert_eq!(simulation.count_failed_members(leader), 3);
+        simulation.wait_until(|simulation| (0..3).all(|index| simulation.is_fresh(index)));
+        assert_eq!(simulation.count_failed_members(leader), 0);
+    });
+}
+
+#[test]
+fn periodic_scrub_repairs_a_file_within_fifteen_minutes() {
+    run_cluster(2, |simulation, _, followers| {
+        simulation.wait_for_truncation();
+        simulation.wait_until(|simulation| simulation.has_intact_checkpoint(followers[0]));
+        simulation.flip_bit_in_file(followers[0], 0);
+        for _ in 0..90 {
+            if simulation.has_intact_checkpoint(followers[0]) {
+                break;
+            }
+            simulation.run_for_millis(10_000);
+        }
+        assert!(simulation.has_intact_checkpoint(followers[0]));
+        assert_eq!(simulation.get_counters(followers[0]).corruption_count, 1);
+    });
+}
+
+#[test]
+fn scrubbed_digest_is_compared_with_the_log() {
+    run_cluster(1, |simulation, leader, _| {
+        assert_eq!(simulation.count_failed_members(leader), 0);
+        simulation.set_index_fault(leader, Some(IndexFault::WrongScrubDigest));
+        assert_eq!(simulation.count_failed_members(leader), 1);
+    });
+}
+
+#[test]
+fn replica_with_wrong_postings_is_outvoted_and_restores() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.wait_for_truncation();
+        simulation.set_index_fault(followers[0], Some(IndexFault::WrongPostings));
+        assert_eq!(simulation.count_failed_members(leader), 1);
+        simulation.assert_fresh_searches(followers[0], 2000);
+        assert_eq!(simulation.count_failed_members(leader), 0);
+        for index in 0..HOST_COUNT {
+            assert_eq!(
+                simulation.get_counters(index).divergence_count,
+                u64::from(index == followers[0])
+            );
+        }
+    });
+}
+
+#[test]
+fn failing_batch_is_retried_with_a_growing_delay_and_no_operator() {
+    run_cluster(3, |simulation, leader, _| {
+        (0..3).for_each(|index| {
+            simulation.set_index_fault(index, Some(IndexFault::PanickingBatches))
+        });
+        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        let count_panics =
+            |simulation: &Simulation| simulation.get_process(leader).engine.get_panic_count();
+        simulation.wait_until(|simulation| count_panics(simulation) == 3);
+        let delays = [4, 5, 6, 7]
+            .map(|count| simulation.wait_until(|simulation| count_panics(simulation) == count));
+        assert!(
+            delays[0] >= Duration::from_secs(2) && delays[3] >= Duration::from_secs(16),
+            "{delays:?}"
+        );
+        simulation.run_for_millis(1500);
+        assert_eq!(simulation.get_status(leader).replica.phase, ApplierPhase::Stopped);
+        simulation.assert_fresh_searches(leader, 100);
+        (0..3).for_each(|index| simulation.set_index_fault(index, None));
+        simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+    });
+}
+
+#[test]
+fn retry_needs_the_permit_of_a_leader() {
+    run_cluster(3, |simulation, leader, followers| {
+        simulation.set_index_fault(followers[0], Some(IndexFault::PanickingBatches));
+        simulation.send_write(leader, SMALL_BODY_BYTES);
+        let count_panics =
+            |simulation: &Simulation| simulation.get_process(followers[0]).engine.get_panic_count();
+        simulation.wait_until(|simulation| count_panics(simulation) == 3);
+        [leader, followers[1]].into_iter().for_each(|index| simulation.crash_host(index));
+        simulation.run_for_millis(10_000);
+        assert_eq!(count_panics(simulation), 3);
+    });
+}
