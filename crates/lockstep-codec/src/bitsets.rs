@@ -2,29 +2,15 @@
 
 use std::mem::MaybeUninit;
 
-use crate::encoding::prefetch_line;
 use crate::kernels;
 
 /// Empty words are skipped this many at a time.
 const CHUNK_WORDS: usize = 64;
 
-/// In ordinals. Several of them often share a cache line.
-const PREFETCH_DISTANCE: usize = 128;
-
 /// Whether `bit` is set. Bits beyond the end are clear.
 #[inline(always)]
 pub fn contains_bit(words: &[u64], bit: u32) -> bool {
     words.get(bit as usize / 64).unwrap_or(&0) >> (bit % 64) & 1 != 0
-}
-
-/// For each of `ordinals` whose bit is set, sets the lowest bit of its element of `flags`.
-pub fn flag_set_bits(words: &[u64], ordinals: &[u32], flags: &mut [u32]) {
-    let prefetch = |&ordinal: &u32| prefetch_line(words, ordinal as usize / 64);
-    ordinals.iter().take(PREFETCH_DISTANCE).for_each(prefetch);
-    for (index, (flag, &ordinal)) in flags.iter_mut().zip(ordinals).enumerate() {
-        ordinals.get(index + PREFETCH_DISTANCE).inspect(|ordinal| prefetch(ordinal));
-        *flag |= u32::from(contains_bit(words, ordinal));
-    }
 }
 
 /// Sets the bit of each of `ordinals`. The first bit of `words` stands for `first_ordinal`.
@@ -33,35 +19,6 @@ pub fn set_bits(words: &mut [u64], first_ordinal: u32, ordinals: &[u32]) {
     for bit in ordinals.iter().map(|ordinal| ordinal - first_ordinal) {
         words[bit as usize / 64] |= 1 << (bit % 64);
     }
-}
-
-/// Clears the bits of `words` that are clear in `other`, which is at least as long. Returns the
-/// number of set bits before and after.
-pub fn intersect_bits(words: &mut [u64], other: &[u64]) -> (usize, usize) {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512vpopcntdq") {
-        // SAFETY: the processor has the feature that the function enables.
-        return unsafe { intersect_with_avx512(words, other) };
-    }
-    intersect_portably(words, other)
-}
-
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx512vpopcntdq")]
-fn intersect_with_avx512(words: &mut [u64], other: &[u64]) -> (usize, usize) {
-    intersect_portably(words, other)
-}
-
-#[inline(always)]
-fn intersect_portably(words: &mut [u64], other: &[u64]) -> (usize, usize) {
-    let (mut previous_count, mut count) = (0, 0);
-    let other = &other[..words.len()];
-    for (word, other) in words.iter_mut().zip(other) {
-        previous_count += word.count_ones() as usize;
-        *word &= other;
-        count += word.count_ones() as usize;
-    }
-    (previous_count, count)
 }
 
 /// Appends `first_ordinal` plus the index of each set bit to `output`, until it has at least
@@ -155,17 +112,11 @@ mod tests {
         let random = &mut StdRng::seed_from_u64(1);
         for _ in 0..300 {
             let word_count = random.random_range(0..200);
-            let [(mut words, members), (other, other_members)] = [(); 2].map(|()| {
-                let density = 0.5f64.powi(random.random_range(0..10));
-                let ordinals = 128..128 + word_count as u32 * 64;
-                let members = ordinals.filter(|_| random.random_bool(density)).collect_vec();
-                let mut words = vec![0; word_count];
-                set_bits(&mut words, 128, &members);
-                (words, members)
-            });
-            let is_common = |ordinal: &&u32| other_members.binary_search(ordinal).is_ok();
-            let expected = members.iter().filter(is_common).copied().collect_vec();
-            assert_eq!(intersect_bits(&mut words, &other), (members.len(), expected.len()));
+            let density = 0.5f64.powi(random.random_range(0..10));
+            let ordinals = 128..128 + word_count as u32 * 64;
+            let expected = ordinals.filter(|_| random.random_bool(density)).collect_vec();
+            let mut words = vec![0; word_count];
+            set_bits(&mut words, 128, &expected);
             assert!(expected.iter().all(|ordinal| contains_bit(&words, ordinal - 128)));
 
             let max_length = 1 << random.random_range(0..16);

@@ -8,5 +8,6 @@ pub mod bitsets;
 pub mod encoding;
 pub mod kernels;
 pub mod packed;
+pub mod postings;
 pub mod row_kernels;
 pub mod sorted_arrays;

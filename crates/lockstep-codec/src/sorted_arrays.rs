@@ -1,61 +1,50 @@
 //! Operations on sorted arrays of ordinals, with vector versions that are selected at run time.
 //! No array contains `u32::MAX`, which pads partial vectors.
 
-use std::ops::Range;
-
 /// A binary search costs about as much as merging this many values.
 const SEARCH_COST: usize = 48;
 
-/// Whether the operations use AVX-512, which makes them several times faster.
-#[inline]
-pub fn is_search_vectorized() -> bool {
-    #[cfg(target_arch = "x86_64")]
-    return avx512::is_available();
-    #[cfg(not(target_arch = "x86_64"))]
-    false
-}
-
 /// For each of the sorted `values` that occurs in the sorted `members`, sets its element of
-/// `locations` to one plus the index of an equal member. Leaves the other elements unchanged.
-pub fn locate_values(values: &[u32], members: &[u32], locations: &mut [u32]) {
-    assert_eq!(values.len(), locations.len());
+/// `marks` to `mark`. Leaves the other elements unchanged.
+pub fn mark_members(values: &[u32], members: &[u32], marks: &mut [u32], mark: u32) {
+    assert_eq!(values.len(), marks.len());
     if members.len() * SEARCH_COST < values.len() {
-        for (location, member) in (1..).zip(members) {
+        for member in members {
             let start = values.partition_point(|value| value < member);
             let count = values[start..].iter().take_while(|&value| value == member).count();
-            locations[start..start + count].fill(location);
+            marks[start..start + count].fill(mark);
         }
         return;
     }
     if values.len() * SEARCH_COST < members.len() {
-        for (value, location) in values.iter().zip(locations) {
-            *location = members.binary_search(value).map_or(*location, |index| index as u32 + 1);
+        for (value, element) in values.iter().zip(marks) {
+            *element = members.binary_search(value).map_or(*element, |_| mark);
         }
         return;
     }
     #[cfg(target_arch = "x86_64")]
     if avx512::is_available() {
         // SAFETY: the processor has the features that the function enables.
-        return unsafe { avx512::locate_values(values, members, locations) };
+        return unsafe { avx512::mark_members(values, members, marks, mark) };
     } else if is_x86_feature_detected!("avx2") {
         // SAFETY: as above.
-        return unsafe { locate_with_avx2(values, members, locations) };
+        return unsafe { mark_with_avx2(values, members, marks, mark) };
     }
-    locate_portably(values, members, 0, locations);
+    mark_portably(values, members, marks, mark);
 }
 
 /// Each step is a binary search for 8 values among 8 members, in registers.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2")]
-fn locate_with_avx2(values: &[u32], members: &[u32], locations: &mut [u32]) {
+fn mark_with_avx2(values: &[u32], members: &[u32], marks: &mut [u32], mark: u32) {
     use std::arch::x86_64::*;
     // SAFETY: both types consist of eight 32-bit integers.
     let load = |chunk: &[u32; 8]| unsafe { std::mem::transmute::<[u32; 8], __m256i>(*chunk) };
     let (mut value_start, mut member_start) = (0, 0);
-    while let (Some(value_chunk), Some(member_chunk), Some(location_chunk)) = (
+    while let (Some(value_chunk), Some(member_chunk), Some(mark_chunk)) = (
         values[value_start..].first_chunk(),
         members[member_start..].first_chunk(),
-        locations[value_start..].first_chunk_mut(),
+        marks[value_start..].first_chunk_mut(),
     ) {
         let (searched, pivots) = (load(value_chunk), load(member_chunk));
         let mut indexes = _mm256_setzero_si256();
@@ -66,21 +55,25 @@ fn locate_with_avx2(values: &[u32], members: &[u32], locations: &mut [u32]) {
             indexes = _mm256_or_si256(indexes, _mm256_and_si256(is_after, step));
         }
         let is_found = _mm256_cmpeq_epi32(_mm256_permutevar8x32_epi32(pivots, indexes), searched);
-        let indexes = _mm256_add_epi32(indexes, _mm256_set1_epi32(member_start as i32 + 1));
-        let updated = _mm256_blendv_epi8(load(location_chunk), indexes, is_found);
+        let updated =
+            _mm256_blendv_epi8(load(mark_chunk), _mm256_set1_epi32(mark as i32), is_found);
         // SAFETY: as above.
-        *location_chunk = unsafe { std::mem::transmute::<__m256i, [u32; 8]>(updated) };
+        *mark_chunk = unsafe { std::mem::transmute::<__m256i, [u32; 8]>(updated) };
         let is_done = value_chunk[7] <= member_chunk[7];
         value_start += usize::from(is_done) * 8;
         member_start += usize::from(!is_done) * 8;
     }
-    locate_portably(&values[value_start..], members, member_start, &mut locations[value_start..]);
+    mark_portably(
+        &values[value_start..],
+        &members[member_start..],
+        &mut marks[value_start..],
+        mark,
+    );
 }
 
-/// Ignores the members before `member_start`.
-fn locate_portably(values: &[u32], members: &[u32], member_start: usize, locations: &mut [u32]) {
-    let mut rest = &members[member_start..];
-    for (&value, location) in values.iter().zip(locations) {
+fn mark_portably(values: &[u32], members: &[u32], marks: &mut [u32], mark: u32) {
+    let mut rest = members;
+    for (&value, element) in values.iter().zip(marks) {
         while rest.get(15).is_some_and(|&member| member < value) {
             rest = &rest[16..];
         }
@@ -89,21 +82,9 @@ fn locate_portably(values: &[u32], members: &[u32], member_start: usize, locatio
             Some(chunk) => chunk.iter().map(is_before).sum(),
             None => rest.iter().map(is_before).sum(),
         };
-        let found = (members.len() - rest.len()) as u32 + count + 1;
         let is_found = rest.get(count as usize) == Some(&value);
-        *location = std::hint::select_unpredictable(is_found, found, *location);
+        *element = std::hint::select_unpredictable(is_found, mark, *element);
     }
-}
-
-/// Keeps the `values` whose element of `keys` is in `range`.
-pub fn retain_by_keys(values: &mut Vec<u32>, keys: &[u32], range: Range<u32>) {
-    assert_eq!(values.len(), keys.len());
-    #[cfg(target_arch = "x86_64")]
-    if avx512::is_available() {
-        // SAFETY: the processor has the features that the function enables.
-        return unsafe { avx512::retain_by_keys(values, keys, range) };
-    }
-    retain_values(values, |index, _| range.contains(&keys[index]));
 }
 
 /// Keeps the `values` for which `predicate(index, value)` holds, without a branch on the result.
@@ -155,7 +136,6 @@ fn merge_portably(left: &[u32], right: &[u32], output: &mut Vec<u32>) {
 #[cfg(target_arch = "x86_64")]
 mod avx512 {
     use std::arch::x86_64::*;
-    use std::ops::Range;
 
     use super::get_padded;
 
@@ -186,8 +166,8 @@ mod avx512 {
 
     /// Each step is a binary search for 16 values among 32 members, in registers.
     #[target_feature(enable = "avx512f")]
-    pub fn locate_values(values: &[u32], members: &[u32], locations: &mut [u32]) {
-        assert_eq!(values.len(), locations.len());
+    pub fn mark_members(values: &[u32], members: &[u32], marks: &mut [u32], mark: u32) {
+        assert_eq!(values.len(), marks.len());
         let splat = |value: usize| _mm512_set1_epi32(value as i32);
         let (mut value_start, mut member_start) = (0, 0);
         while value_start < values.len() && member_start < members.len() {
@@ -204,13 +184,12 @@ mod avx512 {
             let found = _mm512_permutex2var_epi32(low, indexes, high);
             let is_value = _mm512_cmpneq_epu32_mask(searched, _mm512_set1_epi32(-1));
             let mask = _mm512_mask_cmpeq_epu32_mask(is_value, found, searched);
-            let indexes = _mm512_add_epi32(indexes, splat(member_start + 1));
-            // SAFETY: `mask` excludes the padding, and `locations` is as long as `values`.
+            // SAFETY: `mask` excludes the padding, and `marks` is as long as `values`.
             unsafe {
                 _mm512_mask_storeu_epi32(
-                    locations.as_mut_ptr().add(value_start).cast(),
+                    marks.as_mut_ptr().add(value_start).cast(),
                     mask,
-                    indexes,
+                    splat(mark as usize),
                 )
             };
             let is_done =
@@ -259,24 +238,6 @@ mod avx512 {
         }
         output.truncate(start + length);
     }
-
-    #[target_feature(enable = "avx512f,popcnt")]
-    pub fn retain_by_keys(values: &mut Vec<u32>, keys: &[u32], range: Range<u32>) {
-        let [first, count] = [range.start, range.len() as u32].map(|n| _mm512_set1_epi32(n as i32));
-        values.resize(keys.len().next_multiple_of(16), 0);
-        let mut length = 0;
-        for start in (0..keys.len()).step_by(16) {
-            // The padding is in no range, because the end is exclusive.
-            let mask =
-                _mm512_cmplt_epu32_mask(_mm512_sub_epi32(load_padded(keys, start), first), count);
-            let chunk = load_padded(&values[..start + 16], start);
-            let output = values[length..length + 16].as_mut_ptr().cast();
-            // SAFETY: the slice has 64 bytes, and the store needs no alignment.
-            unsafe { _mm512_storeu_si512(output, _mm512_maskz_compress_epi32(mask, chunk)) };
-            length += mask.count_ones() as usize;
-        }
-        values.truncate(length);
-    }
 }
 
 #[cfg(test)]
@@ -286,19 +247,17 @@ mod tests {
 
     use super::*;
 
-    type Locator = fn(&[u32], &[u32], &mut [u32]);
+    type Marker = fn(&[u32], &[u32], &mut [u32], u32);
 
     #[test]
     fn operations_equal_their_definitions() {
         let random = &mut StdRng::seed_from_u64(1);
-        let mut locators: Vec<Locator> = vec![locate_values, |values, members, output| {
-            locate_portably(values, members, 0, output)
-        }];
+        let mut markers: Vec<Marker> = vec![mark_members, mark_portably];
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
             // SAFETY: the processor has the feature that the function enables.
-            locators.push(|values, members, output| unsafe {
-                locate_with_avx2(values, members, output)
+            markers.push(|values, members, marks, mark| unsafe {
+                mark_with_avx2(values, members, marks, mark)
             });
         }
         for _ in 0..3000 {
@@ -307,12 +266,11 @@ mod tests {
                 let length = random.random_range(0..500) >> random.random_range(0..8);
                 (0..length).map(|_| random.random_range(0..bound)).sorted().collect_vec()
             });
-            for locate in &locators {
-                let mut locations = vec![u32::MAX; values.len()];
-                locate(&values, &members, &mut locations);
-                for (value, location) in values.iter().zip(locations) {
-                    let expected = members.contains(value).then_some(value);
-                    assert_eq!(members.get(location as usize - 1), expected);
+            for mark_with in &markers {
+                let mut marks = vec![3; values.len()];
+                mark_with(&values, &members, &mut marks, 7);
+                for (value, element) in values.iter().zip(marks) {
+                    assert_eq!(element, if members.contains(value) { 7 } else { 3 });
                 }
             }
 
@@ -321,12 +279,6 @@ mod tests {
                 merge(&values, &members, &mut merged);
                 assert_eq!(merged, values.iter().chain(&members).copied().sorted().collect_vec());
             }
-
-            let keys = values.iter().map(|value| value % 7).collect_vec();
-            let mut retained = values.clone();
-            retain_by_keys(&mut retained, &keys, 2..5);
-            let expected = values.into_iter().filter(|value| (2..5).contains(&(value % 7)));
-            assert_eq!(retained, expected.collect_vec());
         }
     }
 }

@@ -118,13 +118,6 @@ impl<Key: Hash + Eq, Value: ?Sized, const BYTES_PER_DOCUMENT: u64>
         Some(self.0.get()?.entries.get(key)?.0)
     }
 
-    /// Whether an entry of `byte_count` bytes is likely to evict another.
-    pub fn lacks_space(&self, byte_count: u64) -> bool {
-        self.0.get().is_some_and(|BudgetedCache { entries, .. }| {
-            entries.weight() + byte_count >= entries.capacity() / 8 * 7
-        })
-    }
-
     /// `owned_bytes` is the size of what `key` and `value` own on the heap. `document_count` is
     /// that of the section.
     pub fn insert(&self, document_count: u32, key: Key, value: &Arc<Value>, owned_bytes: usize) {

@@ -4,6 +4,7 @@
 //! Readers reach documents, text and columns through [`IndexView`] and [`SegmentView`].
 //! docs/storage.md describes the design.
 
+pub mod analysis;
 mod cache;
 mod checkpoint;
 pub mod columns;

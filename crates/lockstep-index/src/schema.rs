@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use crate::analysis::{SynonymMap, Tokenizer, TokenizerOptions, find_fallback_title};
 use crate::storage::Section;
-use crate::text::{SynonymMap, Tokenizer, TokenizerOptions};
 use crate::{RankingRule, Settings, is_path_within};
 
 pub(crate) struct Schema {
@@ -65,6 +65,7 @@ impl Schema {
             let attributes = [&settings.searchable_attributes, &settings.part_number_attributes];
             (
                 attributes.map(BTreeSet::from_iter),
+                find_fallback_title(settings),
                 &settings.localized_attributes,
                 settings.version_attribute.as_ref().filter(|name| !settings.is_searchable(name)),
                 get_tokenizer_options(settings),

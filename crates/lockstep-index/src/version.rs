@@ -9,10 +9,10 @@ use lockstep_types::{ApiError, AppliedPosition, Digest, ErrorCode, TaskUid, Time
 use serde::{Deserialize, Serialize};
 
 pub use self::table::IndexTable;
+use crate::analysis::{SynonymMap, Tokenizer};
 use crate::schema::Schema;
 use crate::segment::{FloorTable, GroupId, IndexDictionary, SegmentBuilder, hash_document_id};
 use crate::storage::FileStore;
-use crate::text::{SynonymMap, Tokenizer};
 use crate::totals::Totals;
 use crate::versioning::VersionState;
 use crate::{SegmentView, Settings, extract_document_id};

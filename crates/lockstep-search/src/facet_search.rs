@@ -4,8 +4,9 @@ use std::borrow::Cow;
 use std::time::Instant;
 
 use itertools::Itertools;
+use lockstep_index::analysis::normalize_text;
 use lockstep_index::filter::WorkScale;
-use lockstep_index::text::{TypoAutomaton, normalize_text};
+use lockstep_index::text::TypoAutomaton;
 use lockstep_index::{Settings, TypoTolerance, Version, is_path_within};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::json;

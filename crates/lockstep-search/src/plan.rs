@@ -47,7 +47,7 @@ impl<'a> RequestContext<'a> {
             return Ok(text.clone());
         }
         self.work.charge_units(WorkScale::new(index).get_text_units())?;
-        let text = Rc::new(SharedText::new(index, request));
+        let text = Rc::new(SharedText::new(index, request, self.work)?);
         self.texts.truncate(MAX_TEXT_COUNT - 1);
         self.texts.insert(0, text.clone());
         Ok(text)
@@ -165,7 +165,12 @@ impl<'a> QueryPlan<'a, '_> {
                 segments.map(|it| filter.bind_cancelable(it, self.work).evaluate_selective()),
             )
         });
-        let ranking = self.text.rank_documents(self.request, filters.as_deref(), count)?;
+        let ranking = self.text.rank_documents(
+            self.request,
+            filters.as_deref(),
+            count,
+            self.max_total_hits,
+        )?;
         let mut documents =
             vec![Bitmap::new(); if needs_matches { self.index.segments().len() } else { 0 }];
         if needs_matches {
@@ -186,7 +191,7 @@ impl<'a> QueryPlan<'a, '_> {
     pub fn rank_among(&self, documents: &[Bitmap], count: usize) -> Result<Ranking<'a>, ApiError> {
         let filters =
             documents.iter().map(|it| SplitFilter { documents: Cow::Borrowed(it), deferred: None });
-        self.text.rank_documents(self.request, Some(&Vec::from_iter(filters)), count)
+        self.text.rank_documents(self.request, Some(&Vec::from_iter(filters)), count, 0)
     }
 
     fn bind_filter(&self, segment: &'a SegmentView) -> Option<SegmentFilter<'a>> {
@@ -235,7 +240,7 @@ impl<'a> QueryPlan<'a, '_> {
             });
             let is_filtered = texts.is_none() || self.request.filter.is_some();
             let filters = is_filtered.then(|| Vec::from_iter(filters));
-            self.text.rank_documents(self.request, filters.as_deref(), count)
+            self.text.rank_documents(self.request, filters.as_deref(), count, 0)
         };
         let ranking = (count > 0).then(rank).transpose()?;
         let total_hits = self.max_total_hits.min(total_hits as usize);

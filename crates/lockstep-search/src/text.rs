@@ -2,27 +2,42 @@
 
 use std::cell::OnceCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use lockstep_index::IndexView;
-use lockstep_index::columns::{AnchorKey, CacheKey};
 use lockstep_index::filter::SplitFilter;
 use lockstep_index::text::TermDocuments;
-use lockstep_types::ApiError;
+use lockstep_types::{ApiError, WorkContext};
 
 use crate::SearchRequest;
-use crate::ranking::{Ranking, RankingRequest, rank_documents};
+use crate::ranking::{PageRequest, Ranking, TextRequest, TextSearch};
 
 pub(crate) struct SharedText<'a> {
     pub index: &'a IndexView,
     /// The first query with this text.
     request: &'a SearchRequest,
-    matches: OnceCell<(Vec<Arc<TermDocuments>>, bool)>,
+    search: TextSearch<'a>,
+    matches: OnceCell<Vec<Arc<TermDocuments>>>,
 }
 
 impl<'a> SharedText<'a> {
-    pub fn new(index: &'a IndexView, request: &'a SearchRequest) -> Self {
-        Self { index, request, matches: OnceCell::new() }
+    pub fn new(
+        index: &'a IndexView,
+        request: &'a SearchRequest,
+        work: &WorkContext,
+    ) -> Result<Self, ApiError> {
+        let text = TextRequest {
+            query: &request.query,
+            matching_strategy: request.matching_strategy,
+            attributes_to_search_on: request.attributes_to_search_on.as_deref(),
+            locales: &request.locales,
+            restrictions: &request.restrictions,
+        };
+        Ok(Self {
+            index,
+            request,
+            search: TextSearch::new(index, &text, work)?,
+            matches: OnceCell::new(),
+        })
     }
 
     /// The queries of one request have the same restrictions in one index.
@@ -31,64 +46,44 @@ impl<'a> SharedText<'a> {
             && self.request.query == request.query
             && self.request.matching_strategy == request.matching_strategy
             && self.request.attributes_to_search_on == request.attributes_to_search_on
+            && self.request.locales == request.locales
     }
 
     pub fn has_terms(&self) -> bool {
-        !self.request.query.trim().is_empty()
+        self.search.has_terms()
     }
 
     pub fn is_degraded(&self) -> bool {
-        self.matches.get().is_some_and(|&(_, is_degraded)| is_degraded)
+        self.search.is_degraded()
     }
 
-    fn create_request<'r>(&'r self, request: &'r SearchRequest) -> RankingRequest<'r> {
-        RankingRequest {
-            query: &request.query,
-            matching_strategy: request.matching_strategy,
-            attributes_to_search_on: request.attributes_to_search_on.as_deref(),
-            filters: None,
-            sort: &request.sort,
-            element_filter: request.filter.as_ref().filter(|it| it.has_element_condition()),
-            distinct: None,
-            score_threshold: None,
-            offset: 0,
-            limit: 0,
-            max_total_hits: self.index.settings().pagination.max_total_hits,
-            exhaustive_total: false,
-            needs_candidates: false,
-        }
-    }
-
-    /// Returns the documents of each segment that match the text.
+    /// Returns the documents of each segment that match the text. They may include deleted ones.
     pub fn find_matches(&self) -> Result<&[Arc<TermDocuments>], ApiError> {
-        static NEXT_SET_ID: AtomicU64 = AtomicU64::new(0);
         if self.matches.get().is_none() {
-            let request =
-                RankingRequest { needs_candidates: true, ..self.create_request(self.request) };
-            let ranking = rank_documents(self.index, &request)?;
-            let key = AnchorKey::Hash(CacheKey::new(NEXT_SET_ID.fetch_add(1, Relaxed)));
-            let sets = ranking.candidates.into_iter().flatten();
             let sets =
-                sets.map(|set| Arc::new(TermDocuments { key, documents: set.into_documents() }));
-            self.matches.get_or_init(|| (sets.collect(), ranking.degraded));
+                (0..self.index.segments().len()).map(|number| self.search.find_matches(number));
+            let sets = sets.collect::<Result<_, _>>()?;
+            self.matches.get_or_init(|| sets);
         }
-        Ok(self.matches.get().map_or(&[], |(sets, _)| sets))
+        Ok(self.matches.get().map_or(&[], |sets| sets))
     }
 
-    /// Returns the first `count` hits of `request` among `filters`, and the capped total.
+    /// Returns the first `hit_count` hits of `request` among `filters`, and the total up to
+    /// `max_total_hits`, which is zero if the caller knows it.
     pub fn rank_documents(
         &self,
         request: &SearchRequest,
         filters: Option<&[SplitFilter<'_>]>,
-        count: usize,
+        hit_count: usize,
+        max_total_hits: usize,
     ) -> Result<Ranking<'a>, ApiError> {
-        let score_threshold = request.score_threshold;
-        let request = RankingRequest {
+        self.search.rank(&PageRequest {
             filters,
-            limit: count,
-            score_threshold,
-            ..self.create_request(request)
-        };
-        rank_documents(self.index, &request)
+            element_filter: request.filter.as_ref().filter(|it| it.has_element_condition()),
+            sort: &request.sort,
+            score_threshold: request.score_threshold,
+            hit_count,
+            max_total_hits,
+        })
     }
 }

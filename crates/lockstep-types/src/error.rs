@@ -115,6 +115,7 @@ pub enum ErrorCode {
     InvalidSearchHighlightPreTag,
     InvalidSearchHitsPerPage,
     InvalidSearchLimit,
+    InvalidSearchLocales,
     InvalidSearchMatchingStrategy,
     InvalidSearchOffset,
     InvalidSearchPage,

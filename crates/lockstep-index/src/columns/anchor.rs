@@ -13,7 +13,7 @@ use super::{CacheKey, Column};
 use crate::SegmentView;
 use crate::cache::SectionCache;
 use crate::segment::{LiveSet, LiveSetId};
-use crate::text::{TermDocuments, TermRange};
+use crate::text::TermDocuments;
 
 /// Memory requests, in bytes per document of the segment.
 const LIVE_COUNT_BYTES: u64 = 1;
@@ -26,7 +26,7 @@ const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AnchorKey {
     AllDocuments,
-    Terms { section_id: u64, terms: TermRange },
+    Terms { section_id: u64, terms: u128 },
     Hash(CacheKey),
 }
 

@@ -1,371 +1,184 @@
-//! Builds a text section from documents.
-//!
-//! Each [`TextBuilder`] tokenizes a chunk of documents into a sorted [`TextRun`], and
-//! [`write_text`] merges the runs. The bytes do not depend on the chunk boundaries.
-
-use std::hash::BuildHasher;
-use std::io::{self, Write};
+//! Analyzes a chunk of consecutive documents into a [`TextRun`].
 
 use foldhash::HashMap;
-use foldhash::fast::FixedState;
 
-use super::section::{SHARD_COUNT, SectionTables, Shard, write_section};
-use super::shard_writer::ShardWriter;
-use super::tokenizer::HARD_SEPARATOR_DISTANCE;
-use super::{
-    MAX_WORD_BYTES, Namespace, Occurrence, PartNumberSplitter, Slot, TokenKind, Tokenizer,
+use super::interner::TermInterner;
+use super::{Field, Occurrence, TextRun};
+use crate::analysis::{
+    Gap, Language, TokenKind, TokenList, Tokenizer, ValueKind, classify_title_length,
+    count_title_words, get_field_name, get_title_priority, visit_terms,
 };
+use crate::{FlatField, FlatValue, Settings};
 
-/// [`Slot::is_last`] is set in fields of at most this many words.
-const MAX_EXACT_FIELD_WORDS: u32 = 12;
+/// Without a title by name, the first string with a word of this many letters is the title.
+const MIN_TITLE_WORD_BYTES: usize = 3;
 
-/// The limits of [`TermInterner::recent_terms`], which should fit in the level 2 cache.
-const MIN_RECENT_TERMS: usize = 1 << 6;
-const MAX_RECENT_TERMS: usize = 1 << 15;
-
-/// A field registered with one [`TextBuilder`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TextField(u32);
-
-#[derive(Default)]
-struct FieldState {
+/// A searchable attribute.
+struct Attribute {
+    name: String,
     is_part_number: bool,
-    /// Slot index plus one, or zero, at `2 * position + is_last`.
-    slot_indexes: Vec<u32>,
-    /// The following describe the current document.
-    next_position: Option<u32>,
-    word_count: u32,
-    last_word_position: u16,
-    last_word_entry: usize,
+    /// See [`get_title_priority`].
+    title_priority: Option<Option<u8>>,
+    languages: Vec<Language>,
+    /// By title length, one plus the index of the field, or zero.
+    field_numbers: Vec<u32>,
+    /// The last document with a value, counted from 1, and the position of its next value.
+    next_position: (usize, u32),
 }
 
-impl FieldState {
-    #[inline]
-    fn intern_slot(&mut self, slot: Slot, slots: &mut Vec<Slot>) -> u32 {
-        let index = slot.position as usize * 2 + usize::from(slot.is_last);
-        if index >= self.slot_indexes.len() {
-            self.slot_indexes.resize(index + 1, 0);
-        }
-        if self.slot_indexes[index] == 0 {
-            slots.push(slot);
-            self.slot_indexes[index] = slots.len() as u32;
-        }
-        self.slot_indexes[index] - 1
-    }
-}
-
-/// Bytes of a term that fit in [`Term::sort_key`].
-const SORT_KEY_BYTES: usize = 7;
-
-#[derive(Clone, Copy, Default)]
-struct Term {
-    /// The namespace and the first bytes, big-endian and zero-padded. Terms contain no zero byte.
-    sort_key: u64,
-    /// Offset of the length-prefixed remaining bytes. Zero if there are none.
-    tail_offset: u32,
-    /// While building, the term's identifier. In a run, the end of its occurrences.
-    value: u32,
-}
-
-impl Term {
-    #[inline]
-    fn get_tail(self, tails: &[u8]) -> &[u8] {
-        let offset = self.tail_offset as usize;
-        &tails[offset + 1..offset + 1 + tails[offset] as usize]
-    }
-
-    fn get_shard_number(&self) -> usize {
-        (self.sort_key >> 48) as usize
-    }
-}
-
-/// Assigns identifiers to terms. A rare term may get several, ascending with its occurrences:
-/// sorting unites them for less than a complete hash table costs in cache misses.
-struct TermInterner {
-    terms: Vec<Term>,
-    /// A direct-mapped cache of `terms`.
-    recent_terms: Vec<Term>,
-    tails: Vec<u8>,
-}
-
-impl TermInterner {
-    #[inline]
-    fn intern_term(&mut self, namespace: Namespace, text: &[u8]) -> u32 {
-        let Self { terms, recent_terms, tails } = self;
-        let (head, tail) = text.split_at(text.len().min(SORT_KEY_BYTES));
-        let sort_key = (namespace as u64) << 56 | load_big_endian(head) >> 8;
-        let hash = FixedState::default()
-            .hash_one((sort_key, load_big_endian(&tail[tail.len().saturating_sub(8)..])));
-        let index = hash as usize & (recent_terms.len() - 1);
-        let recent = recent_terms[index];
-        if recent.sort_key == sort_key
-            && (tail.is_empty() && recent.tail_offset == 0 || recent.get_tail(tails) == tail)
-        {
-            return recent.value;
-        }
-        let mut term = Term { sort_key, tail_offset: 0, value: terms.len() as u32 };
-        if !tail.is_empty() {
-            term.tail_offset =
-                u32::try_from(tails.len()).expect("the terms of one chunk fit in 4 GiB");
-            tails.push(tail.len() as u8);
-            tails.extend_from_slice(tail);
-        }
-        terms.push(term);
-        // Part numbers rarely repeat.
-        if namespace == Namespace::Words {
-            recent_terms[index] = term;
-        }
-        if recent_terms.len() < terms.len().min(MAX_RECENT_TERMS) {
-            recent_terms.extend_from_within(..);
-        }
-        term.value
-    }
-}
-
-/// Up to 8 bytes as a big-endian integer, padded with zeros at the end.
-#[inline]
-fn load_big_endian(bytes: &[u8]) -> u64 {
-    let shift_byte = |index: usize| u64::from(bytes[index]) << (56 - 8 * index);
-    match (bytes.first_chunk(), bytes.last_chunk()) {
-        (Some(&first), Some(&last)) => {
-            u64::from(u32::from_be_bytes(first)) << 32
-                | u64::from(u32::from_be_bytes(last)) << (64 - 8 * bytes.len())
-        }
-        _ if bytes.is_empty() => 0,
-        _ => shift_byte(0) | shift_byte(bytes.len() / 2) | shift_byte(bytes.len() - 1),
-    }
-}
-
-/// Tokenizes consecutive documents.
-pub struct TextBuilder {
-    tokenizer: Tokenizer,
-    token_buffer: String,
-    part_number_splitter: PartNumberSplitter,
-    field_indexes: HashMap<String, TextField>,
-    field_names: Vec<String>,
-    fields: Vec<FieldState>,
-    document_fields: Vec<TextField>,
-    slots: Vec<Slot>,
+pub struct TextBuilder<'a> {
+    settings: &'a Settings,
+    tokenizer: &'a Tokenizer,
+    tokens: TokenList,
+    key: String,
+    /// By path id, the index of the attribute. The inner option is `None` if it is not searchable.
+    paths: Vec<Option<Option<usize>>>,
+    attribute_indexes: HashMap<String, usize>,
+    attributes: Vec<Attribute>,
+    fields: Vec<Field>,
     terms: TermInterner,
-    /// Term identifier and slot index of every occurrence, in document order.
-    entries: Vec<(u32, u32)>,
+    /// In document order, with the term's identifier in place of the ordinal.
+    entries: Vec<Occurrence>,
     document_ends: Vec<usize>,
 }
 
-impl TextBuilder {
-    pub fn new(tokenizer: &Tokenizer) -> Self {
+impl<'a> TextBuilder<'a> {
+    pub fn new(settings: &'a Settings, tokenizer: &'a Tokenizer) -> Self {
         Self {
-            tokenizer: tokenizer.clone(),
-            token_buffer: String::new(),
-            part_number_splitter: PartNumberSplitter::default(),
-            field_indexes: HashMap::default(),
-            field_names: Vec::new(),
+            settings,
+            tokenizer,
+            tokens: TokenList::default(),
+            key: String::new(),
+            paths: Vec::new(),
+            attribute_indexes: HashMap::default(),
+            attributes: Vec::new(),
             fields: Vec::new(),
-            document_fields: Vec::new(),
-            slots: Vec::new(),
-            terms: TermInterner {
-                terms: Vec::new(),
-                recent_terms: vec![Term::default(); MIN_RECENT_TERMS],
-                tails: vec![0],
-            },
+            terms: TermInterner::default(),
             entries: Vec::new(),
             document_ends: Vec::new(),
         }
     }
 
-    /// Returns the same handle for every call with one `path`.
-    pub fn register_field(&mut self, path: &str, is_part_number: bool) -> TextField {
-        if let Some(&field) = self.field_indexes.get(path) {
-            return field;
-        }
-        let field = TextField(self.fields.len() as u32);
-        self.field_indexes.insert(path.to_owned(), field);
-        self.field_names.push(path.to_owned());
-        self.fields.push(FieldState { is_part_number, ..FieldState::default() });
-        field
-    }
-
-    /// Adds one scalar of the current document. Words beyond position 65,535 are not indexed.
-    pub fn add_value(&mut self, field: TextField, text: &str) {
-        let Self { terms, entries, slots, .. } = self;
-        let state = &mut self.fields[field.0 as usize];
-        let start_position = state.next_position.unwrap_or_else(|| {
-            self.document_fields.push(field);
-            0
-        });
-        if start_position > u32::from(u16::MAX) {
-            return;
-        }
-        let create_slot = |offset: u32| {
-            let position = u16::try_from(start_position.saturating_add(offset)).ok()?;
-            Some(Slot { field: field.0, position, is_last: false })
-        };
-        let mut end_position = start_position;
-        self.tokenizer.visit_words(text, &mut self.token_buffer, |token, offset| {
-            if token.kind == TokenKind::Word
-                && token.text.len() <= MAX_WORD_BYTES
-                && let Some(slot) = create_slot(offset)
-            {
-                end_position = slot.position.into();
-                state.word_count += 1;
-                (state.last_word_position, state.last_word_entry) = (slot.position, entries.len());
-                entries.push((
-                    terms.intern_term(Namespace::Words, token.text.as_bytes()),
-                    state.intern_slot(slot, slots),
-                ));
-            }
-        });
-        state.next_position = Some(end_position + HARD_SEPARATOR_DISTANCE);
-        if state.is_part_number {
-            self.part_number_splitter.visit_keys(&self.tokenizer, text, |key| {
-                if !key.is_last_word
-                    && let Some(slot) = create_slot(key.position)
-                {
-                    entries.push((
-                        terms.intern_term(Namespace::PartNumbers, key.text.as_bytes()),
-                        state.intern_slot(slot, slots),
-                    ));
+    /// Adds the next document. The `values` of all documents come from one flattener.
+    pub fn add_document<'v>(&mut self, values: impl Iterator<Item = FlatField<'v>> + Clone) {
+        let title_priority = (values.clone())
+            .filter(|value| matches!(value.value, FlatValue::String(text) if !text.is_empty()))
+            .filter_map(|value| {
+                let index = self.find_attribute(&value)?;
+                self.attributes[index].title_priority?
+            })
+            .min();
+        // The first title gives its length to the others, such as its translations.
+        let mut first_title: Option<(usize, u8)> = None;
+        for value in values {
+            let (text, is_string) = match value.value {
+                FlatValue::String(text) => (text, true),
+                FlatValue::Number(text) => (text, false),
+                FlatValue::Bool(value) => (if value { "true" } else { "false" }, false),
+                FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => continue,
+            };
+            let Some(index) = self.find_attribute(&value) else { continue };
+            self.tokenizer.tokenize(text, &mut self.tokens);
+            let is_title = is_string
+                && self.attributes[index].title_priority == Some(title_priority)
+                && (title_priority.is_some()
+                    || first_title
+                        .map_or_else(|| self.is_prose(text), |(first, _)| first == index));
+            let title_length = match is_title {
+                true => {
+                    let classify = || classify_title_length(count_title_words(&self.tokens));
+                    first_title.get_or_insert_with(|| (index, classify())).1
                 }
-            });
-        }
-    }
-
-    /// Ends the current document. Call it for every document, even one without values.
-    pub fn finish_document(&mut self) {
-        for field in self.document_fields.drain(..) {
-            let state = &mut self.fields[field.0 as usize];
-            if (1..=MAX_EXACT_FIELD_WORDS).contains(&state.word_count) {
-                let slot =
-                    Slot { field: field.0, position: state.last_word_position, is_last: true };
-                self.entries[state.last_word_entry].1 = state.intern_slot(slot, &mut self.slots);
-            }
-            (state.next_position, state.word_count) = (None, 0);
+                false => 0,
+            };
+            self.add_tokens(text, is_string, index, title_length);
         }
         self.document_ends.push(self.entries.len());
     }
 
     pub fn finish(self) -> TextRun {
-        let TermInterner { mut terms, tails, .. } = self.terms;
-        terms.sort_by_key(|term| term.sort_key);
-
-        let mut offsets = vec![0u32; terms.len()];
-        self.entries.iter().for_each(|&(term, _)| offsets[term as usize] += 1);
-        let mut total = 0;
-        for term in &mut terms {
-            total += std::mem::replace(&mut offsets[term.value as usize], total);
-            term.value = total;
-        }
-        let mut occurrences = vec![Occurrence::default(); self.entries.len()];
-        let mut start = 0;
-        for (ordinal, &end) in self.document_ends.iter().enumerate() {
-            for &(term, slot_index) in &self.entries[start..end] {
-                let offset = &mut offsets[term as usize];
-                occurrences[*offset as usize] = Occurrence { ordinal: ordinal as u32, slot_index };
-                *offset += 1;
-            }
-            start = end;
-        }
-        TextRun {
-            document_count: self.document_ends.len() as u32,
-            field_names: self.field_names,
-            slots: self.slots,
-            terms,
-            tails,
-            occurrences,
-        }
-    }
-}
-
-/// The occurrences of a chunk of documents, sorted by the first bytes of their terms.
-pub struct TextRun {
-    document_count: u32,
-    field_names: Vec<String>,
-    slots: Vec<Slot>,
-    terms: Vec<Term>,
-    tails: Vec<u8>,
-    occurrences: Vec<Occurrence>,
-}
-
-impl TextRun {
-    fn iterate_shard_numbers(&self) -> impl Iterator<Item = usize> {
-        let get_number = |index| self.terms.get(index).map(Term::get_shard_number);
-        std::iter::successors(get_number(0), move |&number| {
-            get_number(self.find_shard_terms(number).end)
-        })
+        TextRun::new(self.fields, self.terms, &self.entries, &self.document_ends)
     }
 
-    fn find_shard_terms(&self, shard_number: usize) -> std::ops::Range<usize> {
-        let find_start =
-            |number| self.terms.partition_point(|term| term.get_shard_number() < number);
-        find_start(shard_number)..find_start(shard_number + 1)
+    /// Whether `text`, which `self.tokens` holds, has a word that is not part of a code or a URL.
+    fn is_prose(&self, text: &str) -> bool {
+        let mut tokens = self.tokens.iter().enumerate();
+        !text.contains("://")
+            && tokens.any(|(index, token)| {
+                token.kind == TokenKind::Word
+                    && token.text.len() >= MIN_TITLE_WORD_BYTES
+                    && self
+                        .tokens
+                        .get(index + 1)
+                        .is_none_or(|next| next.kind != TokenKind::Number || next.gap >= Gap::Space)
+            })
     }
-}
 
-/// Writes one section for the documents of `runs`, in order. Uses the current rayon pool.
-pub fn write_text(runs: &[TextRun], output: &mut impl Write) -> io::Result<()> {
-    let input_tables: Vec<_> =
-        runs.iter().map(|run| (&run.field_names[..], &run.slots[..])).collect();
-    let (tables, slot_maps) =
-        SectionTables::unite(runs.iter().map(|run| run.document_count).sum(), &input_tables);
-    let shard_numbers = runs.iter().flat_map(TextRun::iterate_shard_numbers);
-    write_section(
-        &tables,
-        shard_numbers,
-        SHARD_COUNT,
-        |number| build_shard(runs, &slot_maps, &tables, number),
-        output,
-    )
-}
+    #[inline]
+    fn find_attribute(&mut self, value: &FlatField<'_>) -> Option<usize> {
+        let path_id = value.path_id as usize;
+        if let Some(&Some(index)) = self.paths.get(path_id) {
+            return index;
+        }
+        let index =
+            self.settings.is_searchable(value.path).then(|| self.register_attribute(value.path));
+        self.paths.resize(self.paths.len().max(path_id + 1), None);
+        *self.paths[path_id].insert(index)
+    }
 
-fn build_shard(
-    runs: &[TextRun],
-    slot_maps: &[Vec<u32>],
-    tables: &SectionTables,
-    shard_number: usize,
-) -> Option<Shard<Vec<u8>>> {
-    // Sort key, run index and term index.
-    let mut entries: Vec<(u64, u32, u32)> = Vec::new();
-    for (run_index, run) in runs.iter().enumerate() {
-        entries.extend(
-            run.find_shard_terms(shard_number)
-                .map(|index| (run.terms[index].sort_key, run_index as u32, index as u32)),
+    fn register_attribute(&mut self, path: &str) -> usize {
+        let (settings, name) = (self.settings, get_field_name(self.settings, path));
+        if let Some(&index) = self.attribute_indexes.get(&*name) {
+            return index;
+        }
+        self.attribute_indexes.insert(name.to_string(), self.attributes.len());
+        self.attributes.push(Attribute {
+            is_part_number: settings.is_part_number(&name),
+            title_priority: get_title_priority(settings, &name),
+            languages: settings
+                .get_locales(&name)
+                .iter()
+                .copied()
+                .filter_map(Language::from_locale)
+                .collect(),
+            field_numbers: Vec::new(),
+            next_position: (0, 0),
+            name: name.into_owned(),
+        });
+        self.attributes.len() - 1
+    }
+
+    /// Adds the terms of `text`, which `self.tokens` holds.
+    #[inline]
+    fn add_tokens(&mut self, text: &str, is_string: bool, attribute: usize, title_length: u8) {
+        let Self { terms, entries, fields, .. } = self;
+        let attribute = &mut self.attributes[attribute];
+        let numbers = &mut attribute.field_numbers;
+        numbers.resize(numbers.len().max(usize::from(title_length) + 1), 0);
+        let number = &mut numbers[usize::from(title_length)];
+        if *number == 0 {
+            fields.push(Field { name: attribute.name.clone(), title_length });
+            *number = fields.len() as u32;
+        }
+        let kind = match (attribute.is_part_number, is_string, title_length) {
+            (true, ..) => ValueKind::PartNumber,
+            (_, false, _) => ValueKind::Scalar,
+            (.., 0) => ValueKind::Text,
+            _ => ValueKind::Title,
+        };
+        let (field, document_number) = (*number - 1, self.document_ends.len() + 1);
+        let (last_document, next_position) = attribute.next_position;
+        let last_position = visit_terms(
+            (text, &self.tokens),
+            (kind, &attribute.languages),
+            if last_document == document_number { next_position } else { 0 },
+            &mut self.key,
+            |namespace, term, position| {
+                let ordinal = terms.intern_term(namespace, term.as_bytes());
+                entries.push(Occurrence { ordinal, field, position });
+            },
         );
+        attribute.next_position =
+            (document_number, last_position + Gap::Hard.get_position_increment());
     }
-
-    entries.sort_by_key(|entry| entry.0);
-    let get_tail = |&(_, run_index, term_index): &(u64, u32, u32)| {
-        let run = &runs[run_index as usize];
-        run.terms[term_index as usize].get_tail(&run.tails)
-    };
-    let mut first_ordinals: Vec<u32> = runs.iter().map(|run| run.document_count).collect();
-    super::occurrence::convert_counts_to_offsets(&mut first_ordinals);
-
-    let mut writer = ShardWriter::new(tables, shard_number);
-    let (mut suffix, mut occurrences) = (Vec::new(), Vec::new());
-    for key_entries in entries.chunk_by_mut(|left, right| left.0 == right.0) {
-        key_entries.sort_by_key(get_tail);
-        for term_entries in key_entries.chunk_by(|left, right| get_tail(left) == get_tail(right)) {
-            occurrences.clear();
-            for &(_, run_index, term_index) in term_entries {
-                let (run_index, term_index) = (run_index as usize, term_index as usize);
-                let run = &runs[run_index];
-                let start =
-                    term_index.checked_sub(1).map_or(0, |previous| run.terms[previous].value);
-                occurrences.extend(
-                    run.occurrences[start as usize..run.terms[term_index].value as usize]
-                        .iter()
-                        .map(|occurrence| Occurrence {
-                            ordinal: occurrence.ordinal + first_ordinals[run_index],
-                            slot_index: slot_maps[run_index][occurrence.slot_index as usize],
-                        }),
-                );
-            }
-            suffix.clear();
-            suffix
-                .extend(term_entries[0].0.to_be_bytes()[2..].iter().take_while(|&&byte| byte != 0));
-            suffix.extend_from_slice(get_tail(&term_entries[0]));
-            writer.add_term(&suffix, &occurrences);
-        }
-    }
-    writer.finish()
 }

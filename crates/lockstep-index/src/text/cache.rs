@@ -3,76 +3,32 @@
 //! Queries rarely repeat, but their words do. The entries describe the immutable section and
 //! include deleted documents, so no change to the index invalidates them.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use arc_swap::ArcSwapOption;
 use croaring::Bitmap;
 
-use super::kernels::CHUNK_LENGTH;
-use super::{
-    DocumentSetBuilder, Occurrence, PostingList, TermRange, TextReader, TypoAutomaton,
-    retain_by_keys, set_bits,
-};
+use super::phrases::find_phrase;
+use super::{Occurrence, TermRange, TextReader, TypoAutomaton, sort_by_ordinal};
+use crate::IndexView;
+use crate::analysis::AttributeRole;
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
 use crate::columns::AnchorKey;
 
 /// Memory requests, in bytes per document of the section.
 const TERM_DOCUMENTS_BYTES: u64 = 52;
-const TYPO_MATCHES_BYTES: u64 = 24;
+const TYPO_MATCHES_BYTES: u64 = 12;
 const PHRASE_OCCURRENCES_BYTES: u64 = 12;
-const UNION_BITSETS_BYTES: u64 = 32;
 
+/// A phrase whose rarest word has fewer documents is found about as fast as a cache entry.
+const MIN_CACHED_PHRASE_LENGTH: u32 = 256;
+
+/// The documents that match some combination of terms.
 pub struct TermDocuments {
-    /// Stays the same when the entry is evicted and decoded again.
+    /// Stays the same when the entry is evicted and computed again.
     pub key: AnchorKey,
     pub documents: Bitmap,
-}
-
-/// Some posting lists of one section, each with an optional range of slot indexes.
-#[derive(Default)]
-pub struct ListUnion<'a> {
-    lists: Vec<(PostingList<'a>, Option<Range<u32>>)>,
-    key: UnionKey,
-}
-
-/// The id and the slots of each list, sorted.
-type UnionKey = Vec<(usize, u32, u32)>;
-
-impl<'a> ListUnion<'a> {
-    pub fn add_list(&mut self, list: PostingList<'a>, slots: Option<Range<u32>>) {
-        let Range { start, end } = slots.clone().unwrap_or(0..u32::MAX);
-        let entry = (list.get_id(), start, end);
-        if let Err(index) = self.key.binary_search(&entry) {
-            self.key.insert(index, entry);
-            self.lists.push((list, slots));
-        }
-    }
-
-    /// The total length of the lists, whatever the slots.
-    pub fn count_occurrences(&self) -> u64 {
-        self.lists.iter().map(|(list, _)| u64::from(list.occurrence_count)).sum()
-    }
-
-    fn build_bitset(&self, document_count: u32) -> Arc<[u64]> {
-        let mut bitset =
-            Arc::from_iter(std::iter::repeat_n(0, document_count.div_ceil(64) as usize));
-        let words = Arc::get_mut(&mut bitset).expect("the bitset is not shared yet");
-        let (mut selected, mut slot_indexes) = (Vec::new(), Vec::new());
-        for (list, slots) in &self.lists {
-            list.find_chunk(CHUNK_LENGTH, |indexes, ordinals| {
-                if let Some(slots) = slots {
-                    ordinals.clone_into(&mut selected);
-                    slot_indexes.clear();
-                    list.append_slot_indexes(indexes, &mut slot_indexes);
-                    retain_by_keys(&mut selected, &slot_indexes, slots.clone());
-                }
-                set_bits(words, 0, if slots.is_some() { &selected } else { ordinals });
-                false
-            });
-        }
-        bitset
-    }
 }
 
 /// A word padded with zeros, its maximum typo count, and whether it is a prefix. A word on the heap
@@ -82,10 +38,11 @@ pub(super) type TypoKey = ([u8; 30], u8, bool);
 pub(super) struct Caches {
     /// Unique in the process, because facet count tables outlive a reindexed text section.
     section_id: u64,
-    term_documents: SectionCache<TermRange, TermDocuments, TERM_DOCUMENTS_BYTES>,
+    /// With the hash of the settings that they follow from.
+    roles: ArcSwapOption<(blake3::Hash, Arc<[AttributeRole]>)>,
+    term_documents: SectionCache<u128, TermDocuments, TERM_DOCUMENTS_BYTES>,
     typo_matches: SectionCache<TypoKey, [(TermRange, u8)], TYPO_MATCHES_BYTES>,
-    phrase_occurrences: SectionCache<Vec<(TermRange, u16)>, [Occurrence], PHRASE_OCCURRENCES_BYTES>,
-    union_bitsets: SectionCache<UnionKey, [u64], UNION_BITSETS_BYTES>,
+    phrase_occurrences: SectionCache<Vec<(TermRange, u32)>, [Occurrence], PHRASE_OCCURRENCES_BYTES>,
 }
 
 impl Caches {
@@ -93,19 +50,40 @@ impl Caches {
         static NEXT_SECTION_ID: AtomicU64 = AtomicU64::new(0);
         Self {
             section_id: NEXT_SECTION_ID.fetch_add(1, Ordering::Relaxed),
+            roles: ArcSwapOption::empty(),
             term_documents: SectionCache::default(),
             typo_matches: SectionCache::default(),
             phrase_occurrences: SectionCache::default(),
-            union_bitsets: SectionCache::default(),
         }
     }
 }
 
 impl TextReader {
-    /// The documents that contain one of `terms` in any field.
-    pub fn get_term_documents(&self, terms: TermRange) -> Arc<TermDocuments> {
+    /// The role of each of [`Self::get_fields`] under the settings of `index`.
+    pub fn get_roles(&self, index: &IndexView) -> Arc<[AttributeRole]> {
+        if let Some((hash, roles)) = self.caches.roles.load().as_deref()
+            && *hash == index.schema.hash
+        {
+            return roles.clone();
+        }
+        let fields = self.get_fields().iter();
+        let roles = fields
+            .map(|field| AttributeRole::new(index.settings(), &field.name, field.title_length));
+        let roles = Arc::<[_]>::from_iter(roles);
+        self.caches.roles.store(Some(Arc::new((index.schema.hash, roles.clone()))));
+        roles
+    }
+
+    /// The result of `compute`. `description` must determine it, given this section.
+    pub fn get_term_documents(
+        &self,
+        description: &[u8],
+        compute: impl FnOnce() -> Bitmap,
+    ) -> Arc<TermDocuments> {
+        let hash = blake3::hash(description);
+        let terms = u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
         self.caches.term_documents.get_or_compute(self.get_document_count(), terms, || {
-            let documents = self.decode_documents(terms);
+            let documents = compute();
             let byte_count = estimate_bitmap_bytes(&documents);
             let key = AnchorKey::Terms { section_id: self.caches.section_id, terms };
             (Arc::new(TermDocuments { key, documents }), byte_count)
@@ -130,45 +108,28 @@ impl TextReader {
         }
     }
 
-    /// The result of `compute`, which finds all occurrences of `words` at their relative positions.
-    pub fn get_phrase_occurrences(
+    /// Appends one occurrence for each document and field in which `words` stand at their offsets.
+    pub fn append_phrase_occurrences(
         &self,
-        words: &[(TermRange, u16)],
-        compute: impl FnOnce() -> Vec<Occurrence>,
-    ) -> Arc<[Occurrence]> {
-        self.caches.phrase_occurrences.get_or_compute(
+        words: &[(TermRange, u32)],
+        output: &mut Vec<Occurrence>,
+    ) {
+        let is_frequent = |&(terms, _): &(TermRange, u32)| {
+            self.iterate_lists(terms).any(|list| list.document_count >= MIN_CACHED_PHRASE_LENGTH)
+        };
+        if !words.iter().all(is_frequent) {
+            return output.extend(find_phrase(self, words));
+        }
+        let compute = || {
+            let mut occurrences = find_phrase(self, words);
+            sort_by_ordinal(&mut occurrences);
+            (occurrences.into(), size_of_val(words))
+        };
+        let cache = &self.caches.phrase_occurrences;
+        output.extend_from_slice(&cache.get_or_compute(
             self.get_document_count(),
             words.to_vec(),
-            || (compute().into(), size_of_val(words)),
-        )
-    }
-
-    /// The result of [`Self::get_union_bitset`], if it is cached.
-    pub fn find_union_bitset(&self, union: &ListUnion<'_>) -> Option<Arc<[u64]>> {
-        self.caches.union_bitsets.get(&union.key)
-    }
-
-    /// Whether another bitset would evict one.
-    pub fn is_bitset_cache_full(&self) -> bool {
-        self.caches.union_bitsets.lacks_space(u64::from(self.get_document_count()) / 8)
-    }
-
-    /// A bit for each document, set if it has an occurrence in `union`.
-    pub fn get_union_bitset(&self, union: &ListUnion<'_>) -> Arc<[u64]> {
-        let document_count = self.get_document_count();
-        self.caches.union_bitsets.get_or_compute(document_count, union.key.clone(), || {
-            (union.build_bitset(document_count), size_of_val(&union.key[..]))
-        })
-    }
-
-    fn decode_documents(&self, terms: TermRange) -> Bitmap {
-        let (mut occurrences, mut lists) = (Vec::new(), Vec::new());
-        self.read_postings(terms, &mut occurrences, &mut lists);
-        let ordinal_count = occurrences.len() as u64
-            + lists.iter().map(|list| u64::from(list.occurrence_count)).sum::<u64>();
-        let mut builder = DocumentSetBuilder::new(self.get_document_count(), ordinal_count);
-        occurrences.iter().for_each(|occurrence| builder.add_ordinals(&[occurrence.ordinal]));
-        lists.iter().for_each(|list| builder.add_list(list));
-        builder.finish()
+            compute,
+        ));
     }
 }

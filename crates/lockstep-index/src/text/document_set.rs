@@ -1,12 +1,12 @@
-//! Builds a roaring bitmap from many posting lists.
+//! Builds a roaring bitmap from many ordinals.
 //!
 //! Inserting into a bitmap costs several nanoseconds per ordinal. Setting bits in a flat array and
 //! handing the library its portable serialization format costs about one.
 
 use croaring::{Bitmap, Portable};
+use lockstep_codec::bitsets::{append_set_bits, set_bits};
 
-use super::kernels::CHUNK_LENGTH;
-use super::{PostingList, append_set_bits, radix_sort_by_key, set_bits};
+use super::radix_sort_by_key;
 
 const CONTAINER_WORDS: usize = 1024;
 /// A container with more members is a bitset, otherwise a sorted array.
@@ -42,13 +42,6 @@ impl DocumentSetBuilder {
             return self.ordinals.extend_from_slice(ordinals);
         }
         set_bits(&mut self.words, 0, ordinals);
-    }
-
-    pub fn add_list(&mut self, list: &PostingList<'_>) {
-        list.find_chunk(CHUNK_LENGTH, |_, ordinals| {
-            self.add_ordinals(ordinals);
-            false
-        });
     }
 
     pub fn finish(mut self) -> Bitmap {

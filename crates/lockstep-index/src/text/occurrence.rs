@@ -1,58 +1,24 @@
 //! Where a term occurs: documents, fields and positions.
 
-/// A field and a word position in it. Ordered by field, then position.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-pub struct Slot {
-    /// Index into [`super::TextReader::get_field_names`].
-    pub field: u32,
-    pub position: u16,
-    /// The word ends a field that is short enough to equal a query.
-    pub is_last: bool,
+/// The field of a posting list that unites the lists of several fields.
+pub const ANY_FIELD: u32 = u32::MAX;
+
+/// An attribute, or its values that are titles of one class of lengths.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub struct Field {
+    /// A dotted path, which may end with [`crate::analysis::ANY_KEY_SUFFIX`].
+    pub name: String,
+    /// Zero outside titles.
+    pub title_length: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Occurrence {
     pub ordinal: u32,
-    /// Index into [`super::TextReader::get_slots`].
-    pub slot_index: u32,
-}
-
-/// A superset of the positions of some occurrences in one field.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PositionSet {
-    /// Bit `n` stands for position `n`, and the highest bit for all later positions too.
-    pub positions: u32,
-    /// The subset of `positions` with [`Slot::is_last`].
-    pub last_positions: u32,
-}
-
-impl PositionSet {
-    pub const MAX_POSITION: u32 = u32::BITS - 1;
-
-    #[inline]
-    pub fn insert(&mut self, slot: Slot) {
-        let position = u32::from(slot.position).min(Self::MAX_POSITION);
-        self.positions |= 1 << position;
-        self.last_positions |= u32::from(slot.is_last) << position;
-    }
-
-    #[inline]
-    pub fn insert_all(&mut self, other: Self) {
-        self.positions |= other.positions;
-        self.last_positions |= other.last_positions;
-    }
+    /// Index into [`super::TextReader::get_fields`].
+    pub field: u32,
+    /// Zero unless the term is a word and its positions were requested.
+    pub position: u32,
 }
 
 pub fn sort_by_ordinal(occurrences: &mut [Occurrence]) {

@@ -3,32 +3,17 @@
 use std::io;
 
 use bytes::Bytes;
+use lockstep_codec::kernels::read_bits;
+use lockstep_codec::postings::{DESCRIPTOR_BYTES, PostingList};
 
 use super::cache::Caches;
 use super::dictionary::{Dictionary, NO_COVER, Node, PostingsRange};
 use super::encoding::{create_invalid_data_error, prefetch_range};
-use super::postings::DESCRIPTOR_BYTES;
-use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard};
-use super::shard_writer::read_cover;
+use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard, get_shard_number};
+use super::shard_postings::read_cover;
 use super::typo_search::TypoSearch;
-use super::{Occurrence, PostingList, Slot, TypoAutomaton};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Namespace {
-    Words,
-    /// Canonical keys of `partNumberAttributes` values.
-    PartNumbers,
-}
-
-impl Namespace {
-    pub(super) fn from_shard_number(number: usize) -> Self {
-        if number < 256 { Self::Words } else { Self::PartNumbers }
-    }
-
-    pub(super) fn get_shard_number(self, first_byte: u8) -> usize {
-        self as usize * 256 + first_byte as usize
-    }
-}
+use super::{ANY_FIELD, Field, Occurrence, TypoAutomaton};
+use crate::analysis::Namespace;
 
 /// One term, or all terms with some prefix. Valid only for the reader that returned it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -69,15 +54,9 @@ impl TextReader {
         self.footer.tables.document_count
     }
 
-    /// The dotted paths of the indexed fields, sorted.
-    pub fn get_field_names(&self) -> &[String] {
-        &self.footer.tables.field_names
-    }
-
-    /// The table that [`Occurrence::slot_index`] refers to, sorted.
-    #[inline]
-    pub fn get_slots(&self) -> &[Slot] {
-        &self.footer.tables.slots
+    /// Sorted.
+    pub fn get_fields(&self) -> &[Field] {
+        &self.footer.tables.fields
     }
 
     pub(super) fn iterate_shard_numbers(&self) -> impl Iterator<Item = usize> {
@@ -110,7 +89,7 @@ impl TextReader {
         is_prefix: bool,
     ) -> Option<TermRange> {
         let (&first_byte, suffix) = text.as_bytes().split_first()?;
-        let shard_number = namespace.get_shard_number(first_byte);
+        let shard_number = get_shard_number(namespace, first_byte);
         let (dictionary, root) = self.get_dictionary(shard_number)?;
         let postings = dictionary.find_terms(root, suffix, is_prefix)?;
         Some(TermRange { shard_number: shard_number as u16, postings })
@@ -120,7 +99,7 @@ impl TextReader {
     pub fn visit_prefix_words(&self, text: &str, mut visit: impl FnMut(TermRange, usize)) {
         if let Some((&first_byte, suffix)) = text.as_bytes().split_first()
             && let Some((dictionary, root)) =
-                self.get_dictionary(Namespace::Words.get_shard_number(first_byte))
+                self.get_dictionary(get_shard_number(Namespace::Words, first_byte))
         {
             dictionary.visit_prefix_terms(root, suffix, |remaining, postings| {
                 visit(
@@ -150,7 +129,7 @@ impl TextReader {
         });
         for first_byte in first_bytes {
             if let Some((dictionary, root)) =
-                self.get_dictionary(Namespace::Words.get_shard_number(first_byte))
+                self.get_dictionary(get_shard_number(Namespace::Words, first_byte))
                 && let Some(state) = automaton.step(&start_state, first_byte)
             {
                 search.enter_root(dictionary, root, &state);
@@ -178,8 +157,8 @@ impl TextReader {
         }
     }
 
-    /// Reads the postings of `terms`: appends the inline occurrences, which are not sorted, to
-    /// `occurrences` and the posting lists to `lists`.
+    /// Reads the postings of `terms`: appends the inline occurrences, unsorted and without
+    /// positions, to `occurrences`, and the posting lists to `lists`.
     #[inline]
     pub fn read_postings<'a>(
         &'a self,
@@ -187,21 +166,79 @@ impl TextReader {
         occurrences: &mut Vec<Occurrence>,
         lists: &mut Vec<PostingList<'a>>,
     ) {
-        let shard =
-            self.get_shard(terms.shard_number as usize).expect("the range comes from this reader");
-        let open_list = |index| {
-            PostingList::open(&self.bytes[shard.descriptors..], &self.bytes[shard.bodies..], index)
-        };
+        let shard = self.get_term_shard(terms);
         let PostingsRange { start, end, cover } = terms.postings;
         if cover == NO_COVER {
-            self.inline_format.append_occurrences(
-                &self.bytes[shard.inline..],
-                start.inline..end.inline,
-                occurrences,
-            );
-            lists.extend((start.list..end.list).map(open_list));
+            let bytes = &self.bytes[shard.inline..];
+            self.inline_format.append_occurrences(bytes, start.inline..end.inline, occurrences);
+            lists.extend(self.iterate_lists(terms));
         } else {
-            lists.extend(read_cover(&self.bytes[shard.covers..], cover).map(open_list));
+            lists.extend(read_cover(&self.bytes[shard.covers..], cover).map(
+                |(index, is_covered)| {
+                    let mut list = self.open_list(shard, index);
+                    list.label.is_covered = is_covered;
+                    list
+                },
+            ));
         }
+    }
+
+    /// Appends the inline occurrences of `terms` with their positions.
+    pub(super) fn read_inline_positions(
+        &self,
+        terms: TermRange,
+        occurrences: &mut Vec<Occurrence>,
+    ) {
+        let (shard, first) = (self.get_term_shard(terms), occurrences.len());
+        let indexes = terms.postings.start.inline..terms.postings.end.inline;
+        self.inline_format.append_occurrences(
+            &self.bytes[shard.inline..],
+            indexes.clone(),
+            occurrences,
+        );
+        let (positions, bits) = (&self.bytes[shard.inline_positions..], shard.position_bits);
+        for (occurrence, index) in occurrences[first..].iter_mut().zip(indexes) {
+            occurrence.position = read_bits(positions, index as usize * usize::from(bits), bits);
+        }
+    }
+
+    /// The terms' own lists, whether or not a prefix cover replaces them.
+    #[inline]
+    pub(super) fn iterate_lists(
+        &self,
+        terms: TermRange,
+    ) -> impl Iterator<Item = PostingList<'_>> + Clone {
+        let shard = self.get_term_shard(terms);
+        (terms.postings.start.list..terms.postings.end.list)
+            .map(move |index| self.open_list(shard, index))
+    }
+
+    /// Calls `visit` with every occurrence of `terms`, in no order. `buffer` is scratch space.
+    pub fn visit_occurrences(
+        &self,
+        terms: TermRange,
+        buffer: &mut Vec<Occurrence>,
+        mut visit: impl FnMut(Occurrence),
+    ) {
+        buffer.clear();
+        self.read_inline_positions(terms, buffer);
+        buffer.iter().copied().for_each(&mut visit);
+        for list in self.iterate_lists(terms).filter(|list| list.label.field != ANY_FIELD) {
+            list.visit_entries(|ordinals, positions| {
+                for (&ordinal, &position) in ordinals.iter().zip(positions) {
+                    visit(Occurrence { ordinal, field: list.label.field, position });
+                }
+            });
+        }
+    }
+
+    #[inline]
+    fn get_term_shard(&self, terms: TermRange) -> &Shard<usize> {
+        self.get_shard(terms.shard_number as usize).expect("the range comes from this reader")
+    }
+
+    #[inline]
+    fn open_list(&self, shard: &Shard<usize>, index: u32) -> PostingList<'_> {
+        PostingList::open(&self.bytes[shard.descriptors..], &self.bytes[shard.bodies..], index)
     }
 }

@@ -8,11 +8,21 @@ use serde::{Deserialize, Serialize};
 
 use super::dictionary::Node;
 use super::encoding::{create_invalid_data_error, get_index_bits, prefetch_range, read_u64};
-use super::{Occurrence, Slot};
+use super::{Field, Occurrence};
+use crate::analysis::Namespace;
 use crate::parallel::map_in_parallel;
 
 /// One shard per namespace and first byte.
-pub(super) const SHARD_COUNT: usize = 512;
+pub(super) const SHARD_COUNT: usize = Namespace::ALL.len() * 256;
+
+#[inline]
+pub(super) fn get_shard_number(namespace: Namespace, first_byte: u8) -> usize {
+    namespace as usize * 256 + usize::from(first_byte)
+}
+
+pub(super) fn get_namespace(shard_number: usize) -> Namespace {
+    Namespace::ALL[shard_number / 256]
+}
 
 /// Offsets within a shard have 31 bits.
 const MAX_SHARD_PART_BYTES: usize = 1 << 31;
@@ -25,57 +35,42 @@ const MIN_PARALLEL_DOCUMENT_COUNT: u32 = 500;
 pub(super) struct SectionTables {
     pub document_count: u32,
     /// Sorted.
-    pub field_names: Vec<String>,
-    /// Sorted.
-    pub slots: Vec<Slot>,
+    pub fields: Vec<Field>,
 }
 
 impl SectionTables {
-    /// Unites the field names and slots of several inputs. Also returns, for each input, the map
-    /// from its slot indexes to the new ones.
-    pub fn unite(document_count: u32, inputs: &[(&[String], &[Slot])]) -> (Self, Vec<Vec<u32>>) {
-        let mut entries = Vec::new();
-        for (input, (names, slots)) in inputs.iter().enumerate() {
-            entries.extend(slots.iter().enumerate().map(|(index, slot)| {
-                (&names[slot.field as usize], slot.position, slot.is_last, input, index)
-            }));
-        }
-        entries.sort_unstable();
-        let mut tables = Self { document_count, field_names: Vec::new(), slots: Vec::new() };
-        let mut slot_maps: Vec<_> = inputs.iter().map(|(_, slots)| vec![0; slots.len()]).collect();
-        for (name, position, is_last, input, index) in entries {
-            if tables.field_names.last() != Some(name) {
-                tables.field_names.push(name.clone());
-            }
-            let slot = Slot { field: tables.field_names.len() as u32 - 1, position, is_last };
-            if tables.slots.last() != Some(&slot) {
-                tables.slots.push(slot);
-            }
-            slot_maps[input][index] = tables.slots.len() as u32 - 1;
-        }
-        (tables, slot_maps)
+    /// Unites the fields of several inputs. Also returns, for each input, the map from its field
+    /// indexes to the new ones.
+    pub fn unite(document_count: u32, inputs: &[&[Field]]) -> (Self, Vec<Vec<u32>>) {
+        let mut fields = Vec::from_iter(inputs.iter().copied().flatten());
+        fields.sort_unstable();
+        fields.dedup();
+        let find_index = |field| fields.partition_point(|&other| other < field) as u32;
+        let field_maps =
+            inputs.iter().map(|input| input.iter().map(find_index).collect()).collect();
+        (Self { document_count, fields: fields.into_iter().cloned().collect() }, field_maps)
     }
 
     pub fn get_inline_format(&self) -> InlineFormat {
         InlineFormat {
             ordinal_bits: get_index_bits(self.document_count),
-            slot_bits: get_index_bits(self.slots.len() as u32),
+            field_bits: get_index_bits(self.fields.len() as u32),
         }
     }
 }
 
-/// Bit widths of inline occurrences.
+/// Bit widths of inline occurrences. Their positions, which only phrases read, are stored apart.
 #[derive(Clone, Copy)]
 pub(super) struct InlineFormat {
     ordinal_bits: u32,
-    slot_bits: u32,
+    field_bits: u32,
 }
 
 impl InlineFormat {
     /// An entry must fit in an 8-byte read at any bit offset, or else be byte-aligned.
     #[inline]
     fn get_entry_bits(self) -> usize {
-        match (self.ordinal_bits + self.slot_bits) as usize {
+        match (self.ordinal_bits + self.field_bits) as usize {
             bits @ ..=57 => bits,
             _ => 64,
         }
@@ -97,7 +92,7 @@ impl InlineFormat {
             bytes.extend_from_slice(&[0; 8]);
         }
         let entry =
-            u64::from(occurrence.slot_index) << self.ordinal_bits | u64::from(occurrence.ordinal);
+            u64::from(occurrence.field) << self.ordinal_bits | u64::from(occurrence.ordinal);
         let word = u64::from(bytes[offset]) | entry << (bit_offset % 8);
         bytes[offset..offset + 8].copy_from_slice(&word.to_le_bytes());
     }
@@ -115,7 +110,8 @@ impl InlineFormat {
             let entry = read_u64(bytes, bit_offset / 8) >> (bit_offset % 8);
             Occurrence {
                 ordinal: (entry & ((1 << self.ordinal_bits) - 1)) as u32,
-                slot_index: (entry >> self.ordinal_bits & ((1 << self.slot_bits) - 1)) as u32,
+                field: (entry >> self.ordinal_bits & ((1 << self.field_bits) - 1)) as u32,
+                position: 0,
             }
         }));
     }
@@ -128,7 +124,10 @@ pub(super) struct Shard<Part> {
     pub word_filter: Part,
     pub dictionary: Part,
     pub inline: Part,
-    /// For each prefix cover, its list count and its list indexes.
+    pub inline_positions: Part,
+    pub position_bits: u8,
+    /// For each prefix cover, its list count, and for each list twice its index, plus one if
+    /// another of these lists covers it.
     pub covers: Part,
     pub descriptors: Part,
     pub bodies: Part,
@@ -196,6 +195,8 @@ pub(super) fn write_section(
                 word_filter: write_part(shard.word_filter)?,
                 dictionary: write_part(shard.dictionary)?,
                 inline: write_part(shard.inline)?,
+                inline_positions: write_part(shard.inline_positions)?,
+                position_bits: shard.position_bits,
                 covers: write_part(shard.covers)?,
                 descriptors: write_part(shard.descriptors)?,
                 bodies: write_part(shard.bodies)?,

@@ -1,21 +1,23 @@
-//! Compares the tokenizer, the dictionary and the postings with naive implementations.
+//! Compares the dictionary and the postings with naive implementations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
 
 use super::*;
+use crate::analysis::{Namespace, Tokenizer};
+use crate::{Flattener, Settings};
 
-const FIELDS: [&str; 3] = ["description", "name", "sku"];
+const FIELDS: [&str; 3] = ["description", "note", "size"];
 
 type Document = [Vec<String>; 3];
 /// An ordinal, a field and a position.
-type Location = (u32, u32, u16);
+type Location = (u32, u32, u32);
 
 fn generate_word(random: &mut StdRng) -> String {
     let length = if random.random_ratio(1, 50) { 30 } else { random.random_range(1..8) };
     let prefix = if random.random_ratio(1, 8) { "commonprefix" } else { "" };
-    let alphabet = ['a', 'a', 'a', 'b', 'c', '1', 'ж', 'з'];
+    let alphabet = ['a', 'a', 'a', 'b', 'c', 'd', 'ж', 'з'];
     prefix.chars().chain((0..length).map(|_| *alphabet.choose(random).unwrap())).collect()
 }
 
@@ -29,13 +31,18 @@ fn generate_documents(count: usize) -> Vec<Document> {
 
 fn build_section(documents: &[Document], chunk_length: usize) -> Vec<u8> {
     let build_run = |chunk: &[Document]| {
-        let mut builder = TextBuilder::new(&Tokenizer::default());
+        // The title is `name`, which no document has.
+        let searchable_attributes = FIELDS.into_iter().chain(["name"]).map(str::to_owned).collect();
+        let (settings, tokenizer) =
+            (Settings { searchable_attributes, ..Settings::default() }, Tokenizer::default());
+        let (mut builder, mut flattener) =
+            (TextBuilder::new(&settings, &tokenizer), Flattener::new());
         for document in chunk {
-            for (name, words) in FIELDS.iter().zip(document).rev() {
-                let field = builder.register_field(name, *name == "sku");
-                builder.add_value(field, &words.join(" "));
-            }
-            builder.finish_document();
+            let members =
+                FIELDS.into_iter().zip(document).rev().map(|(name, words)| (name, words.join(" ")));
+            builder.add_document(
+                flattener.flatten(&serde_json::Value::from_iter(members).to_string()).iter(),
+            );
         }
         builder.finish()
     };
@@ -62,30 +69,33 @@ fn invert_documents(documents: &[Document]) -> BTreeMap<&str, Vec<Location>> {
 }
 
 fn read_locations(reader: &TextReader, terms: Option<TermRange>) -> Vec<Location> {
-    let (mut occurrences, mut lists) = (Vec::new(), Vec::new());
-    terms.into_iter().for_each(|terms| reader.read_postings(terms, &mut occurrences, &mut lists));
-    for list in lists {
-        let start = occurrences.len();
-        list.append_occurrences(&mut occurrences);
-        for (index, occurrence) in occurrences[start..].iter().enumerate() {
-            assert_eq!(list.get_slot_index(index as u32), occurrence.slot_index);
-        }
+    let mut locations = Vec::new();
+    if let Some(terms) = terms {
+        reader.visit_occurrences(terms, &mut Vec::new(), |it| {
+            locations.push((it.ordinal, it.field, it.position))
+        });
+        check_postings(reader, terms, &locations);
     }
-    let locate = |occurrence: Occurrence| {
-        let slot = reader.get_slots()[occurrence.slot_index as usize];
-        (occurrence.ordinal, slot.field, slot.position)
-    };
-    let mut locations: Vec<_> = occurrences.into_iter().map(locate).collect();
     locations.sort_unstable();
     locations
 }
 
-fn list_tokens(tokenizer: &Tokenizer, text: &str) -> Vec<String> {
-    let mut words = Vec::new();
-    tokenizer.visit_words(text, &mut String::new(), |token, position| {
-        words.extend((token.kind == TokenKind::Word).then(|| format!("{}@{position}", token.text)));
-    });
-    words
+/// Checks that the lists by field have the documents of `locations`, and so do the uncovered lists.
+fn check_postings(reader: &TextReader, terms: TermRange, locations: &[Location]) {
+    let (mut occurrences, mut lists) = (Vec::new(), Vec::new());
+    reader.read_postings(terms, &mut occurrences, &mut lists);
+    let mut by_field = BTreeSet::from_iter(occurrences.iter().map(|it| (it.ordinal, it.field)));
+    let mut documents = BTreeSet::from_iter(occurrences.iter().map(|it| it.ordinal));
+    for list in lists {
+        let (mut ordinals, field) = (Vec::new(), list.label.field);
+        list.append_ordinals(0..u32::MAX, &mut ordinals);
+        by_field.extend(
+            ordinals.iter().filter(|_| field != ANY_FIELD).map(|&ordinal| (ordinal, field)),
+        );
+        documents.extend(ordinals.iter().filter(|_| !list.label.is_covered));
+    }
+    assert!(by_field == locations.iter().map(|&(ordinal, field, _)| (ordinal, field)).collect());
+    assert!(documents == locations.iter().map(|&(ordinal, ..)| ordinal).collect());
 }
 
 #[test]
@@ -203,83 +213,10 @@ fn merge_interleaves_inputs_and_drops_deleted_documents() {
         );
     }
     let direct = build_reader(&kept);
-    for namespace in [Namespace::Words, Namespace::PartNumbers] {
-        for prefix in ["a", "b", "c", "1", "ж", "з"] {
-            let [actual, expected] = [&merged, &direct]
-                .map(|reader| read_locations(reader, reader.find_terms(namespace, prefix, true)));
-            assert!(!expected.is_empty() && actual == expected, "{namespace:?} {prefix}");
-        }
-    }
-}
-
-#[test]
-fn ascii_path_equals_general_path() {
-    let random = &mut StdRng::seed_from_u64(5);
-    let generate_text = |random: &mut StdRng, max_length| -> String {
-        let length = random.random_range(0..max_length);
-        let mut generate_byte = |_| {
-            if random.random() {
-                *b"aB ., -".choose(random).unwrap()
-            } else {
-                random.random_range(0..128)
-            }
-        };
-        (0..length).map(|index| char::from(generate_byte(index))).collect()
-    };
-    for round in 0..40 {
-        let mut generate_list = || (0..round % 3).map(|_| generate_text(random, 3)).collect();
-        let options = TokenizerOptions {
-            stop_words: generate_list(),
-            separator_tokens: generate_list(),
-            non_separator_tokens: generate_list(),
-            dictionary: generate_list(),
-        };
-        let tokenizer = Tokenizer::new(&options);
-        for _ in 0..2000 {
-            let text = generate_text(random, 8);
-            let (mut actual, mut expected) = (Vec::new(), Vec::new());
-            tokenizer
-                .tokenize(&text, &mut String::new(), |token| actual.push(format!("{token:?}")));
-            tokenizer.tokenize_general(&text, &mut String::new(), &mut |token| {
-                expected.push(format!("{token:?}"))
-            });
-            assert_eq!(actual, expected, "{text:?} with {options:?}");
-        }
-    }
-}
-
-#[test]
-fn tokenizer_normalizes_and_counts_positions() {
-    let tokenizer = Tokenizer::default();
-    assert_eq!(
-        list_tokens(&tokenizer, "; Öl-Filter, Cœur 3.5"),
-        ["ol@0", "filter@1", "coeur@9", "3@10", "5@11"]
-    );
-    assert_eq!(
-        list_tokens(&tokenizer, "e\u{301}TÉ ＡＢ１ ΟΔΟΣ 刹车ok"),
-        ["ete@0", "ab1@1", "οδοσ@2", "刹@3", "车@4", "ok@5"]
-    );
-    let tokenizer = Tokenizer::new(&TokenizerOptions {
-        stop_words: vec!["the".into()],
-        separator_tokens: vec!["|".into()],
-        non_separator_tokens: vec!["#".into()],
-        dictionary: vec!["A/C".into()],
-    });
-    assert_eq!(list_tokens(&tokenizer, "The A/C|hose #4"), ["a/c@1", "hose@2", "#4@3"]);
-}
-
-#[test]
-fn part_number_keys_start_at_every_boundary() {
-    let cases: [(_, &[_]); 4] = [
-        ("KLT.0412-30", &["41230", "klt41230"]),
-        ("284F6130", &["284f6130", "6130", "f6130"]),
-        ("0 986 004", &["986004"]),
-        ("007", &["7"]),
-    ];
-    for (value, expected) in cases {
-        let mut keys = BTreeSet::new();
-        PartNumberSplitter::default()
-            .visit_keys(&Tokenizer::default(), value, |key| keys.extend([key.text.to_owned()]));
-        assert_eq!(Vec::from_iter(keys), expected);
+    for prefix in ["a", "b", "c", "d", "ж", "з"] {
+        let [actual, expected] = [&merged, &direct].map(|reader| {
+            read_locations(reader, reader.find_terms(Namespace::Words, prefix, true))
+        });
+        assert!(!expected.is_empty() && actual == expected, "{prefix}");
     }
 }

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
+use lockstep_index::analysis::Namespace;
 use lockstep_index::filter::evaluate_deletion_filter;
-use lockstep_index::text::Namespace;
 use lockstep_index::{EngineOptions, IndexView, MergePolicy, SegmentView};
 use lockstep_types::{Digest, IndexEngine, TaskOutcome};
 use rand::prelude::*;
@@ -24,12 +24,13 @@ struct Expectation {
 }
 
 fn find_word(segment: &SegmentView, word: &str) -> Vec<u32> {
-    let (mut occurrences, mut lists) = (Vec::new(), Vec::new());
+    let mut ordinals = Vec::new();
     if let Some(terms) = segment.text().find_terms(Namespace::Words, word, false) {
-        segment.text().read_postings(terms, &mut occurrences, &mut lists);
+        segment
+            .text()
+            .visit_occurrences(terms, &mut Vec::new(), |found| ordinals.push(found.ordinal));
     }
-    lists.iter().for_each(|list| list.append_occurrences(&mut occurrences));
-    occurrences.iter().map(|occurrence| occurrence.ordinal).collect()
+    ordinals
 }
 
 fn assert_index_equals_model(index: &IndexView, model: &ModelIndex) {

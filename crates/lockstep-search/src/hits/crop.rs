@@ -3,18 +3,27 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use lockstep_index::text::{TokenKind, Tokenizer};
+use lockstep_index::analysis::{Gap, TokenList, Tokenizer};
 
-use crate::query::TextMatch;
+use super::matcher::{MAX_PIECE_BYTES, TextMatch};
+use crate::query::TermMask;
 
 /// Matches further apart than this many words are equally distant.
 const MAX_MATCH_DISTANCE: usize = 7;
 /// Only this many matches are considered, which bounds the quadratic choice of a group.
-const MAX_MATCH_COUNT: usize = 256;
+pub(super) const MAX_MATCH_COUNT: usize = 256;
+/// Of a long text, this many bytes for each word of the window are read around the first match.
+const BYTES_PER_WORD: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TokenKind {
+    Word,
+    SoftSeparator,
+    HardSeparator,
+}
 
 #[derive(Clone, Copy)]
 struct CropToken {
-    /// Stop words have the kind `Word`.
     kind: TokenKind,
     start: usize,
     /// The number of words before this token.
@@ -25,7 +34,7 @@ struct LocatedMatch {
     tokens: Range<usize>,
     words: Range<usize>,
     /// One bit for each query word that the match covers.
-    query_positions: u32,
+    query_positions: TermMask,
 }
 
 /// Returns the byte range of at most `word_count` words of `text` around its best matches.
@@ -35,13 +44,13 @@ pub(super) fn find_crop_range(
     matches: &[TextMatch],
     word_count: usize,
 ) -> Range<usize> {
-    let mut tokens = Vec::new();
-    let mut word_position = 0;
-    tokenizer.tokenize(text, &mut String::new(), |token| {
-        let kind = if token.is_separator() { token.kind } else { TokenKind::Word };
-        tokens.push(CropToken { kind, start: token.start, word_position });
-        word_position += usize::from(kind == TokenKind::Word);
-    });
+    let margin = word_count
+        .saturating_mul(BYTES_PER_WORD)
+        .clamp(MAX_PIECE_BYTES, text.len().max(MAX_PIECE_BYTES));
+    let center = matches.first().map_or(0, |found| found.start);
+    let piece = text.floor_char_boundary(center.saturating_sub(margin))
+        ..text.floor_char_boundary(center + margin);
+    let (tokens, word_position) = list_tokens(tokenizer, text, piece.clone());
     let count_words_before =
         |index: usize| tokens.get(index).map_or(word_position, |token| token.word_position);
     let locate_match = |found: &TextMatch| {
@@ -50,10 +59,11 @@ pub(super) fn find_crop_range(
         LocatedMatch {
             tokens: start..end,
             words: count_words_before(start)..count_words_before(end),
-            query_positions: found.query_positions.into(),
+            query_positions: found.query_positions,
         }
     };
-    let matches: Vec<_> = matches.iter().take(MAX_MATCH_COUNT).map(locate_match).collect();
+    let matches: Vec<_> =
+        matches.iter().take_while(|found| found.end <= piece.end).map(locate_match).collect();
 
     let window = find_best_group(&matches, word_count).unwrap_or(0..0);
     let first_word = count_words_before(window.start);
@@ -64,11 +74,36 @@ pub(super) fn find_crop_range(
                 ..tokens.partition_point(|token| token.word_position < first_word + word_count)
         }
     };
-    let get_offset = |index: usize| match index {
-        0 => 0,
-        _ => tokens.get(index).map_or(text.len(), |token| token.start),
-    };
-    if tokens.is_empty() { 0..text.len() } else { get_offset(window.start)..get_offset(window.end) }
+    let get_offset = |index: usize| tokens.get(index).map_or(piece.end, |token| token.start);
+    get_offset(window.start)..get_offset(window.end)
+}
+
+/// Returns the words and the runs of separators in `piece` of `text`, and the number of words. A code
+/// such as `M8x30` is one word.
+fn list_tokens(tokenizer: &Tokenizer, text: &str, piece: Range<usize>) -> (Vec<CropToken>, usize) {
+    let (mut words, mut tokens) = (TokenList::default(), Vec::new());
+    tokenizer.tokenize(&text[piece.clone()], &mut words);
+    let (mut word_position, mut end) = (0, piece.start);
+    for word in words.iter() {
+        if end < piece.start + word.start {
+            let is_hard = word.gap == Gap::Hard && word_position > 0;
+            let kind = if is_hard { TokenKind::HardSeparator } else { TokenKind::SoftSeparator };
+            tokens.push(CropToken { kind, start: end, word_position });
+        }
+        if word.gap != Gap::None || !word.text.is_ascii() {
+            tokens.push(CropToken {
+                kind: TokenKind::Word,
+                start: piece.start + word.start,
+                word_position,
+            });
+            word_position += 1;
+        }
+        end = piece.start + word.end;
+    }
+    if end < piece.end {
+        tokens.push(CropToken { kind: TokenKind::SoftSeparator, start: end, word_position });
+    }
+    (tokens, word_position)
 }
 
 /// Returns the tokens of the consecutive matches that fit in `word_count` words and have the most
@@ -105,7 +140,7 @@ fn extend_window(
     mut word_count: usize,
 ) -> Range<usize> {
     let get_cost = |token: Option<&CropToken>| match token.map(|token| token.kind) {
-        Some(TokenKind::Word | TokenKind::StopWord) => 0,
+        Some(TokenKind::Word) => 0,
         Some(TokenKind::SoftSeparator) => 1,
         Some(TokenKind::HardSeparator) => 2,
         None => 3,

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use lockstep_index::{IndexView, is_path_within, iterate_members, unescape_string};
 use serde::Serialize;
 
-use super::crop::find_crop_range;
+use super::crop::{MAX_MATCH_COUNT, find_crop_range};
+use super::matcher::Matcher;
 use super::projection::{AttributeSet, Coverage, Projection};
-use crate::json::write_value;
-use crate::query::{Matcher, TextMatch};
+use crate::json::{write_key, write_separator, write_value};
 use crate::request::HitOptions;
 use crate::response_size::reserve_response_bytes;
 
@@ -17,15 +17,14 @@ const DEFAULT_CROP_LENGTH: usize = 10;
 /// Highlights and crops strings, and writes numbers as strings.
 pub(super) struct Formatter<'a> {
     index: &'a IndexView,
-    options: &'a HitOptions,
     displayed: AttributeSet<'a>,
     retrieved: AttributeSet<'a>,
     highlighted: AttributeSet<'a>,
     cropped_names: Vec<String>,
     crop_lengths: Vec<usize>,
     matcher: Matcher<'a>,
-    matches: Vec<TextMatch>,
-    formatted_text: String,
+    /// The crop marker and the two highlight tags, escaped for JSON.
+    tags: [Vec<u8>; 3],
 }
 
 impl<'a> Formatter<'a> {
@@ -55,15 +54,22 @@ impl<'a> Formatter<'a> {
         });
         is_needed.then(|| Self {
             index,
-            options,
             displayed,
             retrieved,
             highlighted: AttributeSet::new(Some(highlighted_names)),
             cropped_names,
             crop_lengths,
             matcher: create_matcher(),
-            matches: Vec::new(),
-            formatted_text: String::new(),
+            tags: [
+                (&options.crop_marker, "…"),
+                (&options.highlight_pre_tag, "<em>"),
+                (&options.highlight_post_tag, "</em>"),
+            ]
+            .map(|(tag, default)| {
+                let mut escaped = Vec::new();
+                write_escaped(tag.as_deref().unwrap_or(default), &mut escaped);
+                escaped
+            }),
         })
     }
 
@@ -76,38 +82,59 @@ impl<'a> Formatter<'a> {
         Some(self.crop_lengths[position]).filter(|&length| length > 0)
     }
 
-    fn format_text(
+    /// Writes the content of a JSON string, given its `escaped` text.
+    fn write_formatted(
         &mut self,
         path: &str,
-        text: &str,
+        escaped: &str,
         is_highlighted: bool,
         crop_length: Option<usize>,
-    ) -> &str {
-        self.matches.clear();
-        self.matcher.find_matches(path, text, &mut self.matches);
-        let range = match crop_length {
-            Some(length) => find_crop_range(self.index.tokenizer(), text, &self.matches, length),
-            None => 0..text.len(),
+        output: &mut Vec<u8>,
+    ) {
+        let text = &*unescape_string(escaped);
+        let write_text = |piece: &str, output: &mut Vec<u8>| match text.len() == escaped.len() {
+            true => output.extend_from_slice(piece.as_bytes()),
+            false => write_escaped(piece, output),
         };
-        let crop_marker = self.options.crop_marker.as_deref().unwrap_or("…");
-        let pre_tag = self.options.highlight_pre_tag.as_deref().unwrap_or("<em>");
-        let post_tag = self.options.highlight_post_tag.as_deref().unwrap_or("</em>");
-
-        let formatted = &mut self.formatted_text;
-        formatted.clear();
-        formatted.extend((range.start > 0).then_some(crop_marker));
-        let mut offset = range.start;
-        for found in self.matches.iter().filter(|_| is_highlighted) {
-            let (start, end) = (found.start.max(offset), found.end.min(range.end));
-            if start < end && reserve_response_bytes(formatted.len()) {
-                formatted.extend([&text[offset..start], pre_tag, &text[start..end], post_tag]);
-                offset = end;
-            }
+        let range = crop_length.map_or(0..text.len(), |length| {
+            let mut matches = Vec::new();
+            self.matcher.visit_matches(path, text, |found| {
+                matches.push(found);
+                matches.len() < MAX_MATCH_COUNT
+            });
+            find_crop_range(self.index.tokenizer(), text, &matches, length)
+        });
+        let ([crop_marker, pre_tag, post_tag], mut offset) = (&self.tags, range.start);
+        if range.start > 0 {
+            output.extend_from_slice(crop_marker);
         }
-        formatted.push_str(&text[offset..range.end]);
-        formatted.extend((range.end < text.len()).then_some(crop_marker));
-        formatted
+        if is_highlighted {
+            self.matcher.visit_matches(path, text, |found| {
+                let (start, end) = (found.start.max(offset), found.end.min(range.end));
+                if start < end {
+                    for (piece, tag) in [(offset..start, pre_tag), (start..end, post_tag)] {
+                        write_text(&text[piece], output);
+                        output.extend_from_slice(tag);
+                    }
+                    offset = end;
+                }
+                // An oversized response is refused after this hit, so it must not keep growing.
+                found.end < range.end && reserve_response_bytes(output.len())
+            });
+        }
+        write_text(&text[offset..range.end], output);
+        if range.end < text.len() {
+            output.extend_from_slice(crop_marker);
+        }
     }
+}
+
+/// Writes `text` as the content of a JSON string.
+fn write_escaped(text: &str, output: &mut Vec<u8>) {
+    let start = output.len();
+    write_value(output, text);
+    output.pop();
+    output.remove(start);
 }
 
 /// Returns the still escaped text of a JSON string or number.
@@ -143,34 +170,47 @@ impl Projection for Formatter<'_> {
         };
         let is_highlighted = self.highlighted.get_coverage(path) == Coverage::Full;
         let crop_length = self.get_crop_length(path);
-        // An oversized response is refused after this hit, so it must not keep growing by tags.
+        output.push(b'"');
         if (is_highlighted || crop_length.is_some()) && reserve_response_bytes(output.len()) {
-            write_value(
-                output,
-                self.format_text(path, &unescape_string(escaped), is_highlighted, crop_length),
-            );
+            self.write_formatted(path, escaped, is_highlighted, crop_length, output);
         } else {
-            output.push(b'"');
             output.extend_from_slice(escaped.as_bytes());
-            output.push(b'"');
         }
+        output.push(b'"');
     }
 }
 
 /// The byte range of one match.
 #[derive(Serialize)]
-pub(super) struct MatchPosition {
+struct MatchPosition<'a> {
     start: usize,
     length: usize,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    indices: Vec<usize>,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    indices: &'a [usize],
 }
 
 /// Collects the matches in all displayed attributes, and writes nothing.
 pub(super) struct PositionCollector<'a> {
     pub displayed: AttributeSet<'a>,
     pub matcher: Matcher<'a>,
-    pub positions: BTreeMap<String, Vec<MatchPosition>>,
+    /// By path, a JSON array that is not closed yet.
+    pub positions: BTreeMap<String, Vec<u8>>,
+    pub size_bytes: usize,
+}
+
+impl PositionCollector<'_> {
+    /// Writes the member `_matchesPosition`, and starts over.
+    pub fn write_positions(&mut self, output: &mut Vec<u8>) {
+        write_key(output, "_matchesPosition");
+        output.push(b'{');
+        for (path, positions) in std::mem::take(&mut self.positions) {
+            write_key(output, &path);
+            output.extend_from_slice(&positions);
+            output.push(b']');
+        }
+        output.push(b'}');
+        self.size_bytes = 0;
+    }
 }
 
 impl Projection for PositionCollector<'_> {
@@ -184,16 +224,14 @@ impl Projection for PositionCollector<'_> {
 
     fn write_selected(&mut self, path: &str, array_indexes: &[usize], json: &str, _: &mut Vec<u8>) {
         let Some(escaped) = get_scalar_text(json) else { return };
-        let mut matches = Vec::new();
-        self.matcher.find_matches(path, &unescape_string(escaped), &mut matches);
-        if !matches.is_empty() {
-            self.positions.entry(path.to_owned()).or_default().extend(matches.iter().map(
-                |found| MatchPosition {
-                    start: found.start,
-                    length: found.end - found.start,
-                    indices: array_indexes.to_vec(),
-                },
-            ));
-        }
+        self.matcher.visit_matches(path, &unescape_string(escaped), |found| {
+            let positions = self.positions.entry(path.to_owned()).or_insert_with(|| vec![b'[']);
+            let (start, length, previous_bytes) =
+                (found.start, found.end - found.start, positions.len());
+            write_separator(positions);
+            write_value(positions, &MatchPosition { start, length, indices: array_indexes });
+            self.size_bytes += positions.len() - previous_bytes;
+            reserve_response_bytes(self.size_bytes)
+        });
     }
 }

@@ -2,12 +2,14 @@
 
 mod crop;
 mod formatter;
+mod matcher;
 mod projection;
 
 use lockstep_index::IndexView;
 use lockstep_types::ApiError;
 
 use self::formatter::{Formatter, PositionCollector};
+use self::matcher::Matcher;
 use self::projection::write_projection;
 pub(crate) use self::projection::{AttributeSet, write_attributes};
 use crate::json::{write_key, write_member, write_separator};
@@ -33,16 +35,18 @@ impl<'a> HitWriter<'a> {
             .exclude(&options.excluded);
         let attribute_sets =
             [displayed, AttributeSet::new(options.attributes_to_retrieve.as_deref())];
+        let create_matcher = || Matcher::new(ranking.get_query(), index);
         Self {
             index,
             ranking,
             options,
             attribute_sets,
-            formatter: Formatter::new(index, options, attribute_sets, || ranking.create_matcher()),
+            formatter: Formatter::new(index, options, attribute_sets, create_matcher),
             position_collector: options.show_matches_position.then(|| PositionCollector {
                 displayed,
-                matcher: ranking.create_matcher(),
+                matcher: create_matcher(),
                 positions: Default::default(),
+                size_bytes: 0,
             }),
             document_buffer: Vec::new(),
         }
@@ -67,7 +71,7 @@ impl<'a> HitWriter<'a> {
         }
         if let Some(collector) = &mut self.position_collector {
             write_projection(document, collector, &mut Vec::new());
-            write_member(output, "_matchesPosition", &std::mem::take(&mut collector.positions));
+            collector.write_positions(output);
         }
         if self.options.show_ranking_score {
             write_member(output, "_rankingScore", &self.ranking.get_score(hit));

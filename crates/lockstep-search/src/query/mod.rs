@@ -1,117 +1,221 @@
 //! The text of a search, parsed into the ways that a document can match it.
 //!
-//! A query is a sequence of at most [`MAX_TERM_COUNT`] *terms* (words and phrases). A [`Node`] is
-//! one interpretation of one or more consecutive terms. A document matches a set of terms if the
-//! nodes that it contains form a path through them.
+//! A query is a sequence of at most [`MAX_TERM_COUNT`] *terms*: words, numbers, codes such as `H11`,
+//! and phrases. An [`Alternative`] is something to look up in the index, together with the terms that
+//! it matches and how well. Parsing reads only the text and the settings.
 
-mod matcher;
+mod alternatives;
+mod codes;
 mod parser;
 #[cfg(test)]
 mod tests;
 
-use lockstep_index::text::{
-    MAX_WORD_BYTES, MIN_PART_NUMBER_KEY_BYTES, SynonymMap, Tokenizer, canonicalize_part_number,
-    normalize_text,
+use lockstep_index::analysis::{
+    AttributeRole, Gap, Language, Namespace, Phrase, SynonymMap, TokenList, Tokenizer,
 };
-use lockstep_index::{PrefixSearch, Settings, TypoTolerance};
-pub use matcher::{Matcher, TextMatch};
+use lockstep_index::{PrefixSearch, Settings};
 
-pub const MAX_TERM_COUNT: usize = 10;
+pub const MAX_TERM_COUNT: usize = 64;
 
-const MAX_JOINED_TERM_COUNT: usize = 3;
+/// Bit `n` stands for term `n`, or for the pair of terms `n` and `n + 1`.
+pub type TermMask = u64;
 
-/// Bit `n` stands for term `n`.
-pub type TermMask = u16;
-
-/// Consecutive words. Stop words are left out, but keep their positions.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Phrase {
-    /// Each word with its distance from the first.
-    pub words: Vec<(String, u16)>,
-}
-
-impl Phrase {
-    pub fn from_words<'a>(words: impl IntoIterator<Item = &'a str>) -> Self {
-        Self { words: words.into_iter().map(str::to_owned).zip(0..u16::MAX).collect() }
-    }
-
-    pub fn get_span(&self) -> u16 {
-        self.words.last().map_or(0, |(_, offset)| offset + 1)
-    }
+/// The indexes of the set bits.
+pub fn iterate_terms(mut terms: TermMask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (terms != 0).then(|| terms.trailing_zeros() as usize)?;
+        terms &= terms - 1;
+        Some(index)
+    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum NodeKind {
-    Word,
-    /// Several words written as one. Holds the byte length of the first.
-    Joined(usize),
+pub enum Pattern {
+    Term {
+        namespace: Namespace,
+        text: String,
+        is_prefix: bool,
+    },
     Phrase(Phrase),
-    /// One or more words as a canonical part number.
-    PartNumber,
+    /// Any two adjacent words that form this one.
+    Split(String),
+    /// The words at exactly this edit distance.
+    Typos {
+        word: String,
+        is_prefix: bool,
+        typo_count: u8,
+    },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Node {
-    pub kind: NodeKind,
-    /// Normalized. Empty for a phrase.
-    pub text: String,
-    /// Zero for a negated word or phrase.
-    pub terms: TermMask,
-    /// The word positions of the node in the query.
-    pub first_position: u16,
-    pub last_position: u16,
-    pub is_prefix: bool,
-    pub max_typos: u8,
-    pub synonyms: Vec<Phrase>,
+/// How a match differs from what was typed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MatchKind {
+    Verbatim,
+    /// A plural, a stem, a part of a compound or a synonym.
+    Equivalent,
+    /// A longer word, after one or two letters.
+    ShortPrefix,
+    Prefix,
+    /// A longer number, which is another size unless the shop is still typing.
+    NumberPrefix,
+    /// Also a join or a split.
+    OneTypo,
+    TwoTypos,
+    /// A whole part number in the spelling of the query.
+    Code,
+    /// A whole part number or code in any spelling.
+    RespelledCode,
+    CodePrefix,
+    /// The end of a part number.
+    PartialCode,
+    PartialCodePrefix,
+    /// A complete part number in an attribute other than `partNumberAttributes`.
+    Mention,
 }
 
-impl Node {
-    fn new(kind: NodeKind, text: String, first_position: u16, last_position: u16) -> Self {
-        Self {
-            kind,
-            text,
-            terms: 0,
-            first_position,
-            last_position,
-            is_prefix: false,
-            max_typos: 0,
-            synonyms: Vec::new(),
+/// The attributes in which an alternative matches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    All,
+    PartNumbers,
+    ExceptPartNumbers,
+    TypoTolerant,
+    Localized,
+}
+
+impl Scope {
+    #[inline]
+    pub fn contains(self, role: AttributeRole) -> bool {
+        match self {
+            Self::All => true,
+            Self::PartNumbers => role.is_part_number,
+            Self::ExceptPartNumbers => !role.is_part_number,
+            Self::TypoTolerant => role.allows_typos,
+            Self::Localized => role.is_localized && !role.is_part_number,
         }
     }
+}
 
-    /// Whether the node is one term as it was written.
-    pub fn is_original(&self) -> bool {
-        self.terms != 0 && matches!(self.kind, NodeKind::Word | NodeKind::Phrase(_))
-    }
+/// What a match of an alternative shows about a document.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Coverage {
+    pub terms: TermMask,
+    /// The neighboring terms that stand side by side.
+    pub pairs: TermMask,
+    /// The title or a part number equals the query.
+    pub is_whole_query: bool,
+    pub is_negated: bool,
+}
 
-    /// The typos that a match costs for joining words.
-    pub fn count_joins(&self) -> u8 {
-        if matches!(self.kind, NodeKind::Joined(_)) { self.terms.count_ones() as u8 - 1 } else { 0 }
-    }
-
-    /// Whether two adjacent words of a document match if their concatenation equals `text`.
-    pub fn is_splittable(&self) -> bool {
-        self.terms != 0
-            && matches!(self.kind, NodeKind::Word | NodeKind::Joined(_))
-            && self.text.len() <= MAX_WORD_BYTES
-    }
-
-    /// Whether splitting `text` at byte `offset` gives back the two terms that were joined.
-    pub fn is_original_split(&self, offset: usize) -> bool {
-        self.kind == NodeKind::Joined(offset) && self.terms.count_ones() == 2
+impl Coverage {
+    /// The terms from `first` to `last`, as one unit.
+    fn from_span(first: usize, last: usize) -> Self {
+        let terms = (TermMask::MAX << first) & (TermMask::MAX >> (MAX_TERM_COUNT - 1 - last));
+        Self { terms, pairs: terms & terms >> 1, ..Self::default() }
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Alternative {
+    pub pattern: Pattern,
+    pub kind: MatchKind,
+    pub scope: Scope,
+    pub coverage: Coverage,
+}
+
+/// A word that may be misspelled.
+#[derive(Clone, Debug)]
+pub struct TypoCandidate {
+    pub term: usize,
+    pub word: String,
+    pub is_prefix: bool,
+    pub max_typos: u8,
+}
+
+impl TypoCandidate {
+    pub fn create_alternative(&self, typo_count: u8) -> Alternative {
+        Alternative {
+            pattern: Pattern::Typos {
+                word: self.word.clone(),
+                is_prefix: self.is_prefix,
+                typo_count,
+            },
+            kind: if typo_count == 1 { MatchKind::OneTypo } else { MatchKind::TwoTypos },
+            scope: Scope::TypoTolerant,
+            coverage: Coverage::from_span(self.term, self.term),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
 pub struct Query {
-    /// Ordered by first term, with the original node of each term first. Negations come last.
-    pub nodes: Vec<Node>,
+    pub alternatives: Vec<Alternative>,
     pub term_count: usize,
-    /// Phrase words, negations or synonyms were left out because of the word budget.
+    pub phrase_terms: TermMask,
+    /// Numbers, and codes that end with one.
+    pub number_terms: TermMask,
+    /// Letters that touch a number, such as the `mm` of `10mm`.
+    pub unit_terms: TermMask,
+    /// The neighboring terms whose order counts: those with a number, and the others.
+    pub number_pairs: TermMask,
+    pub word_pairs: TermMask,
+    pub typo_candidates: Vec<TypoCandidate>,
+    /// The minor words that are no terms. They are only highlighted.
+    pub minor_words: Vec<String>,
+    /// Words were left out because of a limit.
     pub is_degraded: bool,
 }
 
-/// The number of phrase words, negated words and synonym words that a query may still look up.
+/// The settings under which a query is read.
+#[derive(Clone, Copy)]
+pub struct QueryOptions<'a> {
+    pub settings: &'a Settings,
+    pub tokenizer: &'a Tokenizer,
+    pub synonyms: &'a SynonymMap,
+    pub languages: &'a [Language],
+    /// Whether words such as `for` are terms.
+    pub keeps_minor_words: bool,
+    /// Limits the words in phrases, negations and synonyms.
+    pub word_budget: usize,
+}
+
+/// A query text after its syntax has been read.
+pub struct QueryText<'a> {
+    text: &'a str,
+    options: QueryOptions<'a>,
+    tokens: TokenList,
+    terms: Vec<Term>,
+    negations: Vec<Term>,
+    minor_words: Vec<String>,
+    budget: WordBudget,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum TermKind {
+    Word,
+    Number,
+    /// A few letters and the number that they touch.
+    Code,
+    Phrase,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Term {
+    kind: TermKind,
+    first_token: usize,
+    last_token: usize,
+    /// The strongest separator since the previous term.
+    gap: Gap,
+    is_prefix: bool,
+}
+
+impl Term {
+    fn is_numeric(&self) -> bool {
+        matches!(self.kind, TermKind::Number | TermKind::Code)
+    }
+}
+
+#[derive(Clone, Copy)]
 struct WordBudget {
     remaining: usize,
     is_exhausted: bool,
@@ -126,107 +230,72 @@ impl WordBudget {
     }
 }
 
-impl Query {
-    /// Never fails. `word_budget` limits the words in phrases, negations and synonyms.
-    pub fn parse(
-        text: &str,
-        settings: &Settings,
-        tokenizer: &Tokenizer,
-        synonyms: &SynonymMap,
-        word_budget: usize,
-    ) -> Self {
-        let mut budget = WordBudget { remaining: word_budget, is_exhausted: false };
-        let parser::ParsedTerms { terms, negations } =
-            parser::parse_terms(text, tokenizer, &mut budget);
-        let allows_prefix = settings.prefix_search != PrefixSearch::Disabled;
-        let words: Vec<&str> = terms.iter().map(|term| term.text.as_str()).collect();
-        let mut nodes = Vec::with_capacity(terms.len() * MAX_JOINED_TERM_COUNT);
-        for (first, first_term) in terms.iter().enumerate() {
-            if first_term.kind != NodeKind::Word {
-                nodes.push(Node { terms: 1 << first, ..first_term.clone() });
-            }
-            for (last, last_term) in terms
-                .iter()
-                .enumerate()
-                .skip(first)
-                .take_while(|(_, term)| term.kind == NodeKind::Word)
-            {
-                let words = &words[first..=last];
-                let create_node = |kind, text| Node {
-                    terms: (2 << last) - (1 << first),
-                    ..Node::new(kind, text, first_term.first_position, last_term.last_position)
-                };
-                let is_contiguous =
-                    usize::from(last_term.last_position - first_term.first_position)
-                        == last - first;
-                if is_contiguous && words.len() <= MAX_JOINED_TERM_COUNT {
-                    let kind = if first == last {
-                        NodeKind::Word
-                    } else {
-                        NodeKind::Joined(words[0].len())
-                    };
-                    let mut node = create_node(kind, words.concat());
-                    node.is_prefix = allows_prefix && last_term.is_prefix;
-                    node.max_typos = count_allowed_typos(&node.text, &settings.typo_tolerance)
-                        .saturating_sub((last - first) as u8);
-                    let alternatives = synonyms
-                        .get_alternatives(words)
-                        .iter()
-                        .take_while(|words| budget.try_spend(words.len()));
-                    node.synonyms = alternatives
-                        .map(|words| Phrase::from_words(words.iter().map(String::as_str)))
-                        .collect();
-                    nodes.push(node);
-                }
-                if !settings.part_number_attributes.is_empty() {
-                    let mut node = create_node(NodeKind::PartNumber, String::new());
-                    canonicalize_part_number(
-                        words.iter().flat_map(|word| word.chars()),
-                        &mut node.text,
-                    );
-                    let is_unfinished =
-                        last + 1 == terms.len() && !text.ends_with(char::is_whitespace);
-                    node.is_prefix = allows_prefix
-                        && is_unfinished
-                        && node.text.len() >= MIN_PART_NUMBER_KEY_BYTES;
-                    if !node.text.is_empty() {
-                        nodes.push(node);
-                    }
-                }
-            }
-        }
-        nodes.extend(negations);
-        Self { nodes, term_count: terms.len(), is_degraded: budget.is_exhausted }
+impl<'a> QueryText<'a> {
+    /// Never fails.
+    pub fn parse(text: &'a str, options: QueryOptions<'a>) -> Self {
+        parser::parse_text(text, options)
     }
 
-    pub fn get_all_terms(&self) -> TermMask {
-        (1 << self.term_count) - 1
+    /// The ordinary reading.
+    pub fn build_query(&self) -> Query {
+        alternatives::build_query(self)
     }
 
-    /// The original nodes of `terms`, in order.
-    pub fn iterate_terms(&self, terms: TermMask) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(move |node| node.is_original() && node.terms & terms != 0)
+    /// The reading as one complete part number, if the text can be one. It applies if a document has
+    /// a match of kind [`MatchKind::RespelledCode`].
+    pub fn build_part_number_query(&self) -> Option<Query> {
+        codes::build_part_number_query(self)
+    }
+
+    fn allows_prefix(&self) -> bool {
+        self.options.settings.prefix_search != PrefixSearch::Disabled
+    }
+
+    fn iterate_tokens(
+        &self,
+        first: usize,
+        last: usize,
+    ) -> impl Iterator<Item = lockstep_index::analysis::Token<'_>> + Clone {
+        (first..=last).filter_map(|index| self.tokens.get(index))
+    }
+
+    fn get_word(&self, token: usize) -> &str {
+        self.tokens.get(token).map_or("", |token| token.text)
     }
 }
 
-fn count_allowed_typos(word: &str, tolerance: &TypoTolerance) -> u8 {
-    let character_count = word.chars().count();
-    let sizes = tolerance.min_word_size_for_typos;
-    if !tolerance.enabled
-        || character_count < sizes.one_typo.into()
-        || (tolerance.disable_on_numbers && word.contains(char::is_numeric))
-        || tolerance.disable_on_words.iter().any(|exempt| {
-            if exempt.is_ascii() {
-                exempt.eq_ignore_ascii_case(word)
-            } else {
-                normalize_text(exempt) == word
-            }
-        })
-    {
-        0
-    } else if character_count < sizes.two_typos.into() {
-        1
-    } else {
-        2
+impl Query {
+    pub fn get_all_terms(&self) -> TermMask {
+        TermMask::MAX.unbounded_shr((MAX_TERM_COUNT - self.term_count) as u32)
+    }
+
+    fn add_term(
+        &mut self,
+        coverage: Coverage,
+        (kind, scope): (MatchKind, Scope),
+        namespace: Namespace,
+        text: impl Into<String>,
+        is_prefix: bool,
+    ) {
+        let pattern = Pattern::Term { namespace, text: text.into(), is_prefix };
+        self.alternatives.push(Alternative { pattern, kind, scope, coverage });
+    }
+
+    fn add_phrase(
+        &mut self,
+        coverage: Coverage,
+        (kind, scope): (MatchKind, Scope),
+        mut phrase: Phrase,
+    ) {
+        let pattern = match &mut phrase.words[..] {
+            [] => return,
+            [(word, _)] => Pattern::Term {
+                namespace: Namespace::Words,
+                text: std::mem::take(word),
+                is_prefix: false,
+            },
+            _ => Pattern::Phrase(phrase),
+        };
+        self.alternatives.push(Alternative { pattern, kind, scope, coverage });
     }
 }

@@ -1,125 +1,156 @@
 //! Query syntax: words, `"phrases"`, and `-negations` of either.
 
-use lockstep_index::text::{HARD_SEPARATOR_DISTANCE, Token, TokenKind, Tokenizer};
+use lockstep_index::analysis::{Gap, Token, TokenKind, TokenList, is_code_token, is_minor_word};
 
-use super::{MAX_TERM_COUNT, Node, NodeKind, Phrase, WordBudget};
+use super::{MAX_TERM_COUNT, QueryOptions, QueryText, Term, TermKind, WordBudget};
 
-/// Later words and separators are ignored, as in Meilisearch.
-const MAX_TOKEN_COUNT: usize = 1000;
+/// The rest of a longer query is ignored.
+const MAX_QUERY_BYTES: usize = 32 << 10;
 
-#[derive(Default)]
-pub(super) struct ParsedTerms {
-    pub terms: Vec<Node>,
-    pub negations: Vec<Node>,
-}
-
-#[derive(Default)]
-struct OpenPhrase {
-    phrase: Phrase,
-    first_position: u16,
+/// The tokens of a phrase or negation that has not ended yet.
+#[derive(Clone, Copy)]
+struct Group {
+    is_quoted: bool,
     is_negated: bool,
+    term: Option<Term>,
 }
 
 struct Parser<'a> {
-    text: &'a str,
-    budget: &'a mut WordBudget,
-    parsed: ParsedTerms,
-    open_phrase: Option<OpenPhrase>,
-    next_position: u16,
-    /// The previous token is a negation operator.
-    is_negated: bool,
+    parsed: QueryText<'a>,
+    group: Option<Group>,
+    /// The strongest separator since the last term.
+    gap: Gap,
+    skips_minor_words: bool,
 }
 
-pub(super) fn parse_terms(
-    text: &str,
-    tokenizer: &Tokenizer,
-    budget: &mut WordBudget,
-) -> ParsedTerms {
+pub(super) fn parse_text<'a>(full_text: &'a str, options: QueryOptions<'a>) -> QueryText<'a> {
+    let text = &full_text[..full_text.floor_char_boundary(MAX_QUERY_BYTES)];
+    let mut tokens = TokenList::default();
+    options.tokenizer.tokenize(text, &mut tokens);
+    let has_other_word = (tokens.iter().enumerate())
+        .any(|(index, token)| token.kind != TokenKind::StopWord && !is_minor_word(&tokens, index));
     let mut parser = Parser {
-        text,
-        budget,
-        parsed: ParsedTerms::default(),
-        open_phrase: None,
-        next_position: 0,
-        is_negated: false,
+        parsed: QueryText {
+            text,
+            options,
+            tokens: TokenList::default(),
+            terms: Vec::with_capacity(tokens.len().min(MAX_TERM_COUNT)),
+            negations: Vec::new(),
+            minor_words: Vec::new(),
+            budget: WordBudget {
+                remaining: options.word_budget,
+                is_exhausted: text.len() < full_text.len(),
+            },
+        },
+        group: None,
+        gap: Gap::Hard,
+        skips_minor_words: has_other_word && !options.keeps_minor_words,
     };
-    let mut token_count = 0;
-    tokenizer.tokenize(text, &mut String::new(), |token| {
-        token_count += 1;
-        if token_count <= MAX_TOKEN_COUNT && parser.parsed.terms.len() < MAX_TERM_COUNT {
-            if token.is_separator() {
-                parser.push_separator(token)
-            } else {
-                parser.push_word(token)
-            }
-        }
-    });
-    parser.close_phrase();
-    parser.parsed
+    let mut previous_end = 0;
+    for (index, token) in tokens.iter().enumerate() {
+        parser.read_separators(previous_end, token);
+        parser.read_token(&tokens, index, token);
+        previous_end = token.end;
+    }
+    parser.close_group();
+    QueryText { tokens, ..parser.parsed }
 }
 
 impl Parser<'_> {
-    fn push_word(&mut self, token: Token<'_>) {
-        let position = self.next_position;
-        self.next_position += 1;
-        let create_node = || Node::new(NodeKind::Word, token.text.to_owned(), position, position);
-        if let Some(open) = &mut self.open_phrase {
-            if token.kind == TokenKind::Word && self.budget.try_spend(1) {
-                if open.phrase.words.is_empty() {
-                    open.first_position = position;
-                }
-                open.phrase.words.push((token.text.to_owned(), position - open.first_position));
+    /// Reads the text from `start` to the token `next`.
+    fn read_separators(&mut self, start: usize, next: Token<'_>) {
+        let text = self.parsed.text;
+        if self.group.is_some_and(|group| !group.is_quoted && next.gap >= Gap::Space) {
+            self.close_group();
+        }
+        let is_minus_before = |end: usize| {
+            let before = text[start.min(end)..end].ends_with('-').then(|| &text[..end - 1]);
+            before.is_some_and(|before| before.is_empty() || before.ends_with(char::is_whitespace))
+        };
+        for (offset, _) in text[start.min(next.start)..next.start].match_indices('"') {
+            let was_quoted = self.close_group().is_some_and(|group| group.is_quoted);
+            // A quote directly after a digit is an inch mark, unless it closes a phrase.
+            if !was_quoted && !text[..start + offset].ends_with(char::is_numeric) {
+                self.group = Some(Group {
+                    is_quoted: true,
+                    is_negated: is_minus_before(start + offset),
+                    term: None,
+                });
             }
-        } else if std::mem::take(&mut self.is_negated) {
-            if self.budget.try_spend(1) {
-                self.parsed.negations.push(create_node());
+        }
+        if next.gap == Gap::Hard && self.group.is_some_and(|group| group.term.is_some()) {
+            self.group = self.close_group().map(|group| Group { term: None, ..group });
+        }
+        // A minus before a digit belongs to a size, as in `-6 AN`.
+        if self.group.is_none() && next.kind != TokenKind::Number && is_minus_before(next.start) {
+            self.group = Some(Group { is_quoted: false, is_negated: true, term: None });
+        }
+        self.gap = self.gap.max(next.gap);
+    }
+
+    fn read_token(&mut self, tokens: &TokenList, index: usize, token: Token<'_>) {
+        let is_prefix = token.end == self.parsed.text.len() && index + 1 == tokens.len();
+        let term = Term {
+            kind: TermKind::Phrase,
+            first_token: index,
+            last_token: index,
+            gap: self.gap,
+            is_prefix: false,
+        };
+        if let Some(group) = &mut self.group {
+            if token.kind != TokenKind::StopWord && self.parsed.budget.try_spend(1) {
+                group.term.get_or_insert(term).last_token = index;
             }
+            return;
+        }
+        // A final stop word is kept, because it may be the start of another word.
+        if token.kind == TokenKind::StopWord && !is_prefix {
+            return;
+        }
+        if self.skips_minor_words && !is_prefix && is_minor_word(tokens, index) {
+            let words = &mut self.parsed.minor_words;
+            return words.extend(
+                (!words.iter().any(|word| word == token.text)).then(|| token.text.to_owned()),
+            );
+        }
+        let is_prefix = is_prefix && self.parsed.allows_prefix();
+        let is_code_start = |previous: &Term| {
+            let letters = tokens.get(previous.last_token).filter(|it| it.kind == TokenKind::Word);
+            previous.kind == TermKind::Word
+                && previous.last_token + 1 == index
+                && letters.is_some_and(|letters| letters.gap != Gap::None && is_code_token(letters))
+        };
+        match (token.kind, self.parsed.terms.last_mut()) {
+            (TokenKind::Number, Some(previous))
+                if token.gap == Gap::None && is_code_start(previous) =>
+            {
+                *previous =
+                    Term { kind: TermKind::Code, last_token: index, is_prefix, ..*previous };
+                self.gap = Gap::None;
+            }
+            (TokenKind::Number, _) => {
+                self.push_term(Term { kind: TermKind::Number, is_prefix, ..term })
+            }
+            _ => self.push_term(Term { kind: TermKind::Word, is_prefix, ..term }),
+        }
+    }
+
+    fn push_term(&mut self, term: Term) {
+        if self.parsed.terms.len() < MAX_TERM_COUNT {
+            self.parsed.terms.push(term);
         } else {
-            // A final stop word is kept, because it may be the start of another word.
-            let is_prefix = token.end == self.text.len();
-            if is_prefix || token.kind == TokenKind::Word {
-                self.parsed.terms.push(Node { is_prefix, ..create_node() });
-            }
+            self.parsed.budget.is_exhausted = true;
         }
+        self.gap = Gap::None;
     }
 
-    fn push_separator(&mut self, token: Token<'_>) {
-        let preceding_text = &self.text[..token.start];
-        if token.kind == TokenKind::HardSeparator {
-            if self.next_position > 0 {
-                self.next_position += HARD_SEPARATOR_DISTANCE as u16 - 1;
-            }
-            if let Some(is_negated) = self.close_phrase() {
-                self.open_phrase = Some(OpenPhrase { is_negated, ..OpenPhrase::default() });
-            }
+    fn close_group(&mut self) -> Option<Group> {
+        let group = self.group.take()?;
+        match group.term {
+            Some(term) if group.is_negated => self.parsed.negations.push(term),
+            Some(term) => self.push_term(term),
+            None => {}
         }
-        // A quote directly after a digit is an inch mark, unless it closes a phrase.
-        if token.text == "\""
-            && self.close_phrase().is_none()
-            && !preceding_text.ends_with(char::is_numeric)
-        {
-            self.open_phrase =
-                Some(OpenPhrase { is_negated: self.is_negated, ..OpenPhrase::default() });
-        }
-        self.is_negated = token.text == "-"
-            && self.open_phrase.is_none()
-            && (preceding_text.is_empty() || preceding_text.ends_with(char::is_whitespace));
-    }
-
-    /// Returns whether the phrase was negated, or `None` if none was open.
-    fn close_phrase(&mut self) -> Option<bool> {
-        let OpenPhrase { phrase, first_position, is_negated } = self.open_phrase.take()?;
-        if !phrase.words.is_empty() {
-            let last_position = first_position + phrase.get_span() - 1;
-            let nodes =
-                if is_negated { &mut self.parsed.negations } else { &mut self.parsed.terms };
-            nodes.push(Node::new(
-                NodeKind::Phrase(phrase),
-                String::new(),
-                first_position,
-                last_position,
-            ));
-        }
-        Some(is_negated)
+        Some(group)
     }
 }

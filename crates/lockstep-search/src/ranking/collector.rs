@@ -2,8 +2,9 @@
 
 use std::collections::BinaryHeap;
 
+use foldhash::HashSet;
 use lockstep_index::SegmentView;
-use lockstep_index::columns::{FieldView, SortBound, SortKey};
+use lockstep_index::columns::{FieldView, SortBound, SortDirection, SortKey};
 
 use super::RankedHit;
 use super::rules::{Cost, NO_MATCH, RuleSet};
@@ -15,8 +16,8 @@ pub(super) struct Collector<'a, 'r> {
     /// Whether a cost reaches `rankingScoreThreshold`. True up to some cost and false beyond it.
     is_acceptable: &'r dyn Fn(Cost) -> bool,
     least_rejected_cost: Cost,
-    /// The sorted sequences of the hits of earlier passes, which a later pass finds again.
-    earlier_sequences: Vec<u64>,
+    /// The segment and the ordinal of each accepted document. A later scan may offer it again.
+    accepted: HashSet<(usize, u32)>,
     /// Holds the sort keys of a candidate until it is accepted.
     sort_keys: Vec<(Cost, SortKey<'a>)>,
 }
@@ -26,18 +27,6 @@ pub(super) struct SortThreshold<'a> {
     pub min_cost: Cost,
     key: SortKey<'a>,
     pub bound: SortBound<'a>,
-}
-
-impl SortThreshold<'_> {
-    /// Removes the pairs of a cost and an ordinal that lose by the first sort rule.
-    pub fn retain_competitive(&self, documents: &mut Vec<(Cost, u32)>) {
-        let mut within = documents.iter().map(|&(_, ordinal)| ordinal).collect();
-        self.bound.retain_matches(&mut within);
-        let mut within = within.into_iter().peekable();
-        documents.retain(|(cost, ordinal)| {
-            within.next_if_eq(ordinal).is_some() || *cost < self.min_cost
-        });
-    }
 }
 
 /// A segment with its columns for each sort rule.
@@ -60,7 +49,6 @@ impl SortedSegment<'_> {
 }
 
 impl<'a, 'r> Collector<'a, 'r> {
-    /// `capacity` is at least 1.
     pub fn new(
         rules: &'r RuleSet,
         capacity: usize,
@@ -73,7 +61,7 @@ impl<'a, 'r> Collector<'a, 'r> {
             hits,
             is_acceptable,
             least_rejected_cost: NO_MATCH,
-            earlier_sequences: Vec::new(),
+            accepted: HashSet::with_capacity_and_hasher(capacity.min(64) * 2, Default::default()),
             sort_keys: Vec::new(),
         }
     }
@@ -97,15 +85,8 @@ impl<'a, 'r> Collector<'a, 'r> {
         }
     }
 
-    /// Allows documents to be offered again, at the same cost or a higher one.
-    pub fn start_pass(&mut self) {
-        self.earlier_sequences.clear();
-        self.earlier_sequences.extend(self.hits.iter().map(|hit| hit.sequence));
-        self.earlier_sequences.sort_unstable();
-    }
-
-    pub fn count_hits(&self) -> usize {
-        self.hits.len()
+    pub fn iterate_directions(&self) -> impl Iterator<Item = SortDirection> {
+        self.rules.sort_rules.iter().map(|rule| rule.criterion.get_direction())
     }
 
     /// The hit that the next accepted document evicts.
@@ -114,14 +95,13 @@ impl<'a, 'r> Collector<'a, 'r> {
         self.hits.peek().filter(|_| self.hits.len() >= self.capacity)
     }
 
-    /// A document is accepted only if its cost is below the result. `may_precede` tells whether the
-    /// document may be older than a hit.
+    /// A document of `segment` from `ordinal` on is accepted only if its cost is below the result.
     #[inline]
-    pub fn get_cost_limit(&self, may_precede: impl FnOnce(&RankedHit<'a>) -> bool) -> Cost {
+    pub fn get_cost_limit(&self, segment: &SortedSegment<'_>, ordinal: u32) -> Cost {
         let limit =
             self.get_last_hit().map_or(NO_MATCH, |last| match self.rules.sort_rules.first() {
                 Some(rule) => ((last.cost >> rule.shift) + 1) << rule.shift,
-                None => last.cost + Cost::from(may_precede(last)),
+                None => last.cost + Cost::from(segment.precedes_hit(ordinal, last)),
             });
         limit.min(self.least_rejected_cost)
     }
@@ -144,6 +124,24 @@ impl<'a, 'r> Collector<'a, 'r> {
         {
             let bound = segment.sort_fields[0].resolve_bound(key, rule.criterion.get_direction());
             *threshold = bound.map(|bound| SortThreshold { min_cost, key, bound });
+        }
+    }
+
+    /// Offers pairs of a cost and an ordinal, the cheapest first, so that few others enter the heap.
+    pub fn offer_documents(&mut self, segment: &SortedSegment<'a>, documents: &mut [(Cost, u32)]) {
+        if documents.len() > self.capacity {
+            documents.select_nth_unstable(self.capacity);
+        }
+        // These loads are independent, so their cache misses overlap.
+        let sequences = documents
+            .iter()
+            .take(self.capacity)
+            .map(|&(_, ordinal)| segment.view.get_sequence(ordinal));
+        std::hint::black_box(sequences.fold(0, u64::wrapping_add));
+        for &mut (cost, ordinal) in documents {
+            if cost < self.get_cost_limit(segment, ordinal) {
+                self.offer_document(segment, ordinal, cost);
+            }
         }
     }
 
@@ -174,7 +172,7 @@ impl<'a, 'r> Collector<'a, 'r> {
             ordinal,
         };
         let is_accepted = self.get_last_hit().is_none_or(|last| hit < *last)
-            && self.earlier_sequences.binary_search(&hit.sequence).is_err();
+            && self.accepted.insert((segment.index, ordinal));
         if is_accepted && self.hits.len() < self.capacity {
             self.hits.push(hit);
             return true;

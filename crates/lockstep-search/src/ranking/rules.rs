@@ -1,40 +1,59 @@
-//! The ranking rules of one search, compiled into the layout of a [`Cost`].
+//! The ranking rules of one search, compiled into the layout of a [`Cost`], and what each kind of
+//! match costs. journal/ranking.md has the measurements behind the numbers.
 
-use lockstep_index::{RankingRule, Settings};
+use lockstep_index::filter::Filter;
+use lockstep_index::{ProximityPrecision, RankingRule, Settings};
 
-use super::{MatchingStrategy, RankingRequest, SortCriterion};
+use super::sources::Zone;
+use super::{PageRequest, SortCriterion};
+use crate::query::MatchKind;
+use crate::request::ExcludedAttributes;
 
-/// The penalties of all text rules, packed with the first rule in the highest bits. Smaller ranks
-/// earlier, and the cost of a path is the sum of the costs of its nodes and edges.
+/// The penalties of all text rules, packed with the first rule in the highest bits and the title
+/// length in the lowest. Smaller ranks earlier.
 pub(super) type Cost = u64;
 
 /// The cost of a document that does not match.
 pub(super) const NO_MATCH: Cost = Cost::MAX;
 
+/// The title length of a document that has no best match in its title.
+pub(super) const NO_TITLE: u8 = 15;
+
+pub(super) fn remove_title_length(cost: Cost) -> Cost {
+    cost & !Cost::from(NO_TITLE)
+}
+
+/// Points that a term loses under `words`. The second number applies to the last term, which usually
+/// names the kind of part.
+pub(super) const OUTSIDE_TITLE_POINTS: [u64; 2] = [2, 4];
+pub(super) const MISSING_POINTS: [u64; 2] = [5, 6];
+pub(super) const OUTSIDE_CATEGORY_POINTS: [u64; 2] = [1, 2];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum TextRule {
-    Words,
+    /// The first part of `words`.
+    Points,
+    MissingWords,
     Typo,
     Proximity,
     AttributeRank,
     WordPosition,
-    ExactAttribute,
-    ExactWords,
-    /// Breaks the last ties in favor of a part number that is spelled as in the query.
-    Spelling,
+    /// The first part of `exactness`.
+    Equality,
+    InexactWords,
 }
 
 impl TextRule {
-    const COUNT: usize = Self::Spelling as usize + 1;
+    const COUNT: usize = Self::InexactWords as usize + 1;
 
     /// Holds the largest penalty of a query with `MAX_TERM_COUNT` terms.
     fn get_bit_count(self) -> u32 {
         match self {
-            Self::ExactAttribute => 2,
-            Self::Words | Self::ExactWords | Self::Spelling => 4,
-            Self::Typo | Self::Proximity => 6,
-            Self::WordPosition => 7,
-            Self::AttributeRank => 20,
+            Self::Equality => 1,
+            Self::Proximity | Self::WordPosition => 6,
+            Self::MissingWords => 7,
+            Self::Typo | Self::InexactWords => 8,
+            Self::Points | Self::AttributeRank => 10,
         }
     }
 }
@@ -55,22 +74,35 @@ pub(super) struct SortRule {
 pub(super) struct RuleSet {
     pub rules: Vec<Rule>,
     pub sort_rules: Vec<SortRule>,
-    pub element_filter: Option<lockstep_index::filter::Filter>,
+    /// Its element conditions select the values that sort rules compare.
+    pub element_filter: Option<Filter>,
+    /// Categories would split the hits of a sorted search into many groups.
+    pub counts_categories: bool,
+    counts_number_pairs: bool,
     /// The cost of one penalty of each text rule. Zero if the rule is not used.
     units: [Cost; TextRule::COUNT],
     next_shift: u32,
 }
 
 impl RuleSet {
-    pub fn new(settings: &Settings, request: &RankingRequest<'_>, has_terms: bool) -> Self {
+    pub fn new(
+        settings: &Settings,
+        page: &PageRequest<'_>,
+        excluded: &ExcludedAttributes,
+        has_terms: bool,
+    ) -> Self {
+        let sort = page.sort;
         let mut set = Self {
             rules: Vec::with_capacity(10),
             sort_rules: Vec::new(),
-            element_filter: request.element_filter.cloned(),
+            element_filter: page.element_filter.cloned(),
+            counts_categories: sort.is_empty(),
+            counts_number_pairs: settings.proximity_precision == ProximityPrecision::ByWord,
             units: [0; TextRule::COUNT],
             next_shift: Cost::BITS - 2,
         };
-        for rule in &settings.ranking_rules {
+        // Matching needs the count of missing words, so `words` follows if nothing else implies it.
+        for rule in settings.ranking_rules.iter().chain([&RankingRule::Words]) {
             let text_rules: &[TextRule] = match rule {
                 RankingRule::Words => &[],
                 RankingRule::Typo => &[TextRule::Typo],
@@ -78,27 +110,23 @@ impl RuleSet {
                 RankingRule::Attribute => &[TextRule::AttributeRank, TextRule::WordPosition],
                 RankingRule::AttributeRank => &[TextRule::AttributeRank],
                 RankingRule::WordPosition => &[TextRule::WordPosition],
-                RankingRule::Exactness => {
-                    &[TextRule::ExactAttribute, TextRule::ExactWords, TextRule::Spelling]
-                }
+                RankingRule::Exactness => &[TextRule::Equality, TextRule::InexactWords],
                 RankingRule::Sort => {
-                    request.sort.iter().for_each(|criterion| {
+                    sort.iter().for_each(|criterion| {
                         set.add_sort_rule(&criterion.field, criterion.descending)
                     });
                     continue;
                 }
                 RankingRule::Ascending(field) | RankingRule::Descending(field) => {
-                    set.add_sort_rule(field, matches!(rule, RankingRule::Descending(_)));
+                    if !excluded.contains(field) {
+                        set.add_sort_rule(field, matches!(rule, RankingRule::Descending(_)));
+                    }
                     continue;
                 }
             };
             // `words` implicitly precedes every other text rule.
-            for &rule in [TextRule::Words].iter().chain(text_rules) {
-                let is_enabled = match rule {
-                    TextRule::Words => request.matching_strategy != MatchingStrategy::All,
-                    TextRule::WordPosition => settings.word_position.enabled,
-                    _ => true,
-                };
+            for &rule in [TextRule::Points, TextRule::MissingWords].iter().chain(text_rules) {
+                let is_enabled = rule != TextRule::WordPosition || settings.word_position.enabled;
                 if has_terms && is_enabled && set.get_unit(rule) == 0 {
                     set.next_shift -= rule.get_bit_count();
                     set.units[rule as usize] = 1 << set.next_shift;
@@ -124,14 +152,52 @@ impl RuleSet {
         self.units[rule as usize]
     }
 
+    #[inline]
     pub fn get_penalty(&self, cost: Cost, rule: TextRule) -> u64 {
-        cost.checked_div(self.get_unit(rule)).unwrap_or(0) & ((1 << rule.get_bit_count()) - 1)
+        cost.unbounded_shr(self.get_unit(rule).trailing_zeros()) & ((1 << rule.get_bit_count()) - 1)
     }
 
-    /// Whether only `words` precedes `typo`, so that typos need no lookup while documents without
-    /// them fill the page.
-    pub fn is_ordered_by_typos(&self) -> bool {
-        self.rules.iter().find(|&&rule| rule != Rule::Text(TextRule::Words))
-            == Some(&Rule::Text(TextRule::Typo))
+    pub fn get_match_cost(&self, kind: MatchKind, zone: Zone, is_last_term: bool) -> Cost {
+        let outside_points = OUTSIDE_TITLE_POINTS[usize::from(is_last_term)];
+        let zone_points = if zone.title_length > 0 { 0 } else { outside_points };
+        let (points, typo_count, inexactness) = match kind {
+            MatchKind::Verbatim => (zone_points, 0, 0),
+            MatchKind::Equivalent => (zone_points, 0, 1),
+            MatchKind::ShortPrefix => (zone_points, 0, 2),
+            MatchKind::Prefix => (zone_points.max(1), 0, 2),
+            MatchKind::NumberPrefix => (outside_points + 1, 0, 2),
+            MatchKind::OneTypo => (outside_points, 1, 2),
+            MatchKind::TwoTypos => (outside_points, 2, 2),
+            MatchKind::Code => (0, 0, 0),
+            MatchKind::RespelledCode => (0, 0, 1),
+            MatchKind::CodePrefix => (1, 0, 2),
+            MatchKind::PartialCode => (2, 0, 1),
+            MatchKind::PartialCodePrefix => (3, 0, 2),
+            MatchKind::Mention => (4, 0, 0),
+        };
+        // A whole part number names the part as its title does.
+        let rank =
+            if matches!(kind, MatchKind::Code | MatchKind::RespelledCode) { 0 } else { zone.rank };
+        points * self.get_unit(TextRule::Points)
+            + typo_count * self.get_unit(TextRule::Typo)
+            + u64::from(rank) * self.get_unit(TextRule::AttributeRank)
+            + inexactness * self.get_unit(TextRule::InexactWords)
+    }
+
+    pub fn get_missing_cost(&self, is_last_term: bool) -> Cost {
+        MISSING_POINTS[usize::from(is_last_term)] * self.get_unit(TextRule::Points)
+            + self.get_unit(TextRule::MissingWords)
+    }
+
+    pub fn get_category_cost(&self, is_last_term: bool) -> Cost {
+        OUTSIDE_CATEGORY_POINTS[usize::from(is_last_term)] * self.get_unit(TextRule::Points)
+    }
+
+    /// The cost of two neighboring terms that do not stand side by side.
+    pub fn get_pair_cost(&self, has_number: bool) -> Cost {
+        match has_number {
+            true => self.get_unit(TextRule::Proximity) * u64::from(self.counts_number_pairs),
+            false => self.get_unit(TextRule::WordPosition),
+        }
     }
 }

@@ -1,13 +1,20 @@
 //! Converts costs to `_rankingScore` and `_rankingScoreDetails`.
 
+use std::rc::Rc;
+
 use lockstep_index::columns::SortKey;
 use lockstep_index::{RankingRule, Settings};
 use serde_json::{Map, Value, json};
 
-use super::positions::{MAX_POSITION_PENALTY, MAX_PROXIMITY_PENALTY};
-use super::rules::{Cost, Rule, RuleSet, TextRule};
+use super::rules::{
+    Cost, MISSING_POINTS, NO_TITLE, OUTSIDE_CATEGORY_POINTS, Rule, RuleSet, TextRule,
+};
 use super::{RankedHit, is_displayed};
-use crate::query::{NodeKind, Query, TermMask};
+use crate::query::{Query, TermMask, iterate_terms};
+
+/// What a hit with any penalty loses for a query of one word. Longer queries say more about the
+/// part, so the loss falls with the square of their length.
+const IMPERFECTION_LOSS: f64 = 0.12;
 
 /// The value of a hit under consecutive text rules, or under one sort rule.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,73 +48,59 @@ impl Rank {
 
 pub(super) struct ScoreModel<'a> {
     pub settings: &'a Settings,
-    pub query: &'a Query,
-    pub rules: &'a RuleSet,
-    pub term_sets: &'a [TermMask],
+    pub query: Rc<Query>,
+    pub category_terms: TermMask,
+    pub rules: RuleSet,
 }
 
 impl ScoreModel<'_> {
     fn get_rank(&self, cost: Cost, rule: TextRule) -> Rank {
-        let term_count =
-            self.query.term_count as u64 - self.rules.get_penalty(cost, TextRule::Words);
-        let terms = self
-            .term_sets
-            .iter()
-            .copied()
-            .find(|terms| u64::from(terms.count_ones()) == term_count)
-            .unwrap_or_default();
-        let nodes = || self.query.iterate_terms(terms);
+        let (query, term_count) = (&self.query, self.query.term_count as u64);
+        let sum_points = |terms: TermMask, points: [u64; 2]| -> u64 {
+            iterate_terms(terms).map(|term| points[usize::from(term + 1 == query.term_count)]).sum()
+        };
         let max_penalty = match rule {
-            TextRule::Words => {
-                let phrase_word_count: usize = nodes()
-                    .map(|node| {
-                        if let NodeKind::Phrase(phrase) = &node.kind {
-                            phrase.words.len()
-                        } else {
-                            0
-                        }
-                    })
-                    .sum();
-                let mandatory_count =
-                    self.term_sets.last().map_or(0, |terms| terms.count_ones() as usize);
-                (self.query.term_count - mandatory_count + phrase_word_count.saturating_sub(1))
-                    as u64
+            TextRule::Points => {
+                sum_points(query.get_all_terms(), MISSING_POINTS)
+                    + sum_points(self.category_terms, OUTSIDE_CATEGORY_POINTS)
             }
-            // Splitting a word counts as a typo even if the word is too short for any other.
-            TextRule::Typo => nodes()
-                .filter(|node| node.kind == NodeKind::Word)
-                .map(|node| u64::from(node.max_typos.max(1)))
-                .sum(),
-            TextRule::Proximity => {
-                nodes()
-                    .zip(nodes().skip(1))
-                    .filter(|(left, right)| left.last_position + 1 == right.first_position)
-                    .count() as u64
-                    * MAX_PROXIMITY_PENALTY
+            TextRule::MissingWords => term_count - 1,
+            // Joining or splitting counts as a typo even if a word is too short for any other.
+            TextRule::Typo => {
+                term_count
+                    + query.typo_candidates.iter().filter(|it| it.max_typos > 1).count() as u64
             }
+            TextRule::Proximity => query.number_pairs.count_ones().into(),
             TextRule::AttributeRank => {
-                self.settings.searchable_attributes.len().saturating_sub(1).min(u16::MAX.into())
-                    as u64
-                    * term_count
+                self.settings.searchable_attributes.len().min(15) as u64 * term_count
             }
-            TextRule::WordPosition => MAX_POSITION_PENALTY * term_count,
-            TextRule::ExactAttribute => 2,
-            TextRule::ExactWords => term_count,
-            TextRule::Spelling => 0,
+            TextRule::WordPosition => query.word_pairs.count_ones().into(),
+            TextRule::Equality => 1,
+            TextRule::InexactWords => 2 * term_count,
         };
         Rank { penalty: self.rules.get_penalty(cost, rule).min(max_penalty), max_penalty }
     }
 
-    fn combine_ranks(&self, cost: Cost, rules: &[Rule]) -> f64 {
+    /// The score under `rules`, and then under the title length if `counts_length`.
+    fn combine_ranks(&self, cost: Cost, rules: &[Rule], counts_length: bool) -> f64 {
         let ranks = rules.iter().filter_map(|&rule| {
             if let Rule::Text(rule) = rule { Some(self.get_rank(cost, rule)) } else { None }
         });
-        ranks.fold(Rank::default(), Rank::combine_with).to_score()
+        let mut rank = ranks.fold(Rank::default(), Rank::combine_with);
+        if rank.penalty == 0 {
+            return 1.0;
+        } else if counts_length {
+            rank = rank.combine_with(Rank {
+                penalty: cost & Cost::from(NO_TITLE),
+                max_penalty: NO_TITLE.into(),
+            });
+        }
+        rank.to_score() * (1.0 - IMPERFECTION_LOSS / self.query.term_count.pow(2) as f64)
     }
 
     /// Never increases with `cost`.
     pub fn get_score(&self, cost: Cost) -> f64 {
-        self.combine_ranks(cost, &self.rules.rules)
+        self.combine_ranks(cost, &self.rules.rules, true)
     }
 
     pub fn get_rule_scores<'h>(&self, hit: &RankedHit<'h>) -> Vec<RuleScore<'h>> {
@@ -117,7 +110,11 @@ impl ScoreModel<'_> {
             .chunk_by(|left, right| matches!((left, right), (Rule::Text(_), Rule::Text(_))));
         let get_score = |rules: &[Rule]| match rules[0] {
             Rule::Sort(index) => RuleScore::Sort(hit.sort_keys[index].1),
-            Rule::Text(_) => RuleScore::Relevance(self.combine_ranks(hit.cost, rules)),
+            Rule::Text(_) => RuleScore::Relevance(self.combine_ranks(
+                hit.cost,
+                rules,
+                rules.last() == self.rules.rules.last(),
+            )),
         };
         groups.map(get_score).collect()
     }
@@ -162,11 +159,13 @@ impl ScoreModel<'_> {
         let score = rank.to_score();
         let has_attribute_rule = self.settings.ranking_rules.contains(&RankingRule::Attribute);
         Some(match rule {
-            TextRule::Words => {
-                let word_count = rank.max_penalty + 1;
+            TextRule::Points => {
+                let word_count = self.query.term_count as u64;
+                let matching_count =
+                    word_count - self.rules.get_penalty(cost, TextRule::MissingWords);
                 (
                     "words",
-                    json!({"order": order, "matchingWords": word_count - rank.penalty, "maxMatchingWords": word_count, "score": score}),
+                    json!({"order": order, "matchingWords": matching_count, "maxMatchingWords": word_count, "score": score}),
                 )
             }
             TextRule::Typo => (
@@ -187,21 +186,17 @@ impl ScoreModel<'_> {
             TextRule::WordPosition if !has_attribute_rule => {
                 ("wordPosition", json!({"order": order, "score": score}))
             }
-            TextRule::ExactAttribute => {
-                let match_type =
-                    ["exactMatch", "matchesStart", "noExactMatch"][rank.penalty as usize];
-                let mut details = json!({"order": order, "matchType": match_type});
-                let mut combined = rank;
-                if rank.penalty == rank.max_penalty {
-                    let words = self.get_rank(cost, TextRule::ExactWords);
-                    details["matchingWords"] = (words.max_penalty - words.penalty).into();
-                    details["maxMatchingWords"] = words.max_penalty.into();
-                    combined = rank.combine_with(words);
-                }
-                details["score"] = combined.to_score().into();
-                ("exactness", details)
+            TextRule::Equality => {
+                let words = self.get_rank(cost, TextRule::InexactWords);
+                let match_type = ["exactMatch", "noExactMatch"][rank.penalty as usize];
+                (
+                    "exactness",
+                    json!({"order": order, "matchType": match_type, "score": rank.combine_with(words).to_score()}),
+                )
             }
-            TextRule::WordPosition | TextRule::ExactWords | TextRule::Spelling => return None,
+            TextRule::WordPosition | TextRule::MissingWords | TextRule::InexactWords => {
+                return None;
+            }
         })
     }
 }

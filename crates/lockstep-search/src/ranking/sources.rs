@@ -1,333 +1,318 @@
-//! The postings that a query's nodes match in one segment.
+//! The sets of documents in one segment that match the alternatives of a query.
 
-use std::cell::Cell;
 use std::ops::Range;
+use std::sync::Arc;
 
-use croaring::Bitmap;
-use lockstep_index::text::{
-    Occurrence, PositionSet, PostingList, TermRange, TextReader, contains_bit, set_bits,
-    sort_by_ordinal,
-};
-use lockstep_index::{Settings, is_path_within, matches_attribute_pattern};
+use lockstep_codec::bitsets::set_bits;
+use lockstep_codec::postings::PostingList;
+use lockstep_codec::sorted_arrays::{mark_members, merge_sorted, retain_values};
+use lockstep_index::SegmentView;
+use lockstep_index::analysis::AttributeRole;
+use lockstep_index::text::{ANY_FIELD, Occurrence, TermRange, radix_sort_by_key, sort_by_ordinal};
 
-use super::scorer::{Derivation, Match, MatchClass};
+use crate::query::{Alternative, Coverage, MatchKind, Scope};
 
-/// If a derivation has more lists than this, the short ones are decoded and merged.
-const MAX_UNMERGED_LISTS: usize = 8;
-const MAX_MERGED_LIST_LENGTH: u32 = 512;
+/// A union of more sorted runs than this is sorted instead of merged.
+const MAX_MERGED_RUNS: usize = 4;
 
-/// The document sets of terms with this many occurrences come from the reader's cache.
-const MIN_FREQUENT_OCCURRENCES: u64 = 2048;
+/// The part of an attribute's role that decides the cost of a match.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Zone {
+    pub rank: u8,
+    pub title_length: u8,
+    pub is_category: bool,
+}
 
-/// More candidates than this take longer to read into a filter than it saves.
-const MAX_FILTERED_CANDIDATES: u64 = 2048;
+impl Zone {
+    const COUNT: usize = 48;
 
-const WEIGHT_CACHE_LENGTH: usize = 8;
+    fn new(role: AttributeRole) -> Self {
+        Self { rank: role.rank, title_length: role.title_length, is_category: role.is_category }
+    }
 
-/// A field and its weight in one [`FieldScope`].
-type CachedWeight = Cell<Option<(u32, Option<u16>)>>;
+    fn get_index(self) -> u32 {
+        match self.title_length {
+            0 => 16 + 2 * u32::from(self.rank) + u32::from(self.is_category),
+            length => length.into(),
+        }
+    }
+}
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) enum Postings<'a> {
     List(PostingList<'a>),
-    /// An offset into the decoded arrays of the [`SourceSet`].
-    Decoded(usize),
+    /// A range of [`SourceSet::ordinals`].
+    Decoded(Range<usize>),
 }
 
-/// Occurrences of one derivation in one field, in ordinal order.
-#[derive(Clone, Copy)]
+/// Documents that match one alternative. They include deleted ones.
+#[derive(Clone)]
 pub(super) struct Source<'a> {
-    pub summary: Match<PositionSet>,
-    pub occurrence_count: u32,
-    /// The source is part of one of [`SourceSet::frequent_terms`].
-    pub is_frequent: bool,
     pub postings: Postings<'a>,
+    pub document_count: u32,
+    pub coverage: Coverage,
+    pub kind: MatchKind,
+    /// `None` if ranking does not need the source, because others have its documents by zone.
+    pub zone: Option<Zone>,
+    /// `false` if matching does not need the source, because others have its documents.
+    pub is_matched: bool,
 }
 
-/// The fields in which a derivation matches.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum FieldScope {
-    All,
-    /// Fields outside `typoTolerance.disableOnAttributes`.
-    TypoTolerant,
-    PartNumbers,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct FieldSelection<'a> {
-    pub settings: &'a Settings,
-    pub attributes_to_search_on: Option<&'a [String]>,
-}
-
-impl FieldSelection<'_> {
-    /// Returns `None` if the field is not searched.
-    fn get_weight(&self, path: &str, scope: FieldScope) -> Option<u16> {
-        let is_in_scope = match scope {
-            FieldScope::All => true,
-            FieldScope::TypoTolerant => !self
-                .settings
-                .typo_tolerance
-                .disable_on_attributes
-                .iter()
-                .any(|attribute| is_path_within(path, attribute)),
-            FieldScope::PartNumbers => self.settings.is_part_number(path),
-        };
-        let is_selected = |pattern: &String| {
-            is_path_within(path, pattern) || matches_attribute_pattern(path, pattern)
-        };
-        if !is_in_scope
-            || self
-                .attributes_to_search_on
-                .is_some_and(|patterns| !patterns.iter().any(is_selected))
-        {
-            return None;
-        }
-        self.settings.get_searchable_rank(path).map(|rank| rank.try_into().unwrap_or(u16::MAX))
-    }
-
-    fn includes_all_fields(&self, scope: FieldScope) -> bool {
-        self.attributes_to_search_on.is_none()
-            && (scope == FieldScope::All
-                || (scope == FieldScope::TypoTolerant
-                    && self.settings.typo_tolerance.disable_on_attributes.is_empty()))
-    }
+/// Memory that reading and probing sources reuses.
+#[derive(Default)]
+pub(super) struct Scratch {
+    pub marks: Vec<u32>,
+    decoded: Vec<u32>,
+    merged: Vec<u32>,
 }
 
 pub(super) struct SourceSet<'a> {
-    pub text: &'a TextReader,
-    pub fields: FieldSelection<'a>,
+    pub view: &'a SegmentView,
+    /// By field. `is_searched` also reflects the request.
+    roles: Arc<[AttributeRole]>,
     pub sources: Vec<Source<'a>>,
-    pub decoded_ordinals: Vec<u32>,
-    pub decoded_slot_indexes: Vec<u32>,
-    /// Each with the index of its node.
-    pub frequent_terms: Vec<(u16, TermRange)>,
-    /// Occurrences that the next call of `add_pending_occurrences` turns into sources.
-    pub pending_occurrences: Vec<Occurrence>,
-    /// If not empty, has the bit of every document that can match, at its ordinal modulo the length.
-    candidate_filter: Vec<u64>,
-    pending_lists: Vec<PostingList<'a>>,
-    field_buffer: Vec<(usize, PositionSet)>,
-    cached_weights: [[CachedWeight; 3]; WEIGHT_CACHE_LENGTH],
+    ordinals: Vec<u32>,
 }
 
 impl<'a> SourceSet<'a> {
-    pub fn new(text: &'a TextReader, fields: FieldSelection<'a>) -> Self {
-        Self {
-            text,
-            fields,
-            sources: Vec::with_capacity(32),
-            decoded_ordinals: Vec::with_capacity(256),
-            decoded_slot_indexes: Vec::with_capacity(256),
-            frequent_terms: Vec::new(),
-            pending_occurrences: Vec::with_capacity(128),
-            candidate_filter: Vec::new(),
-            pending_lists: Vec::new(),
-            field_buffer: Vec::new(),
-            cached_weights: Default::default(),
-        }
+    pub fn new(view: &'a SegmentView, roles: Arc<[AttributeRole]>) -> Self {
+        Self { view, roles, sources: Vec::new(), ordinals: Vec::new() }
     }
 
-    /// The number of occurrences of `source` in the documents before `ordinal`.
-    #[inline]
-    pub fn find_index(&self, source: &Source<'_>, ordinal: u32) -> u32 {
-        match &source.postings {
-            Postings::List(list) => list.find_index(ordinal),
-            &Postings::Decoded(offset) => {
-                self.decoded_ordinals[offset..][..source.occurrence_count as usize]
-                    .partition_point(|&other| other < ordinal) as u32
-            }
-        }
+    fn find_zone(&self, field: u32, scope: Scope) -> Option<Zone> {
+        let role = self.roles[field as usize];
+        (role.is_searched && scope.contains(role)).then(|| Zone::new(role))
     }
 
-    /// See [`PostingList::append_ordinals`].
-    #[inline]
-    pub fn append_ordinals(
-        &self,
-        source: &Source<'_>,
-        start_ordinal: u32,
-        indexes: Range<u32>,
-        output: &mut Vec<u32>,
+    fn push_source(
+        &mut self,
+        alternative: &Alternative,
+        postings: Postings<'a>,
+        zone: Option<Zone>,
+        is_matched: bool,
     ) {
-        match &source.postings {
-            Postings::List(list) => list.append_ordinals(start_ordinal, indexes, output),
-            Postings::Decoded(offset) => output.extend_from_slice(
-                &self.decoded_ordinals[offset + indexes.start as usize..][..indexes.len()],
-            ),
-        }
+        let document_count = match &postings {
+            Postings::List(list) => list.document_count,
+            Postings::Decoded(range) => range.len() as u32,
+        };
+        let Alternative { coverage, kind, .. } = *alternative;
+        self.sources.push(Source { postings, document_count, coverage, kind, zone, is_matched });
     }
 
-    pub fn append_slot_indexes(
-        &self,
-        source: &Source<'_>,
-        indexes: Range<u32>,
-        output: &mut Vec<u32>,
+    /// Adds the postings of `ranges`. `lists` and `occurrences` are empty before and after.
+    pub fn add_terms(
+        &mut self,
+        alternative: &Alternative,
+        ranges: impl IntoIterator<Item = TermRange>,
+        (occurrences, lists): (&mut Vec<Occurrence>, &mut Vec<PostingList<'a>>),
     ) {
-        match &source.postings {
-            Postings::List(list) => list.append_slot_indexes(indexes, output),
-            Postings::Decoded(_) => {
-                output.extend(indexes.map(|index| self.get_slot_index(source, index)))
+        ranges
+            .into_iter()
+            .for_each(|terms| self.view.text().read_postings(terms, occurrences, lists));
+        let find_zone = |set: &Self, list: &PostingList<'_>| {
+            (list.label.field != ANY_FIELD)
+                .then(|| set.find_zone(list.label.field, alternative.scope))?
+        };
+        let are_unions_valid =
+            lists.iter().all(|list| !list.label.is_covered || find_zone(self, list).is_some());
+        for list in lists.drain(..) {
+            let zone = find_zone(self, &list);
+            if zone.is_some() || (list.label.field == ANY_FIELD && are_unions_valid) {
+                let is_matched = !(are_unions_valid && list.label.is_covered);
+                self.push_source(alternative, Postings::List(list), zone, is_matched);
             }
         }
+        self.add_occurrences(alternative, occurrences);
     }
 
-    #[inline]
-    pub fn get_slot_index(&self, source: &Source<'_>, index: u32) -> u32 {
-        match &source.postings {
-            Postings::List(list) => list.get_slot_index(index),
-            Postings::Decoded(offset) => self.decoded_slot_indexes[offset + index as usize],
-        }
-    }
-
-    /// Whether `source` has an occurrence in one of `documents`, which are most of the segment.
-    pub fn intersects(&self, source: &Source<'_>, documents: &Bitmap) -> bool {
-        let has_member = |ordinals: &[u32]| ordinals.iter().any(|&other| documents.contains(other));
-        match source.postings {
-            Postings::Decoded(offset) => {
-                has_member(&self.decoded_ordinals[offset..][..source.occurrence_count as usize])
-            }
-            Postings::List(list) => list.intersects(documents),
-        }
-    }
-
-    /// Declares that only the documents of the current sources can match. If they are few, later
-    /// sources leave out most of the other documents, which saves sorting and joining them.
-    pub fn restrict_to_sources(&mut self) {
-        let length: u64 =
-            self.sources.iter().map(|source| u64::from(source.occurrence_count)).sum();
-        if length <= MAX_FILTERED_CANDIDATES {
-            let mut ordinals = Vec::with_capacity(length as usize + 64);
-            for source in &self.sources {
-                self.append_ordinals(source, 0, 0..source.occurrence_count, &mut ordinals);
-            }
-            self.restrict_to_ordinals(&mut ordinals);
-        }
-    }
-
-    /// Like [`Self::restrict_to_sources`] for the documents `ordinals`, which it overwrites.
-    pub fn restrict_to_ordinals(&mut self, ordinals: &mut [u32]) {
-        let word_count = (ordinals.len() / 2).next_power_of_two();
-        self.candidate_filter = vec![0; word_count];
-        ordinals.iter_mut().for_each(|ordinal| *ordinal &= word_count as u32 * 64 - 1);
-        set_bits(&mut self.candidate_filter, 0, ordinals);
-    }
-
-    /// Adds the postings of `terms`. Better derivations of the node must be added first.
-    pub fn add_terms(&mut self, derivation: Derivation, scope: FieldScope, terms: &[TermRange]) {
-        if terms.is_empty() {
+    /// Adds `occurrences`, which are in any order, and clears them.
+    pub fn add_occurrences(
+        &mut self,
+        alternative: &Alternative,
+        occurrences: &mut Vec<Occurrence>,
+    ) {
+        if occurrences.is_empty() {
             return;
         }
-        let first_source = self.sources.len();
-        let mut lists = std::mem::take(&mut self.pending_lists);
-        terms.iter().for_each(|&range| self.text.prefetch_postings(range));
-        for &range in terms {
-            self.text.read_postings(range, &mut self.pending_occurrences, &mut lists);
-            let is_frequent =
-                lists.iter().map(|list| u64::from(list.occurrence_count)).sum::<u64>()
-                    >= MIN_FREQUENT_OCCURRENCES
-                    && self.fields.includes_all_fields(scope);
-            if is_frequent && !self.frequent_terms.contains(&(derivation.node, range)) {
-                self.frequent_terms.push((derivation.node, range));
-            }
-            for list in lists.drain(..) {
-                list.prefetch_sample(0);
-                let is_duplicate = self.sources[..first_source].iter().any(|source| {
-                    let other = source.summary.derivation;
-                    (other.node, other.phrase_span) == (derivation.node, derivation.phrase_span) && matches!(source.postings, Postings::List(other) if other.is_same_list(&list))
-                });
-                if !is_duplicate
-                    && let Some(summary) =
-                        self.create_summary(derivation, scope, list.field, list.positions)
-                {
-                    self.sources.push(Source {
-                        summary,
-                        occurrence_count: list.occurrence_count,
-                        is_frequent,
-                        postings: Postings::List(list),
-                    });
-                }
-            }
-        }
-        self.pending_lists = lists;
-        if self.sources.len() - first_source > MAX_UNMERGED_LISTS
-            && (terms.len() > 1 || derivation.class != MatchClass::Exact)
-        {
-            for source in self.sources.extract_if(first_source.., |source| {
-                source.occurrence_count < MAX_MERGED_LIST_LENGTH
-            }) {
-                if let Postings::List(list) = source.postings {
-                    list.append_occurrences(&mut self.pending_occurrences);
-                }
-            }
-        }
-        self.add_pending_occurrences(derivation, scope);
-    }
-
-    /// Adds one source for each field of `pending_occurrences`, and clears them.
-    pub fn add_pending_occurrences(&mut self, derivation: Derivation, scope: FieldScope) {
-        // `exactness` depends on whether any document has the exact word.
-        if !self.candidate_filter.is_empty() && derivation.class != MatchClass::Exact {
-            let mask = self.candidate_filter.len() as u32 * 64 - 1;
-            self.pending_occurrences
-                .retain(|found| contains_bit(&self.candidate_filter, found.ordinal & mask));
-        }
-        if self.pending_occurrences.is_empty() {
-            return;
-        }
-        sort_by_ordinal(&mut self.pending_occurrences);
-        let slots = self.text.get_slots();
-        // For each field, the occurrence count and then the next offset to write at.
-        let mut fields = std::mem::take(&mut self.field_buffer);
-        fields.clear();
-        fields.resize(self.text.get_field_names().len(), Default::default());
-        for occurrence in &self.pending_occurrences {
-            let slot = slots[occurrence.slot_index as usize];
-            let (count, positions) = &mut fields[slot.field as usize];
-            *count += 1;
-            positions.insert(slot);
-        }
-        let mut offset = self.decoded_ordinals.len();
-        for (field, (count, positions)) in
-            (0..).zip(&mut fields).filter(|(_, (count, _))| *count > 0)
-        {
-            if let Some(summary) = self.create_summary(derivation, scope, field, *positions) {
-                self.sources.push(Source {
-                    summary,
-                    occurrence_count: *count as u32,
-                    is_frequent: false,
-                    postings: Postings::Decoded(offset),
-                });
-            }
-            offset += std::mem::replace(count, offset);
-        }
-        self.decoded_ordinals.resize(offset, 0);
-        self.decoded_slot_indexes.resize(offset, 0);
-        for occurrence in self.pending_occurrences.drain(..) {
-            let (offset, _) = &mut fields[slots[occurrence.slot_index as usize].field as usize];
-            self.decoded_ordinals[*offset] = occurrence.ordinal;
-            self.decoded_slot_indexes[*offset] = occurrence.slot_index;
-            *offset += 1;
-        }
-        self.field_buffer = fields;
-    }
-
-    fn create_summary(
-        &self,
-        derivation: Derivation,
-        scope: FieldScope,
-        field: u32,
-        positions: PositionSet,
-    ) -> Option<Match<PositionSet>> {
-        Some(Match { derivation, weight: self.get_weight(field, scope)?, field, positions })
-    }
-
-    /// Returns `None` if `field` is not searched.
-    pub fn get_weight(&self, field: u32, scope: FieldScope) -> Option<u16> {
-        let entry = &self.cached_weights[field as usize % WEIGHT_CACHE_LENGTH][scope as usize];
-        let cached = entry.get().filter(|&(cached_field, _)| cached_field == field);
-        let (_, weight) = cached.unwrap_or_else(|| {
-            (field, self.fields.get_weight(&self.text.get_field_names()[field as usize], scope))
+        // The position of each occurrence becomes the index of its zone.
+        let (mut counts, mut zones) = ([0; Zone::COUNT], [Zone::default(); Zone::COUNT]);
+        occurrences.retain_mut(|occurrence| {
+            let Some(zone) = self.find_zone(occurrence.field, alternative.scope) else {
+                return false;
+            };
+            occurrence.position = zone.get_index();
+            zones[occurrence.position as usize] = zone;
+            counts[occurrence.position as usize] += 1;
+            true
         });
-        entry.set(Some((field, weight)));
-        weight
+        sort_by_ordinal(occurrences);
+        let is_one_zone = counts.contains(&occurrences.len());
+        let mut ranges = counts.map(|count| {
+            let start = self.ordinals.len();
+            self.ordinals.extend(std::iter::repeat_n(u32::MAX, count));
+            start..start
+        });
+        for occurrence in occurrences.iter() {
+            let range = &mut ranges[occurrence.position as usize];
+            if range.start == range.end || self.ordinals[range.end - 1] != occurrence.ordinal {
+                self.ordinals[range.end] = occurrence.ordinal;
+                range.end += 1;
+            }
+        }
+        for (range, zone) in ranges.into_iter().zip(zones).filter(|(range, _)| !range.is_empty()) {
+            self.push_source(alternative, Postings::Decoded(range), Some(zone), is_one_zone);
+        }
+        if !is_one_zone && (alternative.coverage.terms != 0 || alternative.coverage.is_negated) {
+            let start = self.ordinals.len();
+            occurrences.dedup_by_key(|occurrence| occurrence.ordinal);
+            self.ordinals.extend(occurrences.iter().map(|occurrence| occurrence.ordinal));
+            self.push_source(
+                alternative,
+                Postings::Decoded(start..self.ordinals.len()),
+                None,
+                true,
+            );
+        }
+        occurrences.clear();
     }
+
+    /// The sources that decide whether a document has a match whose coverage is selected.
+    pub fn select_union(&self, is_selected: impl Fn(Coverage) -> bool) -> Union {
+        self.collect_union(|source| source.is_matched && is_selected(source.coverage))
+    }
+
+    pub fn collect_union(&self, is_selected: impl Fn(&Source<'_>) -> bool) -> Union {
+        let mut union = Union::default();
+        for (index, source) in (0..).zip(&self.sources).filter(|(_, source)| is_selected(source)) {
+            union.sources.push(index);
+            union.document_count += u64::from(source.document_count);
+        }
+        union
+    }
+
+    fn get_decoded(&self, indexes: &Range<usize>, ordinals: Range<u32>) -> &[u32] {
+        let decoded = &self.ordinals[indexes.clone()];
+        let decoded = &decoded[decoded.partition_point(|&ordinal| ordinal < ordinals.start)..];
+        &decoded[..decoded.partition_point(|&ordinal| ordinal < ordinals.end)]
+    }
+
+    /// Replaces `output` by the documents of `sources` in `range`, in order.
+    pub fn read_union(
+        &self,
+        sources: &[u32],
+        range: Range<u32>,
+        output: &mut Vec<u32>,
+        scratch: &mut Scratch,
+    ) {
+        output.clear();
+        for &source in sources {
+            let start = output.len();
+            match &self.sources[source as usize].postings {
+                Postings::List(list) => list.append_ordinals(range.clone(), output),
+                Postings::Decoded(indexes) => {
+                    output.extend_from_slice(self.get_decoded(indexes, range.clone()))
+                }
+            }
+            if sources.len() <= MAX_MERGED_RUNS && start > 0 && start < output.len() {
+                let (left, right) = output.split_at(start);
+                let (long, short) =
+                    if left.len() > right.len() { (left, right) } else { (right, left) };
+                scratch.merged.clear();
+                merge_sorted(long, short, &mut scratch.merged);
+                std::mem::swap(output, &mut scratch.merged);
+            }
+        }
+        if sources.len() > MAX_MERGED_RUNS {
+            radix_sort_by_key(output, |ordinal| ordinal - range.start);
+        }
+        let has_repeats = sources.len() > 1
+            || sources.iter().any(|&source| {
+                matches!(self.sources[source as usize].postings, Postings::List(list) if list.entry_count > list.document_count)
+            });
+        if has_repeats {
+            let mut previous = u32::MAX;
+            retain_values(output, |_, ordinal| {
+                std::mem::replace(&mut previous, ordinal) != ordinal
+            });
+        }
+    }
+
+    /// Sets the bits of the documents of `sources`. The first bit stands for `first_ordinal`.
+    pub fn add_to_bitset(
+        &self,
+        sources: &[u32],
+        first_ordinal: u32,
+        words: &mut [u64],
+        scratch: &mut Scratch,
+    ) {
+        for &source in sources {
+            match &self.sources[source as usize].postings {
+                Postings::List(list) => {
+                    list.add_to_bitset(first_ordinal, words, &mut scratch.decoded)
+                }
+                Postings::Decoded(indexes) => {
+                    let range = first_ordinal..first_ordinal + words.len() as u32 * 64;
+                    set_bits(words, first_ordinal, self.get_decoded(indexes, range))
+                }
+            }
+        }
+    }
+
+    /// Sets `scratch.marks` to the mark of the last source that has each of the ascending
+    /// `ordinals`, or to zero.
+    pub fn mark_documents(
+        &self,
+        sources: impl Iterator<Item = (u32, u32)>,
+        ordinals: &[u32],
+        scratch: &mut Scratch,
+    ) {
+        let Scratch { marks, decoded, .. } = scratch;
+        marks.clear();
+        marks.resize(ordinals.len(), 0);
+        let (Some(&first), Some(&last)) = (ordinals.first(), ordinals.last()) else { return };
+        for (source, mark) in sources {
+            match &self.sources[source as usize].postings {
+                Postings::List(list) => list.mark_members(ordinals, marks, mark, decoded),
+                Postings::Decoded(indexes) => {
+                    mark_members(ordinals, self.get_decoded(indexes, first..last + 1), marks, mark)
+                }
+            }
+        }
+    }
+
+    /// Keeps the `ordinals` whose membership in `union` equals `is_member`.
+    pub fn retain_members(
+        &self,
+        union: &Union,
+        is_member: bool,
+        ordinals: &mut Vec<u32>,
+        scratch: &mut Scratch,
+    ) {
+        self.mark_documents(union.sources.iter().map(|&source| (source, 1)), ordinals, scratch);
+        retain_values(ordinals, |index, _| (scratch.marks[index] != 0) == is_member);
+    }
+
+    /// Appends bytes that determine the documents of `union` within the segment's text section.
+    pub fn describe_union(&self, union: &Union, output: &mut Vec<u8>) {
+        output.extend(union.sources.len().to_le_bytes());
+        for &source in &union.sources {
+            match &self.sources[source as usize].postings {
+                Postings::List(list) => output.extend((!list.get_id()).to_le_bytes()),
+                Postings::Decoded(indexes) => {
+                    output.extend(indexes.len().to_le_bytes());
+                    output.extend(
+                        self.ordinals[indexes.clone()].iter().flat_map(|it| it.to_le_bytes()),
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// Some sources of a [`SourceSet`].
+#[derive(Clone, Default)]
+pub(super) struct Union {
+    pub sources: Vec<u32>,
+    /// An upper bound.
+    pub document_count: u64,
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use lockstep_index::Locale;
 use lockstep_index::filter::Filter;
 use lockstep_parameters::{Fields, Parameters, Rejection, parse_body, parse_query};
 use lockstep_types::ApiError;
@@ -30,6 +31,7 @@ pub struct SearchRequest {
     pub(crate) facets: Option<Vec<String>>,
     pub(crate) matching_strategy: MatchingStrategy,
     pub(crate) attributes_to_search_on: Option<Vec<String>>,
+    pub(crate) locales: Vec<Locale>,
     pub(crate) score_threshold: Option<f64>,
     pub(crate) hit_options: HitOptions,
 }
@@ -104,7 +106,8 @@ impl Parameters for SearchRequest {
         fields.add("distinct", &mut self.distinct, InvalidSearchDistinct);
         fields.add_with("facets", &mut self.facets, InvalidSearchFacets, check_names);
         fields.add_with("matchingStrategy", &mut self.matching_strategy, InvalidSearchMatchingStrategy, parse_strategy)
-            .describe("`last`, `all` or `frequency`.");
+            .describe("`last`, `all` or `frequency`. Without it, any words may be missing while few documents match.");
+        fields.add_with("locales", &mut self.locales, InvalidSearchLocales, parse_locales);
         fields.add_with("attributesToSearchOn", &mut self.attributes_to_search_on, InvalidSearchAttributesToSearchOn, check_names);
         fields.add_with("rankingScoreThreshold", &mut self.score_threshold, InvalidSearchRankingScoreThreshold, check_threshold)
             .describe("From 0 to 1.");
@@ -112,7 +115,7 @@ impl Parameters for SearchRequest {
         self.freshness.declare_fields(fields);
         fields.add_unsupported(&[
             "hybrid", "hybridEmbedder", "hybridSemanticRatio", "vector", "retrieveVectors", "media",
-            "personalize", "personalizeUserContext", "showPerformanceDetails", "inlineRule", "locales",
+            "personalize", "personalizeUserContext", "showPerformanceDetails", "inlineRule",
         ]);
     }
 }
@@ -157,6 +160,10 @@ fn check_query(query: Option<String>) -> Result<String, Rejection> {
 
 fn check_tag(tag: String) -> Result<Option<String>, Rejection> {
     check_size(tag, MAX_TAG_BYTES).map(Some)
+}
+
+fn parse_locales(codes: Option<Vec<String>>) -> Result<Vec<Locale>, Rejection> {
+    codes.iter().flatten().map(|code| code.parse().map_err(|cause: String| cause.into())).collect()
 }
 
 fn parse_strategy(name: String) -> Result<MatchingStrategy, Rejection> {

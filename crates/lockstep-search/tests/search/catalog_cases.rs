@@ -235,7 +235,8 @@ fn facet_counts_of_a_frequent_word_include_its_typos_and_partial_updates() {
     engine.delete_documents(INDEX_UID, json!([0, 200, 201]).to_string());
     let patches = [1, 300, 301].map(|id| json!({"id": id, "brand": "b"}));
     engine.write_documents(INDEX_UID, WriteMethod::Update, json!(patches).to_string());
-    let response = engine.run_search(json!({"q": "rotor", "facets": ["brand"]})).unwrap();
+    let request = json!({"q": "rotor", "facets": ["brand"], "matchingStrategy": "last"});
+    let response = engine.run_search(request).unwrap();
     assert_eq!(response["facetDistribution"]["brand"], json!({"a": 6046, "b": 2}));
 }
 

@@ -194,16 +194,18 @@ impl Scenario {
             "search {body}"
         );
 
-        // The last word is a prefix, and only the first word is mandatory.
+        // The last word is a prefix, and only the first word or its plural is mandatory.
         let query = random.choose_item(&["", "", "p", "pad", "pad hose", "hose pump", "rotor"]);
         matches.retain(|document| {
             let mut words = document["name"].as_str().unwrap().split(' ');
             words.any(|word| {
-                query.split_once(' ').map_or(word.starts_with(query), |(first, _)| word == first)
+                query
+                    .split_once(' ')
+                    .map_or(word.starts_with(query), |(first, _)| word.starts_with(first))
             })
         });
         let path = random.choose_item(&PATHS);
-        let mut body = json!({"q": query, "filter": filter, "sort": sort, "facets": [path]});
+        let mut body = json!({"q": query, "filter": filter, "sort": sort, "facets": [path], "matchingStrategy": "last"});
         let faceted = engine.run_search(body.clone()).unwrap();
         let restricted = matches.iter().filter(|_| !element_conditions.is_empty());
         let restricted = restricted.map(|document| restrict_elements(document)).collect_vec();

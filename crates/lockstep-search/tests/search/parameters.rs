@@ -27,12 +27,13 @@ fn invalid_parameters_have_their_own_error_codes() {
     let engine = create_engine();
     let cases = json!({
         "bad_request": [{"unknown": 1}, [], {"minTaskUid": -1}],
-        "feature_not_supported": [{"vector": [1]}, {"locales": ["en"]}, {"filter": "_geoRadius(1, 2, 3)"}, {"sort": ["_geoPoint(1,2):asc"]}],
+        "feature_not_supported": [{"vector": [1]}, {"filter": "_geoRadius(1, 2, 3)"}, {"sort": ["_geoPoint(1,2):asc"]}],
         "invalid_search_q": [{"q": 1}],
         "invalid_search_limit": [{"limit": -1}, {"limit": "1"}, {"limit": 1.5}],
         "invalid_search_page": [{"page": true}],
         "invalid_search_attributes_to_retrieve": [{"attributesToRetrieve": [1]}, {"attributesToRetrieve": "id"}],
         "invalid_search_highlight_pre_tag": [{"highlightPreTag": "x".repeat(1025)}],
+        "invalid_search_locales": [{"locales": ["english"]}],
         "invalid_search_matching_strategy": [{"matchingStrategy": "any"}],
         "invalid_search_ranking_score_threshold": [{"rankingScoreThreshold": 1.1}],
         "invalid_search_sort": [{"sort": ["id"]}, {"sort": ["shop:asc"]}],

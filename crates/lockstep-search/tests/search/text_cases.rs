@@ -89,7 +89,7 @@ fn typo_settings_limit_matches() {
     let texts = ["W71248", "W71258", "gasket"];
     assert_hits(
         &index_texts(json!({}), &texts),
-        &[("W71258", &[1, 0]), ("gaskit", &[2]), ("gsak", &[])],
+        &[("W71258", &[1]), ("gaskit", &[2]), ("gsak", &[])],
     );
     let index_with_tolerance = |tolerance| index_texts(json!({"typoTolerance": tolerance}), &texts);
     assert_hits(
@@ -128,7 +128,7 @@ fn stop_words_keep_their_positions() {
 
 #[test]
 fn prefix_search_can_be_disabled() {
-    let engine = index_texts(json!({"prefixSearch": "disabled"}), &["pads", "pad"]);
+    let engine = index_texts(json!({"prefixSearch": "disabled"}), &["paddle", "pad"]);
     assert_hits(&engine, &[("pad", &[1]), ("pa", &[]), ("-pad", &[0])]);
 }
 
@@ -191,13 +191,9 @@ fn words_match_across_many_fields() {
     let create_document = |id: u64| json!({"id": id, "a": {format!("k{id}"): if id == 7777 { "x y" } else { "x y z" }}});
     let engine = TestEngine::with_index(json!({}), (0..20_000).map(create_document).collect());
     for query in ["x y", "\"x y\""] {
-        assert_eq!(engine.search_ids(json!({"q": query, "limit": 3})), [7777, 0, 1]);
+        assert_eq!(engine.search_ids(json!({"q": query, "limit": 3})), [0, 1, 2]);
+        assert_eq!(engine.search_ids(json!({"q": format!("{query} -z")})), [7777]);
     }
-}
-
-#[test]
-fn a_part_number_combines_the_position_of_a_key_with_an_exact_last_word() {
-    assert_hits(&index_part_numbers(&["a 27k x", "a 27k x a27"]), &[("a27", &[1, 0])]);
 }
 
 #[test]

@@ -1,483 +1,636 @@
-//! A brute-force model of text matching and ranking.
-//!
-//! It compares every word of every document with the query and enumerates every path, and shares
-//! no code with the engine.
+//! A brute-force model of matching and ranking, written from docs/search.md. It shares no code with
+//! the engine, and scores every document.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use itertools::Itertools;
 
-pub const FIELDS: [&str; 3] = ["text.sku", "text.name", "text.description"];
-const PART_NUMBER_FIELD: usize = 0;
+use crate::text_model_words::*;
 
-#[derive(Clone)]
+pub const FIELDS: [&str; 4] = ["sku", "name", "category", "description"];
+const SKU: usize = 0;
+const TITLE: usize = 1;
+const CATEGORY: usize = 2;
+
+#[derive(Clone, Debug)]
 pub struct Document {
     pub id: u64,
-    /// For each field, its values as lists of words.
-    pub values: [Vec<Vec<String>>; 3],
+    /// For each field, the text and the tokens of each value. The title has one value.
+    pub values: [Vec<(String, Vec<String>)>; 4],
     pub price: u64,
     pub group: u64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct ModelSettings {
     pub rules: Vec<&'static str>,
-    pub weights: [u64; 3],
+    /// The position of each field in `searchableAttributes`.
+    pub ranks: [u64; 4],
     pub synonyms: BTreeMap<String, Vec<String>>,
     pub field_without_typos: Option<usize>,
-    pub is_proximity_by_attribute: bool,
     pub has_part_numbers: bool,
 }
 
+/// A word, a number, a few letters and a number, or a phrase.
 #[derive(Clone, Debug)]
 pub struct Term {
-    pub words: Vec<String>,
+    pub text: String,
     pub is_phrase: bool,
 }
 
 #[derive(Debug)]
 pub struct ModelQuery {
     pub terms: Vec<Term>,
-    pub negation: Option<Vec<String>>,
     pub ends_with_prefix: bool,
-    pub strategy: &'static str,
-    pub searched_fields: Range<usize>,
+    pub negation: Option<String>,
+    pub strategy: Option<&'static str>,
+    pub searched_fields: Vec<usize>,
+    /// The tenant's filter.
+    pub max_group: u64,
     pub max_price: u64,
     pub is_sorted: bool,
     pub is_distinct: bool,
 }
 
-struct Token<'a> {
-    text: &'a str,
-    field: usize,
-    position: usize,
-    is_last: bool,
-    /// This word and the following ones of its value.
-    rest: &'a [String],
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Verbatim,
+    Equivalent,
+    Prefix {
+        is_short: bool,
+    },
+    NumberPrefix,
+    Typos(u64),
+    Code {
+        is_respelled: bool,
+    },
+    /// The points and the inexactness.
+    CodePart(u64, u64),
 }
 
-fn list_tokens<'a>(document: &'a Document, fields: Range<usize>) -> Vec<Token<'a>> {
-    let mut tokens = Vec::new();
-    for field in fields {
-        let (first_token, mut position) = (tokens.len(), 0);
-        for words in &document.values[field] {
-            for (index, text) in words.iter().enumerate() {
-                tokens.push(Token {
-                    text,
-                    field,
-                    position: position + index,
-                    is_last: false,
-                    rest: &words[index..],
-                });
-            }
-            position += words.len() + 7;
-        }
-        if (1..=12).contains(&(tokens.len() - first_token)) {
-            tokens.last_mut().unwrap().is_last = true;
-        }
-    }
-    tokens
-}
-
-/// The edit distance with transpositions, plus one if the first characters differ.
-fn count_typos(query: &str, word: &str, is_prefix: bool) -> u64 {
-    let (query, word) = (query.as_bytes(), word.as_bytes());
-    let mut distances = vec![vec![0; word.len() + 1]; query.len() + 1];
-    for (row, column) in (0..=query.len()).cartesian_product(0..=word.len()) {
-        let mut best = (row + column) as u64;
-        if row > 0 && column > 0 {
-            best = distances[row - 1][column - 1] + u64::from(query[row - 1] != word[column - 1]);
-            best = best.min(distances[row - 1][column] + 1).min(distances[row][column - 1] + 1);
-        }
-        if row > 1
-            && column > 1
-            && (query[row - 1], query[row - 2]) == (word[column - 2], word[column - 1])
-        {
-            best = best.min(distances[row - 2][column - 2] + 1);
-        }
-        distances[row][column] = best;
-    }
-    let ends = &distances[query.len()][if is_prefix { 1 } else { word.len() }..];
-    ends.iter().min().unwrap() + u64::from(query[0] != word[0])
-}
-
-fn strip_leading_zeros(text: &str) -> String {
-    let runs =
-        text.as_bytes().chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit());
-    runs.map(|run| str::from_utf8(run).unwrap().trim_start_matches('0')).collect()
-}
-
-#[derive(Clone, Copy)]
-struct Match {
-    field: usize,
-    start: usize,
-    end: usize,
-    ends_field: bool,
-    /// Proximity does not count if the match is swapped with its neighbor.
-    is_ordered: bool,
-    is_exact: bool,
-    typo_count: u64,
-}
-
-impl Match {
-    fn from_token(token: &Token<'_>, is_exact: bool, typo_count: u64) -> Self {
-        let Token { field, position, is_last, .. } = *token;
-        Self {
-            field,
-            start: position,
-            end: position,
-            ends_field: is_last,
-            is_ordered: false,
-            is_exact,
-            typo_count,
-        }
-    }
-}
-
-fn match_phrase(
-    tokens: &[Token<'_>],
-    words: &[String],
-    is_exact: bool,
-    typo_count: u64,
-) -> Vec<Match> {
-    let starts = tokens.iter().enumerate().filter(|(_, token)| token.rest.starts_with(words));
-    let create_match = |(index, token): (usize, &Token<'_>)| Match {
-        start: token.position,
-        is_ordered: true,
-        ..Match::from_token(&tokens[index + words.len() - 1], is_exact, typo_count)
-    };
-    starts.map(create_match).collect()
-}
-
-fn match_part_number(tokens: &[Token<'_>], key: &str, is_prefix: bool) -> Vec<Match> {
-    let mut matches = Vec::new();
-    for token in tokens.iter().filter(|token| token.field == PART_NUMBER_FIELD) {
-        let starts_value = !tokens
-            .iter()
-            .any(|other| other.field == token.field && other.position + 1 == token.position);
-        let is_digit = |offset: usize| token.text.as_bytes()[offset].is_ascii_digit();
-        let boundaries = (0..token.text.len())
-            .filter(|&offset| offset == 0 || is_digit(offset) != is_digit(offset - 1));
-        let keys = boundaries
-            .map(|offset| (strip_leading_zeros(&token.rest.concat()[offset..]), offset.min(1)));
-        let keys = keys.filter(|(text, offset)| text.len() >= 3 || (starts_value && *offset == 0));
-        for (text, offset) in keys.chain([(token.text.to_owned(), 0)]) {
-            if text == key || (is_prefix && text.starts_with(key)) {
-                let position = token.position + offset;
-                matches.push(Match {
-                    start: position,
-                    end: position,
-                    ..Match::from_token(token, text == key, 0)
-                });
-            }
-        }
-    }
-    matches
-}
-
-/// One interpretation of consecutive terms, with its matches in each document.
-struct Node {
+struct Found {
     terms: Range<usize>,
-    positions: Range<usize>,
-    is_part_number: bool,
-    matches: Vec<Vec<Match>>,
+    kind: Kind,
+    field: usize,
 }
 
-struct Model<'a> {
+/// Points, missing words, typos, proximity, attribute rank, word position, equality and inexactness.
+type Penalties = [u64; 8];
+
+struct Search<'a> {
     settings: &'a ModelSettings,
     query: &'a ModelQuery,
-    tokens: Vec<Vec<Token<'a>>>,
-    nodes: Vec<Node>,
+    /// Without the minor words that do not count.
+    terms: Vec<(&'a Term, Vec<String>)>,
+    /// For each term, whether a minor word was dropped before it.
+    follows_minor_word: Vec<bool>,
+    typo_counts: RefCell<HashMap<(usize, String), u64>>,
 }
 
-impl Model<'_> {
-    fn match_words(&self, words: &[String], is_prefix: bool) -> Vec<Vec<Match>> {
-        let text = words.concat();
-        let max_typos = (u64::from(text.len() >= 5) + u64::from(text.len() >= 9))
-            .saturating_sub(words.len() as u64 - 1);
-        let splits = (1..text.len())
-            .rev()
-            .map(|offset| vec![text[..offset].to_owned(), text[offset..].to_owned()]);
-        let count_documents = |split: &Vec<String>| {
-            self.tokens
-                .iter()
-                .filter(|tokens| tokens.iter().any(|token| token.rest.starts_with(split)))
-                .count()
-        };
-        let split = splits.max_by_key(count_documents).filter(|split| split != words);
-        let synonyms = self.settings.synonyms.get(&words.join(" ")).into_iter().flatten();
-        let synonyms =
-            synonyms.map(|synonym| (synonym.split(' ').map(str::to_owned).collect_vec(), 0));
-        let phrases = synonyms.chain(split.map(|split| (split, 1))).collect_vec();
-        let mut typo_counts = HashMap::new();
-        let match_document = |tokens: &'_ Vec<Token<'_>>| {
-            let mut matches = phrases
-                .iter()
-                .flat_map(|(phrase, typo_count)| match_phrase(tokens, phrase, false, *typo_count))
-                .collect_vec();
-            for token in tokens {
-                if !typo_counts.contains_key(token.text) {
-                    typo_counts
-                        .insert(token.text.to_owned(), count_typos(&text, token.text, is_prefix));
-                }
-                let typo_count = typo_counts[token.text];
-                let is_derived = typo_count > 0 || words.len() > 1;
-                if typo_count <= max_typos
-                    && !(is_derived && self.settings.field_without_typos == Some(token.field))
-                {
-                    let is_exact = !is_derived && token.text == text;
-                    let is_ordered = is_prefix && text.len() <= 2 && !is_exact;
-                    matches.push(Match {
-                        is_ordered,
-                        ..Match::from_token(token, is_exact, typo_count)
-                    });
-                }
-            }
-            matches
-        };
-        self.tokens.iter().map(match_document).collect()
+impl Search<'_> {
+    fn is_prefix(&self, term: usize) -> bool {
+        self.query.ends_with_prefix && term + 1 == self.terms.len() && !self.terms[term].0.is_phrase
     }
 
-    fn add_nodes(&mut self, terms: Range<usize>) {
-        let query = self.query;
-        let words =
-            query.terms[terms.clone()].iter().flat_map(|term| term.words.clone()).collect_vec();
-        let first_position: usize =
-            query.terms[..terms.start].iter().map(|term| term.words.len()).sum();
-        let positions = first_position..first_position + words.len();
-        let create_node = |is_part_number, matches| Node {
-            terms: terms.clone(),
-            positions: positions.clone(),
-            is_part_number,
-            matches,
-        };
-        let is_prefix = query.ends_with_prefix && terms.end == query.terms.len();
-        if query.terms[terms.clone()].iter().any(|term| term.is_phrase) {
-            if terms.len() == 1 {
-                self.nodes.push(create_node(
-                    false,
-                    self.tokens
-                        .iter()
-                        .map(|tokens| match_phrase(tokens, &words, true, 0))
-                        .collect(),
-                ));
+    fn is_numeric(&self, term: usize) -> bool {
+        self.terms
+            .get(term)
+            .is_some_and(|(term, tokens)| !term.is_phrase && tokens.iter().any(|it| is_number(it)))
+    }
+
+    fn is_part_number(&self, field: usize) -> bool {
+        field == SKU && self.settings.has_part_numbers
+    }
+
+    /// The adjacent tokens of a value whose order the index knows.
+    fn iterate_pairs<'t>(
+        &self,
+        field: usize,
+        tokens: &'t [String],
+    ) -> impl Iterator<Item = (&'t str, &'t str)> {
+        let is_long = |token: &str| is_number(token) && token.len() > 2;
+        let tokens = if self.is_part_number(field) { &[] } else { tokens };
+        let pairs =
+            tokens.iter().map(String::as_str).filter(|&token| token != MINOR_WORD).tuple_windows();
+        pairs.filter(move |&(left, right)| {
+            let is_size = (is_number(left) || is_number(right))
+                && is_code_token(left)
+                && is_code_token(right);
+            field == TITLE || (is_size && !(is_long(left) && is_long(right)))
+        })
+    }
+
+    fn iterate_values<'d>(
+        &self,
+        document: &'d Document,
+    ) -> impl Iterator<Item = (usize, &'d str, &'d [String])> {
+        let fields = self.query.searched_fields.iter();
+        fields.flat_map(|&field| {
+            document.values[field].iter().map(move |(text, tokens)| (field, &**text, &**tokens))
+        })
+    }
+
+    fn match_phrase(
+        &self,
+        field: usize,
+        tokens: &[String],
+        phrase: &[String],
+        kind: Kind,
+    ) -> Vec<Kind> {
+        let is_indexed =
+            |word: &String| !self.is_part_number(field) || (!is_number(word) && word.len() >= 3);
+        let has_words = phrase.iter().all(is_indexed)
+            && tokens.windows(phrase.len()).any(|window| window == phrase);
+        let key = strip_leading_zeros(&phrase.concat());
+        let codes = self.match_code(field, ("", tokens), (&key, "-"), true, false);
+        codes
+            .into_iter()
+            .filter(|_| self.is_part_number(field))
+            .chain(has_words.then_some(kind))
+            .collect()
+    }
+
+    fn match_code(
+        &self,
+        field: usize,
+        value: (&str, &[String]),
+        (key, spelling): (&str, &str),
+        allows_parts: bool,
+        is_prefix: bool,
+    ) -> Vec<Kind> {
+        let (is_part_number, tokens) = (self.is_part_number(field), value.1);
+        let whole = strip_leading_zeros(&tokens.concat());
+        let digit_count: usize =
+            tokens.iter().filter(|token| is_number(token)).map(String::len).sum();
+        let is_code = tokens.len() <= 8
+            && tokens.iter().all(|it| is_code_token(it))
+            && digit_count >= 3
+            && whole.len() >= 5;
+        if whole.is_empty() || !(is_part_number || is_code) {
+            return Vec::new();
+        }
+        let mut kinds = Vec::from_iter((whole == key).then_some(Kind::Code { is_respelled: true }));
+        kinds.extend(
+            (is_part_number && value.0 == spelling).then_some(Kind::Code { is_respelled: false }),
+        );
+        if allows_parts && key.len() >= 3 {
+            kinds.extend((is_prefix && whole.starts_with(key)).then_some(Kind::CodePart(1, 2)));
+            for part in (1..tokens.len())
+                .filter(|_| is_part_number)
+                .map(|start| strip_leading_zeros(&tokens[start..].concat()))
+            {
+                kinds.extend((part == key).then_some(Kind::CodePart(2, 1)));
+                kinds.extend((is_prefix && part.starts_with(key)).then_some(Kind::CodePart(3, 2)));
             }
-            return;
         }
-        if words.len() <= 3 {
-            self.nodes.push(create_node(false, self.match_words(&words, is_prefix)));
+        kinds
+    }
+
+    fn match_word(
+        &self,
+        term: usize,
+        field: usize,
+        tokens: &[String],
+        max_typos: u64,
+    ) -> Vec<Kind> {
+        let (word, is_prefix) = (&self.terms[term].1[0], self.is_prefix(term));
+        let mut kinds = Vec::new();
+        let is_beside_number = self.is_numeric(term.wrapping_sub(1)) || self.is_numeric(term + 1);
+        for token in tokens.iter().filter(|token| !is_number(token)) {
+            if !self.is_part_number(field) || (token.len() >= 3 && !is_beside_number) {
+                kinds.extend((token == word).then_some(Kind::Verbatim));
+                kinds.extend(
+                    (is_prefix && token.starts_with(word))
+                        .then_some(Kind::Prefix { is_short: word.len() < 3 }),
+                );
+            }
+            if !self.is_part_number(field) {
+                kinds.extend(
+                    (is_plural(token, word) || is_plural(word, token)).then_some(Kind::Equivalent),
+                );
+            }
+            if max_typos > 0 && self.allows_typos(field) {
+                let mut counts = self.typo_counts.borrow_mut();
+                let count = *counts
+                    .entry((term, token.clone()))
+                    .or_insert_with(|| count_typos(word, token, is_prefix));
+                kinds.extend((1..=max_typos).contains(&count).then_some(Kind::Typos(count)));
+            }
         }
-        let key = strip_leading_zeros(&words.concat());
-        if self.settings.has_part_numbers && !key.is_empty() {
-            self.nodes.push(create_node(
-                true,
-                self.tokens
+        let is_split = tokens
+            .iter()
+            .tuple_windows()
+            .any(|(left, right)| word.strip_prefix(left) == Some(right));
+        kinds.extend((is_split && !self.is_part_number(field)).then_some(Kind::Typos(1)));
+        kinds
+    }
+
+    fn allows_typos(&self, field: usize) -> bool {
+        !self.is_part_number(field) && self.settings.field_without_typos != Some(field)
+    }
+
+    fn match_term(
+        &self,
+        term: usize,
+        field: usize,
+        tokens: &[String],
+        max_typos: u64,
+    ) -> Vec<Kind> {
+        let match_number = |token: &str, number: &str| {
+            let is_longer = self.is_prefix(term) && token.starts_with(number);
+            (token == number).then_some(Kind::Verbatim).or(is_longer.then_some(Kind::NumberPrefix))
+        };
+        let pairs = self.iterate_pairs(field, tokens);
+        match &self.terms[term].1[..] {
+            words if self.terms[term].0.is_phrase => {
+                self.match_phrase(field, tokens, words, Kind::Verbatim)
+            }
+            [word] if !is_number(word) => self.match_word(term, field, tokens, max_typos),
+            _ if self.is_part_number(field) => Vec::new(),
+            [number] => {
+                let splits = pairs.filter(|(left, right)| {
+                    number.len() >= 5 && number.strip_prefix(left) == Some(right)
+                });
+                let splits = splits.filter(|_| self.allows_typos(field)).map(|_| Kind::Typos(1));
+                tokens
                     .iter()
-                    .map(|tokens| match_part_number(tokens, &key, is_prefix && key.len() >= 3))
-                    .collect(),
+                    .filter_map(|token| match_number(token, number))
+                    .chain(splits)
+                    .collect()
+            }
+            words => pairs
+                .filter(|(left, _)| strip_plural(left) == words[0])
+                .filter_map(|(_, right)| match_number(right, &words[1]))
+                .collect(),
+        }
+    }
+
+    /// The matches of the terms `span`, two or more of them joined, as a synonym key or as a code.
+    fn match_span(&self, span: Range<usize>, field: usize, value: (&str, &[String])) -> Vec<Kind> {
+        let (terms, is_last) = (&self.terms[span.clone()], span.end == self.terms.len());
+        if terms.iter().any(|(term, _)| term.is_phrase) {
+            return Vec::new();
+        }
+        let words = span.clone().flat_map(|term| {
+            let minor_word =
+                (term > span.start && self.follows_minor_word[term]).then_some(MINOR_WORD);
+            minor_word.into_iter().chain([&*self.terms[term].0.text])
+        });
+        let (spelling, joined) = (words.clone().join(" "), words.clone().join(""));
+        let has_number = span.clone().any(|term| self.is_numeric(term));
+        let mut kinds = Vec::new();
+        if (2..=3).contains(&terms.len())
+            && words.count() == terms.len()
+            && self.allows_typos(field)
+        {
+            let is_match = |token: &String| match has_number {
+                true => *token == joined && joined.len() >= 5 && is_number(token),
+                false => {
+                    *token == joined
+                        || is_plural(&joined, token)
+                        || (self.is_prefix(span.end - 1) && token.starts_with(&joined))
+                }
+            };
+            kinds.extend(value.1.iter().any(is_match).then_some(Kind::Typos(1)));
+        }
+        let last_word = terms[terms.len() - 1].1.last().unwrap();
+        for (key, alternatives) in &self.settings.synonyms {
+            let key = key.replace(' ', "");
+            let last_in_key = key.strip_prefix(&joined[..joined.len() - last_word.len()]);
+            if last_in_key.is_some_and(|it| {
+                it == last_word || is_plural(it, last_word) || is_plural(last_word, it)
+            }) {
+                for alternative in alternatives {
+                    kinds.extend(self.match_phrase(
+                        field,
+                        value.1,
+                        &split_tokens(alternative),
+                        Kind::Equivalent,
+                    ));
+                }
+            }
+        }
+        let key = strip_leading_zeros(&joined);
+        let is_run = has_number
+            && terms.len() <= 6
+            && terms.iter().flat_map(|(_, tokens)| tokens).all(|it| is_code_token(it));
+        let is_part_number =
+            is_run || terms.len() == 1 || (has_number && terms.len() == self.terms.len());
+        let is_attached = |term: usize, max_length: usize| {
+            self.is_numeric(term)
+                || self
+                    .terms
+                    .get(term)
+                    .is_some_and(|(_, tokens)| has_number && tokens[0].len() <= max_length)
+        };
+        let is_isolated = !is_attached(span.start.wrapping_sub(1), 3) && !is_attached(span.end, 2);
+        let is_long = key.len() >= 5 && (self.settings.has_part_numbers || terms.len() == 1);
+        if (is_isolated || is_long)
+            && ((is_run && key.len() >= 5) || (self.is_part_number(field) && is_part_number))
+        {
+            let is_unfinished = is_last && self.query.ends_with_prefix;
+            kinds.extend(self.match_code(
+                field,
+                value,
+                (&key, &spelling),
+                is_isolated,
+                is_unfinished,
             ));
         }
+        kinds
     }
 
-    fn list_term_sets(&self) -> Vec<Vec<usize>> {
-        let get_priority = |term: usize| {
-            let is_match = |&document: &usize| {
-                self.nodes
-                    .iter()
-                    .any(|node| node.terms.contains(&term) && !node.matches[document].is_empty())
-            };
-            match self.query.strategy {
-                _ if self.query.terms[term].is_phrase => None,
-                "last" => Some(term),
-                "frequency" => {
-                    Some((0..self.tokens.len()).filter(is_match).count().wrapping_sub(1))
+    fn find_matches(&self, document: &Document, max_typos: &[u64]) -> Vec<Found> {
+        let mut found = Vec::new();
+        for (field, text, tokens) in self.iterate_values(document) {
+            for (first, &max_typos) in max_typos.iter().enumerate() {
+                let kinds = self.match_term(first, field, tokens, max_typos);
+                found.extend(kinds.into_iter().map(|kind| Found {
+                    terms: first..first + 1,
+                    kind,
+                    field,
+                }));
+                for end in first + 1..=self.terms.len() {
+                    let kinds = self.match_span(first..end, field, (text, tokens));
+                    found.extend(kinds.into_iter().map(|kind| Found {
+                        terms: first..end,
+                        kind,
+                        field,
+                    }));
                 }
-                _ => None,
             }
-        };
-        let priorities = (0..self.query.terms.len()).map(get_priority).collect_vec();
-        let limits = priorities.iter().sorted().dedup();
-        limits
-            .map(|limit| priorities.iter().positions(|priority| priority <= limit).collect())
-            .collect()
-    }
-
-    fn list_paths(&self, document: usize, terms: &[usize]) -> Vec<Vec<&Node>> {
-        if terms.is_empty() {
-            return vec![Vec::new()];
         }
-        let nodes = self.nodes.iter().filter(|node| {
-            !node.matches[document].is_empty()
-                && terms.starts_with(&node.terms.clone().collect_vec())
-        });
-        nodes
-            .flat_map(|node| {
-                self.list_paths(document, &terms[node.terms.len()..])
-                    .into_iter()
-                    .map(move |rest| [vec![node], rest].concat())
-            })
-            .collect()
+        found
     }
 
-    fn compute_proximity(&self, left: &Match, right: &Match) -> u64 {
-        match right.start as i64 - left.end as i64 {
-            _ if left.field != right.field => 3,
-            _ if self.settings.is_proximity_by_attribute => 0,
-            distance @ 1..=3 => distance as u64 - 1,
-            distance @ -2..=-1 if !left.is_ordered && !right.is_ordered => distance.unsigned_abs(),
-            _ => 3,
-        }
-    }
-
-    /// The penalties of `path` under each rule. `exact_nodes` are those that a field is compared with.
-    fn compute_penalties(
-        &self,
-        index: usize,
-        document: &Document,
-        path: &[&Node],
-        exact_nodes: &[&Node],
-    ) -> Vec<u64> {
-        let mut matches = path.iter().map(|node| node.matches[index].clone()).collect_vec();
-        let count_joins =
-            |node: &Node| if node.is_part_number { 0 } else { node.terms.len() as u64 - 1 };
-        let mut penalties = Vec::new();
-        for &rule in &self.settings.rules {
-            let get_penalty = |node: &Node, found: &Match| match rule {
-                "typo" => found.typo_count + count_joins(node),
-                "proximity" => count_joins(node),
-                "attributeRank" => self.settings.weights[found.field] * node.terms.len() as u64,
-                "wordPosition" => compute_position_penalty(node, found.start),
-                "exactness" if !found.is_exact => node.terms.len() as u64,
-                _ => 0,
-            };
-            let mut total = 0;
-            for (node, matches) in path.iter().zip(&mut matches) {
-                let best = matches.iter().map(|found| get_penalty(node, found)).min().unwrap();
-                matches.retain(|found| {
-                    !matches!(rule, "typo" | "exactness") || get_penalty(node, found) == best
-                });
-                total += best;
-            }
-            match rule {
-                "words" => {
-                    total = (self.query.terms.len()
-                        - path.iter().map(|node| node.terms.len()).sum::<usize>())
-                        as u64
-                }
-                "sort" if self.query.is_sorted => total = document.price,
-                "group:desc" => total = u64::MAX - document.group,
-                "exactness" => penalties.push(compute_exact_attribute_penalty(index, exact_nodes)),
-                "proximity" => {
-                    for right in (1..path.len()).filter(|&right| {
-                        path[right - 1].positions.end == path[right].positions.start
-                    }) {
-                        let pairs = matches[right - 1].iter().cartesian_product(&matches[right]);
-                        total += pairs
-                            .map(|(left, right)| self.compute_proximity(left, right))
-                            .min()
-                            .unwrap();
-                    }
-                }
-                _ => {}
-            }
-            penalties.push(total);
-            penalties.extend(
-                (rule == "exactness")
-                    .then(|| path.iter().filter(|node| node.is_part_number).count() as u64),
+    /// The matches when the whole query is one part number.
+    fn find_part_number_matches(&self, document: &Document) -> Vec<Found> {
+        let all_terms = self.query.terms.iter().map(|term| &*term.text);
+        let (phrase, first) =
+            (split_tokens(&all_terms.clone().join(" ")), self.follows_minor_word[0].into());
+        let spelling = all_terms.skip(first).join(" ");
+        let key = strip_leading_zeros(&spelling.replace(' ', ""));
+        let values = self.iterate_values(document).flat_map(|(field, text, tokens)| {
+            let mut kinds = self.match_code(
+                field,
+                (text, tokens),
+                (&key, &spelling),
+                field == SKU,
+                self.query.ends_with_prefix,
             );
-        }
-        penalties
+            if field != SKU {
+                kinds.extend(self.match_phrase(field, tokens, &phrase, Kind::Verbatim));
+                kinds.fill(Kind::CodePart(4, 0));
+            }
+            kinds.into_iter().map(move |kind| Found { terms: 0..1, kind, field })
+        });
+        values.collect()
     }
-}
 
-fn compute_position_penalty(node: &Node, position: usize) -> u64 {
-    let rounded = if position < 16 {
-        position
-    } else if position < 24 {
-        24
-    } else {
-        position.next_power_of_two()
-    };
-    let distances = (0..node.terms.len()).map(|offset| {
-        rounded.abs_diff(node.positions.start) + if node.is_part_number { 0 } else { offset }
-    });
-    distances
-        .map(|distance| {
-            [1, 2, 5, 8, 12, 17, 25, 65, 257, 1025].partition_point(|&start| start <= distance)
-                as u64
-        })
-        .sum()
-}
+    fn get_penalties(&self, found: &Found, is_last: bool) -> Penalties {
+        let outside = if is_last { 4 } else { 2 };
+        let points = if found.field == TITLE { 0 } else { outside };
+        let rank = if found.field == TITLE { 0 } else { self.settings.ranks[found.field] + 1 };
+        let (points, typos, rank, inexactness) = match found.kind {
+            Kind::Verbatim => (points, 0, rank, 0),
+            Kind::Equivalent => (points, 0, rank, 1),
+            Kind::Prefix { is_short } => (points.max((!is_short).into()), 0, rank, 2),
+            Kind::NumberPrefix => (outside + 1, 0, rank, 2),
+            Kind::Typos(count) => (outside, count, rank, 2),
+            Kind::Code { is_respelled } => (0, 0, 0, is_respelled.into()),
+            Kind::CodePart(points, inexactness) => (points, 0, rank, inexactness),
+        };
+        [points, 0, typos, 0, rank, 0, 0, inexactness]
+    }
 
-fn compute_exact_attribute_penalty(document: usize, nodes: &[&Node]) -> u64 {
-    let has_match = |node: &Node, predicate: &dyn Fn(&Match) -> bool| {
-        node.matches[document].iter().any(|found| found.is_exact && predicate(found))
-    };
-    let is_aligned = |(term, node): (usize, &&Node)| {
-        node.terms.start == term && has_match(node, &|found| found.start == node.positions.start)
-    };
-    let Some(last) = nodes.last().filter(|_| nodes.iter().enumerate().all(is_aligned)) else {
-        return 2;
-    };
-    let fields = (0..FIELDS.len())
-        .filter(|&field| nodes.iter().all(|node| has_match(node, &|found| found.field == field)));
-    let is_equal = |field| {
-        has_match(last, &|found| {
-            found.field == field && found.ends_field && found.start == last.positions.start
-        })
-    };
-    fields.map(|field| u64::from(!is_equal(field))).min().unwrap_or(2)
-}
+    /// The values that the ranking rules compare, in their order.
+    fn build_key(&self, penalties: Penalties, document: &Document) -> Vec<u64> {
+        let values = self.settings.rules.iter().flat_map(|&rule| match rule {
+            "words" => penalties[..2].to_vec(),
+            "typo" => vec![penalties[2]],
+            "proximity" => vec![penalties[3]],
+            "attributeRank" => vec![penalties[4]],
+            "wordPosition" => vec![penalties[5]],
+            "exactness" => penalties[6..].to_vec(),
+            "sort" => vec![document.price * u64::from(self.query.is_sorted)],
+            _ => vec![u64::MAX - document.group],
+        });
+        values.collect()
+    }
 
-/// Returns all hits in order. `documents` is in the order of the last write.
-pub fn search_documents<'a>(
-    settings: &ModelSettings,
-    documents: &'a [Document],
-    query: &ModelQuery,
-) -> Vec<&'a Document> {
-    let tokens = documents
-        .iter()
-        .map(|document| list_tokens(document, query.searched_fields.clone()))
-        .collect();
-    let mut model = Model { settings, query, tokens, nodes: Vec::new() };
-    (0..=query.terms.len())
-        .tuple_combinations()
-        .for_each(|(start, end)| model.add_nodes(start..end));
-    let is_indexed = |node: &&Node| {
-        let occurs_verbatim = node.matches.iter().flatten().any(|found| found.is_exact);
-        node.terms.len() == 1
-            && !node.is_part_number
-            && (occurs_verbatim || query.terms[node.terms.start].is_phrase)
-    };
-    let indexed_nodes = model.nodes.iter().filter(is_indexed).collect_vec();
-    let term_sets = model.list_term_sets();
-
-    let mut ranked = Vec::new();
-    for (index, document) in
-        documents.iter().enumerate().filter(|(_, document)| document.price <= query.max_price)
-    {
-        if query
-            .negation
-            .as_ref()
-            .is_some_and(|words| !match_phrase(&model.tokens[index], words, true, 0).is_empty())
-        {
-            continue;
-        }
-        let mut penalties = Vec::new();
-        for terms in &term_sets {
-            for path in model.list_paths(index, terms) {
-                let exact_nodes = indexed_nodes
-                    .iter()
-                    .copied()
-                    .filter(|node| terms.contains(&node.terms.start))
+    fn compute_rank(
+        &self,
+        document: &Document,
+        found: &[Found],
+        term_count: usize,
+        category_terms: &[bool],
+    ) -> (Vec<u64>, u64) {
+        let (mut total, mut is_in_title) = ([0; 8], false);
+        let has_rule = |rule| self.settings.rules.contains(&rule);
+        let all_words =
+            self.query.terms.iter().flat_map(|term| split_tokens(&term.text)).collect_vec();
+        let is_title =
+            self.query.searched_fields.contains(&TITLE) && document.values[TITLE][0].1 == all_words;
+        let is_part_number_query = term_count < self.terms.len() || category_terms.is_empty();
+        let equal_codes = found
+            .iter()
+            .filter(|it| matches!(it.kind, Kind::Code { .. }) && it.terms.len() == term_count);
+        let equal_codes = equal_codes
+            .filter(|it| !self.terms[0].0.is_phrase && self.is_direct_code(it, document))
+            .collect_vec();
+        let is_equal = !equal_codes.is_empty() || (is_title && !is_part_number_query);
+        let is_equal_in_title =
+            equal_codes.iter().any(|it| it.field == TITLE) || (is_title && !is_part_number_query);
+        total[6] = u64::from(!is_equal);
+        is_in_title |= is_equal_in_title && has_rule("exactness");
+        for term in 0..term_count {
+            let is_last = term + 1 == term_count;
+            let matches = found.iter().filter(|found| found.terms.contains(&term));
+            let best = matches.clone().min_set_by_key(|found| {
+                self.build_key(self.get_penalties(found, is_last), document)
+            });
+            is_in_title |= best.iter().any(|found| found.field == TITLE);
+            let missing = [5 + u64::from(is_last), 1, 0, 0, 0, 0, 0, 0];
+            let penalties =
+                best.first().map_or(missing, |found| self.get_penalties(found, is_last));
+            total = std::array::from_fn(|rule| total[rule] + penalties[rule]);
+            if category_terms.get(term) == Some(&true) && !self.query.is_sorted {
+                is_in_title |= is_equal_in_title;
+                total[0] += u64::from(!is_equal && !matches.clone().any(is_category_match))
+                    << u64::from(is_last);
+            }
+            if !is_last {
+                let (left, right) =
+                    (self.terms[term].1.last().unwrap(), &self.terms[term + 1].1[0]);
+                let is_prefix = self.is_prefix(term + 1) && self.terms[term + 1].1.len() == 1;
+                let is_pair = |(first, second): (&str, &str)| {
+                    let (second, right) = (strip_plural(second), strip_plural(right));
+                    strip_plural(first) == strip_plural(left)
+                        && (second == right || (is_prefix && second.starts_with(right)))
+                };
+                let values = self
+                    .iterate_values(document)
+                    .filter(|&(field, _, tokens)| self.iterate_pairs(field, tokens).any(is_pair));
+                let spans = matches.filter(|found| found.terms.contains(&(term + 1)));
+                let fields = values
+                    .map(|(field, ..)| field)
+                    .chain(spans.map(|found| found.field))
                     .collect_vec();
-                penalties.push(model.compute_penalties(index, document, &path, &exact_nodes));
+                let (index, rule) = if is_number(left) || is_number(right) {
+                    (3, "proximity")
+                } else {
+                    (5, "wordPosition")
+                };
+                total[index] += u64::from(fields.is_empty());
+                is_in_title |= has_rule(rule) && fields.contains(&TITLE);
             }
         }
-        ranked.extend(penalties.into_iter().min().map(|best| (best, index)));
+        let title_length =
+            document.values[TITLE][0].1.iter().filter(|&token| token != MINOR_WORD).count();
+        (
+            self.build_key(total, document),
+            if is_in_title { classify_length(title_length) } else { u64::MAX },
+        )
     }
-    let hits = ranked.into_iter().sorted().map(|(_, index)| &documents[index]);
+
+    /// Whether a match of a whole code is of the query itself, and not of a synonym.
+    fn is_direct_code(&self, found: &Found, document: &Document) -> bool {
+        let words = self.query.terms.iter().skip(self.follows_minor_word[0].into());
+        let key = strip_leading_zeros(&words.map(|term| &term.text).join(""));
+        document.values[found.field]
+            .iter()
+            .any(|(_, tokens)| strip_leading_zeros(&tokens.concat()) == key)
+    }
+
+    /// The terms that every match has, and the least number of terms.
+    fn choose_rule(
+        &self,
+        matches: &[(&Document, Vec<Found>)],
+        is_allowed: impl Fn(&Document) -> bool,
+    ) -> (Vec<usize>, usize) {
+        let terms = 0..self.terms.len();
+        let phrases = terms.clone().filter(|&term| self.terms[term].0.is_phrase).collect_vec();
+        match self.query.strategy {
+            Some("all") => (terms.collect(), 1),
+            Some(_) if !phrases.is_empty() => (phrases, 1),
+            Some("last") => (vec![0], 1),
+            Some(_) => {
+                let rarest = terms.clone().filter(|&term| count_documents(matches, term) > 0);
+                (rarest.min_set_by_key(|&term| count_documents(matches, term)), 1)
+            }
+            None => {
+                let numbers = terms.clone().filter(|&term| self.is_numeric(term)).collect_vec();
+                let required =
+                    [phrases, if terms.len() - numbers.len() <= 3 { numbers } else { Vec::new() }]
+                        .concat();
+                let has_enough = |&count: &usize| {
+                    let documents = matches.iter().filter(|(document, found)| {
+                        is_match(found, &required, count) && is_allowed(document)
+                    });
+                    documents.count() >= 20
+                };
+                let least = terms.len().div_ceil(3);
+                let count = (least..=terms.len()).rev().find(has_enough).unwrap_or(least);
+                (required, count)
+            }
+        }
+    }
+}
+
+fn is_category_match(found: &Found) -> bool {
+    found.field == CATEGORY && matches!(found.kind, Kind::Verbatim | Kind::Equivalent)
+}
+
+fn count_documents(matches: &[(&Document, Vec<Found>)], term: usize) -> usize {
+    matches
+        .iter()
+        .filter(|(_, found)| found.iter().any(|found| found.terms.contains(&term)))
+        .count()
+}
+
+fn is_match(found: &[Found], required: &[usize], min_count: usize) -> bool {
+    let terms = found.iter().flat_map(|found| found.terms.clone()).sorted().dedup().collect_vec();
+    terms.len() >= min_count && required.iter().all(|term| terms.contains(term))
+}
+
+/// Returns all hits in order. `documents` are in the order that breaks ties.
+pub fn search_documents<'d>(
+    settings: &ModelSettings,
+    documents: &'d [Document],
+    query: &ModelQuery,
+) -> Vec<&'d Document> {
+    let is_dropped =
+        |index: usize| query.strategy.is_none() && query.terms[index].text == MINOR_WORD;
+    let kept = (0..query.terms.len()).filter(|&index| !is_dropped(index));
+    let search = Search {
+        settings,
+        query,
+        terms: kept
+            .clone()
+            .map(|index| (&query.terms[index], split_tokens(&query.terms[index].text)))
+            .collect(),
+        follows_minor_word: kept.map(|index| index > 0 && is_dropped(index - 1)).collect(),
+        typo_counts: RefCell::default(),
+    };
+    let is_allowed = |document: &Document| {
+        query.negation.as_deref().map(split_tokens).is_none_or(|phrase| {
+            search.iterate_values(document).all(|(field, _, tokens)| {
+                search.match_phrase(field, tokens, &phrase, Kind::Verbatim).is_empty()
+            })
+        })
+    };
+    let visible = documents.iter().filter(|document| document.group <= query.max_group);
+    let may_be_part_number = settings.has_part_numbers
+        && query.negation.is_none()
+        && (0..search.terms.len()).any(|term| search.is_numeric(term))
+        && query.terms.iter().all(|term| !term.is_phrase);
+    let mut matches = (visible.clone().filter(|_| may_be_part_number))
+        .map(|document| (document, search.find_part_number_matches(document)))
+        .collect_vec();
+    let (mut term_count, mut rule, mut category_terms) = (1, (vec![0], 1), Vec::new());
+    if !matches
+        .iter()
+        .flat_map(|(_, found)| found)
+        .any(|found| matches!(found.kind, Kind::Code { .. }))
+    {
+        term_count = search.terms.len();
+        let find_all = |max_typos: &[u64]| {
+            visible.clone().map(|it| (it, search.find_matches(it, max_typos))).collect_vec()
+        };
+        let mut max_typos = vec![0; term_count];
+        matches = find_all(&max_typos);
+        for (typo_count, min_length, max_count) in
+            [(1, 5, 20.max(matches.len().isqrt() / 2)), (2, 9, 1)]
+        {
+            for (term, (Term { text, is_phrase }, _)) in search.terms.iter().enumerate() {
+                let is_rare =
+                    query.strategy.is_some() || count_documents(&matches, term) < max_count;
+                max_typos[term] += u64::from(
+                    is_rare && text.len() >= min_length && !is_phrase && !search.is_numeric(term),
+                );
+            }
+            if max_typos.contains(&typo_count) {
+                matches = find_all(&max_typos);
+            }
+        }
+        rule = search.choose_rule(&matches, is_allowed);
+        let categories =
+            matches.iter().flat_map(|(_, found)| found).filter(|found| is_category_match(found));
+        category_terms = (0..term_count)
+            .map(|term| categories.clone().any(|found| found.terms.contains(&term)))
+            .collect();
+    }
+    matches.retain(|(document, found)| {
+        is_match(found, &rule.0, rule.1)
+            && document.price <= query.max_price
+            && is_allowed(document)
+    });
+    matches.sort_by_cached_key(|(document, found)| {
+        search.compute_rank(document, found, term_count, &category_terms)
+    });
+    let hits = matches.into_iter().map(|(document, _)| document);
     hits.unique_by(|document| if query.is_distinct { document.group } else { document.id })
         .collect()
 }

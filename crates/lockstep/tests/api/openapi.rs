@@ -107,7 +107,7 @@ async fn call_search_routes(client: &mut ValidatingClient) -> Result<()> {
         "cropMarker": "~", "attributesToHighlight": ["name"], "highlightPreTag": "[",
         "highlightPostTag": "]", "showMatchesPosition": true, "sort": ["price:asc"],
         "filter": ["price > 1", ["shop = north", "shop = south"]], "distinct": "shop",
-        "matchingStrategy": "all", "attributesToSearchOn": ["name"], "rankingScoreThreshold": 0.1,
+        "matchingStrategy": "all", "locales": ["eng"], "attributesToSearchOn": ["name"], "rankingScoreThreshold": 0.1,
         "showRankingScore": true, "showRankingScoreDetails": true,
     });
     let search = merge_objects(&[&query, &page, &min_task, &json!({"facets": ["price"]})]);

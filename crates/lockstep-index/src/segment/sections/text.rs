@@ -11,7 +11,7 @@ use crate::schema::Schema;
 use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
 use crate::storage::SectionWriter;
 use crate::text::{TextBuilder, TextMergeInput, TextReader, TextRun, merge_text, write_text};
-use crate::{Blob, FlatValue, Flattener};
+use crate::{Blob, Flattener};
 
 /// Bounds on the JSON that one thread tokenizes at a time. Its terms should fit in the L2 cache.
 const MIN_TEXT_CHUNK_BYTES: usize = 256 << 10;
@@ -89,32 +89,10 @@ fn tokenize_documents(
     source: &impl DocumentSource,
     ordinals: Range<u32>,
 ) -> TextRun {
-    let settings = &schema.settings;
-    let mut builder = TextBuilder::new(&schema.tokenizer);
+    let mut builder = TextBuilder::new(&schema.settings, &schema.tokenizer);
     let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
-    // By path id. The inner option is `None` for a field that is not searchable.
-    let mut text_fields = Vec::new();
     for ordinal in ordinals {
-        for field in flattener.flatten(source.read_document(ordinal, buffers)).iter() {
-            let text = match field.value {
-                FlatValue::String(text) | FlatValue::Number(text) => text,
-                FlatValue::Bool(true) => "true",
-                FlatValue::Bool(false) => "false",
-                FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => continue,
-            };
-            let (path, path_id) = (field.path, field.path_id as usize);
-            if text_fields.len() <= path_id {
-                text_fields.resize(path_id + 1, None);
-            }
-            let register = || {
-                let is_searchable = settings.is_searchable(path);
-                is_searchable.then(|| builder.register_field(path, settings.is_part_number(path)))
-            };
-            if let Some(text_field) = *text_fields[path_id].get_or_insert_with(register) {
-                builder.add_value(text_field, text);
-            }
-        }
-        builder.finish_document();
+        builder.add_document(flattener.flatten(source.read_document(ordinal, buffers)).iter());
     }
     builder.finish()
 }

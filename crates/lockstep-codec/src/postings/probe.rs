@@ -1,13 +1,11 @@
-//! Tests documents against a posting list without decoding it.
+//! Tests documents against an Elias-Fano list without decoding it.
 
-use super::{DropSetBits, MAX_LOW_BITS, PostingList, SAMPLE_INTERVAL};
-use crate::text::encoding::{prefetch_line, prefetch_u64};
-use crate::text::kernels::{self, WINDOW_BITS, read_bits, read_window};
+use super::elias_fano::{DropSetBits, EliasFano, MAX_LOW_BITS, SAMPLE_INTERVAL};
+use crate::encoding::{prefetch_line, prefetch_u64};
+use crate::kernels::{self, WINDOW_BITS, read_bits, read_window};
 
-/// A probe expects its caller to have prefetched this many of its first ordinals.
-pub const PREFETCHED_PROBE_COUNT: usize = 32;
-/// A sample is prefetched this many probes before the occurrences that it locates.
-const SAMPLE_LEAD: usize = 16;
+/// The entries of a probe are prefetched this many probes ahead, and its sample twice as many.
+const PREFETCH_DISTANCE: usize = 16;
 /// In buckets per probe.
 const MAX_UNPREFETCHED_GAP: usize = 32;
 
@@ -21,87 +19,48 @@ const ELEMENT_STARTS: [u64; MAX_LOW_BITS as usize + 1] = {
     words
 };
 
-/// The occurrences of one probed document.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ProbeMatch {
-    /// Index into the probed ordinals.
-    pub candidate: u32,
-    /// The index of the first occurrence in the list.
-    pub index: u32,
-    pub count: u32,
-}
-
-impl PostingList<'_> {
-    /// Starts loading what [`Self::prefetch_occurrences`] reads.
+impl EliasFano<'_> {
     #[inline(always)]
-    pub fn prefetch_sample(&self, ordinal: u32) {
+    fn prefetch_sample(&self, ordinal: u32) {
         prefetch_u64(self.bytes, self.get_sample_bit(ordinal.min(self.last_ordinal)) / 8);
     }
 
-    /// Starts loading the occurrences near `ordinal`, and with `includes_slots` their slot indexes.
     #[inline(always)]
-    pub fn prefetch_occurrences(&self, ordinal: u32, includes_slots: bool) {
+    fn prefetch_entries(&self, ordinal: u32) {
         let ordinal = ordinal.min(self.last_ordinal);
         let (index, unary_bit) = self.read_sample(ordinal);
         let index = index + (ordinal >> self.low_bits) % SAMPLE_INTERVAL * 5 / 4;
         prefetch_u64(self.bytes, unary_bit / 8);
         prefetch_line(self.bytes, (self.get_low_bit(index) / 8).wrapping_sub(4));
         prefetch_line(self.bytes, self.get_low_bit(index) / 8 + 12);
-        if includes_slots {
-            prefetch_line(self.bytes, (self.get_slot_bit(index) / 8).wrapping_sub(4));
-            prefetch_line(self.bytes, self.get_slot_bit(index) / 8 + 12);
-        }
     }
 
+    /// Calls `visit` with an index into the ascending `ordinals`, the index of that document's first
+    /// entry, and its number of entries, which may be zero.
     #[inline]
-    pub fn prefetch_samples(&self, ordinals: &[u32]) {
-        ordinals.iter().for_each(|&ordinal| self.prefetch_sample(ordinal));
-    }
-
-    #[inline]
-    pub fn prefetch_probes(&self, ordinals: &[u32], includes_slots: bool) {
-        ordinals.iter().for_each(|&ordinal| self.prefetch_occurrences(ordinal, includes_slots));
-    }
-
-    /// Writes a match for each of `ordinals` that occurs in the list, and returns their number.
-    /// `matches` is at least as long as `ordinals`. With `includes_slots`, also prefetches the slot
-    /// indexes of the matches.
-    pub fn probe_ordinals(
-        &self,
-        ordinals: &[u32],
-        includes_slots: bool,
-        matches: &mut [ProbeMatch],
-    ) -> usize {
+    pub fn probe_ordinals(&self, ordinals: &[u32], visit: impl FnMut(usize, u32, u32)) {
         #[cfg(target_arch = "x86_64")]
         if kernels::bmi2::is_available() {
             // SAFETY: the processor has the features that the function enables.
-            return unsafe { self.probe_with_bmi2(ordinals, includes_slots, matches) };
+            return unsafe { self.probe_with_bmi2(ordinals, visit) };
         }
-        self.probe_with(ordinals, includes_slots, matches, kernels::drop_set_bits)
+        self.probe_with(ordinals, visit, kernels::drop_set_bits)
     }
 
     #[cfg(target_arch = "x86_64")]
     #[target_feature(enable = "bmi1,bmi2,popcnt")]
-    fn probe_with_bmi2(
-        &self,
-        ordinals: &[u32],
-        includes_slots: bool,
-        matches: &mut [ProbeMatch],
-    ) -> usize {
-        self.probe_with(ordinals, includes_slots, matches, |word, count| {
-            kernels::bmi2::drop_set_bits(word, count)
-        })
+    fn probe_with_bmi2(&self, ordinals: &[u32], visit: impl FnMut(usize, u32, u32)) {
+        self.probe_with(ordinals, visit, |word, count| kernels::bmi2::drop_set_bits(word, count))
     }
 
     /// Compares all low bits of a bucket at once, without a branch that depends on the result.
     #[inline(always)]
-    pub(super) fn probe_with(
+    pub fn probe_with(
         &self,
         ordinals: &[u32],
-        includes_slots: bool,
-        matches: &mut [ProbeMatch],
+        mut visit: impl FnMut(usize, u32, u32),
         drop_set_bits: impl DropSetBits,
-    ) -> usize {
+    ) {
         let list = *self;
         let low_bits = u32::from(list.low_bits);
         let element_starts = ELEMENT_STARTS[low_bits as usize];
@@ -112,19 +71,21 @@ impl PostingList<'_> {
             .zip(ordinals.first())
             .map_or(0, |(last, first)| last.wrapping_sub(*first));
         let is_sparse = (span >> low_bits) as usize > ordinals.len() * MAX_UNPREFETCHED_GAP;
-        let later_ordinals =
-            ordinals.get(PREFETCHED_PROBE_COUNT..).filter(|_| is_sparse).unwrap_or_default();
-        later_ordinals.iter().take(SAMPLE_LEAD).for_each(|&ordinal| list.prefetch_sample(ordinal));
-        let mut match_count = 0;
-        for (candidate, &ordinal) in (0..).zip(ordinals) {
-            if let Some(&later) = later_ordinals.get(candidate as usize) {
-                list.prefetch_occurrences(later, includes_slots);
-                if let Some(&later) = later_ordinals.get(candidate as usize + SAMPLE_LEAD) {
+        let prefetched = if is_sparse { ordinals } else { &[] };
+        prefetched
+            .iter()
+            .take(2 * PREFETCH_DISTANCE)
+            .for_each(|&first| list.prefetch_sample(first));
+        prefetched.iter().take(PREFETCH_DISTANCE).for_each(|&first| list.prefetch_entries(first));
+        for (candidate, &ordinal) in ordinals.iter().enumerate() {
+            if let Some(&later) = prefetched.get(candidate + PREFETCH_DISTANCE) {
+                list.prefetch_entries(later);
+                if let Some(&later) = prefetched.get(candidate + 2 * PREFETCH_DISTANCE) {
                     list.prefetch_sample(later);
                 }
             }
             if ordinal > list.last_ordinal {
-                continue;
+                break;
             }
             let (sample_index, unary_bit) = list.read_sample(ordinal);
             let skipped_count = (ordinal >> low_bits) % SAMPLE_INTERVAL;
@@ -147,10 +108,8 @@ impl PostingList<'_> {
             } else {
                 list.probe_large_bucket(ordinal, &drop_set_bits)
             };
-            matches[match_count] = ProbeMatch { candidate, index, count };
-            match_count += usize::from(count != 0);
+            visit(candidate, index, count);
         }
-        match_count
     }
 
     /// Frequent in a catalog whose similar documents are adjacent.

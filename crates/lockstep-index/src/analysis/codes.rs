@@ -1,0 +1,91 @@
+//! Search keys for part numbers, and for other values that look like one.
+//!
+//! The canonical form of a code has only letters and digits, and no zeros at the start of a run of
+//! digits. A part number also has a *partial key* for each separator or letter/digit boundary: the
+//! canonical form from there to the end. `KLT.0412-30` has the keys `klt41230` and `41230`.
+
+use twox_hash::XxHash3_64;
+
+use super::{Token, TokenKind, TokenList};
+
+/// Shorter parts and prefixes of a part number match too many values to be useful.
+pub const MIN_PARTIAL_KEY_BYTES: usize = 3;
+/// Outside `partNumberAttributes`, a shorter value may be a size, whose separators matter.
+pub const MIN_CODE_KEY_BYTES: usize = 5;
+
+/// Follows the key of a whole value in its term, before the hash of the spelling.
+pub const CODE_END: char = '\u{1}';
+
+/// Keys are truncated after this many characters, so that long values cost linear space.
+const MAX_KEY_CHARACTERS: usize = 48;
+const MAX_CODE_WORD_BYTES: usize = 4;
+const MAX_CODE_TOKEN_COUNT: usize = 8;
+
+/// Appends the canonical form of the concatenation of the normalized `pieces`.
+pub fn canonicalize_code<'a>(pieces: impl Iterator<Item = &'a str>, output: &mut String) {
+    let mut is_inside_number = false;
+    let characters = pieces.flat_map(str::chars).filter(|character| character.is_alphanumeric());
+    for character in characters.take(MAX_KEY_CHARACTERS) {
+        if character != '0' || is_inside_number {
+            output.push(character);
+            is_inside_number = character.is_ascii_digit();
+        }
+    }
+}
+
+/// Appends two characters that tell spellings of one key apart, whatever their letter case.
+pub fn write_spelling_hash(spelling: &str, output: &mut String) {
+    write_hash(XxHash3_64::oneshot(spelling.to_ascii_lowercase().as_bytes()), 2, output);
+}
+
+pub(super) fn write_hash(hash: u64, length: u32, output: &mut String) {
+    output.extend((0..length).map(|index| char::from(b'0' + (hash >> (6 * index) & 63) as u8)));
+}
+
+/// Whether `token` is a number or a few Latin letters, of which part numbers and sizes consist.
+#[inline]
+pub fn is_code_token(token: Token<'_>) -> bool {
+    token.kind == TokenKind::Number
+        || (token.text.len() <= MAX_CODE_WORD_BYTES && token.text.is_ascii())
+}
+
+/// Whether a value outside `partNumberAttributes` gets a key.
+#[inline]
+fn is_code_value(tokens: &TokenList) -> bool {
+    let is_plain = |token: Token<'_>| token.text.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    let numbers = tokens.iter().filter(|token| token.kind == TokenKind::Number);
+    tokens.len() <= MAX_CODE_TOKEN_COUNT
+        && tokens.iter().all(|token| is_code_token(token) && is_plain(token))
+        && numbers.map(|token| token.text.len()).sum::<usize>() >= MIN_PARTIAL_KEY_BYTES
+}
+
+/// Calls `visit` with each key of a value, the index of the token that it starts in, and whether it
+/// is the key of the whole value. `key` is scratch space.
+pub fn visit_code_keys(
+    tokens: &TokenList,
+    is_part_number: bool,
+    key: &mut String,
+    mut visit: impl FnMut(&mut String, usize, bool),
+) {
+    if !is_part_number && !is_code_value(tokens) {
+        return;
+    }
+    let start_count = if is_part_number { tokens.len() } else { 1 };
+    for (index, token) in tokens.iter().enumerate().take(start_count) {
+        let inner_starts = token.text.match_indices(['.', '/', '-']).map(|(offset, _)| offset + 1);
+        for start in [0].into_iter().chain(inner_starts) {
+            let rest = (index + 1..).map_while(|next| Some(tokens.get(next)?.text));
+            key.clear();
+            canonicalize_code([&token.text[start..]].into_iter().chain(rest), key);
+            let is_whole = index == 0 && start == 0;
+            let min_length = match (is_part_number, is_whole) {
+                (true, true) => 1,
+                (true, false) => MIN_PARTIAL_KEY_BYTES,
+                (false, _) => MIN_CODE_KEY_BYTES,
+            };
+            if key.len() >= min_length {
+                visit(key, index, is_whole);
+            }
+        }
+    }
+}

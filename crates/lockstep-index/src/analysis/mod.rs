@@ -1,0 +1,36 @@
+//! Turns documents and queries into terms. docs/search.md describes the rules.
+//!
+//! The `tokenizer` splits text that `folding` has normalized into words and numbers. `terms` derives
+//! the index terms of a value from its tokens, with the help of `language` and `codes`, and
+//! `attributes` decides which part an attribute plays. Every result depends only on the text and the
+//! settings, never on other documents. A change to any of them, the libraries' Unicode tables and
+//! dictionaries included, needs a new analyzer version.
+
+mod attributes;
+mod codes;
+mod folding;
+mod language;
+mod numbers;
+mod synonyms;
+mod terms;
+#[cfg(test)]
+mod tests;
+mod tokenizer;
+
+pub use attributes::{ANY_KEY_SUFFIX, AttributeRole, is_category_attribute};
+pub(crate) use attributes::{find_fallback_title, get_field_name, get_title_priority};
+pub use codes::{
+    CODE_END, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, canonicalize_code, is_code_token,
+    visit_code_keys, write_spelling_hash,
+};
+pub use folding::{normalize_text, push_normalized};
+pub use language::{Language, list_plural_forms};
+pub use synonyms::{Phrase, SynonymMap};
+pub use terms::{
+    Namespace, ValueKind, classify_title_length, is_minor_word, visit_variants, write_pair_key,
+    write_title_key,
+};
+pub(crate) use terms::{PAIR_SEPARATOR, count_title_words, visit_terms};
+pub use tokenizer::{
+    Gap, MAX_WORD_BYTES, Token, TokenKind, TokenList, Tokenizer, TokenizerOptions,
+};

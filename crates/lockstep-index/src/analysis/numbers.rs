@@ -1,0 +1,57 @@
+//! Decides where a number ends. A decimal or a fraction is one token, so that `1/2`, `1.2` and `12`
+//! never match each other.
+
+const MAX_INTEGER_DIGITS: usize = 6;
+const MAX_DECIMAL_DIGITS: usize = 4;
+/// More digits after a comma are a group of thousands or the next element of a list.
+const MAX_COMMA_DECIMAL_DIGITS: usize = 2;
+/// Other quotients, such as `225/45`, are two numbers.
+const DENOMINATORS: [&[u8]; 7] = [b"2", b"3", b"4", b"8", b"16", b"32", b"64"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum NumberForm {
+    Integer,
+    Decimal,
+    /// A decimal with a comma at this offset.
+    CommaDecimal(usize),
+    Fraction,
+}
+
+#[inline]
+fn skip_digits(bytes: &[u8], start: usize) -> usize {
+    start + bytes[start..].iter().take_while(|byte| byte.is_ascii_digit()).count()
+}
+
+/// Returns the end and the form of the number that starts at `bytes[start]`.
+#[inline]
+pub(super) fn scan_number(bytes: &[u8], start: usize) -> (usize, NumberForm) {
+    let middle = skip_digits(bytes, start);
+    let [separator @ (b'.' | b',' | b'/'), b'0'..=b'9', ..] = bytes[middle..] else {
+        return (middle, NumberForm::Integer);
+    };
+    let end = skip_digits(bytes, middle + 1);
+    let (left, right) = (&bytes[start..middle], &bytes[middle + 1..end]);
+    // Three or more groups with one separator are a date, a list or a part number.
+    let is_chain = matches!(bytes[end..], [next, b'0'..=b'9', ..] if next == separator)
+        || matches!(bytes[..start], [.., b'0'..=b'9', previous] if previous == separator);
+    if is_chain || left.len() > MAX_INTEGER_DIGITS || matches!(left, [b'0', _, ..]) {
+        return (middle, NumberForm::Integer);
+    }
+    match separator {
+        b'.' if right.len() <= MAX_DECIMAL_DIGITS => (end, NumberForm::Decimal),
+        b',' if right.len() <= MAX_COMMA_DECIMAL_DIGITS => (end, NumberForm::CommaDecimal(middle)),
+        b'/' if DENOMINATORS.contains(&right) && (left.len(), left) < (right.len(), right) => {
+            (end, NumberForm::Fraction)
+        }
+        _ => (middle, NumberForm::Integer),
+    }
+}
+
+/// Whether `before`, the text before a fraction, ends with the whole part of a mixed number, as in
+/// `2-1/2` and `2 1/2`. The `20` of `1/4-20 1/2` and the `8` of `M8 1/2` belong to something else.
+pub(super) fn ends_with_whole_part(before: &[u8]) -> bool {
+    let [rest @ .., b'-' | b' '] = before else { return false };
+    let digit_count = rest.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+    (1..=2).contains(&digit_count)
+        && matches!(rest[..rest.len() - digit_count], [] | [.., b' ' | b'(' | b'x' | b'_'])
+}

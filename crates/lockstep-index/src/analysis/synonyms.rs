@@ -1,0 +1,100 @@
+//! Phrases, and the `synonyms` setting in tokenized form.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+
+use super::{Token, TokenKind, TokenList, Tokenizer};
+
+/// Shorter numbers that stand side by side are not the number that their digits form.
+const MIN_JOINED_DIGIT_COUNT: usize = 5;
+
+/// Consecutive words. Stop words are left out, but keep their positions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Phrase {
+    /// Each word with its distance from the first.
+    pub words: Vec<(String, u32)>,
+}
+
+impl Phrase {
+    pub fn from_tokens<'a>(tokens: impl Iterator<Item = Token<'a>>) -> Self {
+        let (mut words, mut offset) = (Vec::new(), 0);
+        for token in tokens {
+            offset += if words.is_empty() { 0 } else { token.gap.get_position_increment() };
+            words.extend(
+                (token.kind != TokenKind::StopWord).then(|| (token.text.to_owned(), offset)),
+            );
+        }
+        Self { words }
+    }
+}
+
+/// Maps a sequence of tokens, however it is separated, to the phrases that also match it.
+#[derive(Clone, Default)]
+pub struct SynonymMap {
+    alternatives: HashMap<String, Vec<Phrase>>,
+    max_key_bytes: usize,
+}
+
+impl SynonymMap {
+    pub fn new(tokenizer: &Tokenizer, synonyms: &BTreeMap<String, Vec<String>>) -> Self {
+        let (mut map, mut tokens) = (Self::default(), TokenList::default());
+        for (source, targets) in synonyms {
+            let mut phrases = Vec::from_iter(targets.iter().map(|it| parse_phrase(tokenizer, it)));
+            phrases.retain(|phrase| !phrase.words.is_empty());
+            tokenizer.tokenize(source, &mut tokens);
+            for keeps_stop_words in [true, false] {
+                let mut key = String::new();
+                (tokens
+                    .iter()
+                    .filter(|token| keeps_stop_words || token.kind != TokenKind::StopWord))
+                .for_each(|token| Self::extend_key(&mut key, token.text));
+                map.max_key_bytes = map.max_key_bytes.max(key.len());
+                map.alternatives.entry(key).or_default().extend_from_slice(&phrases);
+            }
+        }
+        for phrases in map.alternatives.values_mut() {
+            phrases.sort_unstable();
+            phrases.dedup();
+        }
+        map
+    }
+
+    /// Returns a key or an alternative of `synonyms` that has no searchable word, and so could never
+    /// match.
+    pub fn find_unmatchable<'a>(
+        tokenizer: &Tokenizer,
+        synonyms: &'a BTreeMap<String, Vec<String>>,
+    ) -> Option<&'a String> {
+        let mut texts =
+            synonyms.iter().flat_map(|(source, targets)| [source].into_iter().chain(targets));
+        texts.find(|text| parse_phrase(tokenizer, text).words.is_empty())
+    }
+
+    /// Appends the normalized `word` to the key of the preceding words.
+    pub fn extend_key(key: &mut String, word: &str) {
+        let is_digit = |character: char| character.is_ascii_digit();
+        if key.ends_with(is_digit)
+            && word.starts_with(is_digit)
+            && key.len() + word.len() < MIN_JOINED_DIGIT_COUNT
+        {
+            key.push(' ');
+        }
+        key.push_str(word);
+    }
+
+    /// No longer key has alternatives.
+    pub fn get_max_key_bytes(&self) -> usize {
+        self.max_key_bytes
+    }
+
+    pub fn get_alternatives(&self, key: &str) -> &[Phrase] {
+        self.alternatives.get(key).map_or(&[], Vec::as_slice)
+    }
+}
+
+fn parse_phrase(tokenizer: &Tokenizer, text: &str) -> Phrase {
+    let mut tokens = TokenList::default();
+    tokenizer.tokenize(text, &mut tokens);
+    Phrase::from_tokens(tokens.iter())
+}

@@ -1,0 +1,229 @@
+//! The index terms of one value.
+//!
+//! Ranking reads no word positions. What it needs to know about word order and equality is indexed
+//! as further terms, so that every ranking criterion is a test of membership in posting lists.
+
+use twox_hash::XxHash3_64;
+
+use super::codes::{CODE_END, is_code_token, visit_code_keys, write_hash, write_spelling_hash};
+use super::language::push_inflection_free;
+use super::{Gap, Language, MAX_WORD_BYTES, Token, TokenKind, TokenList};
+
+pub(crate) const PAIR_SEPARATOR: char = ' ';
+
+/// A pair key holds this many bytes of each token.
+const MAX_PAIR_TOKEN_BYTES: usize = 32;
+/// A collision costs nothing unless the other title also matches the query.
+const TITLE_KEY_LENGTH: u32 = 6;
+/// The upper bounds of the classes of title lengths. Longer titles form one more class.
+const TITLE_LENGTH_LIMITS: [usize; 11] = [1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 16];
+/// Words of a part number with fewer letters are searched only through its keys.
+const MIN_PART_NUMBER_WORD_BYTES: usize = 3;
+
+/// The kinds of terms. Each has its own dictionary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Namespace {
+    /// Words and numbers, with their positions.
+    Words,
+    /// Stems, parts of compounds, and other spellings of numbers.
+    Variants,
+    /// Two adjacent tokens of a title, or of a size or code in any attribute.
+    Pairs,
+    /// A hash of a whole title.
+    Titles,
+    /// The key of a whole part number or code, [`CODE_END`], and for a part number its spelling.
+    Codes,
+    /// The partial keys of part numbers.
+    PartialCodes,
+}
+
+impl Namespace {
+    pub const ALL: [Self; 6] =
+        [Self::Words, Self::Variants, Self::Pairs, Self::Titles, Self::Codes, Self::PartialCodes];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValueKind {
+    Text,
+    Title,
+    PartNumber,
+    /// A JSON number or boolean outside `partNumberAttributes`.
+    Scalar,
+}
+
+/// Whether token `index` is an article, preposition or conjunction that stands alone. Such a word
+/// is indexed, but pairs and title lengths skip it, and by default a hit need not have it.
+#[inline]
+pub fn is_minor_word(tokens: &TokenList, index: usize) -> bool {
+    let is_listed =
+        |text: &str| matches!(text, "and" | "by" | "for" | "of" | "or" | "the" | "to" | "with");
+    let Some(token) = tokens.get(index) else { return false };
+    // A single `a` is more often a type or a unit than an article.
+    let is_article = || {
+        token.text == "a"
+            && tokens.get(index.wrapping_sub(1)).is_some_and(|previous| is_listed(previous.text))
+    };
+    (is_listed(token.text) || is_article())
+        && token.gap >= Gap::Space
+        && tokens.get(index + 1).is_none_or(|next| next.gap >= Gap::Space)
+}
+
+#[inline]
+fn is_counted(tokens: &TokenList, index: usize, token: Token<'_>) -> bool {
+    token.kind != TokenKind::StopWord && (token.text.len() > 4 || !is_minor_word(tokens, index))
+}
+
+pub(crate) fn count_title_words(tokens: &TokenList) -> usize {
+    tokens.iter().enumerate().filter(|&(index, token)| is_counted(tokens, index, token)).count()
+}
+
+/// The class of a title of `word_count` words, from 1 to 12. It never decreases with the count.
+pub fn classify_title_length(word_count: usize) -> u8 {
+    TITLE_LENGTH_LIMITS.partition_point(|&limit| limit < word_count) as u8 + 1
+}
+
+#[inline]
+pub fn write_pair_key(left: &str, right: &str, key: &mut String) {
+    push_inflection_free(&left[..left.floor_char_boundary(MAX_PAIR_TOKEN_BYTES)], key);
+    key.push(PAIR_SEPARATOR);
+    push_inflection_free(&right[..right.floor_char_boundary(MAX_PAIR_TOKEN_BYTES)], key);
+}
+
+pub fn write_title_key<'a>(words: impl Iterator<Item = &'a str>, key: &mut String) {
+    let start = key.len();
+    words.for_each(|word| key.extend([word, " "]));
+    let hash = XxHash3_64::oneshot(&key.as_bytes()[start..]);
+    key.truncate(start);
+    write_hash(hash, TITLE_KEY_LENGTH, key);
+}
+
+/// Whether a pair outside a title is indexed: a number beside a unit, a letter code or a small
+/// number. Pairs of long numbers are nearly all distinct, and the keys of codes order them.
+#[inline]
+fn is_size_pair(left: Token<'_>, right: Token<'_>) -> bool {
+    let is_number = |token: Token<'_>| token.kind == TokenKind::Number;
+    let is_long = |token: Token<'_>| token.text.len() > 2 && is_integer(token);
+    (is_number(left) || is_number(right))
+        && is_code_token(left)
+        && is_code_token(right)
+        && !(is_long(left) && is_long(right))
+}
+
+fn is_integer(token: Token<'_>) -> bool {
+    token.kind == TokenKind::Number && token.text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Calls `visit` with each variant of token `index` of `text`, and the number of tokens it stands for.
+#[inline]
+pub fn visit_variants(
+    text: &str,
+    tokens: &TokenList,
+    index: usize,
+    languages: &[Language],
+    mut visit: impl FnMut(&str, usize),
+) {
+    let Some(token) = tokens.get(index) else { return };
+    let original = &text[token.start..token.end];
+    match token.kind {
+        TokenKind::StopWord => {}
+        TokenKind::Word => {
+            for language in languages.iter().filter(|_| original.len() < MAX_WORD_BYTES) {
+                let parts = language.split_compound(original);
+                parts.iter().for_each(|part| visit(part, 1));
+                for word in parts.iter().map(String::as_str).chain([token.text]) {
+                    let stem = language.compute_stem(word);
+                    if stem != word && !stem.is_empty() {
+                        visit(&stem, 1);
+                    }
+                }
+            }
+        }
+        TokenKind::Number if is_integer(token) => {
+            if let Some((digits, token_count)) = join_size_digits(tokens, index) {
+                visit(&digits, token_count);
+            }
+        }
+        // `2 1/2` and `8,10` may also be two numbers.
+        TokenKind::Number => {
+            let separator = if original.contains(',') { '.' } else { '-' };
+            if let Some((left, right)) = token.text.split_once(separator) {
+                [left, right]
+                    .into_iter()
+                    .filter(|part| !part.is_empty())
+                    .for_each(|part| visit(part, 1));
+            }
+        }
+    }
+}
+
+/// The digits of a size such as `225/45 R17` that starts at token `index`, and its token count.
+fn join_size_digits(tokens: &TokenList, index: usize) -> Option<(String, usize)> {
+    let get_digits = |index, length| {
+        tokens.get(index).filter(|&token| token.text.len() == length && is_integer(token))
+    };
+    let (width, ratio) = (get_digits(index, 3)?, get_digits(index + 1, 2)?);
+    let has_letters =
+        tokens.get(index + 2).is_some_and(|it| it.kind == TokenKind::Word && it.text.len() <= 2);
+    let token_count = 3 + usize::from(has_letters);
+    let diameter = get_digits(index + token_count - 1, 2)?;
+    Some(([width.text, ratio.text, diameter.text].concat(), token_count))
+}
+
+/// Calls `visit` with each term of `text`, whose tokens are `tokens`. The last argument is a
+/// word's position, counted from `first_position`, and otherwise zero. Returns the last position.
+#[inline]
+pub(crate) fn visit_terms(
+    (text, tokens): (&str, &TokenList),
+    (kind, languages): (ValueKind, &[Language]),
+    first_position: u32,
+    key: &mut String,
+    mut visit: impl FnMut(Namespace, &str, u32),
+) -> u32 {
+    let (mut position, mut previous) = (first_position, None);
+    for (index, token) in tokens.iter().enumerate() {
+        position += if index == 0 { 0 } else { token.gap.get_position_increment() };
+        if kind == ValueKind::PartNumber {
+            if token.kind == TokenKind::Word && token.text.len() >= MIN_PART_NUMBER_WORD_BYTES {
+                visit(Namespace::Words, token.text, position);
+            }
+            continue;
+        }
+        if token.kind != TokenKind::StopWord {
+            visit(Namespace::Words, token.text, position);
+        }
+        if token.kind == TokenKind::Number || !languages.is_empty() {
+            visit_variants(text, tokens, index, languages, |variant, _| {
+                visit(Namespace::Variants, variant, 0)
+            });
+        }
+        previous = previous.filter(|_| token.gap != Gap::Hard);
+        if is_counted(tokens, index, token)
+            && let Some(left) = previous.replace(token)
+            && (kind == ValueKind::Title || is_size_pair(left, token))
+        {
+            key.clear();
+            write_pair_key(left.text, token.text, key);
+            visit(Namespace::Pairs, key, 0);
+        }
+    }
+    if kind == ValueKind::Title && !tokens.is_empty() {
+        key.clear();
+        write_title_key(tokens.iter().map(|token| token.text), key);
+        visit(Namespace::Titles, key, 0);
+    }
+    if kind != ValueKind::Scalar
+        && let (Some(first), Some(last)) = (tokens.get(0), tokens.iter().next_back())
+    {
+        visit_code_keys(tokens, kind == ValueKind::PartNumber, key, |key, _, is_whole| {
+            if !is_whole {
+                return visit(Namespace::PartialCodes, key, 0);
+            }
+            key.push(CODE_END);
+            if kind == ValueKind::PartNumber {
+                write_spelling_hash(&text[first.start..last.end], key);
+            }
+            visit(Namespace::Codes, key, 0);
+        });
+    }
+    position
+}

@@ -1,0 +1,152 @@
+//! Examples of analysis, and properties that hold for any text.
+
+use itertools::Itertools;
+use rand::prelude::*;
+
+use super::*;
+use crate::Settings;
+
+/// Joins the tokens by a character for each gap: `+` none, `_` punctuation, a space, or `|` hard.
+fn render_tokens(tokenizer: &Tokenizer, text: &str) -> String {
+    let mut tokens = TokenList::default();
+    tokenizer.tokenize(text, &mut tokens);
+    let words = tokens.iter().filter(|token| token.kind != TokenKind::StopWord);
+    let rendered =
+        words.map(|token| format!("{}{}", ["+", "_", " ", "|"][token.gap as usize], token.text));
+    rendered.collect::<String>().chars().skip(1).collect()
+}
+
+#[test]
+fn tokens_are_normalized_words_and_whole_numbers() {
+    for (text, expected) in [
+        ("; Öl-Filter, Cœur 3.5", "ol_filter|coeur 3.5"),
+        ("e\u{301}TÉ ＡＢ１ ΟΔΟΣ 刹车ok", "ete ab+1 οδοσ 刹+车+ok"),
+        ("Stoßdämpfer Łożysko ICON™ Bosch® 90°", "stossdampfer lozysko icon bosch 90"),
+        ("M8x1.25x30 M8×30 Ø12 Ørsted", "m+8+x+1.25+x+30 m+8_x_30 12 orsted"),
+        ("a\u{a0}b\u{202f}c\u{2011}d\u{b}e\u{200b}f", "a b c_d e_f"),
+        ("1/2 in 2-1/2 in 2 1/2 x 2½ x ¾", "1/2 in 2-1/2 in 2-1/2 x 2-1/2 x 3/4"),
+        ("1/4-20 1/2 M8 1/2 225/45 1/2/2024", "1/4_20 1/2 m+8 1/2 225_45 1_2_2024"),
+        ("2,5 1,000 0.986.123 0412.30", "2.5 1_000 0_986_123 0412_30"),
+        ("<p>Ceramic<br/>pad</p> <a href=\"x\">R&amp;D</a>", "ceramic|pad|r d"),
+        ("<john> a <b and c> d", "john a b and c d"),
+    ] {
+        assert_eq!(render_tokens(&Tokenizer::default(), text), expected, "{text}");
+    }
+}
+
+#[test]
+fn settings_change_separators_and_words() {
+    let tokenizer = Tokenizer::new(&TokenizerOptions {
+        stop_words: vec!["The".into()],
+        separator_tokens: vec!["xx".into()],
+        non_separator_tokens: vec!["#".into()],
+        dictionary: vec!["A/C".into()],
+    });
+    assert_eq!(render_tokens(&tokenizer, "the A/C hosexxclamp #4 c4#b"), "a/c hose_clamp #4 c4#b");
+}
+
+#[test]
+fn tokens_of_any_text_are_ordered_ranges() {
+    const PIECES: [&str; 24] = [
+        "a", "B", "x", "1", "2", "/", ".", ",", " ", "-", "½", "é", "\u{301}", "ǆ", "ﷺ", "车", "×",
+        "Ø", "<b>", "&lt;", "#", "\0", "İ", "㈱",
+    ];
+    let (random, mut tokens) = (&mut StdRng::seed_from_u64(1), TokenList::default());
+    let languages =
+        ["deu", "fra", "spa"].map(|code| Language::from_locale(code.parse().unwrap()).unwrap());
+    for round in 0..200 {
+        let mut generate_list =
+            || (0..round % 3).map(|_| PIECES.choose(random).unwrap().to_string()).collect();
+        let options = TokenizerOptions {
+            stop_words: generate_list(),
+            separator_tokens: generate_list(),
+            non_separator_tokens: generate_list(),
+            dictionary: generate_list(),
+        };
+        let tokenizer = Tokenizer::new(&options);
+        for _ in 0..300 {
+            let text =
+                (0..random.random_range(0..10)).map(|_| PIECES.choose(random).unwrap()).join("");
+            tokenizer.tokenize(&text, &mut tokens);
+            let offsets = tokens.iter().flat_map(|token| [token.start, token.end]).collect_vec();
+            assert!(
+                offsets.is_sorted() && offsets.iter().all(|&it| text.is_char_boundary(it)),
+                "{text:?} {options:?}"
+            );
+            for kind in [ValueKind::Title, ValueKind::PartNumber] {
+                visit_terms(
+                    (&text, &tokens),
+                    (kind, &languages),
+                    0,
+                    &mut String::new(),
+                    |_, term, _| {
+                        assert!(
+                            (1..=MAX_WORD_BYTES).contains(&term.len()) && !term.contains('\0'),
+                            "{text:?}"
+                        );
+                    },
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn part_number_keys_start_at_every_boundary() {
+    let cases: [(_, &[_]); 4] = [
+        ("KLT.0412-30", &["klt41230", "41230"]),
+        ("284F6130", &["284f6130", "f6130", "6130"]),
+        ("0 986 004", &["986004", "986004"]),
+        ("007", &["7"]),
+    ];
+    for (value, expected) in cases {
+        let (mut tokens, mut keys) = (TokenList::default(), Vec::new());
+        Tokenizer::default().tokenize(value, &mut tokens);
+        visit_code_keys(&tokens, true, &mut String::new(), |key, _, _| keys.push(key.clone()));
+        assert_eq!(keys, expected);
+    }
+}
+
+#[test]
+fn plural_forms_are_symmetric() {
+    let has_form = |word: &str, form: &str| list_plural_forms(word).any(|other| other == form);
+    for (singular, plural) in [
+        ("pad", "pads"),
+        ("battery", "batteries"),
+        ("box", "boxes"),
+        ("shelf", "shelves"),
+        ("lens", "lenses"),
+    ] {
+        assert!(has_form(singular, plural) && has_form(plural, singular), "{plural}");
+    }
+    assert!(!has_form("abs", "ab") && !has_form("glass", "glas"));
+}
+
+#[test]
+fn names_and_settings_select_the_title() {
+    let mut settings = Settings::default();
+    let paths = ["title", "productName", "name.de", "long_title", "brandName", "fits.name", "note"];
+    let priorities = paths.map(|path| get_title_priority(&settings, path));
+    assert_eq!(
+        priorities,
+        [Some(Some(0)), Some(Some(0)), Some(Some(0)), Some(Some(1)), None, Some(None), Some(None)]
+    );
+    settings.searchable_attributes = ["sku", "text", "note"].map(str::to_owned).into();
+    settings.part_number_attributes = vec!["sku".to_owned()];
+    assert_eq!(
+        ["sku", "text", "note"].map(|path| get_title_priority(&settings, path)),
+        [None, Some(Some(2)), None]
+    );
+}
+
+#[test]
+fn keys_that_look_like_data_share_a_field() {
+    let mut settings = Settings::default();
+    let paths = ["refs.0A1BCDEF", "refs.oem12345.note", "prices.shop7", "2024"];
+    assert_eq!(
+        paths.map(|path| get_field_name(&settings, path)),
+        ["refs.*", "refs.*", "prices.shop7", "2024"]
+    );
+    settings.searchable_attributes = vec!["refs.0A1BCDEF".to_owned()];
+    assert_eq!(get_field_name(&settings, paths[0]), paths[0]);
+}

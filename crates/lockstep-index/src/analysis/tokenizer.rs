@@ -1,0 +1,372 @@
+//! Splits text into normalized words and numbers.
+//!
+//! A token ends at a separator, and between a letter and a digit. Scripts written without spaces
+//! yield one word for each character. HTML tags and entities are separators.
+
+use std::sync::Arc;
+
+use aho_corasick::{AhoCorasick, MatchKind};
+use foldhash::HashSet;
+use unicode_normalization::char::is_combining_mark;
+
+use super::folding::{is_unspaced, normalize_text, push_folded};
+use super::numbers::{NumberForm, ends_with_whole_part, scan_number};
+
+/// Of a longer word or number, only this many bytes count.
+pub const MAX_WORD_BYTES: usize = 250;
+
+const MAX_TAG_BYTES: usize = 512;
+const INLINE_TAGS: &str = "a b big code em font i img mark s small span strong sub sup u";
+const BLOCK_TAGS: &str = "blockquote br center dd div dl dt h1 h2 h3 h4 h5 h6 hr li ol p pre table \
+                          tbody td th thead tr ul";
+const ENTITIES: &str =
+    "amp apos bull copy deg gt ldquo lsquo lt mdash nbsp ndash quot rdquo reg rsquo trade";
+
+/// The index settings that determine tokenization. A change requires reindexing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TokenizerOptions {
+    pub stop_words: Vec<String>,
+    pub separator_tokens: Vec<String>,
+    pub non_separator_tokens: Vec<String>,
+    pub dictionary: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TokenKind {
+    Word,
+    /// An integer, or a decimal, fraction or mixed number in the form `1.5`, `1/2` or `2-1/2`.
+    Number,
+    StopWord,
+}
+
+/// The strongest separator between a token and the previous one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Gap {
+    None,
+    Punctuation,
+    Space,
+    /// The start of the text, or the end of a clause. Phrases and pairs do not cross it.
+    #[default]
+    Hard,
+}
+
+impl Gap {
+    /// The difference between the positions of the two tokens.
+    #[inline]
+    pub fn get_position_increment(self) -> u32 {
+        1 + u32::from(self == Self::Hard)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Token<'a> {
+    pub kind: TokenKind,
+    pub gap: Gap,
+    /// Normalized, and not empty.
+    pub text: &'a str,
+    /// Byte range in the original text.
+    pub start: usize,
+    pub end: usize,
+}
+
+#[derive(Clone, Copy)]
+struct StoredToken {
+    kind: TokenKind,
+    gap: Gap,
+    text_length: u8,
+    text_start: u32,
+    start: u32,
+    end: u32,
+}
+
+/// The tokens of one text. Reusing a list avoids allocations.
+#[derive(Default)]
+pub struct TokenList {
+    tokens: Vec<StoredToken>,
+    normalized: String,
+    /// For each byte of a folded text that is not ASCII, and for its end, the original offset.
+    offsets: Vec<u32>,
+    next_gap: Gap,
+}
+
+impl TokenList {
+    pub fn len(&self) -> usize {
+        self.tokens.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tokens.is_empty()
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> Option<Token<'_>> {
+        self.tokens.get(index).map(|token| self.load_token(token))
+    }
+
+    #[inline]
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Token<'_>> + ExactSizeIterator + Clone {
+        self.tokens.iter().map(|token| self.load_token(token))
+    }
+
+    #[inline]
+    fn load_token(&self, token: &StoredToken) -> Token<'_> {
+        let text_start = token.text_start as usize;
+        Token {
+            kind: token.kind,
+            gap: token.gap,
+            text: &self.normalized[text_start..text_start + usize::from(token.text_length)],
+            start: token.start as usize,
+            end: token.end as usize,
+        }
+    }
+
+    /// Adds the token `normalized[text_start..text_end]`, which stands for `start..end`.
+    #[inline]
+    fn push_token(&mut self, kind: TokenKind, [text_start, text_end, start, end]: [usize; 4]) {
+        let mut length = text_end - text_start;
+        if length > MAX_WORD_BYTES {
+            length = self.normalized[text_start..].floor_char_boundary(MAX_WORD_BYTES);
+        }
+        self.tokens.push(StoredToken {
+            kind,
+            gap: std::mem::replace(&mut self.next_gap, Gap::None),
+            text_length: length as u8,
+            text_start: text_start as u32,
+            start: start as u32,
+            end: end as u32,
+        });
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ByteClass {
+    Letter,
+    Digit,
+    /// Part of a character that is not ASCII.
+    Multibyte,
+    /// One of `nonSeparatorTokens`. The letters and digits around it form one word.
+    Joiner,
+    Separator(Gap),
+    /// A separator whose meaning depends on the following bytes.
+    Contextual,
+}
+
+struct Rules {
+    byte_classes: [ByteClass; 256],
+    non_separators: HashSet<char>,
+    /// The custom separators and dictionary words, and for each whether it is a word.
+    patterns: Option<(AhoCorasick, Vec<bool>)>,
+    stop_words: HashSet<String>,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Tokenizer(Arc<Rules>);
+
+impl Default for Tokenizer {
+    fn default() -> Self {
+        Self::new(&TokenizerOptions::default())
+    }
+}
+
+impl Tokenizer {
+    pub fn new(options: &TokenizerOptions) -> Self {
+        let non_separators: HashSet<char> = (options.non_separator_tokens.iter())
+            .filter_map(|token| token.parse().ok())
+            .filter(|character: &char| !character.is_alphanumeric() && !character.is_control())
+            .collect();
+        let byte_classes = std::array::from_fn(|byte| match byte as u8 {
+            128.. => ByteClass::Multibyte,
+            b'a'..=b'z' | b'A'..=b'Z' => ByteClass::Letter,
+            b'0'..=b'9' => ByteClass::Digit,
+            byte if non_separators.contains(&byte.into()) => ByteClass::Joiner,
+            b'.' | b',' | b'<' | b'&' => ByteClass::Contextual,
+            b';' | b'!' | b'?' | b'\0' => ByteClass::Separator(Gap::Hard),
+            ..=b' ' => ByteClass::Separator(Gap::Space),
+            _ => ByteClass::Separator(Gap::Punctuation),
+        });
+        let separators = (options.separator_tokens.iter())
+            .filter(|token| !options.non_separator_tokens.contains(token));
+        let (patterns, are_words): (Vec<_>, Vec<_>) = (separators.map(|token| (token, false)))
+            .chain(options.dictionary.iter().map(|word| (word, true)))
+            .filter(|(pattern, _)| (1..=MAX_WORD_BYTES).contains(&pattern.len()))
+            .unzip();
+        let patterns = (!patterns.is_empty()).then(|| {
+            let automaton =
+                AhoCorasick::builder().match_kind(MatchKind::LeftmostLongest).build(patterns);
+            (automaton.expect("the settings size limit keeps the automaton small"), are_words)
+        });
+        let stop_words = options.stop_words.iter().map(|word| normalize_text(word)).collect();
+        Self(Arc::new(Rules { byte_classes, non_separators, patterns, stop_words }))
+    }
+
+    /// Replaces the content of `list` by the tokens of `text`, which is shorter than 4 GiB.
+    pub fn tokenize(&self, text: &str, list: &mut TokenList) {
+        list.tokens.clear();
+        list.normalized.clear();
+        list.next_gap = Gap::Hard;
+        let mut start = 0;
+        if let Some((automaton, are_words)) = &self.0.patterns {
+            for found in automaton.find_iter(text) {
+                self.tokenize_part(&text[start..found.start()], start, list);
+                list.next_gap = list.next_gap.max(Gap::Punctuation);
+                let text_start = list.normalized.len();
+                if are_words[found.pattern()] {
+                    list.normalized
+                        .push_str(&normalize_text(&text[found.range()]).replace(' ', "_"));
+                }
+                if list.normalized.len() > text_start {
+                    let bounds = [text_start, list.normalized.len(), found.start(), found.end()];
+                    list.push_token(TokenKind::Word, bounds);
+                    list.next_gap = Gap::Punctuation;
+                }
+                start = found.end();
+            }
+        }
+        self.tokenize_part(&text[start..], start, list);
+        if !self.0.stop_words.is_empty() {
+            for index in 0..list.len() {
+                if self.0.stop_words.contains(list.load_token(&list.tokens[index]).text) {
+                    list.tokens[index].kind = TokenKind::StopWord;
+                }
+            }
+        }
+    }
+
+    /// Appends the tokens of `part`, which starts at `part_offset` of the text.
+    #[inline]
+    fn tokenize_part(&self, part: &str, part_offset: usize, list: &mut TokenList) {
+        let base = list.normalized.len();
+        if part.is_ascii() {
+            list.normalized.push_str(part);
+            list.normalized[base..].make_ascii_lowercase();
+            return self.scan_tokens(base, list, |_, offset| part_offset + offset);
+        }
+        list.offsets.clear();
+        for (offset, character) in part.char_indices() {
+            if character.is_ascii() || self.0.non_separators.contains(&character) {
+                list.normalized.push(character.to_ascii_lowercase());
+            } else {
+                push_folded(
+                    character,
+                    &part[offset + character.len_utf8()..],
+                    &mut list.normalized,
+                );
+            }
+            list.offsets.resize(list.normalized.len() - base, (part_offset + offset) as u32);
+        }
+        list.offsets.push((part_offset + part.len()) as u32);
+        self.scan_tokens(base, list, |list, offset| list.offsets[offset] as usize);
+    }
+
+    /// Splits `list.normalized[base..]`. `locate` maps an offset in it to the original text.
+    #[inline]
+    fn scan_tokens(
+        &self,
+        base: usize,
+        list: &mut TokenList,
+        locate: impl Fn(&TokenList, usize) -> usize,
+    ) {
+        let (length, mut start) = (list.normalized.len() - base, 0);
+        while start < length {
+            let text = &list.normalized[base..base + length];
+            let bytes = text.as_bytes();
+            let class = self.0.byte_classes[bytes[start] as usize];
+            let separator = match class {
+                ByteClass::Separator(gap) => Some((1, gap)),
+                ByteClass::Contextual => Some(scan_separator(&text[start..])),
+                _ => None,
+            };
+            if let Some((separator_length, gap)) = separator {
+                list.next_gap = list.next_gap.max(gap);
+                start += separator_length;
+                continue;
+            }
+            let (end, form) = match self.find_joined_end(bytes, start, list.next_gap) {
+                Some(end) => (end, None),
+                None if class == ByteClass::Digit => {
+                    let (end, form) = scan_number(bytes, start);
+                    (end, Some(form))
+                }
+                None => (find_word_end(text, start), None),
+            };
+            let mut bounds = [base + start, base + end, locate(list, start), locate(list, end)];
+            match form {
+                Some(NumberForm::CommaDecimal(comma)) => {
+                    list.normalized.replace_range(base + comma..=base + comma, ".")
+                }
+                Some(NumberForm::Fraction) if ends_with_whole_part(&bytes[..start]) => {
+                    if let Some(whole) = list.tokens.pop_if(|last| last.kind == TokenKind::Number) {
+                        list.normalized.replace_range(base + start - 1..base + start, "-");
+                        (bounds[0], bounds[2]) = (whole.text_start as usize, whole.start as usize);
+                        list.next_gap = whole.gap;
+                    }
+                }
+                _ => {}
+            }
+            list.push_token(
+                if form.is_some() { TokenKind::Number } else { TokenKind::Word },
+                bounds,
+            );
+            start = end;
+        }
+    }
+
+    /// The end of the run of word characters that begins at `start`, if it contains a joiner.
+    #[inline]
+    fn find_joined_end(&self, bytes: &[u8], start: usize, gap: Gap) -> Option<usize> {
+        let get_class = |byte: &u8| self.0.byte_classes[*byte as usize];
+        let is_inside_run = gap == Gap::None && get_class(&bytes[start]) != ByteClass::Joiner;
+        if self.0.non_separators.is_empty() || is_inside_run {
+            return None;
+        }
+        let run = (bytes[start..].iter().map(get_class))
+            .take_while(|class| !matches!(class, ByteClass::Separator(_) | ByteClass::Contextual));
+        run.clone().any(|class| class == ByteClass::Joiner).then(|| start + run.count())
+    }
+}
+
+#[inline]
+fn find_word_end(text: &str, start: usize) -> usize {
+    let bytes = text.as_bytes();
+    let end = start + bytes[start..].iter().take_while(|byte| byte.is_ascii_lowercase()).count();
+    if bytes.get(end).is_none_or(u8::is_ascii) {
+        return end;
+    }
+    let mut characters = text[start..].char_indices();
+    let is_single = characters.next().is_some_and(|(_, first)| is_unspaced(first));
+    let ends_word = |&(_, next): &(usize, char)| match next.is_ascii() {
+        true => is_single || !next.is_ascii_lowercase(),
+        false => (is_single || is_unspaced(next)) && !is_combining_mark(next),
+    };
+    characters.find(ends_word).map_or(text.len(), |(offset, _)| start + offset)
+}
+
+/// Returns the length and the strength of the separator at the start of `text`.
+fn scan_separator(text: &str) -> (usize, Gap) {
+    let find_content = |terminator: u8, max_length: usize| {
+        let length = text.bytes().take(max_length).position(|byte| byte == terminator)?;
+        Some(&text[1..length])
+    };
+    let contains_name = |names: &str, name: &str| names.split(' ').any(|other| other == name);
+    match text.as_bytes() {
+        [b'.' | b',', b' ', ..] => return (2, Gap::Hard),
+        [b'<', b'/' | b'a'..=b'z', ..] if let Some(tag) = find_content(b'>', MAX_TAG_BYTES) => {
+            let content = tag.trim_matches('/').trim_end();
+            let (name, attributes) = content.split_once(' ').unwrap_or((content, "="));
+            for (names, gap) in [(INLINE_TAGS, Gap::Space), (BLOCK_TAGS, Gap::Hard)] {
+                if attributes.contains('=') && contains_name(names, name) {
+                    return (tag.len() + 2, gap);
+                }
+            }
+        }
+        [b'&', b'#' | b'a'..=b'z', ..] if let Some(name) = find_content(b';', 9) => {
+            let is_numeric = name.strip_prefix('#').is_some_and(|code| code.parse::<u32>().is_ok());
+            if is_numeric || contains_name(ENTITIES, name) {
+                return (name.len() + 2, Gap::Space);
+            }
+        }
+        _ => {}
+    }
+    (1, Gap::Punctuation)
+}

@@ -1,0 +1,129 @@
+//! Sorts the terms of each chunk of documents into a run, and merges the runs into a section. The
+//! bytes do not depend on the chunk boundaries.
+
+use std::io::{self, Write};
+
+use super::interner::{Term, TermInterner};
+use super::section::{SHARD_COUNT, SectionTables, Shard, write_section};
+use super::shard_writer::ShardWriter;
+use super::{Field, Occurrence};
+
+/// The occurrences of a chunk of documents, sorted by the first bytes of their terms.
+pub struct TextRun {
+    document_count: u32,
+    fields: Vec<Field>,
+    terms: Vec<Term>,
+    tails: Vec<u8>,
+    occurrences: Vec<Occurrence>,
+}
+
+impl TextRun {
+    /// `entries` are in document order, with a term identifier in place of each ordinal.
+    pub(super) fn new(
+        fields: Vec<Field>,
+        interner: TermInterner,
+        entries: &[Occurrence],
+        document_ends: &[usize],
+    ) -> Self {
+        let TermInterner { mut terms, tails, .. } = interner;
+        terms.sort_by_key(|term| term.sort_key);
+        let mut offsets = vec![0u32; terms.len()];
+        entries.iter().for_each(|entry| offsets[entry.ordinal as usize] += 1);
+        let mut total = 0;
+        for term in &mut terms {
+            total += std::mem::replace(&mut offsets[term.value as usize], total);
+            term.value = total;
+        }
+        let (mut occurrences, mut start) = (vec![Occurrence::default(); entries.len()], 0);
+        for (ordinal, &end) in (0..).zip(document_ends) {
+            for &entry in &entries[std::mem::replace(&mut start, end)..end] {
+                let offset = &mut offsets[entry.ordinal as usize];
+                occurrences[*offset as usize] = Occurrence { ordinal, ..entry };
+                *offset += 1;
+            }
+        }
+        Self { document_count: document_ends.len() as u32, fields, terms, tails, occurrences }
+    }
+
+    fn iterate_shard_numbers(&self) -> impl Iterator<Item = usize> {
+        let get_number = |index| self.terms.get(index).map(Term::get_shard_number);
+        std::iter::successors(get_number(0), move |&number| {
+            get_number(self.find_shard_terms(number).end)
+        })
+    }
+
+    fn find_shard_terms(&self, shard_number: usize) -> std::ops::Range<usize> {
+        let find_start =
+            |number| self.terms.partition_point(|term| term.get_shard_number() < number);
+        find_start(shard_number)..find_start(shard_number + 1)
+    }
+}
+
+/// Writes one section for the documents of `runs`, in order. Uses the current rayon pool.
+pub fn write_text(runs: &[TextRun], output: &mut impl Write) -> io::Result<()> {
+    let input_tables = Vec::from_iter(runs.iter().map(|run| &run.fields[..]));
+    let (tables, field_maps) =
+        SectionTables::unite(runs.iter().map(|run| run.document_count).sum(), &input_tables);
+    let shard_numbers = runs.iter().flat_map(TextRun::iterate_shard_numbers);
+    write_section(
+        &tables,
+        shard_numbers,
+        SHARD_COUNT,
+        |number| build_shard(runs, &field_maps, &tables, number),
+        output,
+    )
+}
+
+fn build_shard(
+    runs: &[TextRun],
+    field_maps: &[Vec<u32>],
+    tables: &SectionTables,
+    shard_number: usize,
+) -> Option<Shard<Vec<u8>>> {
+    // Sort key, run index and term index.
+    let mut entries: Vec<(u64, u32, u32)> = Vec::new();
+    for (run_index, run) in runs.iter().enumerate() {
+        entries.extend(
+            run.find_shard_terms(shard_number)
+                .map(|index| (run.terms[index].sort_key, run_index as u32, index as u32)),
+        );
+    }
+
+    entries.sort_by_key(|entry| entry.0);
+    let get_tail = |&(_, run_index, term_index): &(u64, u32, u32)| {
+        let run = &runs[run_index as usize];
+        run.terms[term_index as usize].get_tail(&run.tails)
+    };
+    let mut first_ordinals: Vec<u32> = runs.iter().map(|run| run.document_count).collect();
+    super::occurrence::convert_counts_to_offsets(&mut first_ordinals);
+
+    let mut writer = ShardWriter::new(tables, shard_number);
+    let (mut suffix, mut occurrences) = (Vec::new(), Vec::new());
+    for key_entries in entries.chunk_by_mut(|left, right| left.0 == right.0) {
+        key_entries.sort_by_key(get_tail);
+        for term_entries in key_entries.chunk_by(|left, right| get_tail(left) == get_tail(right)) {
+            occurrences.clear();
+            for &(_, run_index, term_index) in term_entries {
+                let (run_index, term_index) = (run_index as usize, term_index as usize);
+                let run = &runs[run_index];
+                let start =
+                    term_index.checked_sub(1).map_or(0, |previous| run.terms[previous].value);
+                occurrences.extend(
+                    run.occurrences[start as usize..run.terms[term_index].value as usize]
+                        .iter()
+                        .map(|occurrence| Occurrence {
+                            ordinal: occurrence.ordinal + first_ordinals[run_index],
+                            field: field_maps[run_index][occurrence.field as usize],
+                            position: occurrence.position,
+                        }),
+                );
+            }
+            suffix.clear();
+            suffix
+                .extend(term_entries[0].0.to_be_bytes()[2..].iter().take_while(|&&byte| byte != 0));
+            suffix.extend_from_slice(get_tail(&term_entries[0]));
+            writer.add_term(&suffix, &occurrences);
+        }
+    }
+    writer.finish()
+}

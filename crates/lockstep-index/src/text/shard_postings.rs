@@ -1,0 +1,282 @@
+//! Writes the postings of one shard: inline occurrences, lists, unions and prefix covers.
+
+use std::cmp::Reverse;
+
+use lockstep_codec::bitsets::{append_set_bits, set_bits};
+use lockstep_codec::encoding::{get_index_bits, read_u32, write_u32};
+use lockstep_codec::packed::PackedLayout;
+use lockstep_codec::postings::{ListLabel, PostingsWriter};
+
+use super::dictionary::{Node, Offsets};
+use super::section::{InlineFormat, SectionTables, Shard};
+use super::{ANY_FIELD, Occurrence, radix_sort_by_key};
+
+/// Fewer occurrences of a term in a field are stored inline.
+const MIN_LIST_LENGTH: usize = 48;
+/// Probing lists with fewer documents than this one by one is cheap enough without a union.
+const MIN_UNION_LENGTH: usize = 512;
+/// A union with one in this many documents is a bitmap. It is then about four times as large as the
+/// list would be, and five times as fast to probe.
+const UNION_BITMAP_RATIO: usize = 32;
+/// The same for a list of one field, which ranking probes less often.
+const FIELD_BITMAP_RATIO: usize = 8;
+
+/// Expanding a prefix costs one unit per inline occurrence, and at most this much per list.
+const MAX_LIST_EXPANSION_COST: u32 = 256;
+/// A cover refers to this many of the longest lists instead of copying them.
+const MAX_REFERENCED_LISTS: usize = 8;
+
+pub(super) struct ShardPostings {
+    document_count: usize,
+    /// Only words have positions and unions.
+    is_words: bool,
+    inline_format: InlineFormat,
+    inline: Vec<u8>,
+    inline_count: u32,
+    inline_positions: Vec<u32>,
+    lists: PostingsWriter,
+    covers: Vec<u8>,
+    /// By field, one plus its index in `groups` while a term is written, and otherwise zero.
+    group_numbers: Vec<u32>,
+    groups: Vec<FieldGroup>,
+}
+
+/// The occurrences of a term in one field.
+#[derive(Default)]
+struct FieldGroup {
+    field: u32,
+    ordinals: Vec<u32>,
+    positions: Vec<u32>,
+}
+
+impl ShardPostings {
+    pub fn new(tables: &SectionTables, is_words: bool) -> Self {
+        Self {
+            document_count: tables.document_count as usize,
+            is_words,
+            inline_format: tables.get_inline_format(),
+            inline: Vec::new(),
+            inline_count: 0,
+            inline_positions: Vec::new(),
+            lists: PostingsWriter::default(),
+            covers: Vec::new(),
+            group_numbers: vec![0; tables.fields.len()],
+            groups: Vec::new(),
+        }
+    }
+
+    pub fn finish(self, root: Node, word_filter: Vec<u8>, dictionary: Vec<u8>) -> Shard<Vec<u8>> {
+        let mut inline_positions = Vec::new();
+        PackedLayout::write_slice(&mut inline_positions, &self.inline_positions);
+        let position_count = self.inline_positions.iter().max().map_or(0, |max| max + 1);
+        Shard {
+            root,
+            word_filter,
+            dictionary,
+            inline: self.inline,
+            inline_positions,
+            position_bits: get_index_bits(position_count) as u8,
+            covers: self.covers,
+            descriptors: self.lists.descriptors,
+            bodies: self.lists.bodies,
+        }
+    }
+
+    /// `occurrences` is sorted by ordinal. Returns the end of the term's postings.
+    #[inline]
+    pub fn write_term(&mut self, occurrences: &[Occurrence]) -> Offsets {
+        if occurrences.len() < MIN_LIST_LENGTH {
+            occurrences.iter().for_each(|&occurrence| self.write_inline(occurrence));
+        } else {
+            self.write_frequent_term(occurrences);
+        }
+        Offsets { inline: self.inline_count, list: self.lists.get_list_count() }
+    }
+
+    #[inline]
+    fn write_inline(&mut self, occurrence: Occurrence) {
+        self.inline_format.write_occurrence(&mut self.inline, self.inline_count, occurrence);
+        self.inline_positions.extend(self.is_words.then_some(occurrence.position));
+        self.inline_count += 1;
+    }
+
+    fn write_frequent_term(&mut self, occurrences: &[Occurrence]) {
+        let (mut groups, mut group_count) = (std::mem::take(&mut self.groups), 0);
+        for &Occurrence { ordinal, field, position } in occurrences {
+            let number = &mut self.group_numbers[field as usize];
+            if *number == 0 {
+                groups.extend((groups.len() == group_count).then(FieldGroup::default));
+                groups[group_count].field = field;
+                group_count += 1;
+                *number = group_count as u32;
+            }
+            let group = &mut groups[*number as usize - 1];
+            if self.is_words || group.ordinals.last() != Some(&ordinal) {
+                group.ordinals.push(ordinal);
+                group.positions.extend(self.is_words.then_some(position));
+            }
+        }
+        groups[..group_count]
+            .sort_unstable_by_key(|group| (Reverse(group.ordinals.len()), group.field));
+        let lengths = groups[..group_count].iter().map(|group| group.ordinals.len());
+        let lengths = Vec::from_iter(lengths.take_while(|&length| length >= MIN_LIST_LENGTH));
+        let first_covered = self.plan_union(&lengths);
+        for (index, group) in groups[..group_count].iter().enumerate() {
+            let is_covered = (first_covered..lengths.len()).contains(&index);
+            self.group_numbers[group.field as usize] = is_covered.into();
+            if index < lengths.len() {
+                self.write_list(
+                    ListLabel { field: group.field, is_covered },
+                    &group.ordinals,
+                    &group.positions,
+                );
+                continue;
+            }
+            for (index, &ordinal) in group.ordinals.iter().enumerate() {
+                let position = group.positions.get(index).copied().unwrap_or(0);
+                self.write_inline(Occurrence { ordinal, field: group.field, position });
+            }
+        }
+        if first_covered < lengths.len() {
+            let covered =
+                occurrences.iter().filter(|it| self.group_numbers[it.field as usize] != 0);
+            let mut ordinals = Vec::from_iter(covered.map(|occurrence| occurrence.ordinal));
+            ordinals.dedup();
+            self.write_list(ListLabel { field: ANY_FIELD, is_covered: false }, &ordinals, &[]);
+        }
+        for group in &mut groups[..group_count] {
+            self.group_numbers[group.field as usize] = 0;
+            group.ordinals.clear();
+            group.positions.clear();
+        }
+        self.groups = groups;
+    }
+
+    /// Given the descending lengths of some lists, returns the first that their union covers. A list
+    /// that holds most of the documents is not worth copying, except into a bitmap.
+    fn plan_union(&self, lengths: &[usize]) -> usize {
+        let total: usize = lengths.iter().sum();
+        if !self.is_words || total < MIN_UNION_LENGTH {
+            return lengths.len();
+        } else if total * UNION_BITMAP_RATIO >= self.document_count {
+            return 0;
+        }
+        let first = usize::from(lengths[0] * 5 >= total * 3);
+        let is_useful =
+            lengths.len() - first > 1 && lengths[first..].iter().sum::<usize>() >= MIN_UNION_LENGTH;
+        if is_useful { first } else { lengths.len() }
+    }
+
+    /// Returns the index of the list.
+    fn write_list(&mut self, label: ListLabel, ordinals: &[u32], positions: &[u32]) -> u32 {
+        let ratio = if label.field == ANY_FIELD { UNION_BITMAP_RATIO } else { FIELD_BITMAP_RATIO };
+        if positions.is_empty() && ordinals.len() * ratio >= self.document_count {
+            self.lists.write_bitmap(label, ordinals);
+        } else {
+            self.lists.write_list(label, ordinals, positions);
+        }
+        self.lists.get_list_count() - 1
+    }
+
+    pub fn get_expansion_cost(&self, start: Offsets, end: Offsets) -> u64 {
+        let list_costs = (start.list..end.list).map(|list| {
+            u64::from(self.lists.get_list(list).entry_count.min(MAX_LIST_EXPANSION_COST))
+        });
+        u64::from(end.inline - start.inline) + list_costs.sum::<u64>()
+    }
+
+    /// Merges the postings from `start` to `end` into a few lists. The cover of a child that holds
+    /// most of them is reused, so that a long common prefix does not copy them once per byte.
+    pub fn write_cover(
+        &mut self,
+        start: Offsets,
+        end: Offsets,
+        dominant_child: Option<(Node, u32)>,
+    ) -> u32 {
+        let (mut entries, mut ranges) = (Vec::new(), [(start, end), (end, end)]);
+        if let Some((child, cover)) = dominant_child {
+            entries.extend(read_cover(&self.covers, cover));
+            ranges = [(start, child.start), (child.end, end)];
+        }
+        let mut lists = self.merge_by_field(ranges);
+        let get_length = |list: u32| self.lists.get_list(list).document_count as usize;
+        lists.sort_by_key(|&list| Reverse(get_length(list)));
+        let first_covered = self.plan_union(&Vec::from_iter(lists.iter().copied().map(get_length)));
+        entries.extend(lists.iter().enumerate().map(|(rank, &list)| (list, rank >= first_covered)));
+        if first_covered < lists.len() {
+            entries
+                .push((self.write_united(ANY_FIELD, Vec::new(), &lists[first_covered..]), false));
+        }
+        let cover = self.covers.len() as u32;
+        write_u32(&mut self.covers, entries.len() as u32);
+        for (list, is_covered) in entries {
+            write_u32(&mut self.covers, list << 1 | u32::from(is_covered));
+        }
+        cover
+    }
+
+    /// Returns the longest lists of `ranges`, and for each field a new list of its other postings.
+    fn merge_by_field(&mut self, ranges: [(Offsets, Offsets); 2]) -> Vec<u32> {
+        let (mut occurrences, mut copied) = (Vec::new(), Vec::new());
+        for (start, end) in ranges {
+            self.inline_format.append_occurrences(
+                &self.inline,
+                start.inline..end.inline,
+                &mut occurrences,
+            );
+            copied.extend((start.list..end.list).map(|index| {
+                let list = self.lists.get_list(index);
+                (list.label.field, Reverse(list.document_count as usize), index)
+            }));
+        }
+        copied.retain(|&(field, ..)| field != ANY_FIELD);
+        copied.sort_unstable_by_key(|&(_, length, index)| (length, index));
+        let total = occurrences.len() + copied.iter().map(|(_, length, _)| length.0).sum::<usize>();
+        let referenced_count = (copied.iter().take(MAX_REFERENCED_LISTS))
+            .take_while(|(_, length, _)| length.0 * MAX_REFERENCED_LISTS * 4 >= total)
+            .count();
+        let mut lists = Vec::from_iter(copied.drain(..referenced_count).map(|(.., index)| index));
+        copied.sort_unstable();
+        radix_sort_by_key(&mut occurrences, |occurrence| occurrence.field);
+        while let Some(field) =
+            occurrences.last().map(|it| it.field).max(copied.last().map(|it| it.0))
+        {
+            let inline = occurrences.drain(occurrences.partition_point(|it| it.field < field)..);
+            let ordinals = inline.map(|occurrence| occurrence.ordinal).collect();
+            let inputs = Vec::from_iter(
+                copied.drain(copied.partition_point(|it| it.0 < field)..).map(|it| it.2),
+            );
+            lists.push(match inputs[..] {
+                [input] if Vec::is_empty(&ordinals) => input,
+                _ => self.write_united(field, ordinals, &inputs),
+            });
+        }
+        lists
+    }
+
+    /// Writes the union of `ordinals` and the lists `inputs`, and returns its index.
+    fn write_united(&mut self, field: u32, mut ordinals: Vec<u32>, inputs: &[u32]) -> u32 {
+        let inputs = inputs.iter().map(|&index| self.lists.get_list(index));
+        let total =
+            ordinals.len() + inputs.clone().map(|list| list.entry_count as usize).sum::<usize>();
+        if total * 256 < self.document_count {
+            inputs.for_each(|list| list.append_ordinals(0..u32::MAX, &mut ordinals));
+            radix_sort_by_key(&mut ordinals, |&ordinal| ordinal);
+            ordinals.dedup();
+        } else {
+            let mut words = vec![0; self.document_count.div_ceil(64)];
+            set_bits(&mut words, 0, &ordinals);
+            inputs.for_each(|list| list.add_to_bitset(0, &mut words, &mut ordinals));
+            ordinals.clear();
+            append_set_bits(&words, 0, usize::MAX, &mut ordinals);
+        }
+        self.write_list(ListLabel { field, is_covered: false }, &ordinals, &[])
+    }
+}
+
+/// The index of each list of the cover at offset `cover`, and whether another of them covers it.
+pub(super) fn read_cover(covers: &[u8], cover: u32) -> impl Iterator<Item = (u32, bool)> {
+    let cover = &covers[cover as usize..];
+    let entries = (1..=read_u32(cover, 0) as usize).map(|index| read_u32(cover, index * 4));
+    entries.map(|entry| (entry >> 1, entry & 1 != 0))
+}

@@ -1,0 +1,334 @@
+//! Finds the matches of a query in a text, for highlighting, cropping and match positions.
+
+use std::cmp::Reverse;
+
+use lockstep_index::IndexView;
+use lockstep_index::analysis::{
+    AttributeRole, CODE_END, Gap, Language, MAX_WORD_BYTES, Namespace, Token, TokenKind, TokenList,
+    canonicalize_code, push_normalized, visit_code_keys, visit_variants, write_pair_key,
+};
+use lockstep_index::text::TypoAutomaton;
+
+use crate::query::{Alternative, Pattern, Query, TermMask};
+
+/// A longer value is tokenized in pieces of about this size, which bounds the memory.
+pub(super) const MAX_PIECE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TextMatch {
+    /// Byte range in the text. A prefix match covers only the prefix.
+    pub start: usize,
+    pub end: usize,
+    /// The query terms that the range matches.
+    pub query_positions: TermMask,
+}
+
+/// What the settings say about the attribute that is being matched.
+struct Attribute {
+    path: String,
+    role: AttributeRole,
+    languages: Vec<Language>,
+}
+
+pub struct Matcher<'a> {
+    index: &'a IndexView,
+    minor_words: &'a [String],
+    /// In order of precedence.
+    alternatives: Vec<(&'a Alternative, Option<TypoAutomaton>)>,
+    /// The alternatives that match a whole value or its end.
+    codes: Vec<&'a Alternative>,
+    /// By its first byte, whether a token can start a match other than through a variant.
+    first_bytes: [bool; 256],
+    has_variants: bool,
+    /// Documents repeat a few paths.
+    attributes: Vec<Attribute>,
+    tokens: TokenList,
+    buffer: String,
+}
+
+impl<'a> Matcher<'a> {
+    pub fn new(query: &'a Query, index: &'a IndexView) -> Self {
+        let is_code = |alternative: &&Alternative| {
+            matches!(
+                alternative.pattern,
+                Pattern::Term { namespace: Namespace::Codes | Namespace::PartialCodes, .. }
+            )
+        };
+        let (codes, mut alternatives): (Vec<_>, Vec<_>) =
+            query.alternatives.iter().filter(|it| it.coverage.terms != 0).partition(is_code);
+        alternatives.sort_by_key(|alternative| {
+            let precedence = match alternative.pattern {
+                Pattern::Phrase(_)
+                | Pattern::Split(_)
+                | Pattern::Term { namespace: Namespace::Pairs, is_prefix: false, .. } => 0,
+                Pattern::Term { is_prefix, .. } => 1 + u8::from(is_prefix),
+                Pattern::Typos { .. } => 3,
+            };
+            (precedence, Reverse(alternative.coverage.terms.count_ones()))
+        });
+        let (mut first_bytes, mut has_variants) = ([false; 256], false);
+        let words = alternatives.iter().map(|alternative| match &alternative.pattern {
+            Pattern::Term { text, namespace, .. } => {
+                has_variants |= *namespace == Namespace::Variants;
+                Some(text)
+            }
+            Pattern::Phrase(phrase) => Some(&phrase.words[0].0),
+            Pattern::Split(word) => Some(word),
+            Pattern::Typos { word, typo_count, .. } => (*typo_count == 1).then_some(word),
+        });
+        for word in words.chain(query.minor_words.iter().map(Some)) {
+            match word.and_then(|word| word.bytes().next()) {
+                Some(byte) => first_bytes[usize::from(byte)] = true,
+                None => first_bytes.fill(true),
+            }
+        }
+        let create_automaton = |alternative: &Alternative| match &alternative.pattern {
+            Pattern::Typos { word, is_prefix, typo_count } => {
+                TypoAutomaton::new(word, *typo_count, *is_prefix)
+            }
+            _ => None,
+        };
+        Self {
+            index,
+            minor_words: &query.minor_words,
+            alternatives: alternatives.into_iter().map(|it| (it, create_automaton(it))).collect(),
+            codes,
+            first_bytes,
+            has_variants,
+            attributes: Vec::new(),
+            tokens: TokenList::default(),
+            buffer: String::new(),
+        }
+    }
+
+    /// Calls `visit` with the matches in `text`, a value of the field `path`, until it returns
+    /// `false`. They are ordered and disjoint.
+    pub fn visit_matches(
+        &mut self,
+        path: &str,
+        text: &str,
+        mut visit: impl FnMut(TextMatch) -> bool,
+    ) {
+        if self.alternatives.is_empty() && self.codes.is_empty() {
+            return;
+        }
+        let (mut start, mut matches) = (0, Vec::new());
+        while start < text.len() {
+            let mut end = text.floor_char_boundary(start + MAX_PIECE_BYTES);
+            if end < text.len() {
+                end = text[start..end].rfind(' ').map_or(end, |offset| start + offset + 1);
+            }
+            self.match_piece(path, &text[start..end], &mut matches);
+            let shift = |found: TextMatch| TextMatch {
+                start: start + found.start,
+                end: start + found.end,
+                ..found
+            };
+            if !matches.drain(..).map(shift).all(&mut visit) {
+                return;
+            }
+            start = end;
+        }
+    }
+
+    fn find_attribute(&mut self, path: &str) -> usize {
+        const MAX_ATTRIBUTE_COUNT: usize = 64;
+        if let Some(index) = self.attributes.iter().position(|attribute| attribute.path == path) {
+            return index;
+        }
+        self.attributes.truncate(MAX_ATTRIBUTE_COUNT);
+        let settings = self.index.settings();
+        let languages =
+            settings.get_locales(path).iter().copied().filter_map(Language::from_locale);
+        self.attributes.push(Attribute {
+            path: path.to_owned(),
+            role: AttributeRole::new(settings, path, 1),
+            languages: languages.collect(),
+        });
+        self.attributes.len() - 1
+    }
+
+    fn match_piece(&mut self, path: &str, text: &str, matches: &mut Vec<TextMatch>) {
+        let attribute = self.find_attribute(path);
+        self.index.tokenizer().tokenize(text, &mut self.tokens);
+        let (attribute, mut buffer) =
+            (&self.attributes[attribute], std::mem::take(&mut self.buffer));
+        let tests_all = self.has_variants && !attribute.languages.is_empty();
+        for (index, token) in self.tokens.iter().enumerate() {
+            let may_match = tests_all
+                || self.first_bytes[usize::from(token.text.as_bytes()[0])]
+                || (self.has_variants && token.kind == TokenKind::Number && token.text.len() > 3);
+            if !may_match || matches.last().is_some_and(|last| last.end > token.start) {
+                continue;
+            }
+            let mut alternatives =
+                self.alternatives.iter().filter(|(it, _)| it.scope.contains(attribute.role));
+            let found = alternatives.find_map(|(alternative, automaton)| {
+                let end = self.match_pattern(
+                    (&alternative.pattern, automaton),
+                    (text, attribute),
+                    index,
+                    &mut buffer,
+                )?;
+                Some((end, alternative.coverage.terms))
+            });
+            let minor =
+                || self.minor_words.iter().any(|word| word == token.text).then_some((token.end, 0));
+            let Some((end, query_positions)) = found.or_else(minor) else { continue };
+            match matches.last_mut() {
+                Some(last) if last.end == token.start && token.text.is_ascii() => {
+                    (last.end, last.query_positions) = (end, last.query_positions | query_positions)
+                }
+                _ => matches.push(TextMatch { start: token.start, end, query_positions }),
+            }
+        }
+        if let Some(found) = self.match_code(text, attribute.role, &mut buffer) {
+            let matched_terms =
+                matches.iter().fold(0, |terms, other| terms | other.query_positions);
+            if found.query_positions & !matched_terms != 0 {
+                matches.retain(|other| other.end <= found.start || found.end <= other.start);
+                matches.insert(matches.partition_point(|other| other.start < found.start), found);
+            }
+        }
+        self.buffer = buffer;
+    }
+
+    /// Returns the end of the match that starts at token `index` of `text`.
+    fn match_pattern(
+        &self,
+        (pattern, automaton): (&Pattern, &Option<TypoAutomaton>),
+        (text, attribute): (&str, &Attribute),
+        index: usize,
+        buffer: &mut String,
+    ) -> Option<usize> {
+        let token = self.tokens.get(index).filter(|token| token.kind != TokenKind::StopWord)?;
+        let get_next = || self.tokens.get(index + 1).filter(|next| next.gap != Gap::Hard);
+        match pattern {
+            Pattern::Term { namespace: Namespace::Words, text: term, is_prefix } => {
+                is_match(token.text, term, *is_prefix)
+                    .then(|| find_prefix_end(text, token, term, buffer))
+            }
+            Pattern::Term { namespace: Namespace::Pairs, text: key, is_prefix } => {
+                let next = get_next().filter(|next| next.kind == TokenKind::Number)?;
+                buffer.clear();
+                write_pair_key(token.text, next.text, buffer);
+                let (_, digits) =
+                    key.split_once(' ').filter(|_| is_match(buffer, key, *is_prefix))?;
+                Some(find_prefix_end(text, next, digits, buffer))
+            }
+            Pattern::Term { text: term, is_prefix, .. } => {
+                let mut end = None;
+                visit_variants(
+                    text,
+                    &self.tokens,
+                    index,
+                    &attribute.languages,
+                    |variant, token_count| {
+                        if is_match(variant, term, *is_prefix) {
+                            end = self.tokens.get(index + token_count - 1).map(|last| last.end);
+                        }
+                    },
+                );
+                end
+            }
+            Pattern::Phrase(phrase) => {
+                let (mut last, mut position) = (index, 0);
+                for (word, offset) in &phrase.words {
+                    while position < *offset {
+                        last += 1;
+                        position += self.tokens.get(last)?.gap.get_position_increment();
+                    }
+                    self.tokens
+                        .get(last)
+                        .filter(|token| position == *offset && token.text == word)?;
+                }
+                self.tokens.get(last).map(|token| token.end)
+            }
+            Pattern::Split(word) => {
+                let rest = word.strip_prefix(token.text)?;
+                get_next().filter(|next| next.text == rest).map(|next| next.end)
+            }
+            Pattern::Typos { word, is_prefix, .. } => {
+                automaton.as_ref()?.count_typos(token.text)?;
+                Some(if *is_prefix {
+                    find_prefix_end(text, token, word, buffer)
+                } else {
+                    token.end
+                })
+            }
+        }
+    }
+
+    /// The match of a code that covers the most terms.
+    fn match_code(
+        &self,
+        text: &str,
+        role: AttributeRole,
+        buffer: &mut String,
+    ) -> Option<TextMatch> {
+        let mut best: Option<(&str, TermMask, usize)> = None;
+        let codes = self.codes.iter().filter(|code| code.scope.contains(role));
+        codes.clone().next()?;
+        visit_code_keys(&self.tokens, role.is_part_number, buffer, |key, token, is_whole| {
+            key.extend(is_whole.then_some(CODE_END));
+            for code in codes.clone() {
+                if let Pattern::Term { namespace, text: term, is_prefix } = &code.pattern
+                    && is_whole == (*namespace == Namespace::Codes)
+                    && is_match(key, term, *is_prefix)
+                    && best.is_none_or(|(_, terms, _)| {
+                        terms.count_ones() < code.coverage.terms.count_ones()
+                    })
+                {
+                    best = Some((term.trim_end_matches(CODE_END), code.coverage.terms, token));
+                }
+            }
+        });
+        let (key, query_positions, token) = best?;
+        let (start, mut canonical) = (self.tokens.get(token)?.start, String::new());
+        let length = measure_prefix(&text[start..], buffer, |prefix| {
+            if prefix.ends_with(char::is_alphanumeric) {
+                canonical.clear();
+                canonicalize_code([prefix].into_iter(), &mut canonical);
+            }
+            canonical.ends_with(key) || prefix.len() > MAX_WORD_BYTES
+        });
+        Some(TextMatch { start, end: start + length, query_positions })
+    }
+}
+
+#[inline]
+fn is_match(term: &str, pattern: &str, is_prefix: bool) -> bool {
+    if is_prefix { term.starts_with(pattern) } else { term == pattern }
+}
+
+/// The offset in `text` after as many characters of `token` as `prefix` has.
+fn find_prefix_end(text: &str, token: Token<'_>, prefix: &str, buffer: &mut String) -> usize {
+    if prefix.len() >= token.text.len() {
+        return token.end;
+    }
+    let character_count = prefix.chars().count();
+    let is_complete = |normalized: &str| normalized.chars().count() >= character_count;
+    token.start + measure_prefix(&text[token.start..token.end], buffer, is_complete)
+}
+
+/// The byte length of the shortest prefix of `text` whose normalized form satisfies `is_complete`,
+/// with the accents that follow it.
+fn measure_prefix(
+    text: &str,
+    normalized: &mut String,
+    mut is_complete: impl FnMut(&str) -> bool,
+) -> usize {
+    normalized.clear();
+    let mut was_complete = false;
+    for (offset, character) in text.char_indices() {
+        let previous_length = normalized.len();
+        push_normalized(character, normalized);
+        if normalized.len() > previous_length {
+            if was_complete {
+                return offset;
+            }
+            was_complete = is_complete(normalized);
+        }
+    }
+    text.len()
+}

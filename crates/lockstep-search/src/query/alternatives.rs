@@ -1,0 +1,324 @@
+//! Lists the forms in which a document may have the words of a query.
+
+use lockstep_index::TypoTolerance;
+use lockstep_index::analysis::{
+    Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, SynonymMap, TokenKind,
+    list_plural_forms, normalize_text, write_pair_key, write_title_key,
+};
+
+use super::MatchKind::*;
+use super::codes::{add_code_spans, add_quoted_part_number};
+use super::{
+    Alternative, Coverage, MatchKind, Pattern, Query, QueryText, Scope, Term, TermKind,
+    TypoCandidate, WordBudget,
+};
+
+const MAX_JOINED_TERM_COUNT: usize = 3;
+/// In bytes. Longer words and numbers are not split.
+const MAX_SPLIT_WORD_LENGTH: usize = 48;
+const MAX_SPLIT_NUMBER_LENGTH: usize = 16;
+
+struct Builder<'a> {
+    text: &'a QueryText<'a>,
+    query: Query,
+    budget: WordBudget,
+}
+
+pub(super) fn build_query(text: &QueryText<'_>) -> Query {
+    let query = Query {
+        alternatives: Vec::with_capacity(text.terms.len() * 8),
+        term_count: text.terms.len(),
+        minor_words: text.minor_words.clone(),
+        ..Query::default()
+    };
+    let mut builder = Builder { text, query, budget: text.budget };
+    for (index, term) in text.terms.iter().enumerate() {
+        let coverage = Coverage::from_span(index, index);
+        match term.kind {
+            TermKind::Word => builder.add_word(index),
+            TermKind::Number => builder.add_number(index),
+            TermKind::Code => builder.add_code(index),
+            TermKind::Phrase => {
+                builder.query.phrase_terms |= coverage.terms;
+                builder.add_phrase(coverage, Verbatim, builder.get_phrase(term));
+            }
+        }
+        builder.add_pair(index);
+        builder.add_joins(index);
+        builder.add_synonyms(index);
+    }
+    for term in &text.negations {
+        builder.add_phrase(
+            Coverage { is_negated: true, ..Coverage::default() },
+            Verbatim,
+            builder.get_phrase(term),
+        );
+    }
+    builder.add_title();
+    add_code_spans(text, &mut builder.query);
+    Query { is_degraded: builder.budget.is_exhausted, ..builder.query }
+}
+
+impl Builder<'_> {
+    fn get_phrase(&self, term: &Term) -> Phrase {
+        Phrase::from_tokens(self.text.iterate_tokens(term.first_token, term.last_token))
+    }
+
+    fn add_phrase(&mut self, coverage: Coverage, kind: MatchKind, phrase: Phrase) {
+        add_quoted_part_number(self.text, &phrase, coverage, &mut self.query);
+        self.query.add_phrase(coverage, (kind, Scope::All), phrase);
+    }
+
+    fn add_word(&mut self, index: usize) {
+        let (terms, options, query) = (&self.text.terms, self.text.options, &mut self.query);
+        let Term { first_token, is_prefix, gap, .. } = terms[index];
+        let (word, coverage) = (self.text.get_word(first_token), Coverage::from_span(index, index));
+        let previous = terms[..index].last().filter(|term| term.is_numeric());
+        let next = terms.get(index + 1).filter(|term| term.is_numeric());
+        let touches_number = previous.is_some_and(|_| gap == Gap::None)
+            || next.is_some_and(|it| it.gap == Gap::None);
+        query.unit_terms |= if touches_number && word.is_ascii() { coverage.terms } else { 0 };
+        // Beside a number, the word may be one group of a part number, which never matches alone.
+        let scope = if previous.or(next).is_some() { Scope::ExceptPartNumbers } else { Scope::All };
+        query.add_term(coverage, (Verbatim, scope), Namespace::Words, word, false);
+        for form in list_plural_forms(word) {
+            query.add_term(
+                coverage,
+                (Equivalent, Scope::ExceptPartNumbers),
+                Namespace::Words,
+                form,
+                false,
+            );
+        }
+        let is_short = word.is_ascii() && word.len() < MIN_PARTIAL_KEY_BYTES;
+        if is_prefix {
+            let kind = if is_short { ShortPrefix } else { Prefix };
+            query.add_term(coverage, (kind, scope), Namespace::Words, word, true);
+        }
+        let mut forms = Vec::new();
+        for language in options.languages {
+            let (stem, spelling) = (language.compute_stem(word), language.transliterate(word));
+            forms.extend([
+                (Namespace::Variants, word.to_owned(), false),
+                (Namespace::Variants, stem.clone(), false),
+            ]);
+            forms.extend((stem != word).then_some((Namespace::Words, stem, false)));
+            forms.extend(
+                (is_prefix && spelling != word)
+                    .then(|| (Namespace::Words, spelling.to_string(), true)),
+            );
+            forms.extend(
+                (is_prefix && !is_short).then(|| (Namespace::Variants, spelling.into(), true)),
+            );
+        }
+        for (position, (namespace, form, is_prefix)) in forms.iter().enumerate() {
+            if !forms[..position].contains(&forms[position]) {
+                let kind = if *is_prefix { Prefix } else { Equivalent };
+                query.add_term(coverage, (kind, Scope::Localized), *namespace, form, *is_prefix);
+            }
+        }
+        let character_count = word.chars().count();
+        if character_count > 1 && word.len() <= MAX_SPLIT_WORD_LENGTH {
+            let pattern = Pattern::Split(word.to_owned());
+            query.alternatives.push(Alternative {
+                pattern,
+                kind: OneTypo,
+                scope: Scope::ExceptPartNumbers,
+                coverage,
+            });
+        }
+        let max_typos =
+            count_allowed_typos(word, character_count, &options.settings.typo_tolerance);
+        if max_typos > 0 {
+            query.typo_candidates.push(TypoCandidate {
+                term: index,
+                word: word.to_owned(),
+                is_prefix,
+                max_typos,
+            });
+        }
+    }
+
+    fn add_number(&mut self, index: usize) {
+        let (term, query) = (self.text.terms[index], &mut self.query);
+        let (number, coverage) =
+            (self.text.get_word(term.first_token), Coverage::from_span(index, index));
+        query.number_terms |= coverage.terms;
+        query.add_term(coverage, (Verbatim, Scope::All), Namespace::Words, number, false);
+        query.add_term(coverage, (Equivalent, Scope::All), Namespace::Variants, number, false);
+        if term.is_prefix {
+            query.add_term(coverage, (NumberPrefix, Scope::All), Namespace::Words, number, true);
+            // `5/1` may be the start of `5/16`.
+            let before =
+                self.text.tokens.get(term.first_token).map_or("", |it| &self.text.text[..it.start]);
+            if let Some(previous) = self.text.terms[..index].last()
+                && previous.kind == TermKind::Number
+                && before.ends_with('/')
+            {
+                let start = [self.text.get_word(previous.last_token), "/", number].concat();
+                let coverage = Coverage::from_span(index - 1, index);
+                query.add_term(coverage, (NumberPrefix, Scope::All), Namespace::Words, start, true);
+            }
+        }
+        if (MIN_CODE_KEY_BYTES..=MAX_SPLIT_NUMBER_LENGTH).contains(&number.len())
+            && is_integer(number)
+        {
+            for offset in 1..number.len() {
+                let key = create_pair_key(&number[..offset], &number[offset..]);
+                query.add_term(
+                    coverage,
+                    (OneTypo, Scope::TypoTolerant),
+                    Namespace::Pairs,
+                    key,
+                    false,
+                );
+            }
+        }
+    }
+
+    /// A code matches its letters directly before its number, with or without a separator.
+    fn add_code(&mut self, index: usize) {
+        let (term, coverage) = (self.text.terms[index], Coverage::from_span(index, index));
+        let key = create_pair_key(
+            self.text.get_word(term.first_token),
+            self.text.get_word(term.last_token),
+        );
+        self.query.number_terms |= coverage.terms;
+        self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, &key, false);
+        if term.is_prefix {
+            self.query.add_term(coverage, (NumberPrefix, Scope::All), Namespace::Pairs, key, true);
+        }
+    }
+
+    /// Adds the pair of term `index` and the next one.
+    fn add_pair(&mut self, index: usize) {
+        let [left, right, ..] = self.text.terms[index..] else { return };
+        let tokens = [left.last_token, right.first_token].map(|token| self.text.tokens.get(token));
+        let ([Some(first), Some(second)], true) = (tokens, right.gap != Gap::Hard) else { return };
+        let pairs = match first.kind == TokenKind::Number || second.kind == TokenKind::Number {
+            true => &mut self.query.number_pairs,
+            false => &mut self.query.word_pairs,
+        };
+        *pairs |= 1 << index;
+        let (coverage, key) = (
+            Coverage { pairs: 1 << index, ..Coverage::default() },
+            create_pair_key(first.text, second.text),
+        );
+        let is_prefix = right.is_prefix && right.kind != TermKind::Code;
+        self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, key, is_prefix);
+    }
+
+    /// Adds the words and numbers that term `first` forms with the next ones.
+    fn add_joins(&mut self, first: usize) {
+        let terms = &self.text.terms;
+        let is_joinable = |term: &Term| {
+            let word = self.text.get_word(term.first_token);
+            term.kind == terms[first].kind
+                && match term.kind {
+                    TermKind::Word => word.starts_with(|letter| letter < '\u{E00}'),
+                    TermKind::Number => is_integer(word),
+                    TermKind::Code | TermKind::Phrase => false,
+                }
+        };
+        let mut joined = String::new();
+        for (last, term) in terms.iter().enumerate().skip(first).take(MAX_JOINED_TERM_COUNT) {
+            let is_adjacent = term.first_token == terms[first].first_token + (last - first);
+            if !is_joinable(term) || !is_adjacent || (last > first && term.gap == Gap::Hard) {
+                return;
+            }
+            joined.push_str(self.text.get_word(term.first_token));
+            if last > first && (term.kind == TermKind::Word || joined.len() >= MIN_CODE_KEY_BYTES) {
+                let (coverage, class) =
+                    (Coverage::from_span(first, last), (OneTypo, Scope::TypoTolerant));
+                let is_prefix = term.is_prefix && term.kind == TermKind::Word;
+                self.query.add_term(coverage, class, Namespace::Words, &joined, is_prefix);
+                for singular in list_plural_forms(&joined).filter(|form| form.len() < joined.len())
+                {
+                    self.query.add_term(coverage, class, Namespace::Words, singular, false);
+                }
+            }
+        }
+    }
+
+    /// Adds the synonyms of each run of terms that starts at `first`.
+    fn add_synonyms(&mut self, first: usize) {
+        let (text, synonyms) = (self.text, self.text.options.synonyms);
+        if synonyms.get_max_key_bytes() == 0 {
+            return;
+        }
+        // A key may begin or end with a word that is no term, as `the works` does.
+        let earliest = text.terms[..first].last().map_or(0, |previous| previous.last_token + 1);
+        let first_token = text.terms[first].first_token;
+        let mut found: Vec<(usize, &Phrase)> = Vec::new();
+        for start in earliest.max(first_token.saturating_sub(2))..=first_token {
+            let (mut key, mut last) = (String::new(), first);
+            for (index, token) in text.tokens.iter().enumerate().skip(start) {
+                last += usize::from(
+                    text.terms.get(last + 1).is_some_and(|next| next.first_token == index),
+                );
+                if text.terms[last].kind == TermKind::Phrase
+                    || key.len() > synonyms.get_max_key_bytes()
+                {
+                    break;
+                }
+                SynonymMap::extend_key(&mut key, token.text);
+                if index >= text.terms[last].last_token {
+                    let stem = &key[..key.len() - token.text.len()];
+                    let keys = list_plural_forms(token.text).map(|form| [stem, &form].concat());
+                    for key in keys.chain([key.clone()]) {
+                        found.extend(
+                            synonyms.get_alternatives(&key).iter().map(|phrase| (last, phrase)),
+                        );
+                    }
+                }
+            }
+        }
+        found.sort_unstable();
+        found.dedup();
+        for (last, phrase) in found {
+            if self.budget.try_spend(phrase.words.len()) {
+                self.add_phrase(Coverage::from_span(first, last), Equivalent, phrase.clone());
+            }
+        }
+    }
+
+    fn add_title(&mut self) {
+        let text = self.text;
+        if !text.terms.is_empty() {
+            let is_negated = |index| {
+                text.negations.iter().any(|it| (it.first_token..=it.last_token).contains(&index))
+            };
+            let tokens = text.tokens.iter().enumerate().filter(|(index, _)| !is_negated(*index));
+            let mut key = String::new();
+            write_title_key(tokens.map(|(_, token)| token.text), &mut key);
+            let coverage = Coverage { is_whole_query: true, ..Coverage::default() };
+            self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Titles, key, false);
+        }
+    }
+}
+
+fn is_integer(number: &str) -> bool {
+    number.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn create_pair_key(left: &str, right: &str) -> String {
+    let mut key = String::with_capacity(left.len() + right.len() + 1);
+    write_pair_key(left, right, &mut key);
+    key
+}
+
+fn count_allowed_typos(word: &str, character_count: usize, tolerance: &TypoTolerance) -> u8 {
+    let sizes = tolerance.min_word_size_for_typos;
+    let is_exempt = |exempt: &String| match exempt.is_ascii() {
+        true => exempt.eq_ignore_ascii_case(word),
+        false => normalize_text(exempt) == word,
+    };
+    if !tolerance.enabled
+        || character_count < sizes.one_typo.into()
+        || word.contains(char::is_numeric)
+        || tolerance.disable_on_words.iter().any(is_exempt)
+    {
+        return 0;
+    }
+    1 + u8::from(character_count >= sizes.two_typos.into())
+}

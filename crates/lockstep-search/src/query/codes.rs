@@ -1,0 +1,196 @@
+//! Reads runs of terms as part numbers and other codes.
+//!
+//! A different number is a different part. So one key must cover a whole run of groups: a match is
+//! never assembled from several keys, and never leaves out a neighboring group.
+
+use lockstep_index::analysis::{
+    CODE_END, Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, canonicalize_code,
+    is_code_token, write_spelling_hash,
+};
+
+use super::MatchKind::*;
+use super::{Coverage, Query, QueryText, Scope, Term, TermKind};
+
+/// The most groups with spaces between them in a code that is not the whole query.
+const MAX_GROUP_COUNT: usize = 6;
+/// The most letters before and after a run of groups that may belong to the same part number.
+const MAX_LEADING_LETTERS: usize = 3;
+const MAX_TRAILING_LETTERS: usize = 2;
+
+/// Consecutive terms that may be one code.
+struct Span<'a> {
+    key: String,
+    spelling: &'a str,
+    coverage: Coverage,
+    is_unfinished: bool,
+}
+
+impl<'a> Span<'a> {
+    fn new(text: &'a QueryText<'_>, first: usize, last: usize) -> Self {
+        let tokens =
+            text.iterate_tokens(text.terms[first].first_token, text.terms[last].last_token);
+        let mut key = String::new();
+        canonicalize_code(tokens.clone().map(|token| token.text), &mut key);
+        let bounds =
+            tokens.map(|token| token.start..token.end).reduce(|first, last| first.start..last.end);
+        let is_last = last + 1 == text.terms.len();
+        Self {
+            key,
+            spelling: &text.text[bounds.unwrap_or_default()],
+            coverage: Coverage {
+                is_whole_query: first == 0 && is_last,
+                ..Coverage::from_span(first, last)
+            },
+            is_unfinished: is_last
+                && text.allows_prefix()
+                && !text.text.ends_with(char::is_whitespace),
+        }
+    }
+
+    fn add_whole_keys(&self, scope: Scope, has_part_numbers: bool, query: &mut Query) {
+        let mut term = format!("{}{CODE_END}", self.key);
+        query.add_term(self.coverage, (RespelledCode, scope), Namespace::Codes, &term, true);
+        if has_part_numbers {
+            write_spelling_hash(self.spelling, &mut term);
+            query.add_term(self.coverage, (Code, scope), Namespace::Codes, term, false);
+        }
+    }
+
+    fn add_partial_keys(&self, scope: Scope, has_part_numbers: bool, query: &mut Query) {
+        let coverage = Coverage { is_whole_query: false, ..self.coverage };
+        if self.key.len() < MIN_PARTIAL_KEY_BYTES {
+            return;
+        }
+        if self.is_unfinished {
+            query.add_term(coverage, (CodePrefix, scope), Namespace::Codes, &self.key, true);
+        }
+        if has_part_numbers {
+            query.add_term(
+                coverage,
+                (PartialCode, scope),
+                Namespace::PartialCodes,
+                &self.key,
+                false,
+            );
+            if self.is_unfinished {
+                query.add_term(
+                    coverage,
+                    (PartialCodePrefix, scope),
+                    Namespace::PartialCodes,
+                    &self.key,
+                    true,
+                );
+            }
+        }
+    }
+}
+
+pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
+    let terms = &text.terms;
+    if text.options.settings.part_number_attributes.is_empty()
+        || !terms.iter().any(Term::is_numeric)
+        || terms.iter().any(|term| term.kind == TermKind::Phrase)
+        || !text.negations.is_empty()
+        || text.budget.is_exhausted
+    {
+        return None;
+    }
+    let mut span = Span::new(text, 0, terms.len() - 1);
+    span.coverage = Coverage { is_whole_query: true, ..Coverage::from_span(0, 0) };
+    let mut query = Query { term_count: 1, ..Query::default() };
+    span.add_whole_keys(Scope::PartNumbers, true, &mut query);
+    span.add_partial_keys(Scope::PartNumbers, true, &mut query);
+    let (coverage, class) = (Coverage::from_span(0, 0), (Mention, Scope::ExceptPartNumbers));
+    query.add_phrase(coverage, class, Phrase::from_tokens(text.tokens.iter()));
+    if span.key.len() >= MIN_CODE_KEY_BYTES {
+        query.add_term(coverage, class, Namespace::Codes, format!("{}{CODE_END}", span.key), true);
+    }
+    Some(query)
+}
+
+/// Adds the part numbers that equal a phrase, a negation or a synonym, or end with it.
+pub(super) fn add_quoted_part_number(
+    text: &QueryText<'_>,
+    phrase: &Phrase,
+    coverage: Coverage,
+    query: &mut Query,
+) {
+    if !text.options.settings.part_number_attributes.is_empty() {
+        let mut key = String::new();
+        canonicalize_code(phrase.words.iter().map(|(word, _)| word.as_str()), &mut key);
+        let term = format!("{key}{CODE_END}");
+        query.add_term(coverage, (RespelledCode, Scope::PartNumbers), Namespace::Codes, term, true);
+        query.add_term(
+            coverage,
+            (PartialCode, Scope::PartNumbers),
+            Namespace::PartialCodes,
+            key,
+            false,
+        );
+    }
+}
+
+pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
+    let (terms, has_part_numbers) =
+        (&text.terms, !text.options.settings.part_number_attributes.is_empty());
+    if !has_part_numbers && !terms.iter().any(Term::is_numeric) {
+        return;
+    }
+    let is_group = |term: &Term| {
+        term.kind != TermKind::Phrase
+            && text.iterate_tokens(term.first_token, term.last_token).all(is_code_token)
+    };
+    let is_boundary = |index: usize| match terms.get(index.wrapping_sub(1)).zip(terms.get(index)) {
+        Some((left, right)) => {
+            right.gap >= Gap::Space
+                || (right.gap > Gap::None && !(is_group(left) && is_group(right)))
+                || [left, right].iter().any(|term| !text.get_word(term.first_token).is_ascii())
+        }
+        None => true,
+    };
+    let boundaries = Vec::from_iter((0..=terms.len()).filter(|&index| is_boundary(index)));
+    for (start_index, &first) in boundaries.iter().enumerate() {
+        for (group_count, &end) in (1..).zip(&boundaries[start_index + 1..]) {
+            let (inner, before, after) =
+                (&terms[first..end], terms[..first].last(), terms.get(end));
+            let has_number = inner.iter().any(Term::is_numeric);
+            let is_whole_query = inner.len() == terms.len();
+            let is_compact = inner[1..].iter().all(|term| term.gap < Gap::Space);
+            let is_run = has_number && group_count <= MAX_GROUP_COUNT && inner.iter().all(is_group);
+            let is_part_number = has_part_numbers && (is_compact || is_whole_query && has_number);
+            if inner.iter().any(|term| term.kind == TermKind::Phrase) || !(is_run || is_part_number)
+            {
+                continue;
+            }
+            let is_attached = |neighbor: Option<&Term>, max_letters: usize| {
+                neighbor.is_some_and(|term| {
+                    term.is_numeric()
+                        || (has_number && text.get_word(term.first_token).len() <= max_letters)
+                })
+            };
+            let is_isolated = !is_attached(before, MAX_LEADING_LETTERS)
+                && !is_attached(after, MAX_TRAILING_LETTERS);
+            let span = Span::new(text, first, end - 1);
+            // Outside part numbers, `1/2` and `1.2` must not match `12`.
+            let is_plain = |token: usize| {
+                text.get_word(token).bytes().all(|byte| byte.is_ascii_alphanumeric())
+            };
+            let is_code = is_run
+                && span.key.len() >= MIN_CODE_KEY_BYTES
+                && inner.iter().all(|term| is_plain(term.last_token));
+            let scope = match (is_code, has_part_numbers) {
+                (true, _) => Scope::All,
+                (false, true) => Scope::PartNumbers,
+                (false, false) => continue,
+            };
+            if is_isolated
+                || (span.key.len() >= MIN_CODE_KEY_BYTES && (has_part_numbers || is_compact))
+            {
+                span.add_whole_keys(scope, has_part_numbers, query);
+            }
+            if is_isolated {
+                span.add_partial_keys(scope, has_part_numbers, query);
+            }
+        }
+    }
+}

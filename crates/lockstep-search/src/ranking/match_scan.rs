@@ -1,0 +1,300 @@
+//! Lists the documents of one segment that match a query, in batches of ascending ordinals.
+//!
+//! The rarest sources that every match must be in *drive* the scan, and the other terms are probed.
+//! If even those are dense, all terms are combined as bitsets, 64 documents at a time.
+
+use std::ops::Range;
+
+use lockstep_codec::bitsets::append_set_bits;
+use lockstep_codec::sorted_arrays::retain_values;
+
+use super::filter::{DocumentFilter, read_bitmap};
+use super::sources::{Scratch, SourceSet, Union};
+use crate::query::TermMask;
+
+/// In documents of the driver. A batch and what it is compared with fit in the level 1 cache.
+const MAX_BATCH_LENGTH: u64 = 2048;
+/// A driver with one in this many documents is dense.
+const DENSE_RATIO: u64 = 32;
+const MAX_DENSE_WINDOW: u32 = 1 << 16;
+
+/// Which terms a document must have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct MatchRule {
+    pub term_count: usize,
+    pub required_terms: TermMask,
+    /// Less than `term_count`.
+    pub max_missing_count: u32,
+}
+
+/// Divides a segment into consecutive ranges of ordinals that double in size, so that a scan that
+/// ends early reads little. Every range starts at a multiple of 64.
+pub(super) struct Windows {
+    pub next_ordinal: u32,
+    end: u32,
+    width: u64,
+    max_width: u64,
+}
+
+impl Windows {
+    /// The first range holds about `first_length` of `driver_count` uniformly spread documents.
+    pub fn new(ordinals: Range<u32>, driver_count: u64, first_length: usize) -> Self {
+        let get_width = |length: u64| {
+            (length * u64::from(ordinals.end) / driver_count.max(1)).next_multiple_of(64).max(64)
+        };
+        let width = get_width((first_length as u64).min(MAX_BATCH_LENGTH));
+        Self {
+            next_ordinal: ordinals.start,
+            end: ordinals.end,
+            width,
+            max_width: get_width(MAX_BATCH_LENGTH),
+        }
+    }
+
+    pub fn advance(&mut self) -> Option<Range<u32>> {
+        let start = self.next_ordinal;
+        self.next_ordinal = (u64::from(start) + self.width).min(self.end.into()) as u32;
+        self.width = (self.width * 2).min(self.max_width);
+        (start < self.end).then_some(start..self.next_ordinal)
+    }
+}
+
+enum Driver {
+    Filter,
+    /// The first of the required terms.
+    RequiredTerm,
+    /// The rarest optional terms, one more than may be missing.
+    OptionalTerms(Vec<u32>),
+    Bitsets,
+}
+
+pub(super) struct MatchScan<'s> {
+    set: &'s SourceSet<'s>,
+    filter: DocumentFilter<'s>,
+    /// Both are ordered from the rarest, and omit the terms that the segment lacks.
+    required: Vec<Union>,
+    optional: Vec<Union>,
+    negated: Union,
+    /// The number of terms that the segment lacks.
+    absent_count: u32,
+    /// The number of `optional` terms that a document may lack.
+    slack: u32,
+    driver: Driver,
+    /// An upper bound on the number of documents that the scan tests.
+    pub driver_count: u64,
+    pub windows: Windows,
+    /// The current batch, and the number of terms that each of its documents lacks.
+    pub ordinals: Vec<u32>,
+    pub missing_counts: Vec<u32>,
+    words: Vec<u64>,
+}
+
+impl<'s> MatchScan<'s> {
+    /// Scans from `first_ordinal`, a multiple of 64. The first batch tests about `first_length`
+    /// documents.
+    pub fn new(
+        set: &'s SourceSet<'s>,
+        rule: MatchRule,
+        filter: DocumentFilter<'s>,
+        first_ordinal: u32,
+        first_length: usize,
+    ) -> Self {
+        let terms = (0..rule.term_count).map(|term| {
+            (
+                set.select_union(|coverage| coverage.terms >> term & 1 != 0),
+                rule.required_terms >> term & 1 != 0,
+            )
+        });
+        Self::from_terms(
+            set,
+            terms.collect(),
+            rule.max_missing_count,
+            filter,
+            first_ordinal,
+            first_length,
+        )
+        .exclude_union(set.select_union(|coverage| coverage.is_negated))
+    }
+
+    /// Scans the documents of one union.
+    pub fn from_union(
+        set: &'s SourceSet<'s>,
+        union: Union,
+        filter: DocumentFilter<'s>,
+        first_length: usize,
+    ) -> Self {
+        Self::from_terms(set, vec![(union, true)], 0, filter, 0, first_length)
+    }
+
+    /// Each of `terms` says whether it is required.
+    fn from_terms(
+        set: &'s SourceSet<'s>,
+        mut terms: Vec<(Union, bool)>,
+        max_missing_count: u32,
+        filter: DocumentFilter<'s>,
+        first_ordinal: u32,
+        first_length: usize,
+    ) -> Self {
+        terms.sort_by_key(|(union, _)| union.document_count);
+        let absent_count = terms.partition_point(|(union, _)| union.sources.is_empty());
+        let is_empty = absent_count > max_missing_count as usize
+            || terms[..absent_count].iter().any(|(_, is_required)| *is_required)
+            || filter.document_count == 0;
+        let slack = max_missing_count.saturating_sub(absent_count as u32);
+        let (mut required, mut optional) = (Vec::new(), Vec::new());
+        for (union, is_required) in terms.drain(absent_count..) {
+            if is_required || slack == 0 { required.push(union) } else { optional.push(union) }
+        }
+        let segment_length = set.view.document_count();
+        let mut drivers = Vec::from_iter(
+            required.first().map(|union| (union.document_count, Driver::RequiredTerm)),
+        );
+        drivers.extend(optional.get(..=slack as usize).map(|unions| {
+            let sources = unions.iter().flat_map(|union| union.sources.iter().copied()).collect();
+            (unions.iter().map(|union| union.document_count).sum(), Driver::OptionalTerms(sources))
+        }));
+        drivers.extend(filter.selected.map(|_| (filter.document_count, Driver::Filter)));
+        let (driver_count, mut driver) = drivers
+            .into_iter()
+            .min_by_key(|(count, _)| *count)
+            .filter(|_| !is_empty)
+            .unwrap_or((0, Driver::Filter));
+        let first_ordinal = if driver_count == 0 { segment_length } else { first_ordinal };
+        let mut windows = Windows::new(first_ordinal..segment_length, driver_count, first_length);
+        if !matches!(driver, Driver::Filter) && driver_count * DENSE_RATIO >= segment_length.into()
+        {
+            (driver, windows.max_width) = (Driver::Bitsets, MAX_DENSE_WINDOW.into());
+        }
+        Self {
+            set,
+            filter,
+            required,
+            optional,
+            negated: Union::default(),
+            absent_count: absent_count as u32,
+            slack,
+            driver,
+            driver_count,
+            windows,
+            ordinals: Vec::new(),
+            missing_counts: Vec::new(),
+            words: Vec::new(),
+        }
+    }
+
+    fn exclude_union(self, negated: Union) -> Self {
+        Self { negated, ..self }
+    }
+
+    /// Bytes that determine the matches before the filter, within the segment's text section.
+    pub fn describe_matches(&self) -> Vec<u8> {
+        let mut description = vec![self.required.len() as u8, self.slack as u8];
+        for union in self.required.iter().chain(&self.optional).chain([&self.negated]) {
+            self.set.describe_union(union, &mut description);
+        }
+        description
+    }
+
+    /// Reads the next batch, which may be empty. Returns `false` at the end.
+    pub fn advance(&mut self, scratch: &mut Scratch) -> bool {
+        let Some(range) = self.windows.advance() else { return false };
+        let (set, filter) = (self.set, self.filter);
+        let (mut required, mut is_selected) = (&self.required[..], false);
+        match &self.driver {
+            Driver::Bitsets => {
+                self.combine_bitsets(range, scratch);
+                return true;
+            }
+            Driver::Filter => {
+                filter
+                    .selected
+                    .inspect(|selected| read_bitmap(selected, range, &mut self.ordinals));
+                is_selected = true;
+            }
+            Driver::RequiredTerm => {
+                set.read_union(&required[0].sources, range, &mut self.ordinals, scratch);
+                required = &required[1..];
+            }
+            Driver::OptionalTerms(sources) => {
+                set.read_union(sources, range, &mut self.ordinals, scratch)
+            }
+        }
+        for union in required {
+            if !is_selected && filter.document_count < union.document_count {
+                filter.retain_selected(&mut self.ordinals);
+                is_selected = true;
+            }
+            set.retain_members(union, true, &mut self.ordinals, scratch);
+        }
+        self.retain_allowed(is_selected, scratch);
+        let (ordinals, counts, max_count) =
+            (&mut self.ordinals, &mut self.missing_counts, self.absent_count + self.slack);
+        counts.clear();
+        counts.resize(ordinals.len(), self.absent_count);
+        for union in &self.optional {
+            set.mark_documents(union.sources.iter().map(|&source| (source, 1)), ordinals, scratch);
+            let mut length = 0;
+            retain_values(ordinals, |index, _| {
+                counts[length] = counts[index] + 1 - scratch.marks[index];
+                let is_kept = counts[length] <= max_count;
+                length += usize::from(is_kept);
+                is_kept
+            });
+            counts.truncate(length);
+        }
+        true
+    }
+
+    fn retain_allowed(&mut self, is_selected: bool, scratch: &mut Scratch) {
+        if !is_selected {
+            self.filter.retain_selected(&mut self.ordinals);
+        }
+        self.filter.retain_remaining(&mut self.ordinals);
+        if !self.negated.sources.is_empty() {
+            self.set.retain_members(&self.negated, false, &mut self.ordinals, scratch);
+        }
+    }
+
+    /// Counts the missing terms of each document in binary, with one bitset for each digit. The
+    /// counters start at the value from which one term too many overflows them.
+    fn combine_bitsets(&mut self, range: Range<u32>, scratch: &mut Scratch) {
+        let word_count = range.len().div_ceil(64);
+        let digit_count = (u32::BITS - self.slack.leading_zeros()) as usize;
+        let start_value = (1 << digit_count) - 1 - self.slack;
+        self.words.clear();
+        self.words.resize(word_count * 2, u64::MAX);
+        for digit in 0..digit_count {
+            self.words.resize(
+                word_count * (digit + 3),
+                if start_value >> digit & 1 == 0 { 0 } else { u64::MAX },
+            );
+        }
+        let (matches, rest) = self.words.split_at_mut(word_count);
+        let (term, digits) = rest.split_at_mut(word_count);
+        for (index, union) in self.required.iter().chain(&self.optional).enumerate() {
+            term.fill(0);
+            self.set.add_to_bitset(&union.sources, range.start, term, scratch);
+            // From here on, a clear bit of `term` is a carry.
+            for digit in
+                digits.chunks_exact_mut(word_count).filter(|_| index >= self.required.len())
+            {
+                for (digit, term) in digit.iter_mut().zip(term.iter_mut()) {
+                    (*digit, *term) = (*digit ^ !*term, *term | !*digit);
+                }
+            }
+            matches.iter_mut().zip(term.iter()).for_each(|(word, term)| *word &= term);
+        }
+        self.ordinals.clear();
+        append_set_bits(matches, range.start, usize::MAX, &mut self.ordinals);
+        self.retain_allowed(false, scratch);
+        self.missing_counts.clear();
+        self.missing_counts
+            .resize(self.ordinals.len(), self.absent_count.wrapping_sub(start_value));
+        for (digit, words) in self.words[word_count * 2..].chunks_exact(word_count).enumerate() {
+            for (count, ordinal) in self.missing_counts.iter_mut().zip(&self.ordinals) {
+                let bit = words[(ordinal - range.start) as usize / 64] >> (ordinal % 64) & 1;
+                *count = count.wrapping_add((bit as u32) << digit);
+            }
+        }
+    }
+}

@@ -1,0 +1,328 @@
+//! Decides which documents match a query, before the request's filter.
+//!
+//! Typos and missing words are allowed only where few documents match without them. Every such count
+//! covers the live documents that the tenant may see, in the attributes that it may search. So the
+//! decision depends on neither the segment layout, nor the request's filter, nor other tenants.
+
+use std::rc::Rc;
+
+use lockstep_index::filter::SplitFilter;
+use lockstep_types::{WorkContext, WorkError};
+
+use super::MatchingStrategy;
+use super::expansion::expand_alternatives;
+use super::filter::DocumentFilter;
+use super::match_scan::{MatchRule, MatchScan};
+use super::sources::{Scratch, Source, SourceSet, Union};
+use crate::query::{MatchKind, Query, QueryText, TermMask, iterate_terms};
+
+/// Words may be missing until this many documents match, and a word with fewer may be misspelled.
+const MIN_MATCH_COUNT: usize = 20;
+/// A hit has at least one in this many of the terms.
+const MAX_TERMS_PER_MATCHED_TERM: usize = 3;
+/// A longer query may lack numbers too, because it is likely to describe more than the part.
+const MAX_WORDS_BESIDE_REQUIRED_NUMBERS: u32 = 3;
+
+/// The matches of a segment, as far as it has been scanned.
+#[derive(Clone, Default)]
+pub(super) struct KnownMatches {
+    pub ordinals: Vec<u32>,
+    pub scanned_end: u32,
+}
+
+pub(super) struct MatchSet<'a> {
+    pub query: Rc<Query>,
+    pub rule: MatchRule,
+    /// The terms that some document has in a category attribute.
+    pub category_terms: TermMask,
+    /// One element for each segment.
+    pub sets: Vec<SourceSet<'a>>,
+    pub known: Vec<KnownMatches>,
+}
+
+/// Counts the documents that the tenant may see.
+struct Counter<'c> {
+    filters: Vec<DocumentFilter<'c>>,
+    work: &'c WorkContext,
+    scratch: &'c mut Scratch,
+}
+
+impl Counter<'_> {
+    /// The number of documents in the union that `select` returns for each segment, up to `max_count`.
+    fn count_union(
+        &mut self,
+        sets: &[SourceSet<'_>],
+        max_count: usize,
+        select: impl Fn(&SourceSet<'_>) -> Union,
+    ) -> Result<usize, WorkError> {
+        let mut count = 0;
+        for (set, &filter) in sets.iter().zip(&self.filters) {
+            let union = select(set);
+            let longest = union
+                .sources
+                .iter()
+                .map(|&source| set.sources[source as usize].document_count)
+                .max();
+            let Some(longest) = longest else { continue };
+            let min_count = filter
+                .count_rejected()
+                .map_or(0, |rejected| u64::from(longest).saturating_sub(rejected));
+            if count + min_count as usize >= max_count {
+                return Ok(max_count);
+            }
+            let mut scan =
+                MatchScan::from_union(set, union, filter, (max_count - count).saturating_add(8));
+            while scan.advance(self.scratch) {
+                self.work.check_cancellation()?;
+                count += scan.ordinals.len();
+                if count >= max_count {
+                    return Ok(max_count);
+                }
+            }
+        }
+        Ok(count)
+    }
+
+    fn count_term(
+        &mut self,
+        sets: &[SourceSet<'_>],
+        term: usize,
+        max_count: usize,
+    ) -> Result<usize, WorkError> {
+        self.count_union(sets, max_count, |set| {
+            set.select_union(|coverage| coverage.terms >> term & 1 != 0)
+        })
+    }
+
+    fn has_document(
+        &mut self,
+        sets: &[SourceSet<'_>],
+        is_selected: impl Fn(&Source<'_>) -> bool,
+    ) -> Result<bool, WorkError> {
+        Ok(self.count_union(sets, 1, |set| set.collect_union(&is_selected))? > 0)
+    }
+
+    /// Whether few enough documents have `term` for it to be a misspelling. A large catalog repeats
+    /// its misspellings, so the limit is half the square root of the document count.
+    fn is_rare(&mut self, sets: &[SourceSet<'_>], term: usize) -> Result<bool, WorkError> {
+        let get_limit =
+            |document_count: u64| MIN_MATCH_COUNT.max(document_count.isqrt() as usize / 2);
+        let max_limit = get_limit(self.filters.iter().map(|filter| filter.document_count).sum());
+        let count = self.count_term(sets, term, max_limit)?;
+        if count < MIN_MATCH_COUNT || count == max_limit {
+            return Ok(count < max_limit);
+        }
+        let document_counts =
+            sets.iter().zip(&self.filters).map(|(set, filter)| match filter.count_rejected() {
+                Some(_) => filter.document_count,
+                None => filter.select_documents(set.view, set.view.live()).cardinality(),
+            });
+        Ok(count < get_limit(document_counts.sum()))
+    }
+}
+
+/// Whether a match in `source` shows that the document's category names the term.
+pub(super) fn is_category_match(source: &Source<'_>) -> bool {
+    source.zone.is_some_and(|zone| zone.is_category)
+        && matches!(source.kind, MatchKind::Verbatim | MatchKind::Equivalent)
+}
+
+impl<'a> MatchSet<'a> {
+    /// `sets` are empty. `tenant_filters` has an element for each.
+    pub fn new(
+        text: &QueryText<'_>,
+        strategy: MatchingStrategy,
+        sets: Vec<SourceSet<'a>>,
+        tenant_filters: Option<&[SplitFilter<'_>]>,
+        (work, scratch): (&WorkContext, &mut Scratch),
+    ) -> Result<Self, WorkError> {
+        let create_filter = |(number, set): (usize, &SourceSet<'a>)| {
+            DocumentFilter::new(set.view, tenant_filters.map(|it| &it[number]))
+        };
+        let mut counter = Counter {
+            filters: sets.iter().enumerate().map(create_filter).collect(),
+            work,
+            scratch,
+        };
+        let known = vec![KnownMatches::default(); sets.len()];
+        let mut this = Self {
+            query: Rc::default(),
+            rule: MatchRule::default(),
+            category_terms: 0,
+            sets,
+            known,
+        };
+        if let Some(query) = text.build_part_number_query() {
+            let (whole, others) = query
+                .alternatives
+                .split_at(query.alternatives.partition_point(|it| it.coverage.is_whole_query));
+            expand_alternatives(whole, &mut this.sets);
+            if counter.has_document(&this.sets, |_| true)? {
+                expand_alternatives(others, &mut this.sets);
+                return Ok(Self {
+                    query: query.into(),
+                    rule: MatchRule { term_count: 1, required_terms: 1, max_missing_count: 0 },
+                    ..this
+                });
+            }
+            this.sets.iter_mut().for_each(|set| set.sources.clear());
+        }
+        this.query = text.build_query().into();
+        expand_alternatives(&this.query.alternatives, &mut this.sets);
+        if this.query.term_count > 0 {
+            this.add_typos(strategy, &mut counter)?;
+            this.choose_rule(strategy, &mut counter)?;
+            let sources =
+                this.sets.iter().flat_map(|set| &set.sources).filter(|it| is_category_match(it));
+            for term in
+                iterate_terms(sources.fold(0, |terms, source| terms | source.coverage.terms))
+            {
+                let is_selected = |source: &Source<'_>| {
+                    is_category_match(source) && source.coverage.terms >> term & 1 != 0
+                };
+                this.category_terms |=
+                    TermMask::from(counter.has_document(&this.sets, is_selected)?) << term;
+            }
+        }
+        Ok(this)
+    }
+
+    /// By default only a rare word gets one typo, and only one that nothing matches gets two.
+    fn add_typos(
+        &mut self,
+        strategy: MatchingStrategy,
+        counter: &mut Counter<'_>,
+    ) -> Result<(), WorkError> {
+        let query = Rc::make_mut(&mut self.query);
+        for candidate in &query.typo_candidates {
+            for typo_count in 1..=candidate.max_typos {
+                counter.work.check_cancellation()?;
+                let is_needed = match typo_count {
+                    _ if strategy != MatchingStrategy::Any => true,
+                    1 => counter.is_rare(&self.sets, candidate.term)?,
+                    _ => counter.count_term(&self.sets, candidate.term, 1)? == 0,
+                };
+                if !is_needed {
+                    break;
+                }
+                let alternative = candidate.create_alternative(typo_count);
+                expand_alternatives(std::slice::from_ref(&alternative), &mut self.sets);
+                query.alternatives.push(alternative);
+            }
+        }
+        Ok(())
+    }
+
+    fn choose_rule(
+        &mut self,
+        strategy: MatchingStrategy,
+        counter: &mut Counter<'_>,
+    ) -> Result<(), WorkError> {
+        let query = &self.query;
+        let (term_count, all_terms) = (query.term_count, query.get_all_terms());
+        let required_terms = match strategy {
+            _ if term_count == 1 => all_terms,
+            MatchingStrategy::All => all_terms,
+            MatchingStrategy::Any => {
+                let word_count = (all_terms & !query.number_terms & !query.unit_terms).count_ones();
+                query.phrase_terms
+                    | if word_count <= MAX_WORDS_BESIDE_REQUIRED_NUMBERS {
+                        query.number_terms
+                    } else {
+                        0
+                    }
+            }
+            _ if query.phrase_terms != 0 => query.phrase_terms,
+            MatchingStrategy::Last => 1,
+            MatchingStrategy::Frequency => self.find_rarest_terms(counter)?,
+        };
+        let mut min_count = (required_terms.count_ones() as usize).max(1);
+        if strategy == MatchingStrategy::Any {
+            min_count = min_count.max(term_count.div_ceil(MAX_TERMS_PER_MATCHED_TERM));
+        }
+        self.rule = MatchRule {
+            term_count,
+            required_terms,
+            max_missing_count: (term_count - min_count) as u32,
+        };
+        if strategy == MatchingStrategy::Any && self.rule.max_missing_count > 0 {
+            let loosest = self.rule.max_missing_count;
+            if !self.tighten_rule(0..=0, counter)? {
+                self.tighten_rule(1..=loosest, counter)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The terms with the fewest documents, among those that have any.
+    fn find_rarest_terms(&self, counter: &mut Counter<'_>) -> Result<TermMask, WorkError> {
+        let mut terms = Vec::from_iter(0..self.query.term_count);
+        terms.sort_by_cached_key(|term| {
+            let unions = self
+                .sets
+                .iter()
+                .map(|set| set.select_union(|coverage| coverage.terms >> term & 1 != 0));
+            unions.map(|union| union.document_count).sum::<u64>()
+        });
+        let (mut rarest, mut min_count) = (self.query.get_all_terms(), usize::MAX);
+        for term in terms {
+            match counter.count_term(&self.sets, term, min_count.saturating_add(1))? {
+                0 => {}
+                count if count < min_count => (rarest, min_count) = (1 << term, count),
+                count => rarest |= TermMask::from(count == min_count) << term,
+            }
+        }
+        Ok(rarest)
+    }
+
+    /// Sets the rule to the first of `missing_counts` with [`MIN_MATCH_COUNT`] matches, or else to
+    /// the last. One scan finds it: the rule tightens whenever the matches so far allow that.
+    /// Returns whether the first has enough.
+    fn tighten_rule(
+        &mut self,
+        missing_counts: std::ops::RangeInclusive<u32>,
+        counter: &mut Counter<'_>,
+    ) -> Result<bool, WorkError> {
+        let (strictest, rule) = (*missing_counts.start(), &mut self.rule);
+        rule.max_missing_count = *missing_counts.end();
+        self.known.fill(KnownMatches::default());
+        // The missing count, the segment and the ordinal of each match.
+        let (mut matches, mut is_finished) = (Vec::new(), false);
+        for (number, (set, &filter)) in self.sets.iter().zip(&counter.filters).enumerate() {
+            let mut scan = MatchScan::new(set, *rule, filter, 0, 4 * MIN_MATCH_COUNT);
+            while !is_finished && scan.advance(counter.scratch) {
+                counter.work.check_cancellation()?;
+                matches.extend(
+                    scan.missing_counts
+                        .iter()
+                        .zip(&scan.ordinals)
+                        .map(|(&count, &ordinal)| (count, number, ordinal)),
+                );
+                if scan.ordinals.is_empty() || matches.len() < MIN_MATCH_COUNT {
+                    continue;
+                }
+                let mut counts = Vec::from_iter(matches.iter().map(|(count, ..)| *count));
+                let max_count = strictest.max(*counts.select_nth_unstable(MIN_MATCH_COUNT - 1).1);
+                is_finished = max_count == strictest;
+                if std::mem::replace(&mut rule.max_missing_count, max_count) > max_count {
+                    matches.retain(|(count, ..)| *count <= max_count);
+                    scan = MatchScan::new(
+                        set,
+                        *rule,
+                        filter,
+                        scan.windows.next_ordinal,
+                        16 * MIN_MATCH_COUNT,
+                    );
+                }
+            }
+            self.known[number].scanned_end = scan.windows.next_ordinal;
+            if is_finished {
+                break;
+            }
+        }
+        matches
+            .into_iter()
+            .for_each(|(_, number, ordinal)| self.known[number].ordinals.push(ordinal));
+        Ok(is_finished)
+    }
+}

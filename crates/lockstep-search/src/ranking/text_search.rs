@@ -1,0 +1,371 @@
+//! One query text in one index, ready to be counted and ranked under any filter and sort order.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use croaring::Bitmap;
+use itertools::Itertools;
+use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language};
+use lockstep_index::columns::{AnchorKey, CacheKey, select_top_documents};
+use lockstep_index::filter::{Filter, SplitFilter};
+use lockstep_index::text::{DocumentSetBuilder, TermDocuments};
+use lockstep_index::{IndexView, Locale, SegmentView, is_path_within, matches_attribute_pattern};
+use lockstep_types::{ApiError, WorkContext, WorkError};
+
+use super::collector::Collector;
+use super::criteria::Criteria;
+use super::filter::DocumentFilter;
+use super::match_scan::MatchScan;
+use super::match_set::{KnownMatches, MatchSet};
+use super::rules::{Cost, RuleSet};
+use super::scores::ScoreModel;
+use super::sources::{Scratch, SourceSet};
+use super::top_k::{SegmentSearch, Workspace, collect_hits};
+use super::{MatchingStrategy, Ranking, SortCriterion, check_searchable};
+use crate::query::{QueryOptions, QueryText};
+use crate::request::{ExcludedAttributes, Restrictions};
+
+/// The work budget is counted in words looked up times live documents. A core reads about this many
+/// in a millisecond if every word occurs in every document.
+const WORK_PER_MILLISECOND: u64 = 1_000_000;
+const DEFAULT_SEARCH_CUTOFF_MS: u64 = 1500;
+const MIN_WORD_BUDGET: u64 = 32;
+const MAX_WORD_BUDGET: u64 = 4096;
+
+/// The matches of a segment are cached if finding them tests at least this many documents, and one in
+/// this many of the segment. Few queries are that broad, so they repeat.
+const MIN_CACHED_DRIVER_COUNT: u64 = 2048;
+const CACHED_DRIVER_RATIO: u64 = 1024;
+
+thread_local!(static WORKSPACE: RefCell<Workspace> = RefCell::default());
+
+/// What decides which documents match.
+#[derive(Clone, Copy)]
+pub struct TextRequest<'a> {
+    pub query: &'a str,
+    pub matching_strategy: MatchingStrategy,
+    pub attributes_to_search_on: Option<&'a [String]>,
+    /// The languages of the query. By default, all of `localizedAttributes`.
+    pub locales: &'a [Locale],
+    pub restrictions: &'a Restrictions,
+}
+
+/// What decides which of the matches are hits.
+#[derive(Clone, Copy)]
+pub struct PageRequest<'a> {
+    /// For each segment, the live documents that pass the request's and the tenant's filter.
+    pub filters: Option<&'a [SplitFilter<'a>]>,
+    /// Its element conditions select the values that sort rules compare.
+    pub element_filter: Option<&'a Filter>,
+    pub sort: &'a [SortCriterion],
+    pub score_threshold: Option<f64>,
+    /// The number of hits, from the first.
+    pub hit_count: usize,
+    /// The matches are counted up to this number.
+    pub max_total_hits: usize,
+}
+
+pub struct TextSearch<'a> {
+    index: &'a IndexView,
+    excluded: &'a ExcludedAttributes,
+    work: WorkContext,
+    matches: MatchSet<'a>,
+}
+
+impl<'a> TextSearch<'a> {
+    pub fn new(
+        index: &'a IndexView,
+        request: &TextRequest<'a>,
+        work: &WorkContext,
+    ) -> Result<Self, ApiError> {
+        let (settings, Restrictions { filter: tenant_filter, excluded }) =
+            (index.settings(), request.restrictions);
+        check_searchable(settings, request.attributes_to_search_on.unwrap_or_default())?;
+        let work_budget = settings
+            .search_cutoff_ms
+            .unwrap_or(DEFAULT_SEARCH_CUTOFF_MS)
+            .saturating_mul(WORK_PER_MILLISECOND);
+        let locales = settings.localized_attributes.iter().flatten().flat_map(|rule| &rule.locales);
+        let is_requested = |locale: &&Locale| {
+            request.locales.is_empty()
+                || request.locales.iter().any(|it| it.get_code() == locale.get_code())
+        };
+        let locales = locales.filter(is_requested).unique_by(|locale| locale.get_code());
+        let options = QueryOptions {
+            settings,
+            tokenizer: index.tokenizer(),
+            synonyms: index.synonyms(),
+            languages: &Vec::from_iter(locales.copied().filter_map(Language::from_locale)),
+            keeps_minor_words: request.matching_strategy != MatchingStrategy::Any,
+            word_budget: (work_budget / index.document_count().max(1))
+                .clamp(MIN_WORD_BUDGET, MAX_WORD_BUDGET) as usize,
+        };
+        let text = QueryText::parse(request.query, options);
+        let has_text = !request.query.trim().is_empty();
+        let create_set = |view| {
+            SourceSet::new(
+                view,
+                if has_text { select_roles(index, view, request) } else { Arc::default() },
+            )
+        };
+        let tenant_filters = tenant_filter.as_ref().filter(|_| has_text).map(|filter| {
+            Vec::from_iter(
+                index.segments().iter().map(|view| filter.bind_segment(view).evaluate_selective()),
+            )
+        });
+        let sets = index.segments().iter().map(create_set).collect();
+        let matches = WORKSPACE.with_borrow_mut(|workspace| {
+            MatchSet::new(
+                &text,
+                request.matching_strategy,
+                sets,
+                tenant_filters.as_deref(),
+                (work, &mut workspace.scratch),
+            )
+        })?;
+        Ok(Self { index, excluded, work: work.clone(), matches })
+    }
+
+    /// Whether the text restricts the documents, by a term or a negation.
+    pub fn has_terms(&self) -> bool {
+        !self.matches.query.alternatives.is_empty()
+    }
+
+    /// Whether words were left out because of a limit.
+    pub fn is_degraded(&self) -> bool {
+        self.matches.query.is_degraded
+    }
+
+    /// The matches in segment `number`. They may include deleted documents and those of other tenants.
+    pub fn find_matches(&self, number: usize) -> Result<Arc<TermDocuments>, ApiError> {
+        static NEXT_SET_ID: AtomicU64 = AtomicU64::new(0);
+        self.work.check_cancellation()?;
+        let (set, rule) = (&self.matches.sets[number], self.matches.rule);
+        let (view, filter) = (set.view, DocumentFilter::accept_all(set.view));
+        WORKSPACE.with_borrow_mut(|Workspace { scratch, .. }| {
+            if rule.term_count > 0 && self.matches.known[number].scanned_end < view.document_count()
+            {
+                let scan = MatchScan::new(set, rule, filter, 0, usize::MAX);
+                if scan.driver_count
+                    >= MIN_CACHED_DRIVER_COUNT.max(filter.document_count / CACHED_DRIVER_RATIO)
+                {
+                    return Ok(view.text().get_term_documents(&scan.describe_matches(), || {
+                        collect_bitmap(view, scan, scratch)
+                    }));
+                }
+            }
+            let documents = match rule.term_count {
+                0 => self.remove_negated(number, view.live().clone(), scratch),
+                _ => Bitmap::of(&self.list_matches(number, filter, usize::MAX, scratch)?.ordinals),
+            };
+            let key = AnchorKey::Hash(CacheKey::new(NEXT_SET_ID.fetch_add(1, Relaxed)));
+            Ok(Arc::new(TermDocuments { key, documents }))
+        })
+    }
+
+    fn remove_negated(
+        &self,
+        number: usize,
+        mut documents: Bitmap,
+        scratch: &mut Scratch,
+    ) -> Bitmap {
+        let set = &self.matches.sets[number];
+        let negated = set.select_union(|coverage| coverage.is_negated);
+        let scan =
+            MatchScan::from_union(set, negated, DocumentFilter::accept_all(set.view), usize::MAX);
+        documents.andnot_inplace(&collect_bitmap(set.view, scan, scratch));
+        documents
+    }
+
+    /// Lists at least the first `min_count` matches of segment `number` that pass `filter`, or all.
+    fn list_matches(
+        &self,
+        number: usize,
+        filter: DocumentFilter<'_>,
+        min_count: usize,
+        scratch: &mut Scratch,
+    ) -> Result<KnownMatches, WorkError> {
+        let (set, mut known) = (&self.matches.sets[number], self.matches.known[number].clone());
+        filter.retain_selected(&mut known.ordinals);
+        filter.retain_remaining(&mut known.ordinals);
+        if known.ordinals.len() < min_count && known.scanned_end < set.view.document_count() {
+            let mut scan = MatchScan::new(
+                set,
+                self.matches.rule,
+                filter,
+                known.scanned_end,
+                min_count.saturating_add(min_count / 8),
+            );
+            while known.ordinals.len() < min_count && scan.advance(scratch) {
+                self.work.check_cancellation()?;
+                known.ordinals.extend_from_slice(&scan.ordinals);
+            }
+            known.scanned_end = scan.windows.next_ordinal;
+        }
+        Ok(known)
+    }
+
+    /// Returns the first hits and the total.
+    pub fn rank(&self, page: &PageRequest<'_>) -> Result<Ranking<'a>, ApiError> {
+        let settings = self.index.settings();
+        let rules = RuleSet::new(settings, page, self.excluded, self.matches.query.term_count > 0);
+        let scores = ScoreModel {
+            settings,
+            query: self.matches.query.clone(),
+            category_terms: self.matches.category_terms,
+            rules,
+        };
+        let is_acceptable = |cost: Cost| {
+            page.score_threshold.is_none_or(|threshold| scores.get_score(cost) >= threshold)
+        };
+        // Only ranking tells whether a document reaches the threshold.
+        let ranked_page = match page.score_threshold {
+            Some(_) => PageRequest {
+                hit_count: page.hit_count.max(page.max_total_hits),
+                max_total_hits: 0,
+                ..*page
+            },
+            None => *page,
+        };
+        let mut collector = Collector::new(&scores.rules, ranked_page.hit_count, &is_acceptable);
+        let match_count =
+            WORKSPACE.with_borrow_mut(|workspace| match self.matches.query.term_count {
+                0 => Ok(self.collect_all_documents(
+                    &ranked_page,
+                    &mut collector,
+                    &mut workspace.scratch,
+                )),
+                _ => self.collect_matches(&ranked_page, &scores.rules, &mut collector, workspace),
+            })?;
+        let mut hits = collector.into_hits();
+        let total_hits = page.score_threshold.map_or(match_count, |_| hits.len());
+        hits.truncate(page.hit_count);
+        Ok(Ranking {
+            hits,
+            total_hits: total_hits.min(page.max_total_hits),
+            degraded: self.matches.query.is_degraded,
+            scores,
+        })
+    }
+
+    /// Counts first. If that lists all matches of a segment, ranking needs no second intersection.
+    fn collect_matches(
+        &self,
+        page: &PageRequest<'_>,
+        rules: &RuleSet,
+        collector: &mut Collector<'a, '_>,
+        workspace: &mut Workspace,
+    ) -> Result<usize, WorkError> {
+        let (mut total, mut listed) = (0, Vec::with_capacity(self.matches.sets.len()));
+        for (number, set) in self.matches.sets.iter().enumerate() {
+            let filter =
+                DocumentFilter::new(set.view, page.filters.map(|filters| &filters[number]));
+            let known = self.list_matches(
+                number,
+                filter,
+                page.max_total_hits.saturating_sub(total),
+                &mut workspace.scratch,
+            )?;
+            total += known.ordinals.len();
+            listed.push((
+                filter,
+                (known.scanned_end == set.view.document_count()).then_some(known.ordinals),
+            ));
+        }
+        let mut searches = Vec::with_capacity(listed.len());
+        for (number, (set, (filter, matches))) in self.matches.sets.iter().zip(&listed).enumerate()
+        {
+            if page.hit_count > 0
+                && filter.document_count > 0
+                && !set.sources.is_empty()
+                && matches.as_ref().is_none_or(|it| !it.is_empty())
+            {
+                searches.push(SegmentSearch {
+                    segment: collector.open_segment(number, set.view),
+                    set,
+                    criteria: Criteria::new(&self.matches, set, rules),
+                    rule: self.matches.rule,
+                    filter: *filter,
+                    matches: matches.as_deref(),
+                });
+            }
+        }
+        collect_hits(&mut searches, collector, (&self.work, workspace))?;
+        Ok(total)
+    }
+
+    /// Ranks a search without terms.
+    fn collect_all_documents(
+        &self,
+        page: &PageRequest<'_>,
+        collector: &mut Collector<'a, '_>,
+        scratch: &mut Scratch,
+    ) -> usize {
+        let mut total = 0;
+        for (number, view) in self.index.segments().iter().enumerate() {
+            let filter = page.filters.map(|filters| &filters[number]);
+            let documents = match filter {
+                _ if self.has_terms() || filter.is_some_and(|filter| filter.deferred.is_some()) => {
+                    let documents =
+                        DocumentFilter::new(view, filter).select_documents(view, view.live());
+                    &self.remove_negated(number, documents, scratch)
+                }
+                Some(filter) => &*filter.documents,
+                None => view.live(),
+            };
+            total += documents.cardinality() as usize;
+            if page.hit_count > 0 {
+                let segment = collector.open_segment(number, view);
+                let criteria =
+                    Vec::from_iter(segment.sort_fields.iter().zip(collector.iterate_directions()));
+                for ordinal in select_top_documents(&criteria, documents, page.hit_count).iter() {
+                    if !collector.offer_document(&segment, ordinal, 0) && criteria.is_empty() {
+                        break;
+                    }
+                }
+            }
+        }
+        total
+    }
+}
+
+fn collect_bitmap(view: &SegmentView, mut scan: MatchScan<'_>, scratch: &mut Scratch) -> Bitmap {
+    let mut builder = DocumentSetBuilder::new(view.document_count(), scan.driver_count / 2);
+    while scan.advance(scratch) {
+        builder.add_ordinals(&scan.ordinals);
+    }
+    builder.finish()
+}
+
+/// The roles of the segment's fields, without those that `request` may not or does not search.
+fn select_roles(
+    index: &IndexView,
+    view: &SegmentView,
+    request: &TextRequest<'_>,
+) -> Arc<[AttributeRole]> {
+    let (roles, excluded) = (view.text().get_roles(index), &request.restrictions.excluded);
+    if request.attributes_to_search_on.is_none() && excluded.is_empty() {
+        return roles;
+    }
+    let fields = roles.iter().zip(view.text().get_fields());
+    fields
+        .map(|(&role, field)| AttributeRole {
+            is_searched: role.is_searched && is_searched(&field.name, request),
+            ..role
+        })
+        .collect()
+}
+
+/// A field that stands for many keys is searched if any of them is requested, unless any is excluded.
+fn is_searched(name: &str, request: &TextRequest<'_>) -> bool {
+    let (excluded, parent) = (&request.restrictions.excluded, name.strip_suffix(ANY_KEY_SUFFIX));
+    let is_selected = |pattern: &String| {
+        is_path_within(name, pattern)
+            || matches_attribute_pattern(name, pattern)
+            || parent.is_some_and(|parent| is_path_within(pattern, parent))
+    };
+    request.attributes_to_search_on.is_none_or(|patterns| patterns.iter().any(is_selected))
+        && !excluded.contains(name)
+        && !parent.is_some_and(|parent| excluded.may_contain_nested(parent))
+}

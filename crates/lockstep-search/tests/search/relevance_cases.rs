@@ -1,0 +1,240 @@
+//! Queries of repair shops and the part that each must find. The expectations are model-labelled.
+
+use lockstep_search::{ExcludedAttributes, Restrictions, SearchRequest};
+use serde_json::{Value, json};
+
+use crate::client::get_ids;
+use crate::harness::TestEngine;
+
+fn index_names(settings: Value, names: &[&str]) -> TestEngine {
+    let documents = names
+        .iter()
+        .enumerate()
+        .map(|(id, name)| json!({"id": format!("x{}", id + 9000), "name": name}));
+    TestEngine::with_index(settings, documents.collect())
+}
+
+fn search_names(engine: &TestEngine, request: Value) -> Vec<String> {
+    let hits = engine.run_search(request).unwrap()["hits"].take();
+    hits.as_array().unwrap().iter().map(|hit| hit["name"].as_str().unwrap().to_owned()).collect()
+}
+
+fn assert_hits(engine: &TestEngine, cases: &[(&str, &[&str])]) {
+    for (query, expected) in cases {
+        assert_eq!(search_names(engine, json!({"q": query})), *expected, "{query}");
+    }
+}
+
+/// Each case is a query, the name that must rank first, and an older name that would win a tie.
+fn assert_first_hits(settings: Value, cases: &[(&str, &str, &str)]) {
+    for &(query, expected, other) in cases {
+        let names =
+            search_names(&index_names(settings.clone(), &[other, expected]), json!({"q": query}));
+        assert_eq!(names.first().map(String::as_str), Some(expected), "{query}");
+    }
+}
+
+#[test]
+fn equal_ordered_verbatim_and_shorter_titles_rank_first() {
+    let long = "Front left lower control arm kit bushing joint bolt nut washer clip boot";
+    assert_first_hits(
+        json!({}),
+        &[
+            ("oil filter", "Oil filter", "Oil filter wrench"),
+            (long, long, &format!("{long} grease")),
+            ("nuts and bolts", "Nuts and bolts", "Nuts for bolts"),
+            ("female to male", "Adapter female to male brass", "Adapter male to female"),
+            ("机油滤清器", "机油滤清器", "油机滤清器"),
+            ("pads", "Ceramic brake pads", "Pad"),
+            ("brake c", "Brake caliper", "A/C hose for brake"),
+            ("altenator", "Alternator", "Alternator bracket bolt"),
+        ],
+    );
+}
+
+#[test]
+fn a_different_size_is_a_different_part() {
+    assert_first_hits(
+        json!({}),
+        &[
+            ("bolt m10x40", "Bolt M10 x 40", "Bolt M10x45"),
+            ("m8 bolt", "Hex bolt M8x1.25x30", "Hex bolt M6x8"),
+            ("filter 16 x 20", "Air filter 16x20", "Air filter 20 x 16"),
+            ("225 45 17", "Tire 225/45 R17", "Tire 225/55 R17"),
+            ("2254517", "Tire 225/45 R17", "Tire 225/45 R18"),
+            ("1/2 in", "Hose clamp 1/2 in", "Clamp 2-1/2 in"),
+            ("clamp 5/1", "Clamp 5/16", "Clamp 5/8"),
+            ("fitting -6 AN", "Fitting -6 AN", "Fitting -8 AN"),
+        ],
+    );
+    let engine =
+        index_names(json!({}), &["Socket 12 mm", "Gasket 2.3 L", "Bulb H11 13 W", "Pin W71248"]);
+    assert_hits(
+        &engine,
+        &[("1/2 socket", &[]), ("23 gasket", &[]), ("h13 bulb", &[]), ("W71258", &[])],
+    );
+}
+
+#[test]
+fn titles_outrank_descriptions_and_categories_break_their_ties() {
+    let documents = json!([
+        {"id": 0, "description": "Apply it behind any ceramic brake pad", "partName": "Caliper grease"},
+        {"id": 1, "partName": "Brake pad sensor, ceramic", "category": "Sensors"},
+        {"id": 2, "partName": "Brake pad set, ceramic, front", "category": "Brake pads"},
+        {"id": 3, "partName": "Ceramic brake pad"},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    assert_eq!(engine.search_ids(json!({"q": "ceramic brake pad"})), [3, 2, 1, 0]);
+}
+
+#[test]
+fn a_code_that_equals_the_query_ranks_first_wherever_it_stands() {
+    let documents = json!([
+        {"id": 0, "name": "Clip for K80026", "codes": []},
+        {"id": 1, "name": "Ball joint", "codes": ["K800261"]},
+        {"id": 2, "name": "Ball joint", "codes": ["ZZ-100", "K80026"]},
+    ]);
+    for (settings, expected) in
+        [(json!({}), [2, 0, 1]), (json!({"partNumberAttributes": ["codes"]}), [2, 1, 0])]
+    {
+        assert_eq!(
+            TestEngine::with_index(settings, documents.clone()).search_ids(json!({"q": "K80026"})),
+            expected
+        );
+    }
+}
+
+#[test]
+fn part_numbers_match_only_as_a_whole_run_of_groups() {
+    let numbers = ["0 986 123 460", "0986494104", "W 712/521", "W 712/52", "W 712/53", "X 712/54"];
+    let engine = index_names(json!({"partNumberAttributes": ["name"]}), &numbers);
+    assert_hits(
+        &engine,
+        &[
+            ("w71252", &["W 712/52", "W 712/521"]),
+            ("\"W 712/52\"", &["W 712/52"]),
+            ("genuine 0986 123460", &["0 986 123 460"]),
+        ],
+    );
+    for query in ["0 986 012 346", "0 986 460 123", "0986494105", "W 712/54"] {
+        for request in [json!({"q": query}), json!({"q": query, "matchingStrategy": "last"})] {
+            assert_eq!(search_names(&engine, request), [""; 0], "{query}");
+        }
+    }
+}
+
+#[test]
+fn words_may_be_missing_only_while_few_documents_match() {
+    let create_document = |id: u64| json!({"id": id, "name": if id < 25 { "Civic brake rotor" } else { "Civic door" }, "shop": id / 10});
+    let engine = TestEngine::with_index(
+        json!({"filterableAttributes": ["shop"]}),
+        (0..40).map(create_document).collect(),
+    );
+    let count = |request: Value| engine.run_search(request).unwrap()["estimatedTotalHits"].take();
+    assert_eq!(count(json!({"q": "oem civic brake rotor"})), 25);
+    assert_eq!(count(json!({"q": "civic rotor", "filter": "shop >= 2"})), 5);
+    assert_eq!(count(json!({"q": "civic rotor", "matchingStrategy": "last"})), 40);
+
+    // A tenant gets the answer of an index with only its own documents.
+    for request in
+        [r#"{"q": "civic rotor"}"#, r#"{"q": "door rotor", "matchingStrategy": "frequency"}"#]
+    {
+        let mut request = SearchRequest::from_json(request.as_bytes()).unwrap();
+        let restrictions =
+            Restrictions::new(Some(&json!("shop >= 2")), ExcludedAttributes::default());
+        request.apply_restrictions(restrictions.unwrap()).unwrap();
+        assert_eq!(
+            get_ids(&engine.run_parsed_search(&request).unwrap()["hits"])[..5],
+            [20, 21, 22, 23, 24]
+        );
+    }
+}
+
+#[test]
+fn a_misspelling_that_suppliers_share_still_finds_the_word() {
+    let documents = (0..10_000)
+        .map(|id| json!({"id": id, "name": if id < 40 { "Altenator" } else { "Alternator" }}));
+    let engine =
+        TestEngine::with_index(json!({"filterableAttributes": ["id"]}), documents.collect());
+    assert_eq!(engine.search_ids(json!({"q": "altenator", "offset": 39, "limit": 2})), [39, 40]);
+    assert_eq!(engine.search_ids(json!({"q": "alternator", "filter": "id < 41"})), [40]);
+}
+
+#[test]
+fn every_split_and_join_matches() {
+    let engine = index_names(json!({}), &["car seat", "cars eat", "cars eat", "Headlight"]);
+    assert_hits(
+        &engine,
+        &[("carseat", &["car seat", "cars eat", "cars eat"]), ("head lights", &["Headlight"])],
+    );
+}
+
+#[test]
+fn synonyms_match_joined_words_stop_words_and_punctuation() {
+    let cases = [
+        ("ac", "air conditioning", "a/c compressor", "Air conditioning compressor"),
+        ("15400RTA003", "15400-PLM-A02", "15400-RTA-003", "15400-PLM-A02 filter"),
+        ("hardware", "nuts and bolts", "hardware", "Nuts and bolts"),
+        ("liquide de frein", "brake fluid", "liquide de frein", "Brake fluid"),
+        ("phillips", "No. 2 cross", "phillips", "Bit No. 2 cross"),
+        ("anti-lock braking system", "abs", "anti lock braking systems", "ABS ring"),
+    ];
+    for (key, alternative, query, name) in cases {
+        let engine = index_names(
+            json!({"stopWords": ["and", "de"], "synonyms": {key: [alternative]}}),
+            &["Wiper", name],
+        );
+        assert_eq!(search_names(&engine, json!({"q": query, "matchingStrategy": "all"})), [name]);
+    }
+}
+
+#[test]
+fn localized_attributes_match_stems_and_compounds() {
+    for (locale, query, name) in [
+        ("eng", "mounting", "Mounted bracket"),
+        ("fra", "tuyaux", "Tuyau de frein"),
+        ("spa", "luces", "Luz trasera"),
+        ("deu", "filter", "KRAFTSTOFFFILTER"),
+        ("deu", "luftfilter", "Innenraumluftfilter"),
+        ("deu", "belag", "Bremsbeläge"),
+        ("deu", "stossdaempfer", "Stoßdämpfer"),
+    ] {
+        let rules = json!([{"attributePatterns": ["name"], "locales": [locale]}]);
+        let engine = index_names(
+            json!({"localizedAttributes": rules, "typoTolerance": {"enabled": false}}),
+            &[name],
+        );
+        let response =
+            engine.run_search(json!({"q": query, "attributesToHighlight": ["name"]})).unwrap();
+        assert!(
+            response["hits"][0]["_formatted"]["name"].as_str().unwrap().starts_with("<em>"),
+            "{query}"
+        );
+        assert_eq!(
+            search_names(&engine, json!({"q": query, "locales": ["ita"]})),
+            [""; 0],
+            "{query}"
+        );
+    }
+}
+
+#[test]
+fn every_element_of_a_long_array_is_searchable() {
+    let fits =
+        Value::from_iter((0..20_000).map(|number| format!("Honda Civic 1.8 Sport V{number} end")));
+    let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "fits": fits}]));
+    for number in (0..20_000).step_by(997) {
+        assert_eq!(engine.search_ids(json!({"q": format!("\"sport V{number} end\"")})), [1]);
+        assert_eq!(engine.search_ids(json!({"q": format!("\"V{number} end honda\"")})), [0; 0]);
+    }
+}
+
+#[test]
+fn the_last_of_many_words_decides_the_first_hit() {
+    let words =
+        Vec::from_iter((0..63u8).map(|index| {
+            format!("w{}{}", char::from(b'a' + index / 8), char::from(b'a' + index % 8))
+        }));
+    let [left, right] = ["left", "right"].map(|side| format!("{} {side}", words.join(" ")));
+    assert_first_hits(json!({}), &[(&right, &right, &left)]);
+}
