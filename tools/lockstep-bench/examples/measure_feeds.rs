@@ -36,7 +36,11 @@ struct Arguments {
     #[command(flatten)]
     catalog: Catalog,
     /// The steps after the initial load. `unchanged-feed` must follow a step with whole documents.
-    #[arg(long, value_delimiter = ',', default_value = "prices,csv-prices,whole-documents,unchanged-feed,new-text,deletion")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "prices,csv-prices,whole-documents,unchanged-feed,new-text,deletion"
+    )]
     steps: Vec<Step>,
     /// Set `versionAttribute`, and give each step a newer version.
     #[arg(long)]
@@ -49,14 +53,22 @@ struct Arguments {
     output_directory: Option<PathBuf>,
 }
 
-fn encode_rows(catalog: &Catalog, step: Step, ids: std::ops::Range<u64>, revision: Revision) -> Vec<u8> {
+fn encode_rows(
+    catalog: &Catalog,
+    step: Step,
+    ids: std::ops::Range<u64>,
+    revision: Revision,
+) -> Vec<u8> {
     let write_row = |mut output: Vec<u8>, id| {
         match step {
             Step::Prices | Step::CsvPrices => {
                 let (price_cents, stock) = catalog.generate_price(0, id, revision.price);
-                let (id, price) = (encode_id(id), format!("{}.{:02}", price_cents / 100, price_cents % 100));
+                let (id, price) =
+                    (encode_id(id), format!("{}.{:02}", price_cents / 100, price_cents % 100));
                 output.extend(match step {
-                    Step::Prices => format!(r#"{{"id":{id},"price":{price},"stock":{stock}}}"#).into_bytes(),
+                    Step::Prices => {
+                        format!(r#"{{"id":{id},"price":{price},"stock":{stock}}}"#).into_bytes()
+                    }
                     _ => format!("{id},{price},{stock}").into_bytes(),
                 });
             }
@@ -83,11 +95,16 @@ fn create_operation(step: Step, version: Option<String>, is_complete: bool) -> I
     IndexOperation::WriteDocuments {
         index_uid,
         method: if is_update { WriteMethod::Update } else { WriteMethod::Replace },
-        format: if step == Step::CsvPrices { DocumentFormat::Csv { delimiter: None } } else { DocumentFormat::Ndjson },
+        format: if step == Step::CsvPrices {
+            DocumentFormat::Csv { delimiter: None }
+        } else {
+            DocumentFormat::Ndjson
+        },
         primary_key: None,
         skip_creation: false,
         allow_index_creation: false,
-        full_feed: (step == Step::UnchangedFeed && is_complete).then_some(FullFeed { filter: None, max_deleted_millionths: 0 }),
+        full_feed: (step == Step::UnchangedFeed && is_complete)
+            .then_some(FullFeed { filter: None, max_deleted_millionths: 0 }),
         version,
     }
 }
@@ -107,13 +124,15 @@ fn run_task(engine: &Engine, label: &str, operation: IndexOperation, bytes: Vec<
         Ok(validator.finish().map(drop)?)
     })?;
     let megabytes = bytes.len() / 1_000_000;
-    let payload = VerifiedPayload { hash: Digest(blake3::hash(&bytes).into()), bytes: Arc::new(bytes) };
+    let payload =
+        VerifiedPayload { hash: Digest(blake3::hash(&bytes).into()), bytes: Arc::new(bytes) };
     let start = Instant::now();
     let preparation = measure_cpu_time(|| Ok(engine.prepare_task(&operation, &payload)?))?;
     let elapsed = start.elapsed();
     let position = engine.get_version().context("no version")?.position;
     let uid = position.map_or(0, |position| position.task_uid + 1);
-    let task = TaskInput { uid, enqueued_at: 0, operation: Some(operation), payload: Some(payload) };
+    let task =
+        TaskInput { uid, enqueued_at: 0, operation: Some(operation), payload: Some(payload) };
     let batch = BatchInput { uid, engine_version: ENGINE_VERSION, tasks: vec![task] };
     let application = measure_cpu_time(|| {
         let outcomes = engine.apply_batch(&batch)?.outcomes;
@@ -134,23 +153,35 @@ fn main() -> Result<()> {
     let options = EngineOptions { merges_in_background: false, ..EngineOptions::default() };
     let engine = Engine::open(directory.path(), options)?;
     engine.load_committed_state()?;
-    let save_payload = |name: &str, bytes: &[u8]| output_directory.iter().try_for_each(|directory| std::fs::write(directory.join(name), bytes));
+    let save_payload = |name: &str, bytes: &[u8]| {
+        output_directory
+            .iter()
+            .try_for_each(|directory| std::fs::write(directory.join(name), bytes))
+    };
     let mut settings = catalog.build_settings();
     if versioned {
         settings["versionAttribute"] = "version".into();
     }
     save_payload("Settings", settings.to_string().as_bytes())?;
-    let operation = IndexOperation::UpdateSettings { index_uid: Catalog::get_index_uid(0), allow_index_creation: true };
+    let operation = IndexOperation::UpdateSettings {
+        index_uid: Catalog::get_index_uid(0),
+        allow_index_creation: true,
+    };
     run_task(&engine, "Settings", operation, settings.to_string().into())?;
 
     let (size, mut revision) = (catalog.compute_index_size(0), Revision { text: 0, price: 0 });
     let load_length = 300_000_000 / catalog.get_document_bytes();
-    let loads = (0..size).step_by(load_length as usize).map(|start| (Step::Load, start..size.min(start + load_length)));
-    let changes = steps.into_iter().map(|step| (step, 0..rows.min(if step == Step::Deletion { size / 2 } else { size })));
+    let loads = (0..size)
+        .step_by(load_length as usize)
+        .map(|start| (Step::Load, start..size.min(start + load_length)));
+    let changes = steps
+        .into_iter()
+        .map(|step| (step, 0..rows.min(if step == Step::Deletion { size / 2 } else { size })));
     for (number, (step, ids)) in loads.chain(changes).enumerate() {
         revision.price += u64::from(!matches!(step, Step::Load | Step::UnchangedFeed));
         revision.text += u64::from(step == Step::NewText);
-        let operation = create_operation(step, versioned.then(|| number.to_string()), ids.end == size);
+        let operation =
+            create_operation(step, versioned.then(|| number.to_string()), ids.end == size);
         let (label, bytes) = (format!("{step:?}"), encode_rows(&catalog, step, ids, revision));
         save_payload(&label, &bytes)?;
         run_task(&engine, &label, operation, bytes)?;

@@ -112,8 +112,14 @@ pub(crate) fn extract_document_id<'a>(
     } else {
         iterate_fields(document).find(|field| field.name() == primary_key).map(|field| field.value)
     };
-    let value =
-        value.ok_or_else(|| create_error(ErrorCode::MissingDocumentId, "doesn't have a"))?;
+    let value = value.ok_or_else(|| {
+        let mut error = create_error(ErrorCode::MissingDocumentId, "doesn't have a");
+        let mut names = iterate_fields(document).map(|field| field.name());
+        if let Some(name) = names.find(|name| name.trim().eq_ignore_ascii_case(primary_key)) {
+            error.message += &format!(" Rename its attribute `{name}`: names must match exactly.");
+        }
+        error
+    })?;
     parse_document_id(value)
 }
 

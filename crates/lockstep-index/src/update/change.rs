@@ -47,8 +47,8 @@ pub(super) enum Rows {
     None,
 }
 
-pub(super) struct DocumentChange {
-    pub rows: Rows,
+pub(crate) struct DocumentChange {
+    pub(super) rows: Rows,
     /// The filter of the selection, as JSON.
     filter: Option<Value>,
     /// The version of every write and deletion, if they do not have their own.
@@ -60,7 +60,7 @@ pub(super) struct DocumentChange {
 
 impl DocumentChange {
     /// Validates the payload under the primary key and the `versionAttribute` of `index`.
-    pub fn parse(
+    pub(super) fn parse(
         operation: &IndexOperation,
         payload: &VerifiedPayload,
         index: &IndexView,
@@ -123,7 +123,7 @@ impl DocumentChange {
     }
 
     /// Whether `parse` gives the same result for `index`.
-    pub fn is_parsed_for(&self, index: &IndexView) -> bool {
+    pub(super) fn is_parsed_for(&self, index: &IndexView) -> bool {
         self.version_attribute == index.settings().version_attribute
             && self.get_upload().is_none_or(|Upload { payload, requested_primary_key, .. }| {
                 select_primary_key(index, requested_primary_key.as_deref(), &payload.documents)
@@ -131,7 +131,7 @@ impl DocumentChange {
             })
     }
 
-    pub fn get_upload(&self) -> Option<&Upload> {
+    pub(super) fn get_upload(&self) -> Option<&Upload> {
         match &self.rows {
             Rows::Documents(upload) => Some(upload),
             _ => None,
@@ -142,12 +142,12 @@ impl DocumentChange {
         self.get_upload()?.full_feed.as_ref()
     }
 
-    pub fn has_selection(&self) -> bool {
+    pub(super) fn has_selection(&self) -> bool {
         self.filter.is_some() || self.get_full_feed().is_some()
     }
 
     /// The rows that stand for distinct ids, ascending.
-    pub fn list_rows(&self) -> Cow<'_, [u32]> {
+    pub(super) fn list_rows(&self) -> Cow<'_, [u32]> {
         match &self.rows {
             Rows::Documents(upload) => upload.payload.representatives.as_slice().into(),
             Rows::Ids(ids) => (0..ids.get_length()).collect(),
@@ -155,7 +155,7 @@ impl DocumentChange {
         }
     }
 
-    pub fn read_id<'a>(&'a self, row: u32, converter: &'a mut RecordConverter) -> &'a str {
+    pub(super) fn read_id<'a>(&'a self, row: u32, converter: &'a mut RecordConverter) -> &'a str {
         match &self.rows {
             Rows::Documents(upload) => {
                 upload.payload.get_id(upload.payload.read_document(row, converter))
@@ -165,7 +165,7 @@ impl DocumentChange {
         }
     }
 
-    pub fn find_row(&self, id: &str, converter: &mut RecordConverter) -> Option<u32> {
+    pub(super) fn find_row(&self, id: &str, converter: &mut RecordConverter) -> Option<u32> {
         match &self.rows {
             Rows::Documents(upload) => upload.payload.find_representative(id, converter),
             Rows::Ids(ids) => ids.find_position(id),
@@ -173,7 +173,7 @@ impl DocumentChange {
         }
     }
 
-    pub fn get_fixed_version(&self) -> Option<WriteVersion> {
+    pub(super) fn get_fixed_version(&self) -> Option<WriteVersion> {
         self.version.map(|(_, version)| version)
     }
 
@@ -189,7 +189,7 @@ impl DocumentChange {
     }
 
     /// The lowest version of a row that a floor can reject, if there is such a row.
-    pub fn get_oldest_version(&self) -> Option<WriteVersion> {
+    pub(super) fn get_oldest_version(&self) -> Option<WriteVersion> {
         self.get_upload().and(self.get_version_range()).map(|(_, oldest, _)| oldest)
     }
 
@@ -202,7 +202,7 @@ impl DocumentChange {
     }
 
     /// Returns `None` if the task needs its `enqueued_at`, and does not have it yet.
-    pub fn select_task_time(
+    pub(super) fn select_task_time(
         &self,
         index: &IndexView,
         enqueued_at: Option<TimestampMicros>,
@@ -215,7 +215,7 @@ impl DocumentChange {
 
     /// Runs the checks and updates that precede those of single documents, and returns the filter
     /// of the selection. Its cost does not depend on the number of documents.
-    pub fn begin_change(&self, index: &mut IndexView) -> Result<Option<Filter>, ApiError> {
+    pub(super) fn begin_change(&self, index: &mut IndexView) -> Result<Option<Filter>, ApiError> {
         if let Some(upload) = self.get_upload() {
             upload.check_documents(index)?;
             if upload.payload.documents.document_count() > 0
@@ -236,7 +236,7 @@ impl DocumentChange {
     }
 
     /// Fails on a version from the future, which would block every later write to its document.
-    pub fn check_version_lead(&self, enqueued_at: TimestampMicros) -> Result<(), ApiError> {
+    pub(super) fn check_version_lead(&self, enqueued_at: TimestampMicros) -> Result<(), ApiError> {
         let limit = WriteVersion::from_timestamp(enqueued_at + MAX_VERSION_LEAD_MICROS);
         let message = "The version is more than a day ahead of the cluster's clock.";
         let create_error = || ApiError::new(ErrorCode::InvalidDocumentVersion, message);
@@ -254,7 +254,7 @@ impl DocumentChange {
     }
 
     /// Accounts for the documents that were written, of which `selected_count` were selected.
-    pub fn finish_change(
+    pub(super) fn finish_change(
         &self,
         (files, index): (&FileStore, &mut IndexView),
         summary: &ChangeSummary,

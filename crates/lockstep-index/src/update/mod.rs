@@ -156,6 +156,9 @@ impl<'a> TaskApplier<'a> {
                 Some(Preparation::Change(change)) => {
                     change.apply_to(files, index, task.enqueued_at)
                 }
+                Some(Preparation::Parsed(change)) if change.is_parsed_for(index) => {
+                    Some(write::apply_change(files, index, change, task.enqueued_at))
+                }
                 Some(invalid @ Preparation::InvalidPayload { error, .. }) => {
                     invalid.is_valid_for(index).then(|| Err(error.clone().into()))
                 }

@@ -39,6 +39,8 @@ const MAX_REFINED_PAYLOAD_BYTES: usize = 256 << 10;
 /// The result of a task on an earlier version. It saves time and never changes an outcome.
 pub(crate) enum Preparation {
     Change(Box<PreparedChange>),
+    /// The change fails a check of the whole index, or needs the time of its task.
+    Parsed(Arc<DocumentChange>),
     /// The payload is invalid under this primary key and `versionAttribute`.
     InvalidPayload {
         primary_key: Option<String>,
@@ -54,6 +56,9 @@ impl Preparation {
     pub fn is_valid_for(&self, index: &IndexView) -> bool {
         match self {
             Self::Change(change) => change.is_valid_for(index),
+            Self::Parsed(change) => {
+                change.is_parsed_for(index) && !PreparedChange::is_possible(change, index)
+            }
             Self::InvalidPayload { primary_key, version_attribute, .. } => {
                 primary_key.as_deref() == index.primary_key()
                     && *version_attribute == index.settings().version_attribute
@@ -107,9 +112,11 @@ pub(crate) fn prepare_task(
     Ok(match DocumentChange::parse(operation, payload, &index) {
         Ok(change) => {
             let input_bytes = estimate_input_bytes(version, operation, payload);
-            PreparedChange::new(files, &index, Arc::new(change), input_bytes)?
-                .map(Box::new)
-                .map(Preparation::Change)
+            let change = Arc::new(change);
+            let prepared = PreparedChange::new(files, &index, change.clone(), input_bytes)?;
+            Some(prepared.map_or(Preparation::Parsed(change), |prepared| {
+                Preparation::Change(Box::new(prepared))
+            }))
         }
         Err(error) => Some(Preparation::InvalidPayload {
             primary_key: index.metadata.primary_key.clone(),

@@ -84,6 +84,12 @@ impl PreparedChange {
         Ok(Some(Self { change, input_bytes, task_time, base, selection, outcome }))
     }
 
+    /// Whether `new` gets past the checks of the whole index.
+    pub(super) fn is_possible(change: &DocumentChange, index: &IndexView) -> bool {
+        begin_preparation(change, index)
+            .is_some_and(|(base, _)| change.select_task_time(&base, None).is_some())
+    }
+
     pub(super) fn estimate_changes(&self, index: &IndexView) -> usize {
         estimate_changes(&self.base, index)
     }

@@ -55,6 +55,7 @@ fn only_the_id_marks_a_row_of_totals_or_a_note() {
         ("Prices exclude VAT,", "a note"),
         ("A2 ,3", "a space"),
         ("4.00638E+12,3", "reformatted"),
+        ("100\u{a0}234,3", "reformatted"),
         ("1234.0,3", "reformatted"),
         (",3", "identifier `null` is invalid"),
     ] {

@@ -78,7 +78,7 @@ fn is_note_row(document: &str, id: &str) -> bool {
         && iterate_other_values(document, id).next().is_none()
 }
 
-/// Recognizes `1.23457E+11`, `1234.0` and `1,234`.
+/// Recognizes `1.23457E+11`, `1234.0`, `1,234`, and digit groups with no-break spaces.
 fn is_formatted_number(id: &str) -> bool {
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     let is_scientific =
@@ -91,6 +91,7 @@ fn is_formatted_number(id: &str) -> bool {
             && groups.split(',').all(|group| group.len() == 3 && is_digits(group))
     });
     is_scientific
+        || id.contains(['\u{a0}', '\u{202f}']) && id.split(['\u{a0}', '\u{202f}']).all(is_digits)
         || is_grouped
         || [".0", ".00"].iter().any(|zero| id.strip_suffix(zero).is_some_and(is_digits))
 }
