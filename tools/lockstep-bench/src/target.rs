@@ -1,7 +1,7 @@
 //! The HTTP client of the system under test, with health checks and failover.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,6 +17,9 @@ use crate::workload::{Catalog, Change, Request, Update};
 
 const SEARCH_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
+/// Each check implies the previous one.
+const HEALTH_PATHS: [&str; 2] = ["/health", "/health/fresh"];
+const FRESH_LEVEL: u8 = HEALTH_PATHS.len() as u8;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(900);
 const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
 
@@ -47,7 +50,8 @@ pub struct TargetOptions {
 #[derive(Clone)]
 pub struct Target {
     pub options: Arc<TargetOptions>,
-    is_healthy: Arc<[AtomicBool]>,
+    /// For each node, how many of `HEALTH_PATHS` it passes.
+    health_levels: Arc<[AtomicU8]>,
     open_search_counts: Arc<[AtomicU32]>,
     client: reqwest::Client,
 }
@@ -100,9 +104,14 @@ fn build_client() -> reqwest::Client {
 
 impl Target {
     pub fn new(options: TargetOptions) -> Self {
-        let is_healthy = options.urls.iter().map(|_| AtomicBool::new(true)).collect();
+        let health_levels = options.urls.iter().map(|_| AtomicU8::new(FRESH_LEVEL)).collect();
         let open_search_counts = options.urls.iter().map(|_| AtomicU32::new(0)).collect();
-        Self { options: Arc::new(options), is_healthy, open_search_counts, client: build_client() }
+        Self {
+            options: Arc::new(options),
+            health_levels,
+            open_search_counts,
+            client: build_client(),
+        }
     }
 
     /// Shares the health state but not the connections, for use on another thread.
@@ -132,23 +141,31 @@ impl Target {
         }
     }
 
-    /// Distributes consecutive numbers over the healthy nodes, or over all when none is healthy.
+    /// Whether a load balancer would use `node`: no other node passes more health checks.
+    fn is_healthy(&self, node: usize) -> bool {
+        let level = self.health_levels[node].load(Relaxed);
+        level == FRESH_LEVEL || self.health_levels.iter().all(|other| other.load(Relaxed) <= level)
+    }
+
+    /// Distributes consecutive numbers over the healthy nodes.
     fn select_node(&self, number: u64) -> usize {
-        let node_count = self.is_healthy.len();
-        let mut healthy_nodes = (0..node_count).filter(|node| self.is_healthy[*node].load(Relaxed));
+        let mut healthy_nodes = (0..self.health_levels.len()).filter(|node| self.is_healthy(*node));
         let healthy_count = healthy_nodes.clone().count().max(1);
-        healthy_nodes.nth(number as usize % healthy_count).unwrap_or(number as usize % node_count)
+        healthy_nodes.nth(number as usize % healthy_count).unwrap_or(0)
     }
 
     /// Checks a Lockstep node as a load balancer does, and returns whether it is fresh.
     pub async fn check_health(&self, node: usize) -> bool {
-        let is_fresh = send_request(
-            self.build_request(node, Method::GET, "/health/fresh").timeout(HEALTH_TIMEOUT),
-        )
-        .await
-        .is_ok();
-        self.is_healthy[node].store(is_fresh, Relaxed);
-        is_fresh
+        let mut level = FRESH_LEVEL;
+        for path in HEALTH_PATHS.iter().rev() {
+            let request = self.build_request(node, Method::GET, path).timeout(HEALTH_TIMEOUT);
+            if send_request(request).await.is_ok() {
+                break;
+            }
+            level -= 1;
+        }
+        self.health_levels[node].store(level, Relaxed);
+        level == FRESH_LEVEL
     }
 
     pub async fn fetch_applied_task_uid(&self, node: usize) -> Option<u64> {
@@ -188,15 +205,15 @@ impl Target {
             self.open_search_counts[node].fetch_sub(1, Relaxed);
             result
         };
-        let candidate_count = if self.options.least_requests { self.is_healthy.len() } else { 1 };
+        let candidate_count =
+            if self.options.least_requests { self.health_levels.len() } else { 1 };
         let candidates = (number..).take(candidate_count).map(|number| self.select_node(number));
         let node =
             candidates.min_by_key(|node| self.open_search_counts[*node].load(Relaxed)).unwrap_or(0);
         let mut result = send_to(node).await;
-        let node_count = self.is_healthy.len();
+        let node_count = self.health_levels.len();
         let other_nodes = (1..node_count).map(|step| (node + step) % node_count);
-        for (retry_count, other) in
-            other_nodes.filter(|other| self.is_healthy[*other].load(Relaxed)).enumerate()
+        for (retry_count, other) in other_nodes.filter(|other| self.is_healthy(*other)).enumerate()
         {
             match &result {
                 Err(error) if retry_count == 0 || error.is::<reqwest::Error>() => {
@@ -305,15 +322,13 @@ impl Target {
                     "/indexes/{}/search?limit=0&minTaskUid={task_uid}",
                     Catalog::get_index_uid(index)
                 );
-                let waits = (0..self.is_healthy.len()).map(|node| async move {
+                let waits = (0..self.health_levels.len()).map(|node| async move {
                     let build_probe = || {
                         self.build_request(node, Method::GET, path)
                             .header("lockstep-read", "local")
                             .timeout(SEARCH_ATTEMPT_TIMEOUT)
                     };
-                    while self.is_healthy[node].load(Relaxed)
-                        && send_request(build_probe()).await.is_err()
-                    {
+                    while self.is_healthy(node) && send_request(build_probe()).await.is_err() {
                         tokio::time::sleep(Duration::from_millis(10)).await;
                     }
                 });
