@@ -21,7 +21,7 @@ impl Default for StorageLimits {
     fn default() -> Self {
         Self {
             max_heap_section_bytes: 1 << 20,
-            max_segment_document_count: 4_000_000,
+            max_segment_document_count: 16_000_000,
             max_build_bytes: 384 << 20,
             max_merge_heap_bytes: 1 << 30,
             min_compressed_bytes: 1 << 20,

@@ -247,7 +247,9 @@ impl IndexEngine for Engine {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
-        catch_failures(|| self.components.preparer.prepare_task(operation, payload))
+        let result = catch_failures(|| self.components.preparer.prepare_task(operation, payload));
+        // The files of a preparation that filled the disk must not refuse the next write.
+        result.inspect_err(|_| self.components.checkpointer.delete_unused_files())
     }
 
     fn estimate_task_bytes(&self, operation: &IndexOperation, payload: &VerifiedPayload) -> u64 {

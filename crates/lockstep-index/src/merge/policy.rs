@@ -51,7 +51,7 @@ pub struct MergePolicy {
 
 impl Default for MergePolicy {
     fn default() -> Self {
-        Self { max_merge_bytes: 1536 << 20, large_merge_bytes: 8 << 20, tail_document_count: 4096 }
+        Self { max_merge_bytes: 8 << 30, large_merge_bytes: 8 << 20, tail_document_count: 4096 }
     }
 }
 

@@ -1,21 +1,50 @@
-//! Merges text sections, a few shards at a time.
+//! Merges text sections term by term, with a bounded number of shards in memory.
+//!
+//! The ordinal map keeps the order of each input, so a posting list is mapped and merged without
+//! sorting. The output depends only on the occurrences, and not on how the inputs stored them.
 
 use std::io::{self, Write};
 
-use super::section::{SectionTables, Shard, write_section};
+use super::dictionary::{Offsets, PostingsRange, TermIterator};
+use super::field_groups::{FieldGroup, FieldGroups};
+use super::section::{SectionTables, Shard, get_namespace, write_section};
+use super::shard_postings::MIN_LIST_LENGTH;
 use super::shard_writer::ShardWriter;
-use super::{Occurrence, TermRange, TextReader, sort_by_ordinal};
+use super::{ANY_FIELD, Occurrence, TermRange, TextReader};
+use crate::OrdinalMap;
+use crate::analysis::Namespace;
 
-const CONCURRENT_SHARD_COUNT: usize = 8;
+/// Merging a shard takes about this many times its input bytes of heap.
+const HEAP_BYTES_PER_INPUT_BYTE: u64 = 5;
+
+/// Shards are merged at the same time while they need at most this much heap together.
+const WINDOW_HEAP_BYTES: u64 = 256 << 20;
+
+/// Inline occurrences that are mapped at a time, so that their cache misses overlap.
+const INLINE_BATCH_LENGTH: u32 = 512;
 
 pub struct TextMergeInput<'a> {
     pub reader: &'a TextReader,
-    /// The new ordinal of each document, or `u32::MAX` if it is deleted.
+    /// The new ordinal of each document, or [`OrdinalMap::DELETED`]. The others ascend.
     pub ordinal_map: &'a [u32],
 }
 
-/// Writes the section of a segment with `document_count` documents. Memory use is proportional to
-/// the largest shards.
+/// Lists the shards of `readers` in order, each with the heap that its merge needs.
+fn list_shards<'a>(readers: impl Iterator<Item = &'a TextReader>) -> Vec<(usize, u64)> {
+    let mut heap_bytes = std::collections::BTreeMap::new();
+    for (number, size_bytes) in readers.flat_map(TextReader::iterate_shard_sizes) {
+        *heap_bytes.entry(number).or_insert(0) += size_bytes as u64 * HEAP_BYTES_PER_INPUT_BYTE;
+    }
+    Vec::from_iter(heap_bytes)
+}
+
+/// An estimate of the peak heap bytes of [`merge_text`].
+pub fn estimate_text_merge_heap<'a>(readers: impl Iterator<Item = &'a TextReader>) -> u64 {
+    let sizes = list_shards(readers).into_iter().map(|(_, heap_bytes)| heap_bytes);
+    sizes.clone().sum::<u64>().min(WINDOW_HEAP_BYTES).max(sizes.max().unwrap_or(0))
+}
+
+/// Writes the section of a segment with `document_count` documents.
 pub fn merge_text(
     inputs: &[TextMergeInput<'_>],
     document_count: u32,
@@ -23,14 +52,127 @@ pub fn merge_text(
 ) -> io::Result<()> {
     let input_tables = Vec::from_iter(inputs.iter().map(|input| input.reader.get_fields()));
     let (tables, field_maps) = SectionTables::unite(document_count, &input_tables);
-    let shard_numbers = inputs.iter().flat_map(|input| input.reader.iterate_shard_numbers());
+    let (mut windows, mut free_bytes) = (Vec::<Vec<usize>>::new(), 0);
+    for (number, heap_bytes) in list_shards(inputs.iter().map(|input| input.reader)) {
+        match windows.last_mut().filter(|_| heap_bytes <= free_bytes) {
+            Some(window) => window.push(number),
+            None => {
+                windows.push(vec![number]);
+                free_bytes = WINDOW_HEAP_BYTES;
+            }
+        }
+        free_bytes = free_bytes.saturating_sub(heap_bytes);
+    }
     write_section(
         &tables,
-        shard_numbers,
-        CONCURRENT_SHARD_COUNT,
+        windows,
         |number| merge_shard(inputs, &field_maps, &tables, number),
         output,
     )
+}
+
+/// The position in one input's shard.
+struct Cursor<'a> {
+    input: &'a TextMergeInput<'a>,
+    field_map: &'a [u32],
+    terms: TermIterator<'a>,
+    range: TermRange,
+    /// The inline occurrences from `inline_start` on, with their new ordinals and fields.
+    inline: Vec<Occurrence>,
+    inline_start: u32,
+    inline_end: u32,
+}
+
+impl Cursor<'_> {
+    /// The current term's inline occurrences, those of deleted documents included.
+    fn read_inline(&mut self) -> &[Occurrence] {
+        let PostingsRange { start, end, .. } = self.range.postings;
+        if end.inline - self.inline_start > self.inline.len() as u32 {
+            let batch_end = end.inline.max(self.inline_end.min(start.inline + INLINE_BATCH_LENGTH));
+            let mut batch = self.range;
+            batch.postings.end = Offsets { inline: batch_end, ..end };
+            self.inline.clear();
+            self.inline_start = start.inline;
+            self.input.reader.read_inline_positions(batch, &mut self.inline);
+            for occurrence in &mut self.inline {
+                occurrence.ordinal = self.input.ordinal_map[occurrence.ordinal as usize];
+                occurrence.field = self.field_map[occurrence.field as usize];
+            }
+        }
+        &self.inline
+            [(start.inline - self.inline_start) as usize..(end.inline - self.inline_start) as usize]
+    }
+
+    fn has_lists(&self) -> bool {
+        self.range.postings.start.list < self.range.postings.end.list
+    }
+
+    /// Merges the current term's lists into `groups`.
+    fn merge_lists(&self, groups: &mut FieldGroups, has_positions: bool, buffer: &mut FieldGroup) {
+        let lists = self.input.reader.iterate_lists(self.range);
+        for list in lists.filter(|list| list.label.field != ANY_FIELD) {
+            let group = groups.get_group(self.field_map[list.label.field as usize]);
+            let (run_start, count) = (group.ordinals.len(), list.entry_count as usize);
+            group.ordinals.reserve_exact(count);
+            group.positions.reserve_exact(count * usize::from(has_positions));
+            list.visit_entries(|ordinals, positions| {
+                let start = group.ordinals.len();
+                let map = self.input.ordinal_map;
+                group.ordinals.extend(ordinals.iter().map(|&ordinal| map[ordinal as usize]));
+                if has_positions {
+                    group.positions.extend_from_slice(positions);
+                }
+                remove_deleted(group, start);
+            });
+            merge_last_run(group, run_start, buffer);
+        }
+    }
+}
+
+/// Removes the entries of deleted documents from `start` on, without a branch for each.
+fn remove_deleted(FieldGroup { ordinals, positions, .. }: &mut FieldGroup, start: usize) {
+    if !ordinals[start..].contains(&OrdinalMap::DELETED) {
+        return;
+    }
+    let mut length = start;
+    for index in start..ordinals.len() {
+        let ordinal = ordinals[index];
+        ordinals[length] = ordinal;
+        if let Some(&position) = positions.get(index) {
+            positions[length] = position;
+        }
+        length += usize::from(ordinal != OrdinalMap::DELETED);
+    }
+    ordinals.truncate(length);
+    positions.truncate(length);
+}
+
+/// Merges the ascending entries before and from `start`, which share no document. Only the first
+/// run is copied, so it should be the shorter one.
+fn merge_last_run(
+    FieldGroup { ordinals, positions, .. }: &mut FieldGroup,
+    start: usize,
+    buffer: &mut FieldGroup,
+) {
+    let Some(&first) = ordinals.get(start) else { return };
+    let mut target = ordinals[..start].partition_point(|&ordinal| ordinal < first);
+    ordinals[target..start].clone_into(&mut buffer.ordinals);
+    positions.get(target..start).unwrap_or_default().clone_into(&mut buffer.positions);
+    let (mut left, mut right) = (0, start);
+    while left < buffer.ordinals.len() && right < ordinals.len() {
+        let takes_left = buffer.ordinals[left] < ordinals[right];
+        ordinals[target] = buffer.ordinals[left].min(ordinals[right]);
+        if let Some(&position) = positions.get(right) {
+            positions[target] =
+                std::hint::select_unpredictable(takes_left, buffer.positions[left], position);
+        }
+        (left, right, target) =
+            (left + usize::from(takes_left), right + usize::from(!takes_left), target + 1);
+    }
+    ordinals[target..right].copy_from_slice(&buffer.ordinals[left..]);
+    if !positions.is_empty() {
+        positions[target..right].copy_from_slice(&buffer.positions[left..]);
+    }
 }
 
 fn merge_shard(
@@ -41,35 +183,71 @@ fn merge_shard(
 ) -> Option<Shard<Vec<u8>>> {
     let mut cursors = Vec::new();
     for (input, field_map) in inputs.iter().zip(field_maps) {
-        if let Some((dictionary, root)) = input.reader.get_dictionary(shard_number) {
-            let mut terms = dictionary.iterate_terms(root);
-            cursors.extend(terms.advance().map(|postings| (terms, postings, input, field_map)));
-        }
+        let Some((dictionary, root)) = input.reader.get_dictionary(shard_number) else { continue };
+        let mut terms = dictionary.iterate_terms(root);
+        let Some(postings) = terms.advance() else { continue };
+        let range = TermRange { shard_number: shard_number as u16, postings };
+        let (inline, inline_end) = (Vec::new(), root.end.inline);
+        cursors.push(Box::new(Cursor {
+            input,
+            field_map,
+            terms,
+            range,
+            inline,
+            inline_start: 0,
+            inline_end,
+        }));
     }
+    cursors.sort_by(|left, right| right.terms.term.cmp(&left.terms.term));
 
-    let mut writer = ShardWriter::new(tables, shard_number);
-    let (mut term, mut merged, mut occurrences) = (Vec::new(), Vec::new(), Vec::new());
-    while let Some(smallest) = cursors.iter().map(|(terms, ..)| &terms.term).min() {
-        term.clone_from(smallest);
-        merged.clear();
-        cursors.retain_mut(|(terms, postings, input, field_map)| {
-            if terms.term != term {
-                return true;
+    let has_positions = get_namespace(shard_number) == Namespace::Words;
+    let (mut writer, mut groups) =
+        (ShardWriter::new(tables, shard_number), FieldGroups::new(tables));
+    let (mut current, mut occurrences, mut buffer) =
+        (Vec::new(), Vec::new(), FieldGroup::default());
+    // `cursors` descends by term, and `current` has those of the smallest.
+    while let Some(first) = cursors.pop() {
+        current.push(first);
+        while let Some(cursor) = cursors.pop_if(|cursor| cursor.terms.term == current[0].terms.term)
+        {
+            current.push(cursor);
+        }
+        occurrences.clear();
+        for cursor in &mut current {
+            let inline = cursor.read_inline().iter();
+            occurrences
+                .extend(inline.filter(|occurrence| occurrence.ordinal != OrdinalMap::DELETED));
+        }
+        occurrences.sort_unstable();
+        if !has_positions {
+            occurrences.dedup();
+        }
+        if current.iter().any(|cursor| cursor.has_lists()) {
+            groups.add_occurrences(&occurrences, has_positions);
+            current.sort_by_key(|cursor| cursor.input.ordinal_map.len());
+            current
+                .iter()
+                .for_each(|cursor| cursor.merge_lists(&mut groups, has_positions, &mut buffer));
+            if groups.count_entries() < MIN_LIST_LENGTH {
+                occurrences.clear();
+                groups.drain_groups(|groups| {
+                    occurrences.extend(groups.iter().flat_map(FieldGroup::iterate_occurrences))
+                });
+                occurrences.sort_unstable();
+                writer.add_term(&current[0].terms.term, &occurrences);
+            } else {
+                writer.add_frequent_term(&current[0].terms.term, &mut groups);
             }
-            let range = TermRange { shard_number: shard_number as u16, postings: *postings };
-            input.reader.visit_occurrences(range, &mut occurrences, |occurrence| {
-                let ordinal = input.ordinal_map[occurrence.ordinal as usize];
-                let field = field_map[occurrence.field as usize];
-                merged.extend((ordinal != u32::MAX).then_some(Occurrence {
-                    ordinal,
-                    field,
-                    ..occurrence
-                }));
-            });
-            terms.advance().map(|next| *postings = next).is_some()
-        });
-        sort_by_ordinal(&mut merged);
-        writer.add_term(&term, &merged);
+        } else {
+            writer.add_term(&current[0].terms.term, &occurrences);
+        }
+        for mut cursor in current.drain(..) {
+            if let Some(postings) = cursor.terms.advance() {
+                cursor.range.postings = postings;
+                let index = cursors.iter().rposition(|other| other.terms.term >= cursor.terms.term);
+                cursors.insert(index.map_or(0, |index| index + 1), cursor);
+            }
+        }
     }
     writer.finish()
 }

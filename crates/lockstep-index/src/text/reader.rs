@@ -59,8 +59,12 @@ impl TextReader {
         &self.footer.tables.fields
     }
 
-    pub(super) fn iterate_shard_numbers(&self) -> impl Iterator<Item = usize> {
-        self.footer.shards.iter().map(|&(number, _)| number.into())
+    /// Iterates over the number and the size in bytes of each shard.
+    pub(super) fn iterate_shard_sizes(&self) -> impl Iterator<Item = (usize, usize)> {
+        let starts = self.footer.shards.iter().map(|(_, shard)| shard.word_filter);
+        let ends = starts.skip(1).chain([self.bytes.len()]);
+        let shards = self.footer.shards.iter().zip(ends);
+        shards.map(|((number, shard), end)| (usize::from(*number), end - shard.word_filter))
     }
 
     #[inline]

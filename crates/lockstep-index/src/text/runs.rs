@@ -3,8 +3,10 @@
 
 use std::io::{self, Write};
 
+use itertools::Itertools;
+
 use super::interner::{Term, TermInterner};
-use super::section::{SHARD_COUNT, SectionTables, Shard, write_section};
+use super::section::{SectionTables, Shard, write_section};
 use super::shard_writer::ShardWriter;
 use super::{Field, Occurrence};
 
@@ -67,8 +69,7 @@ pub fn write_text(runs: &[TextRun], output: &mut impl Write) -> io::Result<()> {
     let shard_numbers = runs.iter().flat_map(TextRun::iterate_shard_numbers);
     write_section(
         &tables,
-        shard_numbers,
-        SHARD_COUNT,
+        vec![shard_numbers.sorted_unstable().dedup().collect()],
         |number| build_shard(runs, &field_maps, &tables, number),
         output,
     )

@@ -157,12 +157,11 @@ impl Footer {
     }
 }
 
-/// Writes the shards `shard_numbers`, which may repeat, and the footer. Builds up to `window_length`
-/// shards at a time on the current rayon pool.
+/// Writes the ascending shard numbers of `windows`, and the footer. Builds the shards of one window
+/// at a time on the current rayon pool.
 pub(super) fn write_section(
     tables: &SectionTables,
-    shard_numbers: impl Iterator<Item = usize>,
-    window_length: usize,
+    windows: Vec<Vec<usize>>,
     build_shard: impl Fn(usize) -> Option<Shard<Vec<u8>>> + Sync,
     output: &mut dyn Write,
 ) -> io::Result<()> {
@@ -178,15 +177,10 @@ pub(super) fn write_section(
         length += part.len();
         Ok(length - part.len())
     };
-    let mut shard_numbers: Vec<_> = shard_numbers.collect();
-    shard_numbers.sort_unstable();
-    shard_numbers.dedup();
-    let mut shards = Vec::with_capacity(shard_numbers.len());
-    for window in shard_numbers.chunks(if tables.document_count < MIN_PARALLEL_DOCUMENT_COUNT {
-        1
-    } else {
-        window_length
-    }) {
+    let mut shards = Vec::new();
+    let max_length =
+        if tables.document_count < MIN_PARALLEL_DOCUMENT_COUNT { 1 } else { SHARD_COUNT };
+    for window in windows.iter().flat_map(|window| window.chunks(max_length)) {
         let built = map_in_parallel(window.to_vec(), |number| io::Result::Ok(build_shard(number)))?;
         for (&number, shard) in window.iter().zip(built) {
             let Some(shard) = shard else { continue };

@@ -8,11 +8,12 @@ use lockstep_codec::packed::PackedLayout;
 use lockstep_codec::postings::{ListLabel, PostingsWriter};
 
 use super::dictionary::{Node, Offsets};
+use super::field_groups::{FieldGroup, FieldGroups};
 use super::section::{InlineFormat, SectionTables, Shard};
 use super::{ANY_FIELD, Occurrence, radix_sort_by_key};
 
 /// Fewer occurrences of a term in a field are stored inline.
-const MIN_LIST_LENGTH: usize = 48;
+pub(super) const MIN_LIST_LENGTH: usize = 48;
 /// Probing lists with fewer documents than this one by one is cheap enough without a union.
 const MIN_UNION_LENGTH: usize = 512;
 /// A union with one in this many documents is a bitmap. It is then about four times as large as the
@@ -36,17 +37,7 @@ pub(super) struct ShardPostings {
     inline_positions: Vec<u32>,
     lists: PostingsWriter,
     covers: Vec<u8>,
-    /// By field, one plus its index in `groups` while a term is written, and otherwise zero.
-    group_numbers: Vec<u32>,
-    groups: Vec<FieldGroup>,
-}
-
-/// The occurrences of a term in one field.
-#[derive(Default)]
-struct FieldGroup {
-    field: u32,
-    ordinals: Vec<u32>,
-    positions: Vec<u32>,
+    groups: FieldGroups,
 }
 
 impl ShardPostings {
@@ -60,8 +51,7 @@ impl ShardPostings {
             inline_positions: Vec::new(),
             lists: PostingsWriter::default(),
             covers: Vec::new(),
-            group_numbers: vec![0; tables.fields.len()],
-            groups: Vec::new(),
+            groups: FieldGroups::new(tables),
         }
     }
 
@@ -88,8 +78,16 @@ impl ShardPostings {
         if occurrences.len() < MIN_LIST_LENGTH {
             occurrences.iter().for_each(|&occurrence| self.write_inline(occurrence));
         } else {
-            self.write_frequent_term(occurrences);
+            let mut groups = std::mem::take(&mut self.groups);
+            groups.add_occurrences(occurrences, self.is_words);
+            groups.drain_groups(|groups| self.write_groups(groups));
+            self.groups = groups;
         }
+        self.get_end()
+    }
+
+    #[inline]
+    pub fn get_end(&self) -> Offsets {
         Offsets { inline: self.inline_count, list: self.lists.get_list_count() }
     }
 
@@ -100,56 +98,22 @@ impl ShardPostings {
         self.inline_count += 1;
     }
 
-    fn write_frequent_term(&mut self, occurrences: &[Occurrence]) {
-        let (mut groups, mut group_count) = (std::mem::take(&mut self.groups), 0);
-        for &Occurrence { ordinal, field, position } in occurrences {
-            let number = &mut self.group_numbers[field as usize];
-            if *number == 0 {
-                groups.extend((groups.len() == group_count).then(FieldGroup::default));
-                groups[group_count].field = field;
-                group_count += 1;
-                *number = group_count as u32;
-            }
-            let group = &mut groups[*number as usize - 1];
-            if self.is_words || group.ordinals.last() != Some(&ordinal) {
-                group.ordinals.push(ordinal);
-                group.positions.extend(self.is_words.then_some(position));
-            }
-        }
-        groups[..group_count]
-            .sort_unstable_by_key(|group| (Reverse(group.ordinals.len()), group.field));
-        let lengths = groups[..group_count].iter().map(|group| group.ordinals.len());
+    /// Writes the postings of a frequent term. `groups` descend by length.
+    pub fn write_groups(&mut self, groups: &[FieldGroup]) {
+        let lengths = groups.iter().map(|group| group.ordinals.len());
         let lengths = Vec::from_iter(lengths.take_while(|&length| length >= MIN_LIST_LENGTH));
-        let first_covered = self.plan_union(&lengths);
-        for (index, group) in groups[..group_count].iter().enumerate() {
-            let is_covered = (first_covered..lengths.len()).contains(&index);
-            self.group_numbers[group.field as usize] = is_covered.into();
-            if index < lengths.len() {
-                self.write_list(
-                    ListLabel { field: group.field, is_covered },
-                    &group.ordinals,
-                    &group.positions,
-                );
-                continue;
-            }
-            for (index, &ordinal) in group.ordinals.iter().enumerate() {
-                let position = group.positions.get(index).copied().unwrap_or(0);
-                self.write_inline(Occurrence { ordinal, field: group.field, position });
-            }
+        let (first_covered, mut covered_lists) = (self.plan_union(&lengths), Vec::new());
+        for (index, group) in groups[..lengths.len()].iter().enumerate() {
+            let label = ListLabel { field: group.field, is_covered: index >= first_covered };
+            let list = self.write_list(label, &group.ordinals, &group.positions);
+            covered_lists.extend(label.is_covered.then_some(list));
         }
-        if first_covered < lengths.len() {
-            let covered =
-                occurrences.iter().filter(|it| self.group_numbers[it.field as usize] != 0);
-            let mut ordinals = Vec::from_iter(covered.map(|occurrence| occurrence.ordinal));
-            ordinals.dedup();
-            self.write_list(ListLabel { field: ANY_FIELD, is_covered: false }, &ordinals, &[]);
+        for group in &groups[lengths.len()..] {
+            group.iterate_occurrences().for_each(|occurrence| self.write_inline(occurrence));
         }
-        for group in &mut groups[..group_count] {
-            self.group_numbers[group.field as usize] = 0;
-            group.ordinals.clear();
-            group.positions.clear();
+        if !covered_lists.is_empty() {
+            self.write_united(ANY_FIELD, Vec::new(), &covered_lists);
         }
-        self.groups = groups;
     }
 
     /// Given the descending lengths of some lists, returns the first that their union covers. A list

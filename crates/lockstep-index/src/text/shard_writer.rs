@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::Occurrence;
 use super::dictionary::{NO_COVER, Node, Offsets, write_branch, write_bucket};
+use super::field_groups::FieldGroups;
 use super::section::{SectionTables, Shard, get_namespace};
 use super::shard_postings::ShardPostings;
 use super::suffix_filter::build_suffix_filter;
@@ -55,6 +56,13 @@ impl ShardWriter {
             let end = self.postings.write_term(occurrences);
             self.terms.push(Term { text_end: self.term_bytes.len(), end });
         }
+    }
+
+    /// Like [`Self::add_term`], for at least `MIN_LIST_LENGTH` occurrences. Empties `groups`.
+    pub fn add_frequent_term(&mut self, suffix: &[u8], groups: &mut FieldGroups) {
+        self.term_bytes.extend_from_slice(suffix);
+        groups.drain_groups(|groups| self.postings.write_groups(groups));
+        self.terms.push(Term { text_end: self.term_bytes.len(), end: self.postings.get_end() });
     }
 
     /// Returns `None` if the shard has no terms.

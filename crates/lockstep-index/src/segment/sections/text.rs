@@ -10,7 +10,10 @@ use crate::parallel::{map_in_parallel, split_range};
 use crate::schema::Schema;
 use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
 use crate::storage::SectionWriter;
-use crate::text::{TextBuilder, TextMergeInput, TextReader, TextRun, merge_text, write_text};
+use crate::text::{
+    TextBuilder, TextMergeInput, TextReader, TextRun, estimate_text_merge_heap, merge_text,
+    write_text,
+};
 use crate::{Blob, Flattener};
 
 /// Bounds on the JSON that one thread tokenizes at a time. Its terms should fit in the L2 cache.
@@ -58,7 +61,7 @@ impl SectionFormat for TextReader {
     }
 
     fn estimate_merge_heap(inputs: &[SegmentView]) -> u64 {
-        inputs.iter().map(|input| input.text.section.bytes.len() as u64).sum()
+        estimate_text_merge_heap(inputs.iter().map(SegmentView::text))
     }
 
     fn open(bytes: Blob) -> io::Result<Self> {

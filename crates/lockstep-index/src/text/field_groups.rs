@@ -1,0 +1,84 @@
+//! The occurrences of one frequent term, grouped by field.
+
+use std::cmp::Reverse;
+
+use super::Occurrence;
+use super::section::SectionTables;
+
+/// A longer group is freed after its term, so that the groups do not all keep their peak sizes.
+const MAX_REUSED_LENGTH: usize = 1 << 18;
+
+/// The occurrences of a term in one field, by ascending ordinal.
+#[derive(Default)]
+pub(super) struct FieldGroup {
+    pub field: u32,
+    pub ordinals: Vec<u32>,
+    /// Empty unless the term is a word.
+    pub positions: Vec<u32>,
+}
+
+impl FieldGroup {
+    pub fn iterate_occurrences(&self) -> impl Iterator<Item = Occurrence> {
+        self.ordinals.iter().enumerate().map(|(index, &ordinal)| {
+            let position = self.positions.get(index).copied().unwrap_or(0);
+            Occurrence { ordinal, field: self.field, position }
+        })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FieldGroups {
+    /// By field, one plus its index in `groups`, or zero.
+    numbers: Vec<u32>,
+    /// Those from `group_count` on are empty, and keep their allocations.
+    groups: Vec<FieldGroup>,
+    group_count: usize,
+}
+
+impl FieldGroups {
+    pub fn new(tables: &SectionTables) -> Self {
+        Self { numbers: vec![0; tables.fields.len()], ..Self::default() }
+    }
+
+    #[inline]
+    pub fn get_group(&mut self, field: u32) -> &mut FieldGroup {
+        let number = &mut self.numbers[field as usize];
+        if *number == 0 {
+            self.groups.extend((self.groups.len() == self.group_count).then(FieldGroup::default));
+            self.groups[self.group_count].field = field;
+            self.group_count += 1;
+            *number = self.group_count as u32;
+        }
+        &mut self.groups[*number as usize - 1]
+    }
+
+    /// `occurrences` is sorted by ordinal. Without positions, a document is added once to a field.
+    pub fn add_occurrences(&mut self, occurrences: &[Occurrence], has_positions: bool) {
+        for &Occurrence { ordinal, field, position } in occurrences {
+            let group = self.get_group(field);
+            if has_positions || group.ordinals.last() != Some(&ordinal) {
+                group.ordinals.push(ordinal);
+                group.positions.extend(has_positions.then_some(position));
+            }
+        }
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.groups[..self.group_count].iter().map(|group| group.ordinals.len()).sum()
+    }
+
+    /// Calls `visit` with the groups, longest first, and then empties them.
+    pub fn drain_groups(&mut self, visit: impl FnOnce(&[FieldGroup])) {
+        let groups = &mut self.groups[..std::mem::take(&mut self.group_count)];
+        groups.sort_unstable_by_key(|group| (Reverse(group.ordinals.len()), group.field));
+        visit(groups);
+        for group in groups {
+            self.numbers[group.field as usize] = 0;
+            if group.ordinals.len() > MAX_REUSED_LENGTH {
+                *group = FieldGroup::default();
+            }
+            group.ordinals.clear();
+            group.positions.clear();
+        }
+    }
+}
