@@ -1,9 +1,10 @@
-//! Measures five payload stores in one process, on loopback TLS and one shared disk: the latency of
+//! Measures payload stores in one process, on loopback TLS and one shared disk: the latency of
 //! small payloads, the duration of a large one, and the latency of small ones during it.
 //!
-//! `cargo run --release -p lockstep-payload --example benchmark -- [LINK_MEGABYTES_PER_SECOND]`
+//! `cargo run --release -p lockstep-payload --example benchmark --
+//! [LINK_MEGABYTES_PER_SECOND [MEMBER_COUNT [ROUND_TRIP_MS [PAYLOAD_MEGABYTES]]]]`
 //!
-//! The argument limits the rate at which each node sends chunks.
+//! The link limits the rate at which each node sends chunks. Five members vote.
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -18,12 +19,13 @@ use lockstep_types::PayloadId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-const REPLICA_COUNT: u64 = 5;
+const VOTER_COUNT: u64 = 5;
 const SMALL_PAYLOAD_INTERVAL: Duration = Duration::from_millis(5);
 
 struct LimitedNetwork {
     inner: Arc<dyn Network>,
     bytes_per_second: f64,
+    round_trip: Duration,
     /// When the link of each address has sent everything that is queued on it.
     idle_times: Arc<Mutex<BTreeMap<String, Instant>>>,
 }
@@ -42,6 +44,9 @@ impl Network for LimitedNetwork {
                 .or_insert_with(Instant::now);
             sleep_until(arrival_time).await;
         }
+        if !self.round_trip.is_zero() {
+            sleep(self.round_trip).await;
+        }
         Ok(response)
     }
 
@@ -54,7 +59,7 @@ async fn time_write(store: &PayloadStore, id: PayloadId, chunks: Vec<Bytes>) -> 
     let chunks: Vec<_> = chunks.into_iter().map(Ok).collect();
     let started_at = Instant::now();
     let upload = store.stage_upload(futures::stream::iter(chunks)).await;
-    let voters = [(0..REPLICA_COUNT).collect()];
+    let voters = [(0..VOTER_COUNT).collect()];
     store.store_on_majority(id, &upload.unwrap().descriptor, &voters, false).await.unwrap();
     started_at.elapsed()
 }
@@ -74,10 +79,12 @@ async fn measure_small_writes(store: &PayloadStore, term: u64, is_done: impl Fn(
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let megabytes_per_second: f64 = std::env::args().nth(1).unwrap_or("inf".into()).parse()?;
+    let parse_argument = |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse::<f64>());
+    let (megabytes_per_second, member_count) = (parse_argument(1, f64::INFINITY)?, parse_argument(2, 5.0)?);
+    let (round_trip_ms, payload_megabytes) = (parse_argument(3, 0.0)?, parse_argument(4, 300.0)?);
     let (root, idle_times) = (tempfile::tempdir()?, Arc::default());
     let (mut stores, mut addresses) = (Vec::new(), BTreeMap::new());
-    for id in 0..REPLICA_COUNT {
+    for id in 0..member_count as u64 {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         addresses.insert(id, listener.local_addr()?.to_string());
         let secrets = lockstep_runtime::system::ClusterSecrets::default();
@@ -86,6 +93,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         runtime.network = Arc::new(LimitedNetwork {
             inner: runtime.network,
             bytes_per_second: megabytes_per_second * 1e6,
+            round_trip: Duration::from_secs_f64(round_trip_ms / 1e3),
             idle_times: Arc::clone(&idle_times),
         });
         let endpoint = Endpoint::new(&runtime);
@@ -97,11 +105,16 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     (0..).zip(&stores).for_each(|(id, store)| store.set_members(id, addresses.clone()));
 
-    measure_small_writes(&stores[0], 1, |count| count == 300).await;
+    measure_small_writes(&stores[0], 1, |count| count == 50).await;
     let (origin, id) = (stores[1].clone(), PayloadId { term: 2, sequence: 0 });
-    let chunks = vec![Bytes::from(vec![7; 100_000]); 3000];
+    let chunks = vec![Bytes::from(vec![7; 100_000]); payload_megabytes as usize * 10];
+    let started_at = Instant::now();
     let large_write = tokio::spawn(async move { time_write(&origin, id, chunks).await });
     measure_small_writes(&stores[0], 3, |_| large_write.is_finished()).await;
-    println!("concurrent 300 MB payload: {:.2?}", large_write.await?);
+    println!("concurrent {payload_megabytes} MB payload: {:.2?} to a majority", large_write.await?);
+    while !stores.iter().all(|store| store.contains_payload(id)) {
+        sleep(SMALL_PAYLOAD_INTERVAL).await;
+    }
+    println!("{:.2?} to all members", started_at.elapsed());
     Ok(())
 }
