@@ -223,5 +223,9 @@ impl Node {
 
 fn set_payload_members(payloads: &PayloadStore, view: &ClusterView) {
     let addresses = view.members.iter().map(|(id, member)| (*id, member.address.clone()));
-    payloads.set_members(view.node_id, addresses.collect());
+    payloads.set_members(
+        view.node_id,
+        addresses.collect(),
+        view.voter_sets.iter().flatten().copied().collect(),
+    );
 }

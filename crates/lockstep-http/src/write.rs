@@ -211,8 +211,9 @@ pub(crate) async fn submit_documents(
     operation: IndexOperation,
     format: DocumentFormat,
 ) -> ApiResult {
-    let write = build_pending_write(request, TaskOperation::Index(operation))?;
+    let mut write = build_pending_write(request, TaskOperation::Index(operation))?;
     let declared_bytes = request.body.declared_bytes();
+    write.task.client.declared_bytes = declared_bytes;
     let document_count = Arc::new(OnceLock::new());
     let mut upload = DocumentUpload {
         body: &mut request.body,

@@ -58,7 +58,7 @@ impl Network for LimitedNetwork {
 async fn time_write(store: &PayloadStore, id: PayloadId, chunks: Vec<Bytes>) -> Duration {
     let chunks: Vec<_> = chunks.into_iter().map(Ok).collect();
     let started_at = Instant::now();
-    let upload = store.stage_upload(futures::stream::iter(chunks)).await;
+    let upload = store.stage_upload(futures::stream::iter(chunks), 0).await;
     let voters = [(0..VOTER_COUNT).collect()];
     store.store_on_majority(id, &upload.unwrap().descriptor, &voters, false).await.unwrap();
     started_at.elapsed()
@@ -79,8 +79,11 @@ async fn measure_small_writes(store: &PayloadStore, term: u64, is_done: impl Fn(
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let parse_argument = |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse::<f64>());
-    let (megabytes_per_second, member_count) = (parse_argument(1, f64::INFINITY)?, parse_argument(2, 5.0)?);
+    let parse_argument = |index, default| {
+        std::env::args().nth(index).map_or(Ok(default), |text| text.parse::<f64>())
+    };
+    let (megabytes_per_second, member_count) =
+        (parse_argument(1, f64::INFINITY)?, parse_argument(2, 5.0)?);
     let (round_trip_ms, payload_megabytes) = (parse_argument(3, 0.0)?, parse_argument(4, 300.0)?);
     let (root, idle_times) = (tempfile::tempdir()?, Arc::default());
     let (mut stores, mut addresses) = (Vec::new(), BTreeMap::new());
@@ -103,7 +106,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             PayloadStore::open(runtime, endpoint, directory, PayloadConfig::default()).await?,
         );
     }
-    (0..).zip(&stores).for_each(|(id, store)| store.set_members(id, addresses.clone()));
+    (0..).zip(&stores).for_each(|(id, store)| {
+        store.set_members(id, addresses.clone(), (0..VOTER_COUNT).collect())
+    });
 
     measure_small_writes(&stores[0], 1, |count| count == 50).await;
     let (origin, id) = (stores[1].clone(), PayloadId { term: 2, sequence: 0 });

@@ -7,9 +7,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lockstep_types::{PayloadId, PayloadRef, VerifiedPayload};
 
-use crate::local::FileLock;
+use crate::file_lock::FileLock;
 use crate::messages::{ChunkSource, ProbePayload, ReadChunk};
-use crate::relay::download_file;
+use crate::relay::{Window, download_file};
+use crate::staging::StagedWriter;
 use crate::{PayloadError, PayloadStore, compute_hash};
 
 /// A probe reads this fraction of a chunk from every peer, which is all of a typical payload.
@@ -18,7 +19,7 @@ const PROBE_DIVISOR: usize = 16;
 impl PayloadStore {
     /// Returns verified content. A missing or corrupt copy is first fetched, trying each peer once.
     pub async fn read_payload(&self, payload: PayloadRef) -> Result<VerifiedPayload, PayloadError> {
-        let files = &self.shared.files;
+        let files = &self.state.files;
         if let Some(content) = files.read_verified(payload).await {
             return Ok(content);
         }
@@ -33,17 +34,17 @@ impl PayloadStore {
 
     /// Fetches `payload` unless this node holds it durably. Does no I/O if it is known to.
     pub async fn repair_payload(&self, payload: PayloadRef) -> Result<(), PayloadError> {
-        let is_durable = || self.shared.files.get_durable_hash(payload.id) == Some(payload.hash);
+        let is_durable = || self.state.files.get_durable_hash(payload.id) == Some(payload.hash);
         if is_durable() {
             return Ok(());
         }
-        let lock = self.shared.files.lock_file(payload.id).await;
+        let lock = self.state.files.lock_file(payload.id).await;
         if is_durable() { Ok(()) } else { self.confirm_or_fetch(lock, payload).await }
     }
 
     /// Verifies the copy on disk, and fetches the payload if that is missing or corrupt.
     pub async fn scrub_payload(&self, payload: PayloadRef) -> Result<(), PayloadError> {
-        self.confirm_or_fetch(self.shared.files.lock_file(payload.id).await, payload).await
+        self.confirm_or_fetch(self.state.files.lock_file(payload.id).await, payload).await
     }
 
     /// Durably stores `content` as `id` on this node only, to restore a backup.
@@ -52,7 +53,7 @@ impl PayloadStore {
         id: PayloadId,
         content: VerifiedPayload,
     ) -> Result<(), PayloadError> {
-        let lock = self.shared.files.lock_file(id).await;
+        let lock = self.state.files.lock_file(id).await;
         lock.delete_file().await?;
         lock.write_file(content, 0).await
     }
@@ -72,7 +73,7 @@ impl PayloadStore {
             if lock.confirm_file(payload).await? {
                 return Ok(());
             }
-            if store.shared.files.contains_file(payload.id) {
+            if store.state.files.contains_file(payload.id) {
                 tracing::warn!(id = %payload.id, "payload is corrupt; fetching it from a peer");
                 lock.delete_file().await?;
             }
@@ -81,21 +82,30 @@ impl PayloadStore {
         task.await.map_err(|error| PayloadError::Io(error.to_string()))?
     }
 
-    /// Probes every peer, and downloads from the holders in the order of their responses.
+    /// Probes the voters, then the other peers, and downloads from the holders in the order of their responses.
     async fn fetch_payload(
         &self,
         lock: &Arc<FileLock>,
         payload: PayloadRef,
     ) -> Result<(), PayloadError> {
         self.check_not_obsolete(payload.id)?;
-        let config = &self.shared.config;
+        let config = &self.state.config;
         let length = payload.size_bytes.min((config.chunk_bytes / PROBE_DIVISOR) as u64) as u32;
         let source = ChunkSource::Payload(payload.id);
         let probe = &ProbePayload(ReadChunk { source, offset: 0, length });
         let members = self.get_members();
         let mut probes = FuturesUnordered::new();
-        for address in members.peer_addresses.values() {
+        for (id, address) in &members.peer_addresses {
+            // Otherwise each of a hundred replicas would probe all the others.
+            let delay = if members.voter_ids.contains(id) {
+                None
+            } else {
+                Some(config.get_poll_interval())
+            };
             probes.push(async move {
+                if let Some(delay) = delay {
+                    tokio::time::sleep(delay).await;
+                }
                 (address, self.call_peer(address, probe, config.call_timeout).await)
             });
         }
@@ -118,16 +128,16 @@ impl PayloadStore {
         address: &str,
         prefix: Bytes,
     ) -> Result<(), PayloadError> {
-        let config = &self.shared.config;
+        let config = &self.state.config;
         let reserve_bytes = config.disk_reserve_bytes / 2;
         if compute_hash(&prefix) == payload.hash {
             let content = VerifiedPayload { hash: payload.hash, bytes: Arc::new(prefix) };
             return lock.write_file(content, reserve_bytes).await;
         }
-        let writer = self.create_staged_writer(reserve_bytes);
+        let writer = StagedWriter::new(self.state.files.clone(), payload.size_bytes, reserve_bytes);
         let file = writer.file.clone();
         let (chunk_bytes, timeout) = (config.chunk_bytes as u32, config.get_chunk_timeout());
-        download_file(writer, chunk_bytes, |offset| {
+        download_file(writer, chunk_bytes, &Window::default(), |offset| {
             let (store, address) = (self.clone(), address.to_owned());
             let length = payload.size_bytes.saturating_sub(offset).min(chunk_bytes.into()) as u32;
             let read = ReadChunk { source: ChunkSource::Payload(payload.id), offset, length };

@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use lockstep_runtime::{Disk, OpenMode};
-use lockstep_types::{FORMAT_VERSION, PayloadId, VerifiedPayload};
+use lockstep_types::versions::PAYLOAD_STORE;
+use lockstep_types::{PayloadId, VerifiedPayload};
 use parking_lot::Mutex;
 
 use crate::compute_hash;
@@ -125,7 +126,11 @@ pub fn decode_journal(content: &[u8]) -> impl Iterator<Item = (PayloadId, &[u8])
 }
 
 fn compute_checksum(body: &[u8]) -> [u8; blake3::OUT_LEN] {
-    blake3::Hasher::new().update(&FORMAT_VERSION.to_le_bytes()).update(body).finalize().into()
+    blake3::Hasher::new()
+        .update(&PAYLOAD_STORE.current.to_le_bytes())
+        .update(body)
+        .finalize()
+        .into()
 }
 
 fn encode_record(id: PayloadId, content: &[u8]) -> Vec<u8> {

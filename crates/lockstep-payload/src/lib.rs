@@ -12,19 +12,22 @@
 //! verification.
 
 mod fetch;
+mod file_lock;
 mod journal;
 mod local;
 mod messages;
 mod quorum;
 mod relay;
+mod spares;
 mod staging;
+mod tracker;
 mod upload;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use journal::decode_journal;
@@ -119,15 +122,17 @@ pub struct PayloadUsage {
     pub payload_count: u64,
     pub payload_bytes: u64,
     pub staged_bytes: u64,
+    /// Chunks that this process has sent to its peers.
+    pub sent_bytes: u64,
 }
 
 /// One node's part of the file service.
 #[derive(Clone)]
 pub struct PayloadStore {
-    shared: Arc<Shared>,
+    state: Arc<StoreState>,
 }
 
-struct Shared {
+struct StoreState {
     runtime: Runtime,
     endpoint: Endpoint,
     config: PayloadConfig,
@@ -136,6 +141,7 @@ struct Shared {
     members: RwLock<Arc<Members>>,
     is_obsolete: RwLock<Arc<dyn Fn(PayloadId) -> bool + Send + Sync>>,
     are_announcements_ignored: AtomicBool,
+    sent_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -143,6 +149,13 @@ struct Members {
     local_id: Option<NodeId>,
     local_address: Option<String>,
     peer_addresses: BTreeMap<NodeId, String>,
+    voter_ids: BTreeSet<NodeId>,
+}
+
+impl Members {
+    fn list_voter_peers(&self) -> impl Iterator<Item = (&NodeId, &String)> {
+        self.peer_addresses.iter().filter(|(id, _)| self.voter_ids.contains(id))
+    }
 }
 
 impl PayloadStore {
@@ -155,7 +168,7 @@ impl PayloadStore {
         config: PayloadConfig,
     ) -> Result<Self, PayloadError> {
         let files = local::PayloadFiles::open(runtime.clone(), directory, &config).await?;
-        let shared = Shared {
+        let state = StoreState {
             runtime,
             endpoint,
             config,
@@ -164,18 +177,29 @@ impl PayloadStore {
             members: RwLock::default(),
             is_obsolete: RwLock::new(Arc::new(|_| false)),
             are_announcements_ignored: AtomicBool::new(false),
+            sent_bytes: AtomicU64::new(0),
         };
-        let store = Self { shared: Arc::new(shared) };
+        let store = Self { state: Arc::new(state) };
         store.register_services();
         Ok(store)
     }
 
     /// Sets this node's id and the peer address of every member: voters, learners and this node.
-    pub fn set_members(&self, local_id: NodeId, mut addresses: BTreeMap<NodeId, String>) {
+    /// `voter_ids` only select the routes of transfers.
+    pub fn set_members(
+        &self,
+        local_id: NodeId,
+        mut addresses: BTreeMap<NodeId, String>,
+        voter_ids: BTreeSet<NodeId>,
+    ) {
         let local_address = addresses.remove(&local_id);
-        let members =
-            Members { local_id: Some(local_id), local_address, peer_addresses: addresses };
-        *self.shared.members.write() = Arc::new(members);
+        let members = Members {
+            local_id: Some(local_id),
+            local_address,
+            peer_addresses: addresses,
+            voter_ids,
+        };
+        *self.state.members.write() = Arc::new(members);
     }
 
     /// Sets the rule that tells whether an id is obsolete: an orphan (I7), or released by the
@@ -184,52 +208,59 @@ impl PayloadStore {
         &self,
         is_obsolete: impl Fn(PayloadId) -> bool + Send + Sync + 'static,
     ) {
-        *self.shared.is_obsolete.write() = Arc::new(is_obsolete);
+        *self.state.is_obsolete.write() = Arc::new(is_obsolete);
     }
 
     /// While set, this node copies an upload only once it is asked to store it, so that uploads
     /// which the leader refuses do not occupy its link.
     pub fn set_announcements_ignored(&self, are_ignored: bool) {
-        self.shared.are_announcements_ignored.store(are_ignored, Ordering::Relaxed);
+        self.state.are_announcements_ignored.store(are_ignored, Ordering::Relaxed);
     }
 
     /// Whether this node holds `id` durably. A file from before a restart counts only once
     /// [`Self::repair_payload`] has checked it, because a crash may have interrupted its write.
     pub fn contains_payload(&self, id: PayloadId) -> bool {
-        self.shared.files.get_durable_hash(id).is_some()
+        self.state.files.get_durable_hash(id).is_some()
     }
 
     /// Returns the id and the size in bytes of each local payload, in id order.
     pub fn list_payloads(&self) -> Vec<(PayloadId, u64)> {
-        self.shared.files.list_files()
+        self.state.files.list_files()
+    }
+
+    /// Lets a later upload overwrite the file of `id` once that is deleted. For applied payloads,
+    /// whose kind recurs; the space of an orphan is freed at once.
+    pub fn mark_reusable(&self, id: PayloadId) {
+        self.state.files.mark_reusable(id);
     }
 
     /// Deletes local payloads. Absent ids are skipped. A power loss may undo a deletion.
     pub async fn delete_payloads(&self, ids: Vec<PayloadId>) -> Result<(), PayloadError> {
         for id in ids {
-            if self.shared.files.contains_file(id) {
-                self.shared.files.lock_file(id).await.delete_file().await?;
+            if self.state.files.contains_file(id) {
+                self.state.files.lock_file(id).await.delete_file().await?;
             }
         }
         Ok(())
     }
 
     pub fn get_usage(&self) -> PayloadUsage {
-        let (payload_count, payload_bytes) = self.shared.files.measure_files();
-        let uploads = self.shared.uploads.lock();
+        let (payload_count, payload_bytes) = self.state.files.measure_files();
+        let uploads = self.state.uploads.lock();
         PayloadUsage {
             payload_count,
             payload_bytes,
+            sent_bytes: self.state.sent_bytes.load(Ordering::Relaxed),
             staged_bytes: uploads.values().map(|upload| upload.file.get_written_bytes()).sum(),
         }
     }
 
     fn get_members(&self) -> Arc<Members> {
-        self.shared.members.read().clone()
+        self.state.members.read().clone()
     }
 
     fn check_not_obsolete(&self, id: PayloadId) -> Result<(), PayloadError> {
-        let is_obsolete = self.shared.is_obsolete.read().clone();
+        let is_obsolete = self.state.is_obsolete.read().clone();
         if is_obsolete(id) { Err(PayloadError::Obsolete(id)) } else { Ok(()) }
     }
 }

@@ -13,14 +13,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_runtime::{Disk, DiskFile, OpenMode, Priority, Runtime};
-use lockstep_types::{Digest, FORMAT_VERSION, PayloadId, PayloadRef, SharedBytes, VerifiedPayload};
+use lockstep_types::versions::PAYLOAD_STORE;
+use lockstep_types::{Digest, PayloadId, PayloadRef, SharedBytes, VerifiedPayload};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedMutexGuard, Semaphore};
+use tokio::sync::Semaphore;
 
+use crate::file_lock::FileLock;
 use crate::journal::Journal;
-use crate::staging::StagedFile;
-use crate::{PayloadConfig, PayloadError, compute_hash};
+use crate::spares::{SpareFiles, create_empty_directory};
+use crate::{PayloadConfig, compute_hash};
 
+const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const STAGING_DIRECTORY: &str = "staging";
 /// A larger file is mapped instead of copied, and is processed at background priority.
 const MAX_COPIED_BYTES: u64 = 8 << 20;
@@ -30,23 +33,39 @@ const MAX_CONCURRENT_WRITES: usize = 32;
 const MAX_RESERVE_DIVISOR: u64 = 8;
 
 pub(crate) struct PayloadFiles {
-    runtime: Runtime,
-    directory: PathBuf,
-    entries: Mutex<BTreeMap<PayloadId, Entry>>,
+    pub runtime: Runtime,
+    pub directory: PathBuf,
+    pub entries: Mutex<BTreeMap<PayloadId, Entry>>,
     /// A payload that moves to a file enters `entries` before it leaves this, so read this first.
-    journal: Journal,
+    pub journal: Journal,
     journal_residence: Duration,
     /// The content of small payloads whose write is in progress, so that reads need not wait.
-    pending_writes: Mutex<BTreeMap<PayloadId, VerifiedPayload>>,
+    pub pending_writes: Mutex<BTreeMap<PayloadId, VerifiedPayload>>,
     locks: Mutex<BTreeMap<PayloadId, Weak<tokio::sync::Mutex<()>>>>,
     pub write_permits: Semaphore,
+    pub spares: SpareFiles,
 }
 
-#[derive(Clone, Copy)]
-struct Entry {
-    size_bytes: u64,
+/// Counts the links, maps and writers of one file. Only its last holder may overwrite the file.
+pub(crate) type FileUse = Arc<()>;
+
+/// A map that keeps its file from being reused.
+struct MappedFile(SharedBytes, #[expect(dead_code, reason = "held for its count")] Option<FileUse>);
+
+impl AsRef<[u8]> for MappedFile {
+    fn as_ref(&self) -> &[u8] {
+        (*self.0).as_ref()
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Entry {
+    pub size_bytes: u64,
+    /// `None` if the file was not staged by this process, and so may have unknown links.
+    pub file_use: Option<FileUse>,
+    pub is_reusable: bool,
     /// Set once this process has fsynced the file and its directory entry.
-    durable_hash: Option<Digest>,
+    pub durable_hash: Option<Digest>,
 }
 
 impl PayloadFiles {
@@ -57,20 +76,24 @@ impl PayloadFiles {
     ) -> io::Result<Arc<Self>> {
         let (disk, path) = (runtime.disk.clone(), directory.clone());
         let (slot_count, reserve_bytes) = (config.journal_slot_count, config.disk_reserve_bytes);
+        let spare_runtime = runtime.clone();
         let scan = move || {
+            let spares = SpareFiles::open(spare_runtime, path.with_added_extension("spare"))?;
             let entries = scan_directory(&*disk, &path)?;
             let journal_path = path.with_added_extension("journal");
             io::Result::Ok((
                 entries,
+                spares,
                 Journal::open(&*disk, journal_path, slot_count, reserve_bytes)?,
             ))
         };
-        let (entries, journal) = runtime.run_blocking(Priority::Foreground, scan).await?;
+        let (entries, spares, journal) = runtime.run_blocking(Priority::Foreground, scan).await?;
         let files = Arc::new(Self {
             runtime,
             directory,
             entries: Mutex::new(entries),
             journal,
+            spares,
             journal_residence: config.journal_residence,
             pending_writes: Mutex::default(),
             locks: Mutex::default(),
@@ -79,7 +102,29 @@ impl PayloadFiles {
         for (id, _) in files.journal.list_records() {
             tokio::spawn(files.clone().evict_from_journal(id));
         }
+        tokio::spawn(Self::expire_spares(Arc::downgrade(&files)));
         Ok(files)
+    }
+
+    async fn expire_spares(files: Weak<Self>) {
+        while let Some(files) = files.upgrade() {
+            if !files.spares.is_empty() {
+                let runtime = files.runtime.clone();
+                let remove = move || files.spares.remove_excess_files();
+                if let Err(error) = runtime.run_blocking(Priority::Background, remove).await {
+                    tracing::warn!(%error, "cannot delete a spare payload file");
+                }
+            } else {
+                drop(files);
+            }
+            tokio::time::sleep(SPARE_CHECK_INTERVAL).await;
+        }
+    }
+
+    pub fn mark_reusable(&self, id: PayloadId) {
+        if let Some(entry) = self.entries.lock().get_mut(&id) {
+            entry.is_reusable = true;
+        }
     }
 
     pub fn contains_file(&self, id: PayloadId) -> bool {
@@ -119,7 +164,7 @@ impl PayloadFiles {
             locks.insert(id, Arc::downgrade(&mutex));
             mutex
         };
-        Arc::new(FileLock { files: self.clone(), id, _guard: mutex.lock_owned().await })
+        Arc::new(FileLock::new(self.clone(), id, mutex.lock_owned().await))
     }
 
     /// Returns `None` if the local copy is missing, unreadable or corrupt.
@@ -129,11 +174,10 @@ impl PayloadFiles {
         if let Some(content) = in_memory.filter(|content| content.hash == payload.hash) {
             return Some(content);
         }
-        if !self.contains_file(payload.id) {
-            return None;
-        }
+        let file_use = self.entries.lock().get(&payload.id)?.file_use.clone();
         let (disk, path) = (self.runtime.disk.clone(), self.get_path(payload.id));
-        let read = move || read_and_verify(&*disk.open_file(&path, OpenMode::Read)?, payload);
+        let read =
+            move || read_and_verify(&*disk.open_file(&path, OpenMode::Read)?, payload, file_use);
         self.runtime.run_blocking(select_priority(payload.size_bytes), read).await.ok()?
     }
 
@@ -151,7 +195,7 @@ impl PayloadFiles {
     }
 
     /// Moves the payload to a file after `journal_residence`, unless it is deleted by then.
-    async fn evict_from_journal(self: Arc<Self>, id: PayloadId) {
+    pub async fn evict_from_journal(self: Arc<Self>, id: PayloadId) {
         loop {
             tokio::time::sleep(self.journal_residence).await;
             let lock = self.lock_file(id).await;
@@ -164,160 +208,8 @@ impl PayloadFiles {
         }
     }
 
-    fn get_path(&self, id: PayloadId) -> PathBuf {
-        self.directory.join(format!("{id}.v{FORMAT_VERSION}"))
-    }
-}
-
-/// The exclusive right to create or delete the file of one id. Each blocking job holds a
-/// reference, so canceling its caller does not release the lock early.
-pub(crate) struct FileLock {
-    files: Arc<PayloadFiles>,
-    id: PayloadId,
-    _guard: OwnedMutexGuard<()>,
-}
-
-impl Drop for FileLock {
-    fn drop(&mut self) {
-        self.files.pending_writes.lock().remove(&self.id);
-    }
-}
-
-impl FileLock {
-    /// Serves reads from `content` until the lock is released.
-    pub fn publish_pending_write(&self, content: VerifiedPayload) {
-        self.files.pending_writes.lock().insert(self.id, content);
-    }
-
-    /// Stores `content` in the journal if it fits, and otherwise in a file.
-    pub async fn write_small_payload(
-        self: &Arc<Self>,
-        content: VerifiedPayload,
-        reserve_bytes: u64,
-    ) -> Result<(), PayloadError> {
-        let record = content.clone();
-        let write_record = self.run_job(Priority::Foreground, move |lock, disk, _| {
-            let size_bytes = (*record.bytes).as_ref().len() as u64;
-            check_space(disk, &lock.files.directory, size_bytes, reserve_bytes)?;
-            lock.files.journal.write_record(disk, lock.id, &record)
-        });
-        if write_record.await != Ok(true) {
-            return self.write_file(content, reserve_bytes).await;
-        }
-        tokio::spawn(self.files.clone().evict_from_journal(self.id));
-        Ok(())
-    }
-
-    /// Keeps an intact file from before a restart, and replaces any other.
-    async fn copy_to_file(self: &Arc<Self>, content: VerifiedPayload) -> Result<(), PayloadError> {
-        let size_bytes = (*content.bytes).as_ref().len() as u64;
-        let payload = PayloadRef { id: self.id, size_bytes, hash: content.hash };
-        if self.files.entries.lock().contains_key(&self.id) {
-            if self.verify_and_sync_file(payload).await? {
-                return Ok(());
-            }
-            self.run_job(Priority::Foreground, Self::remove_entry).await?;
-        }
-        self.write_file(content, 0).await
-    }
-
-    pub async fn write_file(
-        self: &Arc<Self>,
-        content: VerifiedPayload,
-        reserve_bytes: u64,
-    ) -> Result<(), PayloadError> {
-        self.run_job(Priority::Foreground, move |lock, disk, path| {
-            let bytes = (*content.bytes).as_ref();
-            let size_bytes = bytes.len() as u64;
-            check_space(disk, &lock.files.directory, size_bytes, reserve_bytes)?;
-            let file = disk.open_file(path, OpenMode::CreateNew)?;
-            lock.set_entry(size_bytes, None);
-            if let Err(error) = file.write_all_at(0, bytes).and_then(|()| file.sync_data()) {
-                // After a failed fsync the page cache still returns the content, so the file must
-                // not remain for `confirm_file` to accept.
-                lock.remove_entry(disk, path)?;
-                return Err(error);
-            }
-            lock.sync_entry(disk, size_bytes, content.hash)
-        })
-        .await
-    }
-
-    /// `source` must be durable and have the size and hash of `payload`.
-    pub async fn link_file(
-        self: &Arc<Self>,
-        source: Arc<StagedFile>,
-        payload: PayloadRef,
-    ) -> Result<(), PayloadError> {
-        self.run_job(Priority::Foreground, move |lock, disk, path| {
-            disk.link_file(&source.path, path)?;
-            lock.set_entry(payload.size_bytes, None);
-            lock.sync_entry(disk, payload.size_bytes, payload.hash)
-        })
-        .await
-    }
-
-    /// Returns whether this node holds `payload`, and if so makes it durable.
-    pub async fn confirm_file(self: &Arc<Self>, payload: PayloadRef) -> Result<bool, PayloadError> {
-        match self.files.journal.get_content(self.id) {
-            Some(content) => Ok(content.hash == payload.hash),
-            None if self.files.contains_file(self.id) => self.verify_and_sync_file(payload).await,
-            None => Ok(false),
-        }
-    }
-
-    async fn verify_and_sync_file(
-        self: &Arc<Self>,
-        payload: PayloadRef,
-    ) -> Result<bool, PayloadError> {
-        self.run_job(select_priority(payload.size_bytes), move |lock, disk, path| {
-            let file = match disk.open_file(path, OpenMode::Read) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
-                result => result?,
-            };
-            let is_intact = read_and_verify(&*file, payload)?.is_some();
-            let entry = lock.files.entries.lock().get(&lock.id).copied();
-            if is_intact && entry.is_none_or(|entry| entry.durable_hash.is_none()) {
-                file.sync_data()?;
-                lock.sync_entry(disk, payload.size_bytes, payload.hash)?;
-            }
-            Ok(is_intact)
-        })
-        .await
-    }
-
-    pub async fn delete_file(self: &Arc<Self>) -> Result<(), PayloadError> {
-        self.files.journal.remove_record(self.id);
-        if !self.files.contains_file(self.id) {
-            return Ok(());
-        }
-        self.run_job(Priority::Background, Self::remove_entry).await
-    }
-
-    async fn run_job<T: Send + 'static>(
-        self: &Arc<Self>,
-        priority: Priority,
-        job: impl FnOnce(&Self, &dyn Disk, &Path) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, PayloadError> {
-        let lock = self.clone();
-        let job = move || job(&lock, &*lock.files.runtime.disk, &lock.files.get_path(lock.id));
-        Ok(self.files.runtime.run_blocking(priority, job).await?)
-    }
-
-    fn set_entry(&self, size_bytes: u64, durable_hash: Option<Digest>) {
-        self.files.entries.lock().insert(self.id, Entry { size_bytes, durable_hash });
-    }
-
-    fn sync_entry(&self, disk: &dyn Disk, size_bytes: u64, hash: Digest) -> io::Result<()> {
-        disk.sync_directory(&self.files.directory)?;
-        self.set_entry(size_bytes, Some(hash));
-        Ok(())
-    }
-
-    fn remove_entry(&self, disk: &dyn Disk, path: &Path) -> io::Result<()> {
-        disk.remove_file_if_present(path)?;
-        self.files.entries.lock().remove(&self.id);
-        Ok(())
+    pub fn get_path(&self, id: PayloadId) -> PathBuf {
+        self.directory.join(format!("{id}.v{}", PAYLOAD_STORE.current))
     }
 }
 
@@ -342,15 +234,16 @@ pub(crate) fn read_file_range(file: &dyn DiskFile, offset: u64, length: u32) -> 
     Ok(buffer.into())
 }
 
-fn read_and_verify(
+pub(crate) fn read_and_verify(
     file: &dyn DiskFile,
     payload: PayloadRef,
+    file_use: Option<FileUse>,
 ) -> io::Result<Option<VerifiedPayload>> {
     if file.get_size()? != payload.size_bytes {
         return Ok(None);
     }
     let bytes: SharedBytes = if payload.size_bytes > MAX_COPIED_BYTES {
-        file.map_bytes()?
+        Arc::new(MappedFile(file.map_bytes()?, file_use))
     } else {
         Arc::new(read_file_range(file, 0, payload.size_bytes as u32)?)
     };
@@ -364,22 +257,19 @@ pub(crate) fn select_priority(size_bytes: u64) -> Priority {
 
 /// Empties the staging directory and lists the payload files.
 fn scan_directory(disk: &dyn Disk, directory: &Path) -> io::Result<BTreeMap<PayloadId, Entry>> {
-    let staging_directory = directory.join(STAGING_DIRECTORY);
-    disk.create_directory(&staging_directory)?;
-    for name in disk.list_directory(&staging_directory)? {
-        disk.remove_file_if_present(&staging_directory.join(name))?;
-    }
+    create_empty_directory(disk, &directory.join(STAGING_DIRECTORY))?;
     let mut entries = BTreeMap::new();
     for name in disk.list_directory(directory)? {
         if let Some(id) = parse_file_name(&name) {
             let size_bytes = disk.open_file(&directory.join(name), OpenMode::Read)?.get_size()?;
-            entries.insert(id, Entry { size_bytes, durable_hash: None });
+            entries.insert(id, Entry { size_bytes, ..Entry::default() });
         }
     }
     Ok(entries)
 }
 
 fn parse_file_name(name: &str) -> Option<PayloadId> {
-    let (term, sequence) = name.strip_suffix(&format!(".v{FORMAT_VERSION}"))?.split_once('-')?;
+    let (term, sequence) =
+        name.strip_suffix(&format!(".v{}", PAYLOAD_STORE.current))?.split_once('-')?;
     Some(PayloadId { term: term.parse().ok()?, sequence: sequence.parse().ok()? })
 }

@@ -26,6 +26,8 @@ pub(crate) struct AnnounceUpload {
     pub upload_id: UploadId,
     pub origin_address: String,
     pub chunk_bytes: u32,
+    /// 0 if unknown.
+    pub expected_bytes: u64,
 }
 
 /// Asks the origin which node to read a chunk from. The response is `None` if the client has not
@@ -36,6 +38,9 @@ pub(crate) struct LocateChunk {
     pub offset: u64,
     /// The address at which the caller will serve the chunk to the next member.
     pub relay_address: Option<String>,
+    pub is_voter: bool,
+    /// Whether the first relay has failed to deliver the chunk.
+    pub is_retry: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +49,8 @@ pub(crate) struct ChunkLocation {
     pub length: u32,
     /// `None` for the origin.
     pub relay_address: Option<String>,
+    /// The count of non-voters through which the chunk passes first.
+    pub depth: u32,
 }
 
 /// Fails once the origin has released the upload.
@@ -76,6 +83,8 @@ pub(crate) struct StorePayload {
     pub payload: PayloadRef,
     pub content: UploadContent,
     pub may_use_reserve: bool,
+    /// The non-voters to which the member passes the request on.
+    pub relay_target_ids: Vec<NodeId>,
 }
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +105,7 @@ macro_rules! define_services {
         impl PayloadStore {
             pub(crate) fn register_services(&self) {
                 $(let store = self.clone();
-                self.shared.endpoint.register_service(move |request: $request| {
+                self.state.endpoint.register_service(move |request: $request| {
                     let store = store.clone();
                     async move { store.$handler(request).await }
                 });)*
@@ -125,7 +134,7 @@ impl PayloadStore {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            match self.shared.endpoint.call(address, request, timeout).await {
+            match self.state.endpoint.call(address, request, timeout).await {
                 Ok(response) => return response,
                 Err(error) if error.may_have_executed() && attempt_count < MAX_CALL_ATTEMPTS => {}
                 Err(error) => return Err(PayloadError::Transfer(format!("{address}: {error}"))),

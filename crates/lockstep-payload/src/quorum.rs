@@ -12,9 +12,6 @@ use tokio::time::timeout;
 use crate::messages::{StorePayload, StoreStatus, UploadContent};
 use crate::{PayloadError, PayloadStore, UploadDescriptor, compute_hash};
 
-/// Moves the messages to non-voters into the time in which the voters sync.
-const NON_VOTER_DELAY: std::time::Duration = std::time::Duration::from_millis(1);
-
 impl PayloadStore {
     /// Stores `upload` as `id` on every member, and returns once a majority of each of
     /// `voter_sets` has fsynced it (I6). After an error the caller closes `id`. `may_use_reserve` is
@@ -28,28 +25,28 @@ impl PayloadStore {
     ) -> Result<PayloadRef, PayloadError> {
         let payload = PayloadRef { id, size_bytes: upload.size_bytes, hash: upload.hash };
         let members = self.get_members();
-        let peers = members.peer_addresses.iter().map(|(id, address)| (*id, Some(address.clone())));
+        let is_voter = |id: &NodeId| voter_sets.iter().any(|voters| voters.contains(id));
+        let (voter_ids, other_ids): (Vec<_>, Vec<_>) =
+            members.peer_addresses.keys().copied().chain(members.local_id).partition(is_voter);
         let (sender, mut results) = mpsc::unbounded_channel();
-        let mut candidates = BTreeSet::new();
-        let mut targets: Vec<_> = peers.chain(members.local_id.map(|id| (id, None))).collect();
-        // Voters come first, so that their fsyncs overlap the sends to non-voting members.
-        targets.sort_by_key(|(id, _)| !voter_sets.iter().any(|voters| voters.contains(id)));
-        for (member_id, address) in targets {
-            candidates.insert(member_id);
-            let request = StorePayload {
-                member_id,
-                payload,
-                content: upload.content.clone(),
-                may_use_reserve,
-            };
+        let mut candidates = BTreeSet::from_iter(voter_ids.iter().copied());
+        // The other voters share the non-voters, so the leader's work does not grow with their count.
+        let relay_count =
+            voter_ids.iter().filter(|id| Some(**id) != members.local_id).count().max(1);
+        for (index, member_id) in voter_ids.into_iter().enumerate() {
+            let share = other_ids.iter().copied().skip(index).step_by(relay_count);
+            let relay_target_ids = share.filter(|_| index < relay_count).collect();
+            let content = upload.content.clone();
+            let request =
+                StorePayload { member_id, payload, content, may_use_reserve, relay_target_ids };
             let (store, sender) = (self.clone(), sender.clone());
-            let is_voter = voter_sets.iter().any(|voters| voters.contains(&member_id));
             // The task outlives this call, so that the minority receives the payload too.
             tokio::spawn(async move {
-                if !is_voter {
-                    tokio::time::sleep(NON_VOTER_DELAY).await;
+                let result = store.store_on_member(&request).await;
+                if result.is_err() {
+                    store.relay_request(&request);
                 }
-                let _ = sender.send((member_id, store.store_on_member(address, request).await));
+                let _ = sender.send((member_id, result));
             });
         }
         drop(sender);
@@ -69,15 +66,28 @@ impl PayloadStore {
         Err(summarize_errors(&errors))
     }
 
-    /// `address` is `None` for this node.
-    async fn store_on_member(
-        &self,
-        address: Option<String>,
-        request: StorePayload,
-    ) -> Result<(), PayloadError> {
-        let call_timeout = self.shared.config.call_timeout;
-        let Some(address) = address else { return self.store_locally(request).await };
-        while self.call_peer(&address, &request, call_timeout).await? == StoreStatus::InProgress {
+    /// Passes `request` on to its relay targets. One that misses it fetches the payload when it
+    /// needs it.
+    fn relay_request(&self, request: &StorePayload) {
+        for &member_id in &request.relay_target_ids {
+            let (store, content) = (self.clone(), request.content.clone());
+            let request =
+                StorePayload { member_id, content, relay_target_ids: Vec::new(), ..*request };
+            tokio::spawn(async move { store.store_on_member(&request).await });
+        }
+    }
+
+    async fn store_on_member(&self, request: &StorePayload) -> Result<(), PayloadError> {
+        let (call_timeout, members) = (self.state.config.call_timeout, self.get_members());
+        if members.local_id == Some(request.member_id) {
+            self.relay_request(request);
+            return self.store_locally(request.clone()).await;
+        }
+        let address =
+            members.peer_addresses.get(&request.member_id).ok_or(PayloadError::Unavailable)?;
+        let mut request = request.clone();
+        while self.call_peer(address, &request, call_timeout).await? == StoreStatus::InProgress {
+            request.relay_target_ids.clear();
             self.check_not_obsolete(request.payload.id)?;
         }
         Ok(())
@@ -92,12 +102,13 @@ impl PayloadStore {
             let message = format!("the node at this address is not member {}", request.member_id);
             return Err(PayloadError::Transfer(message));
         }
+        self.relay_request(&request);
         if let UploadContent::Inline(_) = request.content {
             return self.store_locally(request).await.map(|()| StoreStatus::Durable);
         }
         let store = self.clone();
         let task = tokio::spawn(async move { store.store_locally(request).await });
-        match timeout(self.shared.config.get_poll_interval(), task).await {
+        match timeout(self.state.config.get_poll_interval(), task).await {
             Ok(Ok(result)) => result.map(|()| StoreStatus::Durable),
             Ok(Err(error)) => Err(PayloadError::Io(error.to_string())),
             Err(_) => Ok(StoreStatus::InProgress),
@@ -106,7 +117,7 @@ impl PayloadStore {
 
     async fn store_locally(&self, request: StorePayload) -> Result<(), PayloadError> {
         let (payload, content) = (request.payload, request.content.clone());
-        let (files, config) = (&self.shared.files, &self.shared.config);
+        let (files, config) = (&self.state.files, &self.state.config);
         let lock = files.lock_file(payload.id).await;
         self.check_not_obsolete(payload.id)?;
         if files.contains_file(payload.id) {

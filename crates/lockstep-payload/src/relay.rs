@@ -1,18 +1,15 @@
 //! A member's side of an upload: it copies the chunks and relays them to the next member.
 //!
-//! A node's link carries about one copy at the client's rate, so the origin cannot send to every
-//! member itself. Instead each member asks the origin where to read each chunk, and is directed to
-//! the member that asked for it last. The members thus form a chain in which every node sends each
-//! chunk at most once. A slow member asks late and so is last in the chain, and a dead member does
-//! not ask. A chunk that a relay does not deliver promptly is read from the origin.
+//! It asks the origin where to read each chunk (see [`Tracker`]). A chunk that no relay delivers
+//! promptly is read from the origin.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,33 +19,38 @@ use crate::messages::{
     AnnounceUpload, ChunkSource, LocateChunk, ReadChunk, ReportUpload, UploadId,
 };
 use crate::staging::{StagedFile, StagedWriter};
+use crate::tracker::Tracker;
 use crate::{PayloadError, PayloadStore};
 
-/// The chunks that one transfer has in flight. A larger window would only lengthen the queue that
-/// Raft messages share with it on the link.
+/// The smallest window. On a short path, a larger one would only lengthen the queue that Raft
+/// messages share with it on the link.
 pub(crate) const WINDOW_CHUNK_COUNT: usize = 6;
+const MAX_WINDOW_CHUNK_COUNT: usize = 64;
+/// A chunk takes two round trips, so 256 KiB for each millisecond of one is about 130 MB/s.
+const ROUND_TRIP_PER_CHUNK: Duration = Duration::from_millis(1);
 const MIN_RELAY_TIMEOUT: Duration = Duration::from_millis(200);
 /// A relay may take this many times as long as the last read from the origin.
 const RELAY_TIMEOUT_FACTOR: u32 = 3;
 
 pub(crate) struct StagedUpload {
     pub file: Arc<StagedFile>,
-    /// `None` except on the origin. It is marked as changed whenever a member makes progress.
+    /// `None` except on the origin. It is marked as changed whenever a voter asks for a chunk.
     tracker: Option<watch::Sender<Tracker>>,
+    /// When a member last asked the origin for a chunk.
+    pub last_read_at: Mutex<Instant>,
     /// Received chunks that wait for earlier ones to be appended, by offset. Relaying only from the
     /// file would move one chunk at a time whenever the members' order differs between chunks.
     unwritten_chunks: watch::Sender<BTreeMap<u64, Bytes>>,
 }
 
-#[derive(Default)]
-pub(crate) struct Tracker {
-    /// The address of the member that last asked for the chunk at each offset.
-    pub last_readers: BTreeMap<u64, String>,
-}
-
 impl StagedUpload {
     pub fn new(writer: &StagedWriter, tracker: Option<watch::Sender<Tracker>>) -> Arc<Self> {
-        Arc::new(Self { file: writer.file.clone(), tracker, unwritten_chunks: Default::default() })
+        Arc::new(Self {
+            file: writer.file.clone(),
+            tracker,
+            last_read_at: Instant::now().into(),
+            unwritten_chunks: Default::default(),
+        })
     }
 
     fn publish_chunk(&self, offset: u64, chunk: Bytes) {
@@ -76,32 +78,31 @@ impl StagedUpload {
 }
 
 impl PayloadStore {
-    pub(crate) fn create_staged_writer(&self, reserve_bytes: u64) -> StagedWriter {
-        let path = self.shared.files.generate_staging_path();
-        StagedWriter::new(self.shared.runtime.clone(), path, reserve_bytes)
-    }
-
     pub(crate) fn get_upload(&self, id: UploadId) -> Result<Arc<StagedUpload>, PayloadError> {
-        self.shared.uploads.lock().get(&id).cloned().ok_or(PayloadError::Unavailable)
+        self.state.uploads.lock().get(&id).cloned().ok_or(PayloadError::Unavailable)
     }
 
     /// Returns the local copy of an upload, and starts copying if there is none.
     pub(crate) fn join_upload(&self, announcement: AnnounceUpload) -> Arc<StagedFile> {
-        let mut uploads = self.shared.uploads.lock();
+        let mut uploads = self.state.uploads.lock();
         let upload = uploads.entry(announcement.upload_id).or_insert_with(|| {
-            let writer = self.create_staged_writer(self.shared.config.disk_reserve_bytes);
+            let writer = StagedWriter::new(
+                self.state.files.clone(),
+                announcement.expected_bytes,
+                self.state.config.disk_reserve_bytes,
+            );
             let upload = StagedUpload::new(&writer, None);
-            let origin_read_time = Mutex::default();
             let copy = Arc::new(UploadCopy {
                 store: self.clone(),
                 upload: upload.clone(),
                 announcement,
-                origin_read_time,
+                origin_read_time: Mutex::default(),
+                window: Window::default(),
             });
             tokio::spawn(async move {
                 let Err(error) = copy.copy_and_hold(writer).await;
                 tracing::debug!(%error, "releasing a staged upload");
-                copy.store.shared.uploads.lock().remove(&copy.announcement.upload_id);
+                copy.store.state.uploads.lock().remove(&copy.announcement.upload_id);
             });
             upload
         });
@@ -112,7 +113,7 @@ impl PayloadStore {
         &self,
         request: AnnounceUpload,
     ) -> Result<(), PayloadError> {
-        if self.shared.are_announcements_ignored.load(Ordering::Relaxed) {
+        if self.state.are_announcements_ignored.load(Ordering::Relaxed) {
             return Ok(());
         }
         self.join_upload(request);
@@ -121,11 +122,10 @@ impl PayloadStore {
 
     pub(crate) async fn handle_read(&self, request: ReadChunk) -> Result<Bytes, PayloadError> {
         let ReadChunk { source, offset, length } = request;
+        self.state.sent_bytes.fetch_add(length.into(), Ordering::Relaxed);
         match source {
             ChunkSource::Upload(id) => self.get_upload(id)?.read_chunk(offset, length).await,
-            ChunkSource::Payload(id) => {
-                Ok(self.shared.files.read_range(id, offset, length).await?)
-            }
+            ChunkSource::Payload(id) => Ok(self.state.files.read_range(id, offset, length).await?),
         }
     }
 }
@@ -135,6 +135,7 @@ struct UploadCopy {
     upload: Arc<StagedUpload>,
     announcement: AnnounceUpload,
     origin_read_time: Mutex<Duration>,
+    window: Window,
 }
 
 impl UploadCopy {
@@ -143,8 +144,8 @@ impl UploadCopy {
         self: &Arc<Self>,
         writer: StagedWriter,
     ) -> Result<std::convert::Infallible, PayloadError> {
-        let AnnounceUpload { upload_id, origin_address, chunk_bytes } = &self.announcement;
-        download_file(writer, *chunk_bytes, |offset| {
+        let AnnounceUpload { upload_id, origin_address, chunk_bytes, .. } = &self.announcement;
+        download_file(writer, *chunk_bytes, &self.window, |offset| {
             let copy = self.clone();
             async move {
                 let chunk = copy.fetch_chunk(offset).await?;
@@ -153,7 +154,7 @@ impl UploadCopy {
             }
         })
         .await?;
-        let config = &self.store.shared.config;
+        let config = &self.store.state.config;
         let report = ReportUpload { upload_id: *upload_id };
         loop {
             self.store.call_peer(origin_address, &report, config.call_timeout).await?;
@@ -162,27 +163,41 @@ impl UploadCopy {
     }
 
     async fn fetch_chunk(&self, offset: u64) -> Result<Bytes, PayloadError> {
-        let (store, config) = (&self.store, &self.store.shared.config);
+        let (store, config) = (&self.store, &self.store.state.config);
         let (upload_id, origin) = (self.announcement.upload_id, &self.announcement.origin_address);
-        let relay_address = store.get_members().local_address.clone();
-        let locate = LocateChunk { upload_id, offset, relay_address };
-        let location = loop {
-            if let Some(location) = store.call_peer(origin, &locate, config.call_timeout).await? {
-                break location;
+        let members = store.get_members();
+        let is_voter = members.local_id.is_some_and(|id| members.voter_ids.contains(&id));
+        let relay_address = members.local_address.clone();
+        let mut locate =
+            LocateChunk { upload_id, offset, relay_address, is_voter, is_retry: false };
+        let read = loop {
+            let started_at = Instant::now();
+            let Some(location) = store.call_peer(origin, &locate, config.call_timeout).await?
+            else {
+                continue;
+            };
+            self.window.record_location(started_at.elapsed(), location.depth);
+            if location.length == 0 {
+                return Ok(Bytes::new());
             }
-        };
-        if location.length == 0 {
-            return Ok(Bytes::new());
-        }
-        let source = ChunkSource::Upload(upload_id);
-        let read = ReadChunk { source, offset, length: location.length };
-        if let Some(relay) = &location.relay_address {
+            let read = ReadChunk {
+                source: ChunkSource::Upload(upload_id),
+                offset,
+                length: location.length,
+            };
+            let Some(relay) = &location.relay_address else { break read };
             let timeout = MIN_RELAY_TIMEOUT + *self.origin_read_time.lock() * RELAY_TIMEOUT_FACTOR;
+            // A member outwaits its relay, which may have to find another relay itself.
+            let timeout = timeout * if is_voter { 1 } else { 2 + location.depth };
             let timeout = timeout.min(config.get_chunk_timeout());
-            if let Ok(Ok(chunk)) = store.shared.endpoint.call(relay, &read, timeout).await {
+            if let Ok(Ok(chunk)) = store.state.endpoint.call(relay, &read, timeout).await {
                 return Ok(chunk);
             }
-        }
+            // The non-voters are too many for the origin, so they first try a voter.
+            if is_voter || std::mem::replace(&mut locate.is_retry, true) {
+                break read;
+            }
+        };
         let started_at = Instant::now();
         let chunk = store.call_peer(origin, &read, config.get_chunk_timeout()).await?;
         *self.origin_read_time.lock() = started_at.elapsed();
@@ -190,24 +205,51 @@ impl UploadCopy {
     }
 }
 
+/// The count of chunks that a transfer has in flight. It grows with the time that a chunk is in
+/// flight apart from its transmission: with the round trip, and with the depth in the relay tree.
+#[derive(Default)]
+pub(crate) struct Window {
+    /// The shortest round trip, and the last depth.
+    path: Mutex<Option<(Duration, u32)>>,
+}
+
+impl Window {
+    pub fn record_location(&self, round_trip: Duration, depth: u32) {
+        let mut path = self.path.lock();
+        *path = Some((path.map_or(round_trip, |(shortest, _)| shortest.min(round_trip)), depth));
+    }
+
+    fn get_chunk_count(&self) -> usize {
+        let (round_trip, depth) = self.path.lock().unwrap_or_default();
+        let distance_count = round_trip.as_micros() / ROUND_TRIP_PER_CHUNK.as_micros();
+        MAX_WINDOW_CHUNK_COUNT
+            .min((distance_count as usize).max(WINDOW_CHUNK_COUNT) + 3 * depth as usize)
+    }
+}
+
 /// Fills `writer` with the results of `read_chunk(offset)`, up to the first short chunk.
 pub(crate) async fn download_file<F>(
     mut writer: StagedWriter,
     chunk_bytes: u32,
+    window: &Window,
     read_chunk: impl Fn(u64) -> F,
 ) -> Result<(), PayloadError>
 where
     F: Future<Output = Result<Bytes, PayloadError>> + Send + 'static,
 {
     // Each read is a task, so that it advances during an append. Dropping its handle cancels it.
-    let reads = futures::stream::iter((0..).step_by(chunk_bytes as usize)).map(|offset| {
-        let (task, handle) = read_chunk(offset).remote_handle();
-        tokio::spawn(task);
-        handle
-    });
-    let mut groups = pin!(reads.buffered(WINDOW_CHUNK_COUNT).ready_chunks(WINDOW_CHUNK_COUNT));
-    while let Some(results) = groups.next().await {
-        let chunks = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let mut reads = FuturesOrdered::new();
+    let mut offset = 0;
+    loop {
+        while reads.len() < window.get_chunk_count() {
+            let (task, handle) = read_chunk(offset).remote_handle();
+            tokio::spawn(task);
+            reads.push_back(handle);
+            offset += u64::from(chunk_bytes);
+        }
+        let first = reads.next().await;
+        let ready = std::iter::from_fn(|| reads.next().now_or_never()?);
+        let chunks = first.into_iter().chain(ready).collect::<Result<Vec<_>, _>>()?;
         let is_last = chunks.iter().any(|chunk| chunk.len() < chunk_bytes as usize);
         writer.append_chunks(chunks).await?;
         if is_last {

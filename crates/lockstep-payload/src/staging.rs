@@ -17,13 +17,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::PayloadError;
-use crate::local::{check_space, read_file_range, select_priority};
+use crate::local::{FileUse, PayloadFiles, check_space, read_file_range, select_priority};
 
 const WRITEBACK_RANGE_BYTES: u64 = 1 << 20;
 
 /// The file is deleted when the last reference is dropped.
 pub(crate) struct StagedFile {
     pub path: PathBuf,
+    pub file_use: FileUse,
     runtime: Runtime,
     /// Set by the first append.
     file: OnceLock<Arc<dyn DiskFile>>,
@@ -44,14 +45,24 @@ struct Progress {
 pub(crate) struct StagedWriter {
     pub file: Arc<StagedFile>,
     hasher: Box<blake3::Hasher>,
+    files: Arc<PayloadFiles>,
+    /// 0 if unknown.
+    expected_bytes: u64,
     reserve_bytes: u64,
 }
 
 impl StagedWriter {
-    pub fn new(runtime: Runtime, path: PathBuf, reserve_bytes: u64) -> Self {
+    pub fn new(files: Arc<PayloadFiles>, expected_bytes: u64, reserve_bytes: u64) -> Self {
+        let (runtime, path) = (files.runtime.clone(), files.generate_staging_path());
         let (progress, last_append_at) = (watch::Sender::default(), Mutex::new(Instant::now()));
-        let file =
-            Arc::new(StagedFile { path, runtime, file: OnceLock::new(), progress, last_append_at });
+        let file = Arc::new(StagedFile {
+            path,
+            file_use: FileUse::default(),
+            runtime,
+            file: OnceLock::new(),
+            progress,
+            last_append_at,
+        });
         let flushed_file = file.clone();
         tokio::spawn(async move {
             match flushed_file.write_back_file().await {
@@ -59,17 +70,22 @@ impl StagedWriter {
                 Err(error) => flushed_file.set_error(error),
             }
         });
-        Self { file, hasher: Box::default(), reserve_bytes }
+        Self { file, hasher: Box::default(), files, expected_bytes, reserve_bytes }
     }
 
     pub async fn append_chunks(&mut self, chunks: Vec<Bytes>) -> Result<(), PayloadError> {
         let (staged, reserve_bytes) = (self.file.clone(), self.reserve_bytes);
+        let (files, expected_bytes) = (self.files.clone(), self.expected_bytes);
         let priority = select_priority(self.hasher.count());
         let mut hasher = std::mem::take(&mut self.hasher);
         let append = move || {
             let disk = &*staged.runtime.disk;
             if staged.file.get().is_none() {
-                let _ = staged.file.set(disk.open_file(&staged.path, OpenMode::CreateNew)?);
+                let mode = match files.spares.take_file(expected_bytes, &staged.path) {
+                    Ok(true) => OpenMode::OpenOrCreate,
+                    _ => OpenMode::CreateNew,
+                };
+                let _ = staged.file.set(disk.open_file(&staged.path, mode)?);
             }
             for chunk in chunks {
                 check_space(disk, &staged.path, chunk.len() as u64, reserve_bytes)?;
@@ -155,8 +171,15 @@ impl StagedFile {
             self.runtime.run_blocking(Priority::Background, write_back).await?;
             offset += WRITEBACK_RANGE_BYTES;
         }
-        let file = self.get_file()?;
-        Ok(self.runtime.run_blocking(Priority::Foreground, move || file.sync_data()).await?)
+        let (file, size_bytes) = (self.get_file()?, self.get_written_bytes());
+        let sync = move || {
+            // A reused file may be longer than its new content.
+            if file.get_size()? > size_bytes {
+                file.set_size(size_bytes)?;
+            }
+            file.sync_data()
+        };
+        Ok(self.runtime.run_blocking(Priority::Foreground, sync).await?)
     }
 
     async fn wait_until(
@@ -186,12 +209,13 @@ impl Drop for StagedFile {
     fn drop(&mut self) {
         let Some(file) = self.file.take() else { return };
         let (disk, path) = (self.runtime.disk.clone(), std::mem::take(&mut self.path));
+        let file_use = self.file_use.clone();
         let remove = move || {
             if let Err(error) = disk.remove_file_if_present(&path) {
                 tracing::warn!(path = %path.display(), %error, "cannot delete a staged file");
             }
             // Closing the last descriptor frees the blocks, which blocks the thread.
-            drop(file);
+            drop((file, file_use));
         };
         self.runtime.executor.spawn_job(Priority::Background, Box::new(remove));
     }

@@ -9,14 +9,19 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use lockstep_types::{ApiError, Digest, VerifiedPayload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::messages::{AnnounceUpload, ChunkLocation, LocateChunk, ReportUpload, UploadContent};
-use crate::relay::{StagedUpload, Tracker, WINDOW_CHUNK_COUNT};
+use crate::relay::{StagedUpload, WINDOW_CHUNK_COUNT};
+use crate::staging::StagedWriter;
+use crate::tracker::Tracker;
 use crate::{PayloadError, PayloadStore, compute_hash};
 
 /// Bytes that wait for a larger append are written once the client has paused for this long.
 const MAX_BUFFERED_PAUSE: Duration = Duration::from_millis(50);
+
+/// How long a non-voter waits for a voter to relay a chunk, before it reads from the origin.
+const MAX_VOTER_WAIT: Duration = Duration::from_millis(500);
 
 /// Names a staged body to any node. Holds the bytes of a small body; cheap to clone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,12 +47,13 @@ pub struct Upload {
 
 impl PayloadStore {
     /// Consumes `body` in bounded memory, and returns at its end, while members may still be
-    /// copying it. An error of the stream is returned unchanged.
+    /// copying it. An error of the stream is returned unchanged. `expected_bytes` is a hint, or 0.
     pub async fn stage_upload(
         &self,
         body: impl Stream<Item = Result<Bytes, ApiError>> + Send,
+        expected_bytes: u64,
     ) -> Result<Upload, ApiError> {
-        let config = &self.shared.config;
+        let config = &self.state.config;
         let mut body = pin!(body.fuse());
         let mut chunk =
             read_at_least(&mut body, config.max_inline_bytes + 1, Duration::MAX).await?;
@@ -64,18 +70,25 @@ impl PayloadStore {
             PayloadError::NoMajority("this node is not a member of the cluster".into())
         })?;
         let announcement = AnnounceUpload {
-            upload_id: self.shared.runtime.random.generate_u128(),
+            upload_id: self.state.runtime.random.generate_u128(),
             origin_address,
             chunk_bytes: config.chunk_bytes as u32,
+            expected_bytes,
         };
-        let mut writer = self.create_staged_writer(config.disk_reserve_bytes);
-        let (tracker, progress) = watch::channel(Tracker::default());
+        let mut writer =
+            StagedWriter::new(self.state.files.clone(), expected_bytes, config.disk_reserve_bytes);
+        let tracker = watch::Sender::new(Tracker::default());
         let upload = StagedUpload::new(&writer, Some(tracker));
-        let release = self.publish_upload(&announcement, upload.clone(), progress);
+        let release = self.publish_upload(&announcement, upload.clone());
         while !chunk.is_empty() {
             // Appends grow, because each waits for a thread, which takes long on a busy node.
             let next_bytes = (2 * chunk.len()).min(self.get_window_bytes() as usize);
-            let append = async { Ok(writer.append_chunks(vec![chunk]).await?) };
+            let append = async {
+                let append = timeout(config.get_chunk_timeout(), writer.append_chunks(vec![chunk]));
+                let blocked_error =
+                    |_| PayloadError::Io("a write to this node's disk has timed out".into());
+                Ok(append.await.map_err(blocked_error)??)
+            };
             ((), chunk) = futures::try_join!(
                 append,
                 read_at_least(&mut body, next_bytes, MAX_BUFFERED_PAUSE)
@@ -96,10 +109,9 @@ impl PayloadStore {
         &self,
         announcement: &AnnounceUpload,
         upload: Arc<StagedUpload>,
-        mut progress: watch::Receiver<Tracker>,
     ) -> oneshot::Sender<()> {
-        let (upload_id, call_timeout) = (announcement.upload_id, self.shared.config.call_timeout);
-        self.shared.uploads.lock().insert(upload_id, upload);
+        let (upload_id, call_timeout) = (announcement.upload_id, self.state.config.call_timeout);
+        self.state.uploads.lock().insert(upload_id, upload.clone());
         for address in self.get_members().peer_addresses.values() {
             let (store, address, request) = (self.clone(), address.clone(), announcement.clone());
             // A member that misses this message starts copying when it is asked to store.
@@ -109,8 +121,13 @@ impl PayloadStore {
         let store = self.clone();
         tokio::spawn(async move {
             let _ = released.await;
-            while let Ok(Ok(())) = timeout(call_timeout, progress.changed()).await {}
-            store.shared.uploads.lock().remove(&upload_id);
+            loop {
+                tokio::time::sleep(call_timeout).await;
+                if upload.last_read_at.lock().elapsed() >= call_timeout {
+                    break;
+                }
+            }
+            store.state.uploads.lock().remove(&upload_id);
         });
         release
     }
@@ -119,21 +136,25 @@ impl PayloadStore {
         &self,
         request: LocateChunk,
     ) -> Result<Option<ChunkLocation>, PayloadError> {
-        let config = &self.shared.config;
+        let config = &self.state.config;
         let upload = self.get_upload(request.upload_id)?;
         let tracker = upload.get_tracker()?;
         let range = upload.file.wait_for_range(request.offset, config.chunk_bytes as u32);
         let Ok(length) = timeout(config.get_poll_interval(), range).await else { return Ok(None) };
-        let mut location = ChunkLocation { length: length?, relay_address: None };
-        tracker.send_modify(|tracker| {
-            // Every member reads the first window from the origin, which orders them by speed.
-            if let Some(caller) = request.relay_address
-                && request.offset >= self.get_window_bytes()
-            {
-                let previous = tracker.last_readers.insert(request.offset, caller.clone());
-                location.relay_address = previous.filter(|previous| *previous != caller);
-            }
+        let mut location = ChunkLocation { length: length?, relay_address: None, depth: 0 };
+        if !request.is_voter && self.get_members().list_voter_peers().next().is_some() {
+            let mut readers = tracker.subscribe();
+            let voter = readers.wait_for(|readers| readers.has_voter(request.offset));
+            drop(timeout(MAX_VOTER_WAIT, voter).await);
+        }
+        // Only a voter's request wakes the waiting ones, or each chunk would wake them all repeatedly.
+        tracker.send_if_modified(|tracker| {
+            let is_first_window = request.offset < self.get_window_bytes();
+            (location.relay_address, location.depth) =
+                tracker.select_relay(&request, is_first_window);
+            request.is_voter
         });
+        *upload.last_read_at.lock() = Instant::now();
         Ok(Some(location))
     }
 
@@ -142,7 +163,7 @@ impl PayloadStore {
     }
 
     fn get_window_bytes(&self) -> u64 {
-        (self.shared.config.chunk_bytes * WINDOW_CHUNK_COUNT) as u64
+        (self.state.config.chunk_bytes * WINDOW_CHUNK_COUNT) as u64
     }
 }
 

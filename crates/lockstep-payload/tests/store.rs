@@ -13,6 +13,8 @@ use lockstep_runtime::system::create_runtime;
 use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef};
 
+/// Members with a higher id are non-voters.
+const VOTER_COUNT: u64 = 5;
 const INLINE_BYTES: usize = 1000;
 const CHUNK_BYTES: usize = 4096;
 const SIZES: [usize; 7] =
@@ -64,7 +66,7 @@ impl Cluster {
             );
         }
         for (id, member) in (0..).zip(&members) {
-            member.store.set_members(id, addresses.clone());
+            member.store.set_members(id, addresses.clone(), (0..VOTER_COUNT).collect());
         }
         Self { members, addresses, _root: root }
     }
@@ -72,16 +74,20 @@ impl Cluster {
     /// Stages `content` on member 1.
     async fn stage_content(&self, content: &[u8]) -> Upload {
         let chunks: Vec<_> = content.chunks(777).map(Bytes::copy_from_slice).map(Ok).collect();
-        self.members[1].store.stage_upload(futures::stream::iter(chunks)).await.unwrap()
+        self.members[1]
+            .store
+            .stage_upload(futures::stream::iter(chunks), content.len() as u64)
+            .await
+            .unwrap()
     }
 
-    /// Stores `upload` with member 0 as the leader and every member as a voter.
+    /// Stores `upload` with member 0 as the leader.
     async fn store_upload(
         &self,
         id: PayloadId,
         upload: &Upload,
     ) -> Result<PayloadRef, PayloadError> {
-        let voters = [self.addresses.keys().copied().collect()];
+        let voters = [self.addresses.keys().copied().take(VOTER_COUNT as usize).collect()];
         self.members[0].store.store_on_majority(id, &upload.descriptor, &voters, false).await
     }
 
@@ -157,7 +163,7 @@ async fn each_voter_set_needs_a_majority() {
     let cluster = Cluster::start(5).await;
     cluster.members[3].endpoint.close();
     // A wiped node answers at the old address under a new id.
-    cluster.members[4].store.set_members(9, cluster.addresses.clone());
+    cluster.members[4].store.set_members(9, cluster.addresses.clone(), (0..VOTER_COUNT).collect());
     for size_bytes in [100, 100_000] {
         let upload = cluster.stage_content(&generate_content(size_bytes)).await;
         cluster.store_upload(create_id(size_bytes), &upload).await.unwrap();
@@ -224,7 +230,7 @@ async fn truncated_file_does_not_count_after_a_restart() {
     let stopped = &cluster.members[2];
     fs::write(stopped.get_path(payload), b"con").unwrap();
     let restarted = open_member(stopped.runtime.clone(), stopped.directory.clone(), 0).await;
-    restarted.store.set_members(2, cluster.addresses.clone());
+    restarted.store.set_members(2, cluster.addresses.clone(), (0..VOTER_COUNT).collect());
     assert!(!restarted.store.contains_payload(payload.id));
     restarted.store.repair_payload(payload).await.unwrap();
     assert!(restarted.store.contains_payload(payload.id));
@@ -246,7 +252,7 @@ async fn journal_survives_a_restart_and_drops_a_corrupt_record() {
     assert_eq!(restarted.store.list_payloads(), [(intact.id, 6)]);
     assert!(restarted.store.contains_payload(intact.id));
     restarted.assert_content(intact, b"intact").await;
-    restarted.store.set_members(2, cluster.addresses.clone());
+    restarted.store.set_members(2, cluster.addresses.clone(), (0..VOTER_COUNT).collect());
     restarted.assert_content(corrupt, b"corrupted").await;
     wait_until(|| fs::read(restarted.get_path(intact)).is_ok_and(|bytes| bytes == b"intact")).await;
 }
@@ -303,6 +309,48 @@ async fn failed_body_leaves_no_file() {
     };
     let body = futures::stream::iter([Ok(generate_content(100_000).into())])
         .chain(futures::stream::once(failure));
-    assert_eq!(cluster.members[1].store.stage_upload(body).await.err(), Some(expected.clone()));
+    assert_eq!(cluster.members[1].store.stage_upload(body, 0).await.err(), Some(expected.clone()));
     cluster.wait_for_empty_staging().await;
+}
+
+#[tokio::test]
+async fn non_voters_receive_every_size_through_relays() {
+    let cluster = Cluster::start(20).await;
+    for size in [100, 2 * CHUNK_BYTES, 100 * CHUNK_BYTES] {
+        let content = vec![size as u8; size];
+        let payload = cluster.store_everywhere(&content).await;
+        cluster.members[19].assert_content(payload, &content).await;
+    }
+    let sent_bytes = cluster.members[1].store.get_usage().sent_bytes;
+    assert!(sent_bytes < 600 * CHUNK_BYTES as u64, "the origin sent {sent_bytes} bytes");
+}
+
+#[tokio::test]
+async fn deleted_file_is_overwritten_only_once_nothing_maps_it() {
+    use std::os::unix::fs::MetadataExt;
+
+    const MAPPED_BYTES: usize = 9 << 20;
+    let cluster = Cluster::start(2).await;
+    let member = &cluster.members[0];
+    let spare_directory = member.directory.with_added_extension("spare");
+    let get_inode = |payload| fs::metadata(member.get_path(payload)).unwrap().ino();
+    let delete_payload = async |payload: PayloadRef| {
+        cluster.wait_for_empty_staging().await;
+        member.store.mark_reusable(payload.id);
+        member.store.delete_payloads(vec![payload.id]).await.unwrap();
+        fs::read_dir(&spare_directory).unwrap().count()
+    };
+
+    let first = cluster.store_everywhere(&vec![1; MAPPED_BYTES]).await;
+    let map = member.store.read_payload(first).await.unwrap();
+    assert_eq!(delete_payload(first).await, 0);
+    let second = cluster.store_everywhere(&vec![2; MAPPED_BYTES + 1]).await;
+    assert!((*map.bytes).as_ref().iter().all(|byte| *byte == 1));
+
+    let inode = get_inode(second);
+    assert_eq!(delete_payload(second).await, 1);
+    let shorter_content = vec![3; MAPPED_BYTES - 5000];
+    let third = cluster.store_everywhere(&shorter_content).await;
+    assert_eq!((get_inode(third), fs::read_dir(&spare_directory).unwrap().count()), (inode, 0));
+    assert!(fs::read(member.get_path(third)).unwrap() == shorter_content);
 }

@@ -58,6 +58,8 @@ pub struct ClientState {
     /// The time since the request reached this machine.
     pub request_age: Duration,
     pub is_disconnected: Arc<AtomicBool>,
+    /// The body size that the client announced, or 0.
+    pub declared_bytes: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -199,7 +201,9 @@ impl Node {
         let submit = async {
             // The staged copies exist as long as `upload`, so a retry transfers nothing again.
             let upload = match body {
-                Some(body) => Some(self.payloads.stage_upload(body).await?),
+                Some(body) => {
+                    Some(self.payloads.stage_upload(body, request.client.declared_bytes).await?)
+                }
                 None => None,
             };
             let descriptor = upload.as_ref().map(|upload| upload.descriptor.clone());

@@ -252,7 +252,12 @@ impl Preparer {
                 PayloadStatus::Retained(payload) => !is_unapplied(payload),
                 PayloadStatus::Unreferenced => true,
             });
-            hashes.extend(obsolete.map(|(_, content)| content.hash));
+            for (id, content) in obsolete {
+                if state.get_payload_status(id) != PayloadStatus::Unreferenced {
+                    self.context.payloads.mark_reusable(id);
+                }
+                hashes.push(content.hash);
+            }
             // A retry stores the same bytes under a new id.
             hashes.retain(|hash| prepared.iter().all(|(_, content)| content.hash != *hash));
         });

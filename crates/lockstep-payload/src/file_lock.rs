@@ -1,0 +1,192 @@
+//! Creates, confirms and deletes the file of one payload.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use lockstep_runtime::{Disk, OpenMode, Priority};
+use lockstep_types::{Digest, PayloadId, PayloadRef, VerifiedPayload};
+use tokio::sync::OwnedMutexGuard;
+
+use crate::PayloadError;
+use crate::local::{Entry, PayloadFiles, check_space, read_and_verify, select_priority};
+use crate::staging::StagedFile;
+
+/// The exclusive right to create or delete the file of one id. Each blocking job holds a
+/// reference, so canceling its caller does not release the lock early.
+pub(crate) struct FileLock {
+    files: Arc<PayloadFiles>,
+    id: PayloadId,
+    _guard: OwnedMutexGuard<()>,
+}
+
+impl Drop for FileLock {
+    fn drop(&mut self) {
+        self.files.pending_writes.lock().remove(&self.id);
+    }
+}
+
+impl FileLock {
+    pub fn new(files: Arc<PayloadFiles>, id: PayloadId, guard: OwnedMutexGuard<()>) -> Self {
+        Self { files, id, _guard: guard }
+    }
+
+    /// Serves reads from `content` until the lock is released.
+    pub fn publish_pending_write(&self, content: VerifiedPayload) {
+        self.files.pending_writes.lock().insert(self.id, content);
+    }
+
+    /// Stores `content` in the journal if it fits, and otherwise in a file.
+    pub async fn write_small_payload(
+        self: &Arc<Self>,
+        content: VerifiedPayload,
+        reserve_bytes: u64,
+    ) -> Result<(), PayloadError> {
+        let record = content.clone();
+        let write_record = self.run_job(Priority::Foreground, move |lock, disk, _| {
+            let size_bytes = (*record.bytes).as_ref().len() as u64;
+            check_space(disk, &lock.files.directory, size_bytes, reserve_bytes)?;
+            lock.files.journal.write_record(disk, lock.id, &record)
+        });
+        if write_record.await != Ok(true) {
+            return self.write_file(content, reserve_bytes).await;
+        }
+        tokio::spawn(self.files.clone().evict_from_journal(self.id));
+        Ok(())
+    }
+
+    /// Keeps an intact file from before a restart, and replaces any other.
+    pub async fn copy_to_file(
+        self: &Arc<Self>,
+        content: VerifiedPayload,
+    ) -> Result<(), PayloadError> {
+        let size_bytes = (*content.bytes).as_ref().len() as u64;
+        let payload = PayloadRef { id: self.id, size_bytes, hash: content.hash };
+        if self.files.entries.lock().contains_key(&self.id) {
+            if self.verify_and_sync_file(payload).await? {
+                return Ok(());
+            }
+            self.run_job(Priority::Foreground, Self::remove_entry).await?;
+        }
+        self.write_file(content, 0).await
+    }
+
+    pub async fn write_file(
+        self: &Arc<Self>,
+        content: VerifiedPayload,
+        reserve_bytes: u64,
+    ) -> Result<(), PayloadError> {
+        self.run_job(Priority::Foreground, move |lock, disk, path| {
+            let bytes = (*content.bytes).as_ref();
+            let size_bytes = bytes.len() as u64;
+            check_space(disk, &lock.files.directory, size_bytes, reserve_bytes)?;
+            let file = disk.open_file(path, OpenMode::CreateNew)?;
+            lock.set_entry(size_bytes, None);
+            if let Err(error) = file.write_all_at(0, bytes).and_then(|()| file.sync_data()) {
+                // After a failed fsync the page cache still returns the content, so the file must
+                // not remain for `confirm_file` to accept.
+                lock.remove_entry(disk, path)?;
+                return Err(error);
+            }
+            lock.sync_entry(disk, size_bytes, content.hash)
+        })
+        .await
+    }
+
+    /// `source` must be durable and have the size and hash of `payload`.
+    pub async fn link_file(
+        self: &Arc<Self>,
+        source: Arc<StagedFile>,
+        payload: PayloadRef,
+    ) -> Result<(), PayloadError> {
+        self.run_job(Priority::Foreground, move |lock, disk, path| {
+            disk.link_file(&source.path, path)?;
+            let (size_bytes, file_use) = (payload.size_bytes, Some(source.file_use.clone()));
+            lock.files
+                .entries
+                .lock()
+                .insert(lock.id, Entry { size_bytes, file_use, ..Entry::default() });
+            lock.sync_entry(disk, payload.size_bytes, payload.hash)
+        })
+        .await
+    }
+
+    /// Returns whether this node holds `payload`, and if so makes it durable.
+    pub async fn confirm_file(self: &Arc<Self>, payload: PayloadRef) -> Result<bool, PayloadError> {
+        match self.files.journal.get_content(self.id) {
+            Some(content) => Ok(content.hash == payload.hash),
+            None if self.files.contains_file(self.id) => self.verify_and_sync_file(payload).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn verify_and_sync_file(
+        self: &Arc<Self>,
+        payload: PayloadRef,
+    ) -> Result<bool, PayloadError> {
+        self.run_job(select_priority(payload.size_bytes), move |lock, disk, path| {
+            let file = match disk.open_file(path, OpenMode::Read) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+                result => result?,
+            };
+            let is_intact = read_and_verify(&*file, payload, None)?.is_some();
+            let entry = lock.files.entries.lock().get(&lock.id).cloned();
+            if is_intact && entry.is_none_or(|entry| entry.durable_hash.is_none()) {
+                file.sync_data()?;
+                lock.sync_entry(disk, payload.size_bytes, payload.hash)?;
+            }
+            Ok(is_intact)
+        })
+        .await
+    }
+
+    pub async fn delete_file(self: &Arc<Self>) -> Result<(), PayloadError> {
+        self.files.journal.remove_record(self.id);
+        if !self.files.contains_file(self.id) {
+            return Ok(());
+        }
+        self.run_job(Priority::Background, |lock, disk, path| {
+            // A reader takes its use under the same lock, so none can begin after this check.
+            let mut entries = lock.files.entries.lock();
+            let entry = entries
+                .extract_if(lock.id..=lock.id, |_, entry| {
+                    entry.is_reusable && entry.file_use.as_ref().map(Arc::strong_count) == Some(1)
+                })
+                .next();
+            drop(entries);
+            match entry.map(|(_, entry)| lock.files.spares.add_file(path, entry.size_bytes)) {
+                Some(Ok(())) => Ok(()),
+                _ => lock.remove_entry(disk, path),
+            }
+        })
+        .await
+    }
+
+    async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        priority: Priority,
+        job: impl FnOnce(&Self, &dyn Disk, &Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, PayloadError> {
+        let lock = self.clone();
+        let job = move || job(&lock, &*lock.files.runtime.disk, &lock.files.get_path(lock.id));
+        Ok(self.files.runtime.run_blocking(priority, job).await?)
+    }
+
+    fn set_entry(&self, size_bytes: u64, durable_hash: Option<Digest>) {
+        let mut entries = self.files.entries.lock();
+        let entry = entries.entry(self.id).or_default();
+        (entry.size_bytes, entry.durable_hash) = (size_bytes, durable_hash);
+    }
+
+    fn sync_entry(&self, disk: &dyn Disk, size_bytes: u64, hash: Digest) -> io::Result<()> {
+        disk.sync_directory(&self.files.directory)?;
+        self.set_entry(size_bytes, Some(hash));
+        Ok(())
+    }
+
+    fn remove_entry(&self, disk: &dyn Disk, path: &Path) -> io::Result<()> {
+        disk.remove_file_if_present(path)?;
+        self.files.entries.lock().remove(&self.id);
+        Ok(())
+    }
+}
