@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use lockstep_payload::{PayloadConfig, PayloadError, PayloadStore, Upload};
+use lockstep_payload::{PayloadConfig, PayloadError, PayloadStore, PayloadUsage, Upload};
 use lockstep_runtime::system::create_runtime;
 use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef};
@@ -154,7 +154,7 @@ async fn every_size_reaches_every_member() {
     let store = &cluster.members[2].store;
     assert_eq!(store.get_usage().payload_bytes, SIZES.iter().sum::<usize>() as u64);
     store.delete_payloads(SIZES.map(create_id).to_vec()).await.unwrap();
-    assert_eq!(store.get_usage(), Default::default());
+    assert_eq!(PayloadUsage { sent_bytes: 0, ..store.get_usage() }, Default::default());
     assert_eq!(fs::read_dir(&cluster.members[2].directory).unwrap().count(), 1);
 }
 

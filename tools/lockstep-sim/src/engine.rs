@@ -13,6 +13,7 @@ use lockstep_runtime::{Disk, OpenMode};
 use lockstep_types::{
     ApiError, AppliedPosition, BatchInput, BatchResult, Checkpoint, Digest, EngineError, ErrorCode,
     IndexEngine, IndexFile, IndexOperation, TaskOutcome, TimestampMicros, VerifiedPayload,
+    WriteSet,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,20 @@ pub enum IndexFault {
     WrongPostings,
 }
 
+#[derive(Clone, Copy)]
+#[cfg_attr(not(test), expect(dead_code, reason = "only scenarios inject these"))]
+pub enum PreparationFault {
+    DiskFull,
+    Bug,
+}
+
+/// A body writes one of three documents, selected by the number behind its first marker.
+pub fn parse_document_id(body: &[u8]) -> Option<u64> {
+    let rest = body.strip_prefix(crate::checker::PAYLOAD_MARKER.as_bytes())?;
+    let digits = rest.iter().take_while(|byte| byte.is_ascii_digit());
+    Some(digits.map(|digit| u64::from(digit - b'0')).sum::<u64>() % 3)
+}
+
 pub struct ModelEngine {
     disk: SimulatedDisk,
     state: Mutex<EngineState>,
@@ -84,6 +99,7 @@ struct EngineState {
     read_fault: Option<ReadFault>,
     index_fault: Option<IndexFault>,
     panic_count: u64,
+    preparation_fault: Option<PreparationFault>,
     /// Makes every batch fail with a local error.
     is_stalled: bool,
     /// The payload hashes of the preparations that were not discarded.
@@ -139,6 +155,11 @@ impl ModelEngine {
     #[cfg(test)]
     pub fn get_panic_count(&self) -> u64 {
         self.state.lock().panic_count
+    }
+
+    #[cfg(test)]
+    pub fn set_preparation_fault(&self, fault: Option<PreparationFault>) {
+        self.state.lock().preparation_fault = fault;
     }
 
     pub fn count_preparations(&self) -> usize {
@@ -228,8 +249,24 @@ impl IndexEngine for ModelEngine {
         _: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
-        self.state.lock().preparations.insert(payload.hash);
+        let mut state = self.state.lock();
+        match state.preparation_fault {
+            Some(PreparationFault::DiskFull) => {
+                return Err(io::Error::from(ErrorKind::StorageFull).into());
+            }
+            Some(PreparationFault::Bug) => return Err(EngineError::Bug("model".into())),
+            None => state.preparations.insert(payload.hash),
+        };
         Ok(())
+    }
+
+    fn read_write_set(
+        &self,
+        _: &IndexOperation,
+        payload: &VerifiedPayload,
+    ) -> Result<Option<WriteSet>, EngineError> {
+        let document_id = parse_document_id((*payload.bytes).as_ref());
+        Ok(document_id.map(|id| WriteSet::new("id".into(), vec![(id, None)])))
     }
 
     fn discard_preparation(&self, payload_hash: Digest) {

@@ -173,7 +173,8 @@ impl Work {
     pub fn build_record(&self, timestamp: TimestampMicros) -> Option<RegisterTask> {
         let is_ready = matches!(self.stage, Stage::Ready)
             && self.intent == Intent::Register
-            && self.listing != Listing::Closing;
+            // The fence behind this write holds only if the write is really in the queue.
+            && matches!(self.listing, Listing::Unlisted | Listing::Listed);
         let submission = self.submission.as_ref().filter(|_| is_ready)?;
         let (payload, membership_epoch) = self.payload.unzip();
         Some(RegisterTask {

@@ -41,15 +41,24 @@ pub fn generate_history(task_count: u64) -> TaskState {
     let mut state = TaskState::default();
     let position = LogPosition::default();
     for uid in 0..task_count {
-        let key = u128::from(uid).to_le_bytes();
+        let key = *blake3::hash(&uid.to_le_bytes()).as_bytes().first_chunk().unwrap();
         let key = IdempotencyKey { key, request_hash: key, is_generated: true };
-        let record =
-            RegisterTask { timestamp: uid * 10, ..RegisterTask::new(build_operation(uid), key) };
+        let record = RegisterTask {
+            timestamp: 1_800_000_000_000_000
+                + uid * 70_000
+                + u64::from(u16::from_le_bytes([key[0], key[1]])),
+            details_json: Some(format!(
+                r#"{{"receivedDocuments":{},"indexedDocuments":null}}"#,
+                key[2] % 30
+            )),
+            ..RegisterTask::new(build_operation(uid), key)
+        };
         state.apply(position, Command::RegisterTask(Box::new(record)));
         if uid % 7 > 1 && uid + 5 < task_count {
             state.apply(position, Command::StartBatch { timestamp: 0, engine_version: 1 });
             if uid + 10 < task_count {
                 state.apply(position, build_finish_command(&state, task_count * 97 / 100));
+                state.reset_retention(state.last_finished_position().map(|last| last.batch_uid));
             }
         }
         state.take_changes();

@@ -83,7 +83,9 @@ impl Checker {
         let tasks = state.list_tasks(&Default::default(), page).results;
         if applied.index > self.get_committed_index() {
             assert!(task_count >= self.get_task_count(), "P1: committed task {task_count} is lost");
+            let first_new_offset = tasks.partition_point(|task| task.uid < self.get_task_count());
             self.extend_history(state, &tasks);
+            self.check_write_order(state, &tasks[first_new_offset..]);
             assert_eq!(self.get_task_count(), task_count, "I2: task uids are not consecutive");
         }
         for task in &tasks {

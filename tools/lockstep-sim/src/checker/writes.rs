@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_cluster::TaskRequest;
-use lockstep_tasks::{Task, TaskSummary};
+use lockstep_tasks::{Task, TaskOperation, TaskSummary};
 use lockstep_types::{ApiError, Digest, ErrorCode, TaskUid};
 
 use super::Checker;
 use super::tasks::ExpectedTask;
-use crate::engine::compute_hash;
+use crate::engine::{compute_hash, parse_document_id};
 use crate::environment::SeededRandom;
 
 /// One logical write. With an idempotency key it may be attempted several times.
@@ -57,6 +57,33 @@ impl WriteHistory {
         let write = &mut self.writes[write_id];
         write.unrefused_attempt_count += 1;
         (write.request.clone(), write.body.clone())
+    }
+
+    pub(super) fn count_writes(&self) -> usize {
+        self.writes.len()
+    }
+
+    pub(super) fn has_key(&self, write_id: usize) -> bool {
+        self.writes[write_id].request.idempotency_key.is_some()
+    }
+
+    pub(super) fn is_registered(&self, write_id: usize) -> bool {
+        self.writes[write_id].registered_uid.is_some()
+    }
+
+    /// Whether two writes go to one index, and do not name different documents.
+    pub(super) fn is_conflict(&self, left_id: usize, right_id: usize) -> bool {
+        let [left, right] = [left_id, right_id].map(|id| match &self.writes[id] {
+            Write {
+                request: TaskRequest { operation: TaskOperation::Index(operation), .. },
+                body,
+                ..
+            } => Some((operation.index_uid(), body.as_deref().and_then(parse_document_id))),
+            _ => None,
+        });
+        left.zip(right).is_some_and(|(left, right)| {
+            left.0 == right.0 && left.1.zip(right.1).is_none_or(|(a, b)| a == b)
+        })
     }
 
     /// Chooses a write that is safe to repeat, often the newest, which may still be in progress.

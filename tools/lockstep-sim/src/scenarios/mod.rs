@@ -8,6 +8,7 @@ mod membership;
 mod replica;
 mod staleness;
 mod stores;
+mod writes;
 
 use std::sync::Arc;
 use std::time::Duration;

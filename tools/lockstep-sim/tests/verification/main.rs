@@ -21,6 +21,8 @@ fn fixed_seeds_pass_and_exercise_recovery() {
         "index snapshots installed",
         "orphan files deleted",
         "orphan records deleted",
+        "queued writes closed",
+        "queued writes passed",
         "writes of unknown outcome",
     ] {
         assert!(

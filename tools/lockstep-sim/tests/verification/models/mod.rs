@@ -8,6 +8,7 @@ mod lease_duration;
 mod read_routing;
 mod registration;
 mod retention;
+mod write_order;
 
 use std::fmt::Debug;
 use std::hash::Hash;

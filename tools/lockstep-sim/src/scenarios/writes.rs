@@ -1,0 +1,293 @@
+//! The order of writes, their refusal, and their timestamps.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::StreamExt;
+use lockstep_cluster::{HeldTask, TaskRequest};
+use lockstep_runtime::Clock;
+use lockstep_tasks::{ApiKey, ApiKeyChange, TaskOperation, TaskSummary};
+use lockstep_types::{ErrorCode, IndexOperation, TaskUid};
+
+use super::{LEASE_DURATION, WRITE_DURATION, run_cluster, run_scenario};
+use crate::checker::{PAYLOAD_MARKER, Write};
+use crate::engine::PreparationFault;
+use crate::simulation::Simulation;
+use crate::workload::{VALID_INDEX, create_document_write};
+
+const SMALL_BYTES: usize = 20;
+const MEDIUM_BYTES: usize = 100_000;
+const FEED_BYTES: usize = 3_000_000;
+
+type Response = Arc<OnceLock<Result<TaskSummary, ErrorCode>>>;
+
+fn create_request() -> TaskRequest {
+    TaskRequest::new(create_document_write(VALID_INDEX))
+}
+
+impl Simulation {
+    /// Sends a write of the document `document_id` to the host `index`.
+    fn send_request(
+        &self,
+        index: usize,
+        request: TaskRequest,
+        document_id: u64,
+        body_bytes: usize,
+    ) -> Response {
+        let mut body = format!("{PAYLOAD_MARKER}{document_id}").into_bytes();
+        body.resize(body_bytes, b' ');
+        let writes = &mut self.checker.lock().writes;
+        let write_id = writes.add_write(|write_id| {
+            let request = TaskRequest { custom_metadata: Some(write_id.to_string()), ..request };
+            Write::new(request, Some(body.into()))
+        });
+        let ((request, body), response) = (writes.begin_attempt(write_id), Response::default());
+        let slot = response.clone();
+        self.hosts[index].spawn_operation(|node| async move {
+            let body = futures::stream::iter(body.map(Ok)).boxed();
+            let result = node.submit_task(request, Some(body), || None).await;
+            drop(slot.set(result.map_err(|error| error.code)));
+        });
+        response
+    }
+
+    fn wait_for_uid(&mut self, response: &Response) -> Result<TaskUid, ErrorCode> {
+        self.wait_until(|_| response.get().is_some());
+        response.wait().clone().map(|task| task.uid)
+    }
+
+    fn run_request(
+        &mut self,
+        index: usize,
+        request: TaskRequest,
+        body_bytes: usize,
+    ) -> Result<TaskUid, ErrorCode> {
+        let response = self.send_request(index, request, 0, body_bytes);
+        self.wait_for_uid(&response)
+    }
+
+    fn wait_for_queue_length(&mut self, index: usize, expected: usize) -> Duration {
+        self.wait_until(|simulation| {
+            simulation.get_node(index).read_state(|state| state.queued_writes().len()) == expected
+        })
+    }
+
+    /// Queues a deletion of all documents, which blocks every later write.
+    fn hold_deletion(&mut self, index: usize) -> HeldTask {
+        let operation = IndexOperation::DeleteAllDocuments { index_uid: VALID_INDEX.into() };
+        let mut request = TaskRequest::new(TaskOperation::Index(operation));
+        let write = Write::new(request.clone(), None);
+        request.custom_metadata = Some(self.checker.lock().writes.add_write(|_| write).to_string());
+        let index_uids = vec![VALID_INDEX.to_owned()];
+        self.call_node(index, |node| async move { node.hold_task(request, index_uids, None).await })
+            .unwrap()
+    }
+
+    fn suspend_host(&mut self, index: usize, duration: Duration) {
+        self.hosts[index].resume_at = self.now + duration;
+        self.hosts[index].process.as_mut().expect("it is running").skipped_time += duration;
+    }
+
+    fn assert_task_count_stays(&mut self, expected: u64) {
+        self.run_steps(Duration::from_secs(5), |_| {});
+        assert_eq!(self.checker.lock().get_task_count(), expected);
+    }
+}
+
+#[test]
+fn only_a_write_to_the_same_document_waits_for_a_feed() {
+    run_scenario(|simulation, leader, followers| {
+        // The feed is copied to the majority over slow links, while small writes use none.
+        let delays = followers[1..].iter().map(|index| ((followers[0], *index), WRITE_DURATION));
+        simulation.router.lock().link_delays.extend(delays);
+        let feed = simulation.send_request(followers[0], create_request(), 1, FEED_BYTES);
+        simulation.wait_for_queue_length(leader, 1);
+        let conflicting = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        let unrelated = simulation.send_request(leader, create_request(), 2, SMALL_BYTES);
+        let uids = [unrelated, feed, conflicting].map(|write| simulation.wait_for_uid(&write));
+        assert_eq!(uids, [Ok(1), Ok(2), Ok(3)]);
+    });
+}
+
+#[test]
+fn queue_keeps_its_order_beyond_the_write_timeout_and_across_a_leader_change() {
+    run_scenario(|simulation, leader, followers| {
+        let held = simulation.hold_deletion(followers[0]);
+        assert_eq!(held.last_task_uid, Some(0));
+        let writes = [3, 2, 1].map(|offset| {
+            let write =
+                simulation.send_request(followers[offset], create_request(), 1, SMALL_BYTES);
+            simulation.wait_for_queue_length(leader, 5 - offset);
+            write
+        });
+        simulation.assert_task_count_stays(1);
+        simulation.crash_host(leader);
+        simulation.assert_task_count_stays(1);
+        let task = simulation.call_node(followers[0], |_| held.register_task());
+        assert_eq!(task.map(|task| task.uid), Ok(1));
+        assert_eq!(writes.map(|write| simulation.wait_for_uid(&write)), [Ok(2), Ok(3), Ok(4)]);
+    });
+}
+
+#[test]
+fn write_of_a_silent_submitter_is_closed_for_good() {
+    run_scenario(|simulation, leader, followers| {
+        let held = simulation.hold_deletion(followers[0]);
+        let write = simulation.send_request(followers[1], create_request(), 1, SMALL_BYTES);
+        simulation.wait_for_queue_length(leader, 2);
+        simulation.suspend_host(followers[0], LEASE_DURATION + Duration::from_secs(1));
+        assert!(simulation.wait_for_queue_length(leader, 0) < LEASE_DURATION + 2 * WRITE_DURATION);
+        assert_eq!(simulation.wait_for_uid(&write), Ok(1));
+        let task = simulation.call_node(followers[0], |_| held.register_task());
+        assert_eq!(task.map_err(|error| error.code), Err(ErrorCode::NoQuorum));
+        simulation.assert_task_count_stays(2);
+    });
+}
+
+#[test]
+fn abandoning_a_held_task_releases_its_waiters_at_once() {
+    run_scenario(|simulation, leader, followers| {
+        let held = simulation.hold_deletion(followers[0]);
+        simulation.send_request(followers[1], create_request(), 1, SMALL_BYTES);
+        simulation.wait_for_queue_length(leader, 2);
+        drop(held);
+        assert!(simulation.wait_for_queue_length(leader, 0) < WRITE_DURATION);
+        simulation.assert_task_count_stays(2);
+    });
+}
+
+#[test]
+fn queued_write_completes_without_its_client_but_not_without_its_key() {
+    run_scenario(|simulation, leader, followers| {
+        let key = ApiKeyChange::Create(ApiKey { uid: "key".into(), ..ApiKey::default() }.into());
+        simulation
+            .call_node(leader, |node| async move { node.update_api_key(key, None).await })
+            .unwrap();
+        let held = simulation.hold_deletion(followers[0]);
+        let request = create_request();
+        let is_disconnected = request.client.is_disconnected.clone();
+        let disconnected = simulation.send_request(followers[1], request, 1, SMALL_BYTES);
+        let request = TaskRequest { authorizing_key_uid: Some("key".into()), ..create_request() };
+        let revoked = simulation.send_request(followers[1], request, 1, SMALL_BYTES);
+        simulation.wait_for_queue_length(leader, 3);
+        is_disconnected.store(true, Ordering::Relaxed);
+        let deletion = ApiKeyChange::Delete { uid: "key".into() };
+        simulation
+            .call_node(leader, |node| async move { node.update_api_key(deletion, None).await })
+            .unwrap();
+        simulation.assert_task_count_stays(1);
+        drop(held);
+        assert_eq!(simulation.wait_for_uid(&disconnected), Ok(1));
+        assert_eq!(simulation.wait_for_uid(&revoked), Err(ErrorCode::InvalidApiKey));
+    });
+}
+
+#[test]
+fn write_is_refused_after_a_long_pause_or_a_disconnection() {
+    run_scenario(|simulation, _, followers| {
+        let mut send_after_pause = |pause_ms, request_age_ms| {
+            simulation.suspend_host(followers[0], Duration::from_millis(pause_ms));
+            simulation.run_steps(Duration::from_millis(pause_ms + 500), |_| {});
+            let mut request = create_request();
+            request.client.request_age = Duration::from_millis(request_age_ms);
+            simulation.run_request(followers[0], request, SMALL_BYTES)
+        };
+        assert_eq!(send_after_pause(1500, 2000), Ok(1));
+        assert_eq!(send_after_pause(2500, 2000), Err(ErrorCode::NoQuorum));
+        assert_eq!(send_after_pause(2500, 0), Ok(2));
+        let request = create_request();
+        request.client.is_disconnected.store(true, Ordering::Relaxed);
+        assert_eq!(
+            simulation.run_request(followers[1], request, SMALL_BYTES),
+            Err(ErrorCode::NoQuorum)
+        );
+        simulation.assert_task_count_stays(3);
+    });
+}
+
+#[test]
+fn write_that_reaches_the_leader_late_is_refused() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.router.lock().link_delays.insert((followers[0], leader), Duration::from_secs(3));
+        let write = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        simulation.run_steps(WRITE_DURATION, |_| {});
+        simulation.router.lock().link_delays.clear();
+        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
+        simulation.assert_task_count_stays(1);
+    });
+}
+
+#[test]
+fn write_with_a_key_is_never_denied_without_a_majority() {
+    run_cluster(3, |simulation, leader, followers| {
+        simulation.crash_host(leader);
+        simulation.crash_host(followers[0]);
+        simulation.run_steps(LEASE_DURATION, |_| {});
+        let request = TaskRequest { idempotency_key: Some("key".into()), ..create_request() };
+        let errors = [create_request(), request]
+            .map(|request| simulation.run_request(followers[1], request, SMALL_BYTES));
+        assert_eq!(errors, [Err(ErrorCode::NoQuorum), Err(ErrorCode::WriteOutcomeUnknown)]);
+    });
+}
+
+#[test]
+fn write_is_refused_only_if_no_majority_can_prepare_it() {
+    run_scenario(|simulation, leader, followers| {
+        for (index, expected) in
+            [Ok(1), Ok(2), Err(ErrorCode::NoSpaceLeftOnDevice)].into_iter().enumerate()
+        {
+            let engine = &simulation.get_process(followers[index]).engine;
+            engine.set_preparation_fault(Some(PreparationFault::DiskFull));
+            assert_eq!(simulation.run_request(leader, create_request(), MEDIUM_BYTES), expected);
+        }
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(3));
+    });
+}
+
+#[test]
+fn payload_that_fails_twice_is_backed_off_across_a_restart() {
+    run_cluster(1, |simulation, host, _| {
+        for _ in 0..2 {
+            simulation.get_process(host).engine.set_preparation_fault(Some(PreparationFault::Bug));
+            assert_eq!(
+                simulation.run_request(host, create_request(), MEDIUM_BYTES),
+                Err(ErrorCode::NoQuorum)
+            );
+            let (now, random) = (simulation.now, simulation.random.clone());
+            simulation.hosts[host].stop_process(now, Default::default(), &random);
+            simulation.start_hosts(&[host]);
+            simulation
+                .wait_until(|simulation| simulation.get_node(host).replica().leases.is_fresh());
+        }
+        assert_eq!(
+            simulation.run_request(host, create_request(), MEDIUM_BYTES),
+            Err(ErrorCode::PayloadTooLarge)
+        );
+        assert_eq!(simulation.run_request(host, create_request(), MEDIUM_BYTES + 1), Ok(1));
+        simulation.run_steps(Duration::from_secs(60), |_| {});
+        assert_eq!(simulation.run_request(host, create_request(), MEDIUM_BYTES), Ok(2));
+    });
+}
+
+#[test]
+fn registration_does_not_wait_for_a_paused_lease_holder() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.suspend_host(followers[0], LEASE_DURATION);
+        let started_at = simulation.now;
+        assert_eq!(simulation.run_request(leader, create_request(), MEDIUM_BYTES), Ok(1));
+        assert!(simulation.now - started_at < WRITE_DURATION, "{:?}", simulation.now - started_at);
+    });
+}
+
+#[test]
+fn fast_clock_of_the_leader_moves_no_timestamp() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.checker.lock().has_wall_clock_errors = true;
+        simulation.hosts[leader].clock.set_error(0.0, 86_400_000_000);
+        simulation.time_completion(leader);
+        let timestamp = simulation.get_node(leader).read_state(|state| state.last_timestamp());
+        let real_time = simulation.hosts[followers[0]].clock.get_wall_time_micros();
+        assert!(timestamp.abs_diff(real_time) < 1_000_000, "{timestamp}, expected {real_time}");
+    });
+}
