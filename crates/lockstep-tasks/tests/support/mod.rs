@@ -46,10 +46,10 @@ pub fn generate_history(task_count: u64) -> TaskState {
         let record = RegisterTask {
             timestamp: 1_800_000_000_000_000
                 + uid * 70_000
-                + u64::from(u16::from_le_bytes([key[0], key[1]])),
+                + u64::from(u16::from_le_bytes([key.key[0], key.key[1]])),
             details_json: Some(format!(
                 r#"{{"receivedDocuments":{},"indexedDocuments":null}}"#,
-                key[2] % 30
+                key.key[2] % 30
             )),
             ..RegisterTask::new(build_operation(uid), key)
         };

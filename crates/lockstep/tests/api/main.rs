@@ -19,3 +19,4 @@ mod support;
 mod tasks;
 mod tenant_tokens;
 mod transport;
+mod write_order;
