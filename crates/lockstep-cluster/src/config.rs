@@ -131,7 +131,7 @@ impl Default for RaftConfig {
             single_rollback_timeout: Duration::from_secs(10),
             state_sync_interval: Duration::from_secs(1),
             snapshot_chunk_bytes: 1 << 20,
-            store_cache_bytes: 16 << 20,
+            store_cache_bytes: 4 << 20,
             reserve_file_bytes: 16 << 20,
         }
     }

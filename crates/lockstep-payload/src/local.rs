@@ -31,6 +31,9 @@ const MAX_COPIED_BYTES: u64 = 8 << 20;
 const MAX_CONCURRENT_WRITES: usize = 32;
 /// The reserve never exceeds this fraction of the disk, so that a small disk stays usable.
 const MAX_RESERVE_DIVISOR: u64 = 8;
+/// Payloads up to this size leave only a part of the reserve, so that price changes outlast feeds.
+const MAX_PRIVILEGED_BYTES: u64 = 16 << 10;
+const PRIVILEGED_RESERVE_DIVISOR: u64 = 4;
 
 pub(crate) struct PayloadFiles {
     pub runtime: Runtime,
@@ -222,6 +225,8 @@ pub(crate) fn check_space(
 ) -> io::Result<()> {
     let space = disk.get_space(path)?;
     let reserve_bytes = reserve_bytes.min(space.total_bytes / MAX_RESERVE_DIVISOR);
+    let reserve_bytes = reserve_bytes
+        / if size_bytes <= MAX_PRIVILEGED_BYTES { PRIVILEGED_RESERVE_DIVISOR } else { 1 };
     if space.available_bytes < size_bytes + reserve_bytes {
         return Err(io::ErrorKind::StorageFull.into());
     }

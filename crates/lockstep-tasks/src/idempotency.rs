@@ -27,26 +27,68 @@ pub struct IdempotencyKey {
     pub is_generated: bool,
 }
 
+/// The stored prefix of a key. Among a million keys, a new one collides with a chance of 10^-23.
+type StoredKey = [u8; 12];
+
+fn truncate_bytes<const N: usize>(bytes: [u8; 16]) -> [u8; N] {
+    *bytes.first_chunk().expect("`N` is at most 16")
+}
+
+fn get_fingerprint(key: &StoredKey) -> u32 {
+    u32::from_le_bytes([key[0], key[1], key[2], key[3]])
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct KeyRecord {
-    key: u128,
-    /// `None` for a generated key, which no other request can have.
-    request_hash: Option<u128>,
+    key: StoredKey,
+    /// A prefix of the hash. `None` for a generated key, which no other request can have.
+    request_hash: Option<u64>,
     task: TaskSummary,
 }
 
-/// Consecutive records, compressed.
+/// Consecutive records.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct KeyChunk {
-    /// The low four bytes of each key, from which a start rebuilds the index.
-    fingerprints: Bytes,
+    keys: Bytes,
     last_task: TaskSummary,
+    /// Compressed: each request hash and task, with `uid` and `enqueued_at` relative to the
+    /// previous task's.
     records: Bytes,
 }
 
 impl KeyChunk {
+    fn new(records: &[KeyRecord]) -> Self {
+        let mut previous = (0, 0);
+        let rows =
+            Vec::from_iter(records.iter().map(|KeyRecord { request_hash, task, .. }| {
+                let (uid, time) = std::mem::replace(&mut previous, (task.uid, task.enqueued_at));
+                let (uid, enqueued_at) = (task.uid - uid, task.enqueued_at.wrapping_sub(time));
+                (request_hash, TaskSummary { uid, enqueued_at, ..task.clone() })
+            }));
+        Self {
+            keys: Bytes::from(Vec::from_iter(records.iter().map(|record| record.key)).concat()),
+            last_task: records[records.len() - 1].task.clone(),
+            records: compress_value(&rows),
+        }
+    }
+
+    fn list_keys(&self) -> &[StoredKey] {
+        self.keys.as_chunks().0
+    }
+
     fn list_fingerprints(&self) -> impl Iterator<Item = u32> {
-        self.fingerprints.as_chunks().0.iter().map(|bytes| u32::from_le_bytes(*bytes))
+        self.list_keys().iter().map(get_fingerprint)
+    }
+
+    fn find_record(&self, key: StoredKey) -> Option<KeyRecord> {
+        let offset = self.list_keys().iter().rposition(|other| *other == key)?;
+        let mut rows: Vec<(Option<u64>, TaskSummary)> = decompress_value(&self.records);
+        let (request_hash, mut task) = rows.swap_remove(offset);
+        for (_, delta) in &rows[..offset] {
+            task.uid += delta.uid;
+            task.enqueued_at = task.enqueued_at.wrapping_add(delta.enqueued_at);
+        }
+        Some(KeyRecord { key, request_hash, task })
     }
 }
 
@@ -72,13 +114,8 @@ impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
 
     fn append_record(&mut self, record: KeyRecord) {
         if self.recent.len() >= CHUNK_RECORD_COUNT {
-            let records = Vec::from_iter(std::iter::from_fn(|| self.recent.pop_first()));
-            let fingerprints = records.iter().flat_map(|record| (record.key as u32).to_le_bytes());
-            let chunk = KeyChunk {
-                fingerprints: fingerprints.collect(),
-                last_task: records[records.len() - 1].task.clone(),
-                records: compress_value(&records),
-            };
+            let chunk =
+                KeyChunk::new(&Vec::from_iter(std::iter::from_fn(|| self.recent.pop_first())));
             let sequence = self.chunks.last_key_value().map_or(0, |(sequence, _)| sequence + 1);
             self.index.extend(chunk.list_fingerprints().zip(repeat(sequence as u32)));
             self.chunks.insert(sequence, chunk);
@@ -105,13 +142,14 @@ impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
             .collect();
     }
 
-    fn find_record(&self, key: u128, newest_task: &TaskSummary) -> Option<KeyRecord> {
+    fn find_record(&self, key: StoredKey, newest_task: &TaskSummary) -> Option<KeyRecord> {
         let is_match =
             |record: &KeyRecord| record.key == key && !Self::is_expired(&record.task, newest_task);
         self.recent.values().find(|record| is_match(record)).cloned().or_else(|| {
-            let candidates = self.index.range((key as u32, 0)..=(key as u32, u32::MAX));
+            let fingerprint = get_fingerprint(&key);
+            let candidates = self.index.range((fingerprint, 0)..=(fingerprint, u32::MAX));
             let chunks = candidates.map(|(_, sequence)| &self.chunks[&u64::from(*sequence)]);
-            chunks.flat_map(|chunk| decompress_value::<Vec<_>>(&chunk.records)).find(is_match)
+            chunks.flat_map(|chunk| chunk.find_record(key)).find(is_match)
         })
     }
 }
@@ -126,8 +164,9 @@ impl IdempotencyTable {
     pub fn insert(&mut self, key: IdempotencyKey, task: TaskSummary) {
         self.client_keys.remove_expired_chunk(&task);
         self.generated_keys.remove_expired_chunk(&task);
-        let request_hash = (!key.is_generated).then(|| u128::from_le_bytes(key.request_hash));
-        let record = KeyRecord { key: u128::from_le_bytes(key.key), request_hash, task };
+        let request_hash =
+            (!key.is_generated).then(|| u64::from_le_bytes(truncate_bytes(key.request_hash)));
+        let record = KeyRecord { key: truncate_bytes(key.key), request_hash, task };
         match key.is_generated {
             true => self.generated_keys.append_record(record),
             false => self.client_keys.append_record(record),
@@ -143,8 +182,8 @@ impl IdempotencyTable {
         let last_tasks = [self.client_keys.get_last_task(), self.generated_keys.get_last_task()];
         let newest_task = last_tasks.into_iter().flatten().max_by_key(|task| task.uid)?;
         match key.is_generated {
-            true => self.generated_keys.find_record(u128::from_le_bytes(key.key), newest_task),
-            false => self.client_keys.find_record(u128::from_le_bytes(key.key), newest_task),
+            true => self.generated_keys.find_record(truncate_bytes(key.key), newest_task),
+            false => self.client_keys.find_record(truncate_bytes(key.key), newest_task),
         }
     }
 }
@@ -156,7 +195,10 @@ impl TaskState {
         key: &IdempotencyKey,
     ) -> Result<Option<TaskSummary>, ApiError> {
         let Some(record) = self.idempotency.find_record(key) else { return Ok(None) };
-        if record.request_hash.is_none_or(|hash| hash.to_le_bytes() == key.request_hash) {
+        if record
+            .request_hash
+            .is_none_or(|hash| hash.to_le_bytes() == truncate_bytes(key.request_hash))
+        {
             return Ok(Some(record.task));
         }
         let message = format!(

@@ -9,13 +9,13 @@ use lockstep_tasks::TaskState;
 static ALLOCATOR: peak_alloc::PeakAlloc = peak_alloc::PeakAlloc;
 
 #[test]
-fn task_and_its_idempotency_key_take_under_80_bytes() {
+fn task_and_its_idempotency_key_take_under_65_bytes() {
     const TASK_COUNT: usize = 50_000;
     let initial_bytes = ALLOCATOR.current_usage();
     let assert_heap_size = || {
         let bytes_per_task = (ALLOCATOR.current_usage() - initial_bytes) / TASK_COUNT;
         println!("{bytes_per_task} bytes per task");
-        assert!(bytes_per_task < 80, "a task takes {bytes_per_task} bytes");
+        assert!(bytes_per_task < 65, "a task takes {bytes_per_task} bytes");
     };
     let mut state = support::generate_history(TASK_COUNT as u64);
     assert_heap_size();

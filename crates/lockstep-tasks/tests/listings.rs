@@ -53,3 +53,54 @@ fn listings_equal_a_scan_before_and_after_a_restart() {
         }
     }
 }
+
+#[test]
+fn compression_changes_no_task_and_no_idempotency_key() {
+    // The shorter history ends before anything is compressed or pruned, and begins alike.
+    let (short, long) = (support::generate_history(700), support::generate_history(3000));
+    let restarted = TaskState::from_records(
+        long.to_records().map(|record| (record.key, record.value.unwrap())),
+    )
+    .unwrap();
+    for uid in 0..600u64 {
+        let key = *blake3::hash(&uid.to_le_bytes()).as_bytes().first_chunk().unwrap();
+        let key = IdempotencyKey { key, request_hash: key, is_generated: true };
+        let original = restarted.find_idempotent_task(&key).unwrap().unwrap();
+        assert_eq!(original.uid, uid);
+        if let Some(task) = short.get_task(uid).filter(|_| uid >= 200) {
+            assert_eq!(original.enqueued_at, task.enqueued_at);
+            assert_eq!(restarted.get_task(uid), Some(task));
+        }
+    }
+}
+
+#[test]
+fn deleting_most_tasks_shrinks_the_stored_history() {
+    let mut state = support::generate_history(3000);
+    let list_failed_tasks = |state: &TaskState| {
+        let filter =
+            TaskFilter { statuses: Some([TaskStatus::Failed].into()), ..Default::default() };
+        state.list_tasks(&filter, PageRequest { from: None, limit: 100, reverse: true })
+    };
+    let expected = list_failed_tasks(&state);
+    let filter =
+        TaskFilter { statuses: Some([TaskStatus::Succeeded].into()), ..Default::default() };
+    let key = IdempotencyKey { key: [0; 16], request_hash: [0; 16], is_generated: true };
+    let deletion = RegisterTask::new(TaskOperation::DeleteTasks(filter.into()), key);
+    state.apply(LogPosition::default(), Command::RegisterTask(deletion.into()));
+    let measure_records = |state: &TaskState| {
+        state.to_records().map(|record| record.value.unwrap().len()).sum::<usize>()
+    };
+    let initial_bytes = measure_records(&state);
+    for _ in 0..12 {
+        let entry = FinishBatch {
+            results: Vec::new(),
+            replay_revision: 0,
+            max_task_history: 3000,
+            timestamp: 0,
+        };
+        state.apply(LogPosition::default(), Command::FinishBatch(entry));
+    }
+    assert!(measure_records(&state) < initial_bytes - 10_000);
+    assert_eq!(list_failed_tasks(&state), expected);
+}

@@ -29,16 +29,54 @@ pub(crate) struct TaskChunk {
     batch_offsets: Bytes,
     /// Compressed: each combination of terms, with the offsets of its tasks.
     terms: Bytes,
-    /// Compressed: each encoded task, by offset.
+    /// Compressed [`ChunkTasks`].
     tasks: Bytes,
 }
 
-/// Decodes single tasks of a decompressed chunk.
-pub(super) struct ChunkTasks(Vec<Bytes>);
+/// The tasks of a chunk, by offset. The fields that differ in every task are taken out of them, so
+/// that the rest compresses to almost nothing.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ChunkTasks {
+    /// Encoded, without uid, batch uid and timestamps.
+    tasks: Vec<Bytes>,
+    /// The enqueue, start and finish times, each less the previous task's.
+    time_deltas: [Vec<u64>; 3],
+}
 
 impl ChunkTasks {
-    pub fn decode_task(&self, uid: TaskUid) -> Task {
-        decode_tagged(&self.0[usize::from(uid as u8)]).expect("the record's checksum was verified")
+    fn new(tasks: &[Task]) -> Self {
+        let (mut chunk, mut previous_times) = (Self::default(), [0; 3]);
+        for task in tasks {
+            let (offset, mut task) = (usize::from(task.uid as u8), task.clone());
+            let times = [Some(task.enqueued_at), task.started_at.take(), task.finished_at.take()];
+            for (column, deltas) in chunk.time_deltas.iter_mut().enumerate() {
+                let time = times[column].expect("a finished task has every timestamp");
+                deltas.resize(offset, 0);
+                deltas
+                    .push(time.wrapping_sub(std::mem::replace(&mut previous_times[column], time)));
+            }
+            chunk.tasks.resize(offset, Bytes::new());
+            chunk.tasks.push(
+                encode_tagged(&Task { uid: 0, batch_uid: None, enqueued_at: 0, ..task }).into(),
+            );
+        }
+        chunk
+    }
+
+    /// `chunk` is the one that was decompressed.
+    pub fn decode_task(&self, chunk: &TaskChunk, uid: TaskUid) -> Task {
+        let offset = usize::from(uid as u8);
+        let [enqueued_at, started_at, finished_at] = self.time_deltas.each_ref().map(|deltas| {
+            deltas[..=offset].iter().fold(0, |time: u64, delta| time.wrapping_add(*delta))
+        });
+        Task {
+            uid,
+            batch_uid: Some(chunk.get_batch_uid(uid)),
+            enqueued_at,
+            started_at: Some(started_at),
+            finished_at: Some(finished_at),
+            ..decode_tagged(&self.tasks[offset]).expect("the record's checksum was verified")
+        }
     }
 }
 
@@ -48,14 +86,12 @@ impl TaskChunk {
         let get_batch_uid = |task: &Task| task.batch_uid.expect("a finished task has a batch");
         let first_batch_uid = get_batch_uid(&tasks[0]);
         let mut batch_offsets = vec![0; CHUNK_UID_COUNT as usize];
-        let mut encoded_tasks = vec![Bytes::new(); CHUNK_UID_COUNT as usize];
         let mut terms = BTreeMap::<Terms, Vec<u8>>::new();
         for task in tasks {
             assert!(task.status.is_finished(), "task {} is archived unfinished", task.uid);
             let offset = task.uid as u8;
             batch_offsets[usize::from(offset)] =
                 (get_batch_uid(task) - first_batch_uid).try_into().expect("no batch is empty");
-            encoded_tasks[usize::from(offset)] = encode_tagged(task).into();
             terms.entry(get_terms(task)).or_default().push(offset);
         }
         Self {
@@ -64,7 +100,7 @@ impl TaskChunk {
             first_batch_uid,
             batch_offsets: batch_offsets.into(),
             terms: compress_value(&Vec::from_iter(terms)),
-            tasks: compress_value(&encoded_tasks),
+            tasks: compress_value(&ChunkTasks::new(tasks)),
         }
     }
 
@@ -96,6 +132,6 @@ impl TaskChunk {
     }
 
     pub(super) fn decompress_tasks(&self) -> ChunkTasks {
-        ChunkTasks(decompress_value(&self.tasks))
+        decompress_value(&self.tasks)
     }
 }

@@ -46,8 +46,9 @@ impl TaskReader<'_> {
         }
         let first_uid = get_first_chunk_uid(uid);
         self.chunk.take_if(|(cached_uid, _)| *cached_uid != first_uid);
-        let decompress = || (first_uid, self.table.chunks[&first_uid].decompress_tasks());
-        self.chunk.get_or_insert_with(decompress).1.decode_task(uid)
+        let chunk = &self.table.chunks[&first_uid];
+        let (_, tasks) = self.chunk.get_or_insert_with(|| (first_uid, chunk.decompress_tasks()));
+        tasks.decode_task(chunk, uid)
     }
 }
 
@@ -190,7 +191,9 @@ impl TaskTable {
         let Some(chunk) = self.chunks.remove(&first_uid) else { return };
         self.sparse_chunk_uids.remove(&first_uid);
         let tasks = chunk.decompress_tasks();
-        chunk.list_uids(first_uid).for_each(|uid| self.recent.insert(uid, tasks.decode_task(uid)));
+        chunk
+            .list_uids(first_uid)
+            .for_each(|uid| self.recent.insert(uid, tasks.decode_task(&chunk, uid)));
     }
 
     pub fn find_uids(&self, filter: &TaskFilter) -> Bitmap64 {
