@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use crate::analysis::{SynonymMap, Tokenizer, TokenizerOptions, find_fallback_title};
+use crate::analysis::{SynonymMap, Tokenizer, find_fallback_title};
+use crate::scalars::ScalarRules;
 use crate::storage::Section;
 use crate::{RankingRule, Settings, is_path_within};
 
@@ -16,6 +17,7 @@ pub(crate) struct Schema {
     pub section: Arc<Section>,
     /// The hash of the canonical encoding of the settings.
     pub hash: blake3::Hash,
+    has_scalar_terms: bool,
 }
 
 impl Schema {
@@ -30,9 +32,10 @@ impl Schema {
     }
 
     fn derive(settings: Settings, section: Arc<Section>) -> Arc<Self> {
-        let tokenizer = Tokenizer::new(&get_tokenizer_options(&settings));
+        let tokenizer = Tokenizer::new(&settings.get_tokenizer_options());
         let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
         Arc::new(Self {
+            has_scalar_terms: ScalarRules::new(&settings, "").is_some(),
             hash: blake3::hash(&settings.encode_canonically()),
             settings,
             tokenizer,
@@ -51,12 +54,16 @@ impl Schema {
     /// `new_value` changes the text section.
     pub fn changes_text(
         &self,
-        _primary_key: &str,
+        primary_key: &str,
         name: &str,
-        _old_value: Option<&str>,
-        _new_value: &str,
+        old_value: Option<&str>,
+        new_value: &str,
     ) -> bool {
-        self.affects_text(name)
+        let is_scalar = |value| {
+            ScalarRules { settings: &self.settings, primary_key }.is_outside_text(name, value)
+        };
+        !(self.has_scalar_terms && is_scalar(new_value) && old_value.is_none_or(is_scalar))
+            && self.affects_text(name)
     }
 
     /// Whether both schemas build the same text sections.
@@ -68,7 +75,7 @@ impl Schema {
                 find_fallback_title(settings),
                 &settings.localized_attributes,
                 settings.version_attribute.as_ref().filter(|name| !settings.is_searchable(name)),
-                get_tokenizer_options(settings),
+                settings.get_tokenizer_options(),
             )
         });
         left == right
@@ -86,15 +93,5 @@ impl Schema {
             )
         });
         left == right
-    }
-}
-
-fn get_tokenizer_options(settings: &Settings) -> TokenizerOptions {
-    let to_vec = |tokens: &BTreeSet<String>| tokens.iter().cloned().collect();
-    TokenizerOptions {
-        stop_words: to_vec(&settings.stop_words),
-        separator_tokens: to_vec(&settings.separator_tokens),
-        non_separator_tokens: to_vec(&settings.non_separator_tokens),
-        dictionary: to_vec(&settings.dictionary),
     }
 }

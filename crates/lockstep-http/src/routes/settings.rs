@@ -87,6 +87,11 @@ pub(super) async fn update_settings(
         Some(name) => SettingsPatch::from_setting(name, value)?,
         None => SettingsPatch::from_json(value)?,
     };
+    let index = api
+        .engine
+        .get_version()
+        .and_then(|version| version.get_index(&request.index_uid).ok().cloned());
+    patch.check_synonyms(index.as_ref().map_or(&Settings::default(), |index| index.settings()))?;
     submit_patch(api, request, access, patch).await
 }
 

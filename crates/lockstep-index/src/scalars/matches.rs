@@ -42,8 +42,7 @@ impl Run<'_> {
 #[derive(Clone)]
 pub struct ScalarMatch<'a> {
     pub field_name: &'a str,
-    /// Whether the field has the word itself.
-    pub is_exact: bool,
+    is_exact: bool,
     term: u64,
     /// The id of the newest terms of the field, which determines the older ones.
     source_id: u64,
@@ -58,7 +57,9 @@ pub(crate) fn find_matches<'a>(
     is_prefix: bool,
 ) -> Vec<ScalarMatch<'a>> {
     let mut matches = Vec::new();
-    let Some(term) = encode_word(word) else { return matches };
+    let is_exact = !is_prefix;
+    let has_matches = |term: &u64| is_exact || iterate_completions(*term).next().is_some();
+    let Some(term) = encode_word(word).filter(has_matches) else { return matches };
     for pair in
         table.fields.iter().merge_join_by(&overlay.layers, |left, right| left.0.cmp(right.0))
     {
@@ -68,30 +69,27 @@ pub(crate) fn find_matches<'a>(
         let newer =
             layers.iter().enumerate().map(|(index, layer)| (&layer.terms, &layers[index + 1..]));
         let sources = base.map(|terms| (terms, layers)).into_iter().chain(newer);
-        for is_exact in [true, false].into_iter().take(1 + usize::from(is_prefix)) {
-            let mut runs = Vec::new();
-            for (terms, newer_layers) in sources.clone() {
-                let start = runs.len();
-                let exact_range = is_exact.then_some(term..term + 1).into_iter();
-                for range in exact_range.chain(iterate_completions(term).take_while(|_| !is_exact))
-                {
-                    runs.extend(
-                        terms
-                            .iterate_terms(range)
-                            .map(|(_, ordinals)| Run { ordinals: ordinals.into(), newer_layers }),
-                    );
-                }
-                if runs.len() - start > MAX_RUN_COUNT {
-                    let mut ordinals = Vec::new();
-                    runs.drain(start..).for_each(|run| ordinals.extend_from_slice(&run.ordinals));
-                    ordinals.sort_unstable_by_key(|bytes| u32::from_le_bytes(*bytes));
-                    runs.push(Run { ordinals: ordinals.into(), newer_layers });
-                }
+        let mut runs = Vec::new();
+        for (terms, newer_layers) in sources.clone() {
+            let start = runs.len();
+            let exact_range = is_exact.then_some(term..term + 1).into_iter();
+            for range in exact_range.chain(iterate_completions(term).take_while(|_| !is_exact)) {
+                runs.extend(
+                    terms
+                        .iterate_terms(range)
+                        .map(|(_, ordinals)| Run { ordinals: ordinals.into(), newer_layers }),
+                );
             }
-            if !runs.is_empty() {
-                let source_id = sources.clone().next_back().map_or(0, |(terms, _)| terms.id);
-                matches.push(ScalarMatch { field_name, is_exact, term, source_id, runs });
+            if runs.len() - start > MAX_RUN_COUNT {
+                let mut ordinals = Vec::new();
+                runs.drain(start..).for_each(|run| ordinals.extend_from_slice(&run.ordinals));
+                ordinals.sort_unstable_by_key(|bytes| u32::from_le_bytes(*bytes));
+                runs.push(Run { ordinals: ordinals.into(), newer_layers });
             }
+        }
+        if !runs.is_empty() {
+            let source_id = sources.clone().next_back().map_or(0, |(terms, _)| terms.id);
+            matches.push(ScalarMatch { field_name, is_exact, term, source_id, runs });
         }
     }
     matches

@@ -73,9 +73,9 @@ fn encode_json(value: &str) -> Option<u64> {
 
 /// Selects the scalar terms of an index that has them.
 #[derive(Clone, Copy)]
-pub struct ScalarRules<'a> {
-    settings: &'a Settings,
-    primary_key: &'a str,
+pub(crate) struct ScalarRules<'a> {
+    pub settings: &'a Settings,
+    pub primary_key: &'a str,
 }
 
 impl<'a> ScalarRules<'a> {

@@ -138,7 +138,7 @@ impl SegmentView {
     }
 
     /// Returns the fields that have `word` as a number or boolean outside the text section. With
-    /// `is_prefix`, the longer integers that begin with it are matches of their own.
+    /// `is_prefix`, returns instead those with a longer integer that begins with it.
     pub fn find_scalar_matches(&self, word: &str, is_prefix: bool) -> Vec<ScalarMatch<'_>> {
         find_matches(&self.scalars.reader, &self.scalar_overlay, word, is_prefix)
     }

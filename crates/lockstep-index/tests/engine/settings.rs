@@ -111,3 +111,12 @@ fn the_first_matching_localized_rule_selects_the_languages() {
     let error = SettingsPatch::from_json(patch).unwrap_err();
     assert_eq!(error.code.as_str(), "invalid_settings_localized_attributes");
 }
+
+#[test]
+fn a_synonym_without_a_word_is_refused() {
+    let check_patch =
+        |patch| SettingsPatch::from_json(patch).unwrap().check_synonyms(&Settings::default());
+    let error = check_patch(json!({ "synonyms": { "plus": ["+"] } })).unwrap_err();
+    assert_eq!(error.code.as_str(), "invalid_settings_synonyms");
+    assert_eq!(check_patch(json!({ "synonyms": { "plus": ["+"] }, "dictionary": ["+"] })), Ok(()));
+}

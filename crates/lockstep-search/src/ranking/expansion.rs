@@ -53,6 +53,7 @@ pub(super) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
             alternatives.iter().zip(&automata).zip(&mut lookup_counts)
         {
             let found = results.split_off(..count).expect("each lookup has a result");
+            set.add_scalars(alternative);
             match (&alternative.pattern, automaton) {
                 (Pattern::Term { .. }, _) => {
                     let Some(terms) = found[0] else { continue };

@@ -1,16 +1,18 @@
 //! The sets of documents in one segment that match the alternatives of a query.
 
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use lockstep_codec::bitsets::set_bits;
 use lockstep_codec::postings::PostingList;
 use lockstep_codec::sorted_arrays::{mark_members, merge_sorted, retain_values};
 use lockstep_index::SegmentView;
-use lockstep_index::analysis::AttributeRole;
+use lockstep_index::analysis::{AttributeRole, Namespace};
+use lockstep_index::scalars::ScalarMatch;
 use lockstep_index::text::{ANY_FIELD, Occurrence, TermRange, radix_sort_by_key, sort_by_ordinal};
 
-use crate::query::{Alternative, Coverage, MatchKind, Scope};
+use crate::query::{Alternative, Coverage, MatchKind, Pattern, Scope};
 
 /// A union of more sorted runs than this is sorted instead of merged.
 const MAX_MERGED_RUNS: usize = 4;
@@ -43,6 +45,8 @@ pub(super) enum Postings<'a> {
     List(PostingList<'a>),
     /// A range of [`SourceSet::ordinals`].
     Decoded(Range<usize>),
+    /// An index into [`SourceSet::scalars`].
+    Scalars(usize),
 }
 
 /// Documents that match one alternative. They include deleted ones.
@@ -66,17 +70,33 @@ pub(super) struct Scratch {
     merged: Vec<u32>,
 }
 
+pub(super) type RoleFinder<'a> = Rc<dyn Fn(&str) -> AttributeRole + 'a>;
+
 pub(super) struct SourceSet<'a> {
     pub view: &'a SegmentView,
     /// By field. `is_searched` also reflects the request.
     roles: Arc<[AttributeRole]>,
+    /// The same for a field outside the text section, by its name.
+    find_role: RoleFinder<'a>,
     pub sources: Vec<Source<'a>>,
     ordinals: Vec<u32>,
+    scalars: Vec<ScalarMatch<'a>>,
 }
 
 impl<'a> SourceSet<'a> {
-    pub fn new(view: &'a SegmentView, roles: Arc<[AttributeRole]>) -> Self {
-        Self { view, roles, sources: Vec::new(), ordinals: Vec::new() }
+    pub fn new(
+        view: &'a SegmentView,
+        roles: Arc<[AttributeRole]>,
+        find_role: RoleFinder<'a>,
+    ) -> Self {
+        Self {
+            view,
+            roles,
+            find_role,
+            sources: Vec::new(),
+            ordinals: Vec::new(),
+            scalars: Vec::new(),
+        }
     }
 
     fn find_zone(&self, field: u32, scope: Scope) -> Option<Zone> {
@@ -94,6 +114,7 @@ impl<'a> SourceSet<'a> {
         let document_count = match &postings {
             Postings::List(list) => list.document_count,
             Postings::Decoded(range) => range.len() as u32,
+            Postings::Scalars(index) => self.scalars[*index].estimate_count(),
         };
         let Alternative { coverage, kind, .. } = *alternative;
         self.sources.push(Source { postings, document_count, coverage, kind, zone, is_matched });
@@ -123,6 +144,24 @@ impl<'a> SourceSet<'a> {
             }
         }
         self.add_occurrences(alternative, occurrences);
+    }
+
+    /// Adds the numbers and booleans outside the text section that match `alternative`.
+    pub fn add_scalars(&mut self, alternative: &Alternative) {
+        let Pattern::Term { namespace: Namespace::Words, ref text, is_prefix } =
+            alternative.pattern
+        else {
+            return;
+        };
+        // The whole word of a prefix is an alternative of its own.
+        for found in self.view.find_scalar_matches(text, is_prefix) {
+            let role = (self.find_role)(found.field_name);
+            if role.is_searched && alternative.scope.contains(role) {
+                self.scalars.push(found);
+                let postings = Postings::Scalars(self.scalars.len() - 1);
+                self.push_source(alternative, postings, Some(Zone::new(role)), true);
+            }
+        }
     }
 
     /// Adds `occurrences`, which are in any order, and clears them.
@@ -209,6 +248,9 @@ impl<'a> SourceSet<'a> {
             let start = output.len();
             match &self.sources[source as usize].postings {
                 Postings::List(list) => list.append_ordinals(range.clone(), output),
+                Postings::Scalars(index) => {
+                    self.scalars[*index].append_ordinals(range.clone(), output)
+                }
                 Postings::Decoded(indexes) => {
                     output.extend_from_slice(self.get_decoded(indexes, range.clone()))
                 }
@@ -250,6 +292,12 @@ impl<'a> SourceSet<'a> {
                 Postings::List(list) => {
                     list.add_to_bitset(first_ordinal, words, &mut scratch.decoded)
                 }
+                Postings::Scalars(index) => {
+                    let range = first_ordinal..first_ordinal + words.len() as u32 * 64;
+                    scratch.merged.clear();
+                    self.scalars[*index].append_ordinals(range, &mut scratch.merged);
+                    set_bits(words, first_ordinal, &scratch.merged)
+                }
                 Postings::Decoded(indexes) => {
                     let range = first_ordinal..first_ordinal + words.len() as u32 * 64;
                     set_bits(words, first_ordinal, self.get_decoded(indexes, range))
@@ -273,6 +321,9 @@ impl<'a> SourceSet<'a> {
         for (source, mark) in sources {
             match &self.sources[source as usize].postings {
                 Postings::List(list) => list.mark_members(ordinals, marks, mark, decoded),
+                Postings::Scalars(index) => {
+                    self.scalars[*index].mark_members(ordinals, marks, mark)
+                }
                 Postings::Decoded(indexes) => {
                     mark_members(ordinals, self.get_decoded(indexes, first..last + 1), marks, mark)
                 }
@@ -298,6 +349,11 @@ impl<'a> SourceSet<'a> {
         for &source in &union.sources {
             match &self.sources[source as usize].postings {
                 Postings::List(list) => output.extend((!list.get_id()).to_le_bytes()),
+                Postings::Scalars(index) => {
+                    // No other source begins with a length of zero.
+                    output.extend(0_usize.to_le_bytes());
+                    self.scalars[*index].append_description(output);
+                }
                 Postings::Decoded(indexes) => {
                     output.extend(indexes.len().to_le_bytes());
                     output.extend(

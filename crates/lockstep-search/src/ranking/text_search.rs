@@ -1,6 +1,7 @@
 //! One query text in one index, ready to be counted and ranked under any filter and sort order.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -20,7 +21,7 @@ use super::match_scan::MatchScan;
 use super::match_set::{KnownMatches, MatchSet};
 use super::rules::{Cost, RuleSet};
 use super::scores::ScoreModel;
-use super::sources::{Scratch, SourceSet};
+use super::sources::{RoleFinder, Scratch, SourceSet};
 use super::top_k::{SegmentSearch, Workspace, collect_hits};
 use super::{MatchingStrategy, Ranking, SortCriterion, check_searchable};
 use crate::query::{QueryOptions, QueryText};
@@ -103,10 +104,19 @@ impl<'a> TextSearch<'a> {
         };
         let text = QueryText::parse(request.query, options);
         let has_text = !request.query.trim().is_empty();
+        let request_copy = *request;
+        let find_role: RoleFinder<'a> = Rc::new(move |name| {
+            let role = AttributeRole::new(settings, name, 0);
+            AttributeRole {
+                is_searched: role.is_searched && is_searched(name, &request_copy),
+                ..role
+            }
+        });
         let create_set = |view| {
             SourceSet::new(
                 view,
                 if has_text { select_roles(index, view, request) } else { Arc::default() },
+                find_role.clone(),
             )
         };
         let tenant_filters = tenant_filter.as_ref().filter(|_| has_text).map(|filter| {

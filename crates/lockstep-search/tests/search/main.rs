@@ -1,6 +1,7 @@
 //! Tests of read requests against an in-process engine.
 
 mod catalog_cases;
+mod changed_numbers;
 mod client;
 mod column_model;
 mod column_properties;

@@ -7,7 +7,7 @@ use lockstep_types::versions::{Format, TEXT_SECTION};
 
 use super::{OpenSection, SectionFormat};
 use crate::parallel::{map_in_parallel, split_range};
-use crate::schema::Schema;
+use crate::scalars::ScalarRules;
 use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
 use crate::storage::SectionWriter;
 use crate::text::{
@@ -33,12 +33,12 @@ impl SectionFormat for TextReader {
         let part_length = source.estimate_document_count(builder.files.limits.max_build_bytes);
         // The margin keeps an imprecise estimate from splitting a source that its caller sized.
         if document_count <= part_length + part_length / 4 {
-            return write_part(builder.schema, source, 0..document_count, writer);
+            return write_part(builder, source, 0..document_count, writer);
         }
         let mut parts = Vec::new();
         for range in split_range(0..document_count, part_length) {
             let part = builder.write_section::<Self>(0, |writer| {
-                write_part(builder.schema, source, range.clone(), writer)
+                write_part(builder, source, range.clone(), writer)
             })?;
             parts.push((part, Vec::from_iter(range)));
         }
@@ -74,7 +74,7 @@ impl SectionFormat for TextReader {
 }
 
 fn write_part(
-    schema: &Schema,
+    builder: SegmentBuilder,
     source: &impl DocumentSource,
     ordinals: Range<u32>,
     writer: &mut SectionWriter,
@@ -82,20 +82,24 @@ fn write_part(
     let min_chunk_length = source.estimate_document_count(MIN_TEXT_CHUNK_BYTES);
     let max_chunk_length = min_chunk_length * (MAX_TEXT_CHUNK_BYTES / MIN_TEXT_CHUNK_BYTES) as u32;
     let chunk_length = (ordinals.len() as u32 / 16).clamp(min_chunk_length, max_chunk_length);
-    let tokenize = |range| io::Result::Ok(tokenize_documents(schema, source, range));
+    let tokenize = |range| io::Result::Ok(tokenize_documents(builder, source, range));
     let runs = map_in_parallel(split_range(ordinals, chunk_length), tokenize)?;
     write_text(&runs, writer)
 }
 
 fn tokenize_documents(
-    schema: &Schema,
+    SegmentBuilder { schema, primary_key, .. }: SegmentBuilder,
     source: &impl DocumentSource,
     ordinals: Range<u32>,
 ) -> TextRun {
     let mut builder = TextBuilder::new(&schema.settings, &schema.tokenizer);
     let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
+    let scalars = ScalarRules::new(&schema.settings, primary_key);
     for ordinal in ordinals {
-        builder.add_document(flattener.flatten(source.read_document(ordinal, buffers)).iter());
+        let values = flattener.flatten(source.read_document(ordinal, buffers)).iter();
+        builder.add_document(
+            values.filter(|value| !scalars.is_some_and(|it| it.contains_value(value))),
+        );
     }
     builder.finish()
 }
