@@ -29,6 +29,7 @@ mod update;
 mod version;
 mod versioning;
 
+pub use cache::set_cache_budget;
 pub use document::*;
 pub use engine::{Engine, EngineOptions};
 use lockstep_storage as storage;

@@ -1,68 +1,57 @@
-//! Limits on the size of one response, and of all large responses that are being rendered.
+//! The limit on the size of one response, and its share of the node's memory budget.
 
-use std::cell::Cell;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::cell::RefCell;
 
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, MemoryBudget, MemoryReservation};
 
 /// Largest response body.
 pub const MAX_RESPONSE_BYTES: usize = 512 << 20;
-/// Largest total of the responses that are being rendered in this process.
-const MAX_RENDERING_BYTES: usize = 1 << 30;
 /// A response reserves memory in steps of this size, and a smaller response reserves none.
 const RESERVATION_STEP_BYTES: usize = 1 << 20;
 
-static RENDERING_BYTES: AtomicUsize = AtomicUsize::new(0);
-
-#[derive(Clone, Copy)]
-struct Reservation {
-    size_bytes: usize,
-    is_refused: bool,
+struct Rendering {
+    budget: MemoryBudget,
+    /// One for each step, or `None` after the budget has refused one.
+    reservations: Option<Vec<MemoryReservation>>,
 }
 
 thread_local! {
     /// Present inside [`limit_rendering_memory`]. A request is rendered on one thread.
-    static RESERVATION: Cell<Option<Reservation>> = const { Cell::new(None) };
+    static RENDERING: RefCell<Option<Rendering>> = const { RefCell::new(None) };
 }
 
-struct ReservationGuard;
+struct RenderingGuard;
 
-impl Drop for ReservationGuard {
+impl Drop for RenderingGuard {
     fn drop(&mut self) {
-        if let Some(Reservation { size_bytes: size_bytes @ 1.., .. }) = RESERVATION.take() {
-            RENDERING_BYTES.fetch_sub(size_bytes, Relaxed);
-        }
+        RENDERING.set(None);
     }
 }
 
-/// Runs one request, which fails with `too_many_search_requests` if its response does not fit beside
-/// those of the concurrent calls. Calls must not be nested.
-pub fn limit_rendering_memory<T>(execute: impl FnOnce() -> T) -> T {
-    RESERVATION.set(Some(Reservation { size_bytes: 0, is_refused: false }));
-    let _guard = ReservationGuard;
+/// Runs one request, which fails with `too_many_search_requests` if its response does not fit in
+/// `budget`. Calls must not be nested.
+pub fn limit_rendering_memory<T>(budget: &MemoryBudget, execute: impl FnOnce() -> T) -> T {
+    RENDERING.set(Some(Rendering { budget: budget.clone(), reservations: Some(Vec::new()) }));
+    let _guard = RenderingGuard;
     execute()
 }
 
 /// Returns whether the response may have `size_bytes`. After `false`, the caller may leave out
 /// content, because [`check_response_size`] then fails.
 pub(crate) fn reserve_response_bytes(size_bytes: usize) -> bool {
-    if size_bytes > MAX_RESPONSE_BYTES {
-        return false;
-    }
-    let Some(mut reservation) = RESERVATION.get() else { return true };
-    let required_bytes = size_bytes - size_bytes % RESERVATION_STEP_BYTES;
-    if required_bytes > reservation.size_bytes && !reservation.is_refused {
-        let previous_bytes = reservation.size_bytes;
-        // A refusal releases the reservation in the same update, so that it causes no others.
-        RENDERING_BYTES.update(Relaxed, Relaxed, |total_bytes| {
-            let other_bytes = total_bytes - previous_bytes;
-            reservation.is_refused = other_bytes + required_bytes > MAX_RENDERING_BYTES;
-            reservation.size_bytes = if reservation.is_refused { 0 } else { required_bytes };
-            other_bytes + reservation.size_bytes
-        });
-        RESERVATION.set(Some(reservation));
-    }
-    !reservation.is_refused
+    let reserve = |Rendering { budget, reservations }: &mut Rendering| {
+        while let Some(steps) = reservations
+            && steps.len() < size_bytes / RESERVATION_STEP_BYTES
+        {
+            match budget.try_reserve(RESERVATION_STEP_BYTES as u64) {
+                Some(step) => steps.push(step),
+                // Releasing the earlier steps at once lets the other responses finish.
+                None => *reservations = None,
+            }
+        }
+        reservations.is_some()
+    };
+    size_bytes <= MAX_RESPONSE_BYTES && RENDERING.with_borrow_mut(|it| it.as_mut().is_none_or(reserve))
 }
 
 pub(crate) fn check_response_size(output: &[u8]) -> Result<(), ApiError> {
@@ -74,10 +63,7 @@ pub(crate) fn check_response_size(output: &[u8]) -> Result<(), ApiError> {
         );
         Err(ApiError::new(ErrorCode::BadRequest, message))
     } else {
-        let message = format!(
-            "This node is overloaded: the large responses that it is rendering would exceed \
-             {MAX_RENDERING_BYTES} bytes."
-        );
+        let message = "This node is overloaded: the response does not fit in its memory budget.";
         Err(ApiError::new(ErrorCode::TooManySearchRequests, message))
     }
 }
@@ -86,25 +72,17 @@ pub(crate) fn check_response_size(output: &[u8]) -> Result<(), ApiError> {
 mod tests {
     use super::*;
 
-    /// Runs `execute` on another thread while this one holds a response of the largest size.
-    fn hold_largest_response(execute: impl FnOnce() + Send) {
-        limit_rendering_memory(|| {
-            assert!(reserve_response_bytes(MAX_RESPONSE_BYTES));
-            std::thread::scope(|scope| drop(scope.spawn(execute)));
-        });
-    }
-
     #[test]
-    fn limits_the_total_size_of_concurrent_responses() {
-        let render_third_response = || {
-            limit_rendering_memory(|| {
-                assert!(reserve_response_bytes(RESERVATION_STEP_BYTES - 1));
-                assert!(!reserve_response_bytes(RESERVATION_STEP_BYTES));
-                let error = check_response_size(b"truncated").unwrap_err();
-                assert_eq!(error.code, ErrorCode::TooManySearchRequests);
-            });
-        };
-        hold_largest_response(|| hold_largest_response(render_third_response));
-        assert_eq!(RENDERING_BYTES.load(Relaxed), 0);
+    fn a_response_that_exceeds_the_budget_fails_and_releases_its_memory() {
+        let budget = MemoryBudget::new(3 * RESERVATION_STEP_BYTES as u64);
+        let _other_work = budget.force_reserve(1);
+        limit_rendering_memory(&budget, || {
+            assert!(reserve_response_bytes(3 * RESERVATION_STEP_BYTES - 1));
+            assert_eq!(budget.get_reserved_bytes(), 2 * RESERVATION_STEP_BYTES as u64 + 1);
+            assert!(!reserve_response_bytes(3 * RESERVATION_STEP_BYTES));
+            let error = check_response_size(b"truncated").unwrap_err();
+            assert_eq!(error.code, ErrorCode::TooManySearchRequests);
+        });
+        assert_eq!(budget.get_reserved_bytes(), 1);
     }
 }

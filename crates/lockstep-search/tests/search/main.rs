@@ -3,6 +3,7 @@
 mod catalog_cases;
 mod changed_numbers;
 mod client;
+mod column_cases;
 mod column_model;
 mod column_properties;
 mod federation;

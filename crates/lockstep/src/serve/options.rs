@@ -201,6 +201,7 @@ impl ServeOptions {
             config.memory_budget_bytes.unwrap_or_else(get_default_memory_budget_bytes);
         config.http.memory_budget = MemoryBudget::new(budget_bytes);
         config.engine.memory_budget = config.http.memory_budget.clone();
+        lockstep_index::set_cache_budget(&config.engine.memory_budget);
         Ok(config)
     }
 }
