@@ -79,7 +79,8 @@ impl CachePool {
     fn update_usage(&self, previous_bytes: u64, current_bytes: u64) {
         let change = current_bytes.wrapping_sub(previous_bytes);
         let previous_total = self.used_bytes.fetch_add(change, Relaxed);
-        if previous_total / RESERVATION_BYTES != previous_total.wrapping_add(change) / RESERVATION_BYTES
+        if previous_total / RESERVATION_BYTES
+            != previous_total.wrapping_add(change) / RESERVATION_BYTES
             && let Some((budget, reservations)) = &mut *self.reservations.lock()
         {
             let count = (self.used_bytes.load(Relaxed) / RESERVATION_BYTES) as usize;

@@ -8,7 +8,7 @@ use lockstep_index::columns::{ColumnValue, FieldView, MatchSet};
 use lockstep_index::filter::WorkScale;
 use lockstep_types::ApiError;
 
-use crate::plan::{QueryPlan, QueryResult, QueryScope};
+use crate::plan::{QueryPlan, QueryResult, QueryScope, keep_hits};
 use crate::ranking::RankedHit;
 
 /// The first round ranks this many documents for each hit, and each later round that many times
@@ -27,7 +27,7 @@ pub(crate) fn rank_distinct<'a>(
     let (count, needs_total) =
         (scope.hit_range.end, scope.needs_exact_total || scope.facet_paths.is_some());
     let mut capacity = count.saturating_mul(ROUND_GROWTH);
-    let mut result = plan.rank_documents(capacity, needs_total)?;
+    let mut result = plan.rank_documents(0..capacity, needs_total)?;
     let mut groups = Groups::new(plan.index, path);
     let ranked = result.ranking.as_mut().map(|it| std::mem::take(&mut it.hits)).unwrap_or_default();
     let mut is_exhausted = ranked.len() < capacity;
@@ -35,7 +35,7 @@ pub(crate) fn rank_distinct<'a>(
     let is_estimate =
         !needs_total && hits.len() == count && result.total_hits == plan.max_total_hits;
     if !needs_total && !is_estimate && (hits.len() == count || !is_exhausted) {
-        result.matches = plan.rank_documents(0, true)?.matches;
+        result.matches = plan.rank_documents(0..0, true)?.matches;
     }
     let (mut candidates, mut excluded_count) = (Vec::new(), 0);
     while hits.len() < count && !is_exhausted {
@@ -55,7 +55,10 @@ pub(crate) fn rank_distinct<'a>(
         let max_count = plan.max_total_hits.saturating_sub(hits.len());
         result.total_hits = hits.len() + groups.count_remaining(&result.matches, &hits, max_count);
     }
-    result.ranking.iter_mut().for_each(|ranking| ranking.hits = std::mem::take(&mut hits));
+    result.ranking = result.ranking.map(|mut ranking| {
+        ranking.hits = hits;
+        keep_hits(ranking, scope.hit_range.clone())
+    });
     Ok(result)
 }
 

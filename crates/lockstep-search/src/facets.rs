@@ -84,9 +84,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
                 matches.count_facet(&field, value_limit, &mut counts);
             }
         }
-        let columns = counts.columns.iter().map(|column| column.iterate_matches(accept));
-        let values =
-            select_values(columns.kmerge_by(|left, right| left.value < right.value), order, limit);
+        let values = select_values(counts.iterate_values(accept), order, limit);
         Ok(Facet { order, values, bounds: counts.get_numeric_bounds() })
     }
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::SegmentView;
-use lockstep_index::columns::{SortKey, select_top_documents};
+use lockstep_index::columns::{FieldView, SortDirection, SortKey, select_top_documents};
 use lockstep_index::filter::Filter;
 
 use crate::ranking::SortCriterion;
@@ -20,6 +20,9 @@ const SAMPLE_COUNT: usize = 512;
 const SAMPLE_MARGIN: usize = 23;
 /// Reading the keys of fewer documents before the page is cheaper than narrowing.
 const MIN_NARROWED_OFFSET: usize = 2 * SAMPLE_COUNT;
+
+/// The sort keys of this many documents load at once.
+const PREFETCH_BATCH_LENGTH: usize = 256;
 
 pub(crate) type Candidates<'a> = (&'a SegmentView, Cow<'a, Bitmap>);
 
@@ -180,28 +183,99 @@ fn find_sorted_page<'a>(
     criteria: &[SortCriterion],
     range: Range<usize>,
 ) -> Vec<(&'a SegmentView, u32)> {
-    // `keys` holds one key per criterion for each entry.
-    let (mut entries, mut keys) = (Vec::new(), Vec::new());
-    for &(segment, ref documents) in candidates {
-        let fields: Vec<_> = (criteria.iter())
-            .map(|criterion| {
-                (Filter::open_field(filter, segment, &criterion.field), criterion.get_direction())
-            })
-            .collect();
-        let fields: Vec<_> = fields.iter().map(|(field, direction)| (field, *direction)).collect();
-        for ordinal in select_top_documents(&fields, documents, range.end).iter() {
-            entries.push((keys.len(), segment.get_sequence(ordinal), segment, ordinal));
-            keys.extend(
-                fields.iter().map(|(field, direction)| field.get_sort_key(ordinal, *direction)),
-            );
+    let criteria = Vec::from_iter(criteria.iter().map(|it| (&*it.field, it.get_direction())));
+    let mut page = PageBuilder::new(filter, &criteria);
+    for (number, &(segment, ref documents)) in candidates.iter().enumerate() {
+        page.add_documents(number, segment, |fields| {
+            select_top_documents(fields, documents, range.end).to_vec()
+        });
+    }
+    page.finish(range)
+        .into_iter()
+        .map(|(number, ordinal)| (candidates[number].0, ordinal))
+        .collect()
+}
+
+/// Orders the first documents of several segments by their sort keys, and then by sequence.
+pub(crate) struct PageBuilder<'a, 'c> {
+    filter: Option<&'c Filter>,
+    criteria: &'c [(&'c str, SortDirection)],
+    entries: Vec<PageEntry<'a>>,
+    /// The keys of each entry after its first.
+    later_keys: Vec<SortKey<'a>>,
+}
+
+struct PageEntry<'a> {
+    first_key: SortKey<'a>,
+    later_keys_offset: usize,
+    /// Zero until it is needed.
+    sequence: u64,
+    segment: &'a SegmentView,
+    address: (usize, u32),
+}
+
+impl<'a, 'c> PageBuilder<'a, 'c> {
+    /// The element conditions of `filter` select the values that `criteria` compare.
+    pub fn new(filter: Option<&'c Filter>, criteria: &'c [(&'c str, SortDirection)]) -> Self {
+        Self { filter, criteria, entries: Vec::new(), later_keys: Vec::new() }
+    }
+
+    /// Adds the ordinals that `select_top` returns for the fields of segment `number`.
+    pub fn add_documents(
+        &mut self,
+        number: usize,
+        segment: &'a SegmentView,
+        select_top: impl FnOnce(&[(&FieldView<'a>, SortDirection)]) -> Vec<u32>,
+    ) {
+        let fields = Vec::from_iter(
+            self.criteria.iter().map(|it| Filter::open_field(self.filter, segment, it.0)),
+        );
+        let fields = Vec::from_iter(fields.iter().zip(self.criteria.iter().map(|it| it.1)));
+        let ordinals = select_top(&fields);
+        self.entries.reserve(ordinals.len());
+        for batch in ordinals.chunks(PREFETCH_BATCH_LENGTH) {
+            fields.iter().for_each(|(field, _)| field.prefetch_values(batch));
+            for &ordinal in batch {
+                let mut keys =
+                    fields.iter().map(|(field, order)| field.get_sort_key(ordinal, *order));
+                let (first_key, later_keys_offset) =
+                    (keys.next().unwrap_or(SortKey::Missing), self.later_keys.len());
+                self.later_keys.extend(keys);
+                self.entries.push(PageEntry {
+                    first_key,
+                    later_keys_offset,
+                    sequence: 0,
+                    segment,
+                    address: (number, ordinal),
+                });
+            }
         }
     }
-    let get_key = |&(offset, sequence, ..): &(usize, u64, &SegmentView, u32)| {
-        (&keys[offset..][..criteria.len()], sequence)
-    };
-    entries.select_nth_unstable_by_key(range.end - 1, get_key);
-    entries[..range.end].select_nth_unstable_by_key(range.start, get_key);
-    let page = &mut entries[range];
-    page.sort_unstable_by_key(get_key);
-    page.iter().map(|&(.., segment, ordinal)| (segment, ordinal)).collect()
+
+    /// Returns the segment number and the ordinal of the documents at the positions `range`.
+    pub fn finish(self, range: Range<usize>) -> Vec<(usize, u32)> {
+        let Self { criteria, mut entries, later_keys, .. } = self;
+        let range = range.start..range.end.min(entries.len());
+        if range.is_empty() {
+            return Vec::new();
+        }
+        // Only the documents that the first key does not place outside the page need their sequence.
+        let last_key =
+            entries.select_nth_unstable_by_key(range.end - 1, |it| it.first_key).1.first_key;
+        let first_key = entries[..range.end]
+            .select_nth_unstable_by_key(range.start, |it| it.first_key)
+            .1
+            .first_key;
+        let start =
+            entries[..range.start].iter().filter(|entry| entry.first_key == first_key).count();
+        entries.retain(|entry| (first_key..=last_key).contains(&entry.first_key));
+        entries
+            .iter_mut()
+            .for_each(|entry| entry.sequence = entry.segment.get_sequence(entry.address.1));
+        let later_count = criteria.len().saturating_sub(1);
+        entries.sort_unstable_by_key(|it| {
+            (it.first_key, &later_keys[it.later_keys_offset..][..later_count], it.sequence)
+        });
+        entries[start..][..range.len()].iter().map(|entry| entry.address).collect()
+    }
 }

@@ -10,13 +10,14 @@ use std::rc::Rc;
 
 use croaring::Bitmap;
 use itertools::Itertools;
-use lockstep_index::columns::{FieldView, MatchSet, SortDirection, TopSelection};
+use lockstep_index::columns::{MatchSet, SortDirection, TopSelection, select_top_documents};
 use lockstep_index::filter::{Filter, SegmentFilter, SplitFilter, WorkScale, select_matches};
 use lockstep_index::{IndexView, RankingRule, SegmentView};
 use lockstep_types::{ApiError, WorkContext};
 
 use crate::SearchRequest;
 use crate::distinct::rank_distinct;
+use crate::paging::PageBuilder;
 use crate::ranking::Ranking;
 use crate::text::SharedText;
 
@@ -108,17 +109,19 @@ pub(crate) fn execute_query<'a>(
             + scale.get_field_units() * plan.criteria.len() as u64
             + scale.get_ranking_units(count),
     )?;
-    let mut result = match scope.distinct {
+    let result = match scope.distinct {
         Some(path) => rank_distinct(&plan, path, scope)?,
-        None => plan.rank_documents(count, scope.facet_paths.is_some())?,
+        None => plan.rank_documents(scope.hit_range.clone(), scope.facet_paths.is_some())?,
     };
     // A canceled filter has given a wrong result.
     plan.work.check_cancellation()?;
-    if let Some(Ranking { hits, .. }) = &mut result.ranking {
-        hits.truncate(count);
-        hits.drain(..scope.hit_range.start.min(hits.len()));
-    }
     Ok(result)
+}
+
+pub(crate) fn keep_hits(mut ranking: Ranking<'_>, range: Range<usize>) -> Ranking<'_> {
+    ranking.hits.truncate(range.end);
+    ranking.hits.drain(..range.start.min(ranking.hits.len()));
+    ranking
 }
 
 fn list_criteria<'a>(
@@ -142,20 +145,20 @@ fn list_criteria<'a>(
 }
 
 impl<'a> QueryPlan<'a, '_> {
-    /// Returns the first `count` hits.
+    /// Returns the hits at the positions `range`.
     pub fn rank_documents(
         &self,
-        count: usize,
+        range: Range<usize>,
         needs_matches: bool,
     ) -> Result<QueryResult<'a>, ApiError> {
         let has_threshold = self.request.score_threshold.is_some() && self.text.has_terms();
         if needs_matches && !has_threshold {
-            return self.rank_matches(count);
+            return self.rank_matches(range);
         } else if !self.text.has_terms() {
-            return self.rank_listing(count);
+            return self.rank_listing(range);
         }
         // Only ranking tells whether a document reaches the threshold.
-        let count = if needs_matches { self.index.document_count() as usize } else { count };
+        let count = if needs_matches { self.index.document_count() as usize } else { range.end };
         if needs_matches {
             self.work.charge_units(WorkScale::new(self.index).get_distinct_units())?;
         }
@@ -180,7 +183,7 @@ impl<'a> QueryPlan<'a, '_> {
         Ok(QueryResult {
             total_hits: ranking.total_hits,
             is_degraded: ranking.degraded,
-            ranking: Some(ranking),
+            ranking: Some(keep_hits(ranking, range)),
             matches: matches
                 .map(|(segment, it)| MatchSet::from_documents(segment, it, self.facet_paths))
                 .collect(),
@@ -204,16 +207,19 @@ impl<'a> QueryPlan<'a, '_> {
         self.facet_paths.iter().copied().chain(sort_path.map(|&(path, _)| path)).collect()
     }
 
-    fn select_top(&self, segment: &'a SegmentView, matches: &MatchSet<'a>, count: usize) -> Bitmap {
-        let criteria = self.criteria.iter().filter(|_| count > 0 && matches.count_documents() > 0);
-        let open_field = |path| Filter::open_field(self.request.filter.as_ref(), segment, path);
-        let fields: Vec<(FieldView, _)> =
-            criteria.map(|&(path, order)| (open_field(path), order)).collect();
-        matches
-            .select_top(&Vec::from_iter(fields.iter().map(|(field, order)| (field, *order))), count)
+    /// Returns the hits at the positions `range` among the documents of `page`.
+    fn rank_page(
+        &self,
+        page: PageBuilder<'a, '_>,
+        range: Range<usize>,
+    ) -> Result<Ranking<'a>, ApiError> {
+        let (mut documents, page) =
+            (vec![Bitmap::new(); self.index.segments().len()], page.finish(range));
+        page.iter().for_each(|&(number, ordinal)| documents[number].add(ordinal));
+        self.rank_among(&documents, page.len())
     }
 
-    fn rank_matches(&self, count: usize) -> Result<QueryResult<'a>, ApiError> {
+    fn rank_matches(&self, range: Range<usize>) -> Result<QueryResult<'a>, ApiError> {
         let texts = self.text.has_terms().then(|| self.text.find_matches()).transpose()?;
         let (paths, mut matches, mut filters) = (self.list_output_paths(), Vec::new(), Vec::new());
         for (number, segment) in self.index.segments().iter().enumerate() {
@@ -227,9 +233,20 @@ impl<'a> QueryPlan<'a, '_> {
         }
         let total_hits: u64 = matches.iter().map(MatchSet::count_documents).sum();
         let rank = || {
-            let segments = self.index.segments().iter().zip(&matches).zip(filters);
-            let filters = segments.map(|((segment, matches), filter)| match filter {
-                _ if texts.is_none() => self.select_top(segment, matches, count).into(),
+            if texts.is_none() {
+                let mut page = PageBuilder::new(self.request.filter.as_ref(), &self.criteria);
+                for (number, (segment, matches)) in
+                    self.index.segments().iter().zip(&matches).enumerate()
+                {
+                    if matches.count_documents() > 0 {
+                        page.add_documents(number, segment, |fields| {
+                            matches.select_top(fields, range.end)
+                        });
+                    }
+                }
+                return self.rank_page(page, range.clone());
+            }
+            let filters = matches.iter().zip(filters).map(|(matches, filter)| match filter {
                 Some(filter) if matches.count_documents() > MAX_CONVERTED_MATCH_COUNT => {
                     filter.evaluate_selective()
                 }
@@ -238,23 +255,25 @@ impl<'a> QueryPlan<'a, '_> {
                     deferred: None,
                 },
             });
-            let is_filtered = texts.is_none() || self.request.filter.is_some();
-            let filters = is_filtered.then(|| Vec::from_iter(filters));
-            self.text.rank_documents(self.request, filters.as_deref(), count, 0)
+            let filters = self.request.filter.is_some().then(|| Vec::from_iter(filters));
+            let ranking =
+                self.text.rank_documents(self.request, filters.as_deref(), range.end, 0)?;
+            Ok(keep_hits(ranking, range.clone()))
         };
-        let ranking = (count > 0).then(rank).transpose()?;
+        let ranking = (range.end > 0).then(rank).transpose()?;
         let total_hits = self.max_total_hits.min(total_hits as usize);
         Ok(QueryResult { ranking, total_hits, is_degraded: self.text.is_degraded(), matches })
     }
 
     /// Ranks a search without text or facets, which needs the filter only as far as the total.
-    fn rank_listing(&self, count: usize) -> Result<QueryResult<'a>, ApiError> {
-        let keep_ties = self.criteria.len() > 1;
+    fn rank_listing(&self, range: Range<usize>) -> Result<QueryResult<'a>, ApiError> {
+        let (count, keep_ties) = (range.end, self.criteria.len() > 1);
         let mut selection =
             (self.criteria.first().filter(|(path, _)| count > 0 && !self.is_restricted(path)))
                 .map(|&(path, direction)| (path, TopSelection::new(count, direction, keep_ties)));
-        let (paths, mut total_hits, mut tops) = (self.list_output_paths(), 0, Vec::new());
-        for segment in self.index.segments() {
+        let (paths, mut total_hits) = (self.list_output_paths(), 0);
+        let mut page = PageBuilder::new(self.request.filter.as_ref(), &self.criteria);
+        for (number, segment) in self.index.segments().iter().enumerate() {
             let filter = self.bind_filter(segment);
             let uncounted = self.max_total_hits.saturating_sub(total_hits);
             if let Some(filter) = &filter {
@@ -270,16 +289,19 @@ impl<'a> QueryPlan<'a, '_> {
                         uncounted.max(count)
                     });
                     total_hits += counted.cardinality() as usize;
-                    tops.push(top.unwrap_or(counted));
+                    let top = top.unwrap_or(counted);
+                    page.add_documents(number, segment, |fields| {
+                        select_top_documents(fields, &top, count).to_vec()
+                    });
                     continue;
                 }
             }
             let matches = select_matches(segment, filter.as_ref(), None, &paths);
             total_hits += matches.count_documents() as usize;
-            tops.push(self.select_top(segment, &matches, count));
+            page.add_documents(number, segment, |fields| matches.select_top(fields, count));
         }
         let (ranking, total_hits) =
-            (Some(self.rank_among(&tops, count)?), total_hits.min(self.max_total_hits));
+            (Some(self.rank_page(page, range)?), total_hits.min(self.max_total_hits));
         Ok(QueryResult { ranking, total_hits, is_degraded: false, matches: Vec::new() })
     }
 

@@ -51,7 +51,8 @@ pub(crate) fn reserve_response_bytes(size_bytes: usize) -> bool {
         }
         reservations.is_some()
     };
-    size_bytes <= MAX_RESPONSE_BYTES && RENDERING.with_borrow_mut(|it| it.as_mut().is_none_or(reserve))
+    size_bytes <= MAX_RESPONSE_BYTES
+        && RENDERING.with_borrow_mut(|it| it.as_mut().is_none_or(reserve))
 }
 
 pub(crate) fn check_response_size(output: &[u8]) -> Result<(), ApiError> {

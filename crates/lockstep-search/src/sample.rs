@@ -57,7 +57,12 @@ fn select_words(document: &Value, seed: u64) -> String {
 }
 
 fn hash_answer(version: &Version, index_uid: &str, mut query: Value) -> Option<u64> {
-    (query["facets"], query["hitsPerPage"]) = (json!(["*"]), json!(20));
+    // A wildcard omits the attributes that are not displayed.
+    let rules = version.get_index(index_uid).ok()?.settings().filterable_attributes.iter();
+    let names =
+        rules.filter(|rule| rule.features().is_filterable()).flat_map(|rule| rule.patterns());
+    let facets = Vec::from_iter(names.map(String::as_str).chain(["*"]));
+    (query["facets"], query["hitsPerPage"]) = (json!(facets), json!(20));
     let (request, mut output) =
         (SearchRequest::from_json(query.to_string().as_bytes()).ok()?, Vec::new());
     execute_search(version, index_uid, &request, &WorkContext::default(), &mut output).ok()?;

@@ -58,7 +58,11 @@ impl ReadExecutor for HttpRead<'_> {
             VersionCheck::Accepted(freshness) => {
                 let execute = execute.take().expect("a read is executed at most once on a node");
                 let context = ReadContext { api, request, access, version: &version, freshness };
-                let run = || Ok(lockstep_search::limit_rendering_memory(&api.config.memory_budget, || execute(&context)));
+                let run = || {
+                    Ok(lockstep_search::limit_rendering_memory(&api.config.memory_budget, || {
+                        execute(&context)
+                    }))
+                };
                 match lockstep_index::catch_failures(run) {
                     Ok(result) => (freshness, result),
                     Err(error) => return LocalOutcome::Failed(error),

@@ -12,7 +12,7 @@ use croaring::Bitmap;
 use super::{CacheKey, Column};
 use crate::SegmentView;
 use crate::cache::SectionCache;
-use crate::segment::{LiveSet, LiveSetId};
+use crate::segment::LiveSetId;
 use crate::text::TermDocuments;
 
 /// Memory requests, in bytes per document of the segment.
@@ -21,6 +21,10 @@ const TABLE_BYTES: u64 = 23;
 
 /// Counting this many documents anew costs about as much as reading one ordinal of the delete log.
 const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
+
+/// Smaller sets are quick to count, and rarely repeat.
+const MIN_MEMBER_COUNT: u64 = 512;
+const MAX_DOCUMENTS_PER_MEMBER: u64 = 1024;
 
 /// Equal keys must denote equal sets for as long as the segment's columns live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -44,29 +48,6 @@ impl Deref for AnchorDocuments {
             Self::Shared(documents) => documents,
             Self::Term(term) => &term.documents,
         }
-    }
-}
-
-/// The live documents that contain a frequent term.
-#[derive(Clone)]
-pub struct LiveTerm {
-    term: Arc<TermDocuments>,
-    live: Arc<LiveSet>,
-    pub document_count: u64,
-}
-
-impl LiveTerm {
-    pub fn new(segment: &SegmentView, term: Arc<TermDocuments>) -> Self {
-        let anchor = Anchor::from_term(term.clone());
-        Self {
-            document_count: anchor.count_live_documents(segment),
-            live: segment.live.clone(),
-            term,
-        }
-    }
-
-    pub fn to_bitmap(&self) -> Bitmap {
-        self.term.documents.and(&self.live.bitmap)
     }
 }
 
@@ -101,6 +82,12 @@ impl Anchor {
         Self { key: AnchorKey::AllDocuments, documents: AnchorDocuments::Shared(documents) }
     }
 
+    /// Whether its counts are worth keeping.
+    pub(super) fn is_large(&self, segment: &SegmentView) -> bool {
+        let min_count = u64::from(segment.document_count()) / MAX_DOCUMENTS_PER_MEMBER;
+        self.documents.cardinality() >= min_count.max(MIN_MEMBER_COUNT)
+    }
+
     /// Returns the documents of the anchor that were deleted since the live set `id`, unless they
     /// are unknown or counting anew is cheaper.
     fn list_deletes_since(&self, segment: &SegmentView, id: LiveSetId) -> Option<Bitmap> {
@@ -113,6 +100,8 @@ impl Anchor {
             return segment.live_count().into();
         } else if segment.live_count() == segment.document_count() {
             return self.documents.cardinality();
+        } else if !self.is_large(segment) {
+            return self.documents.andnot_cardinality(segment.get_deleted());
         }
         let (cache, current_id) =
             (&segment.columns().caches.anchors.live_counts, segment.live.log.id);

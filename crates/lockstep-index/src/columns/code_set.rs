@@ -37,6 +37,11 @@ impl CodeSet {
         Self::from_sorted(column, ranges)
     }
 
+    /// Even an empty interval keeps its position, as its bounds.
+    pub fn from_interval(column: &Column, codes: Range<u32>) -> Self {
+        Self { bounds: codes.clone(), ..Self::from_sorted(column, [codes]) }
+    }
+
     /// The starts of `ranges` must ascend.
     pub fn from_sorted(column: &Column, ranges: impl IntoIterator<Item = Range<u32>>) -> Self {
         let word_count = column.get_code_count().div_ceil(64) as usize;

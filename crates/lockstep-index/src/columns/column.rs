@@ -101,6 +101,17 @@ impl<'a> Column<'a> {
         }
     }
 
+    /// Returns the normalized text, and the original text if it differs.
+    #[inline]
+    pub(super) fn get_texts(&self, code: u32) -> [&'a [u8]; 2] {
+        let dictionary = &self.layout().dictionary;
+        let (offsets, index) =
+            (dictionary.text_ranges.open(self.bytes), (code - FIRST_VALUE_CODE) as usize * 2);
+        let [start, middle, end] =
+            [0, 1, 2].map(|step| dictionary.texts_offset + offsets.get(index + step));
+        [&self.bytes[start..middle], &self.bytes[middle..end]]
+    }
+
     #[inline]
     pub fn get_normalized_bytes(&self, code: u32) -> &'a [u8] {
         self.get_text_bytes((code - FIRST_VALUE_CODE) as usize * 2)

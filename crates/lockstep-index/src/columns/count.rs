@@ -19,79 +19,6 @@ const TABLE_CODES_PER_PROBE: usize = 8;
 /// Fewer candidates are counted without anchors.
 const MIN_ANCHORED_CANDIDATES: u64 = 512;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ValueCount<'a> {
-    pub value: ColumnValue<'a>,
-    pub count: u64,
-}
-
-/// The counts of one facet in any number of columns.
-#[derive(Default)]
-pub struct FacetCounts<'a> {
-    pub columns: Vec<ColumnCounts<'a>>,
-    /// The largest number of any column whose counts end early.
-    pub(super) maximum: Option<Number>,
-}
-
-impl FacetCounts<'_> {
-    /// Returns the smallest and the largest of the numbers and numeric strings.
-    pub fn get_numeric_bounds(&self) -> Option<(Number, Number)> {
-        let numbers = self.columns.iter().flat_map(|ColumnCounts { column, counts }| {
-            let end_code = column.get_numeric_codes().end;
-            let numeric = &counts[..counts.partition_point(|&(code, _)| code < end_code)];
-            numeric
-                .first()
-                .into_iter()
-                .chain(numeric.last())
-                .map(|&(code, _)| column.get_number(code))
-        });
-        numbers.clone().min().zip(numbers.chain(self.maximum).max())
-    }
-}
-
-/// The values that the candidates have in one column, ascending, with their document counts.
-pub struct ColumnCounts<'a> {
-    column: Column<'a>,
-    counts: Vec<(u32, u32)>,
-}
-
-impl<'a> ColumnCounts<'a> {
-    pub(super) fn new(column: Column<'a>, counts: Vec<(u32, u32)>) -> Self {
-        Self { column, counts }
-    }
-
-    /// `tallies` has the count of each code.
-    pub(super) fn from_tallies(column: &Column<'a>, tallies: &[u32]) -> Self {
-        // Branchless, because zeros are unpredictable.
-        let (mut counts, mut length) = (vec![(0, 0); tallies.len()], 0);
-        for (code, &count) in (FIRST_VALUE_CODE..).zip(&tallies[FIRST_VALUE_CODE as usize..]) {
-            counts[length] = (code, count);
-            length += usize::from(count > 0);
-        }
-        counts.truncate(length);
-        Self { column: column.clone(), counts }
-    }
-
-    /// Iterates over the values whose normalized text, which is empty for a number, is accepted.
-    pub fn iterate_matches(
-        &self,
-        accept: Option<impl Fn(&str) -> bool>,
-    ) -> impl Iterator<Item = ValueCount<'a>> {
-        let column = &self.column;
-        (self.counts.iter())
-            .filter(move |(code, _)| {
-                accept.as_ref().is_none_or(|it| it(column.get_normalized(*code)))
-            })
-            .map(|&(code, count)| ValueCount { value: column.get_value(code), count: count.into() })
-    }
-
-    /// Whether the values have more than `count` distinct sort keys.
-    pub(super) fn has_more_keys(&self, count: usize) -> bool {
-        let keys = self.counts.iter().map(|&(code, _)| self.column.get_key(code));
-        self.counts.len() > count && itertools::Itertools::dedup(keys).nth(count).is_some()
-    }
-}
-
 /// A candidate set, expressed as the live documents of `anchors` plus `added` minus `subtracted`.
 pub(super) struct Decomposition {
     anchors: Vec<Anchor>,
@@ -208,7 +135,7 @@ impl<'a> Column<'a> {
         codes.retain(|&code| code >= FIRST_VALUE_CODE);
         codes.sort_unstable();
         let counts = codes.chunk_by(PartialEq::eq).map(|equal| (equal[0], equal.len() as u32));
-        ColumnCounts { column: self.clone(), counts: counts.collect() }
+        ColumnCounts::new(self.clone(), counts.collect())
     }
 
     fn is_worth_tallying(&self, document_count: usize) -> bool {

@@ -115,16 +115,16 @@ impl<'a> FieldView<'a> {
         runs.map(|run| self.get_column(run).map(&resolve).unwrap_or_default()).collect()
     }
 
-    /// Returns the test on the row table for the condition that has `codes`. `find_interval`
-    /// returns the codes of a condition that is one interval of numbers.
+    /// Returns the test on the row table for the condition that has `codes`. With `is_interval`,
+    /// the condition is one interval of numbers.
     pub(crate) fn create_lane_test(
         &self,
         codes: &[Arc<CodeSet>],
-        find_interval: impl FnOnce(&Column) -> Option<Range<u32>>,
+        is_interval: bool,
     ) -> Option<LaneTest> {
-        let lane = self.lane?;
-        (find_interval(self.base.as_ref()?).and_then(|codes| lane.create_interval_test(codes)))
-            .or_else(|| lane.create_set_test(codes.last()?))
+        let (lane, codes) = (self.lane?, codes.last()?);
+        let interval_test = is_interval.then(|| lane.create_interval_test(codes.get_bounds()));
+        interval_test.flatten().or_else(|| lane.create_set_test(codes))
     }
 
     /// The expected number of documents that have one of their run's `codes`, if updates are

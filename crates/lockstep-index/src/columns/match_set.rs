@@ -100,21 +100,30 @@ impl<'a> MatchSet<'a> {
         Some((rows.filter(|rows| rows.has_lane(lane))?, lane))
     }
 
-    /// Returns a small subset that contains the first `count` documents by `criteria` and then by
+    /// Returns few ascending documents that include the first `count` by `criteria` and then by
     /// ordinal.
-    pub fn select_top(&self, criteria: &[(&FieldView<'a>, SortDirection)], count: usize) -> Bitmap {
+    pub fn select_top(
+        &self,
+        criteria: &[(&FieldView<'a>, SortDirection)],
+        count: usize,
+    ) -> Vec<u32> {
         let first = match (criteria.first(), self.rows.get()) {
-            _ if count == 0 => return Bitmap::new(),
+            _ if count == 0 => return Vec::new(),
             (None, Some(rows)) => return rows.get_ordinals().iter().copied().take(count).collect(),
+            (_, Some(rows)) if rows.get_ordinals().len() <= count => {
+                return rows.get_ordinals().to_vec();
+            }
             (Some(&(field, direction)), Some(_)) => self.select_first(field, direction, count),
             (_, None) => None,
         };
         let Some(mut ordinals) = first else {
-            return select_top_documents(criteria, self.get_documents(), count);
+            return select_top_documents(criteria, self.get_documents(), count).to_vec();
         };
         ordinals.sort_unstable();
-        criteria[0].0.prefetch_values(&ordinals[..ordinals.len().min(BATCH_SIZE)]);
-        select_top_documents(criteria, &Bitmap::of(&ordinals), count)
+        if ordinals.len() > super::top::get_max_ranked_count(count) {
+            return select_top_documents(criteria, &Bitmap::of(&ordinals), count).to_vec();
+        }
+        ordinals
     }
 
     fn select_first(
@@ -181,7 +190,9 @@ impl<'a> MatchSet<'a> {
     fn get_decomposition(&self) -> Option<&Decomposition> {
         let decompose = || match &self.anchors[..] {
             [] => None,
-            [anchor] if self.is_anchor => Some(Decomposition::from_anchor(anchor.clone())),
+            [anchor] if self.is_anchor => {
+                anchor.is_large(self.segment).then(|| Decomposition::from_anchor(anchor.clone()))
+            }
             anchors => Decomposition::new(self.segment, self.get_documents(), anchors),
         };
         self.decomposition.get_or_init(decompose).as_ref()

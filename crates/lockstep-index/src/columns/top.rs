@@ -19,6 +19,10 @@ const MIN_NARROWED_COUNT: usize = 32;
 /// as numerous.
 const MAX_SCANS_PER_SAMPLE: usize = 32;
 
+pub(super) fn get_max_ranked_count(count: usize) -> usize {
+    count.saturating_mul(MAX_SUPERSET_RATIO).saturating_add(MIN_RANKED_COUNT)
+}
+
 /// Returns a small subset of `candidates` that contains their first `count` documents by `criteria`
 /// and then by ordinal.
 pub fn select_top_documents<'a>(
@@ -26,8 +30,7 @@ pub fn select_top_documents<'a>(
     candidates: &Bitmap,
     mut count: usize,
 ) -> Bitmap {
-    let max_ranked_count =
-        count.saturating_mul(MAX_SUPERSET_RATIO).saturating_add(MIN_RANKED_COUNT);
+    let max_ranked_count = get_max_ranked_count(count);
     if candidates.cardinality() as usize <= count.saturating_add(MIN_NARROWED_COUNT) {
         return candidates.clone();
     }

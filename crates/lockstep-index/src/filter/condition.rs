@@ -139,13 +139,12 @@ impl Condition {
         }
     }
 
-    /// Returns the codes of a range that compares only numbers. They have a position even if empty.
-    pub fn find_interval(&self, column: &Column) -> Option<Range<u32>> {
-        let Self::Range(lower, upper) = self else { return None };
-        let has_number =
-            |bound| matches!(bound, Included(it) | Excluded(it) if Literal::is_unquoted_number(it));
-        let is_numeric = has_number(lower.as_ref()) || has_number(upper.as_ref());
-        is_numeric.then(|| find_numbers(column, lower, upper)).flatten()
+    /// Whether the condition is a range that compares only numbers.
+    pub fn is_interval(&self) -> bool {
+        let Self::Range(lower, upper) = self else { return false };
+        [lower, upper]
+            .iter()
+            .any(|bound| matches!(bound, Included(it) | Excluded(it) if it.is_unquoted_number()))
     }
 
     /// Returns the codes of `column` that satisfy the condition.
@@ -158,10 +157,12 @@ impl Condition {
             Self::In(literals) => {
                 literals.iter().for_each(|literal| literal.collect_equal_codes(column, &mut ranges))
             }
-            Self::Range(lower, upper) => match self.find_interval(column) {
-                Some(codes) => ranges.push(codes),
-                None => collect_range_codes(column, lower, upper, &mut ranges),
-            },
+            Self::Range(lower, upper) if self.is_interval() => {
+                let codes =
+                    find_numbers(column, lower, upper).expect("the parser has checked both bounds");
+                return CodeSet::from_interval(column, codes);
+            }
+            Self::Range(lower, upper) => collect_range_codes(column, lower, upper, &mut ranges),
             Self::StartsWith(prefix) => {
                 let prefix = prefix.as_bytes();
                 let compare = |text: &[u8]| text[..text.len().min(prefix.len())].cmp(prefix);

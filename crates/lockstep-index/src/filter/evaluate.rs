@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use croaring::Bitmap;
 
@@ -9,6 +10,7 @@ use super::Expression;
 use super::bind::Binder;
 use super::node::{Node, Operation};
 use crate::SegmentView;
+use crate::columns::rows::{RowSet, WordSet};
 use crate::columns::{Anchor, BATCH_SIZE, FieldView, Scope, TopSelection, compact_ordinals};
 use lockstep_types::WorkContext;
 
@@ -40,6 +42,8 @@ pub struct SegmentFilter<'a> {
     segment: &'a SegmentView,
     pub(super) root: Node<'a>,
     work: Option<&'a WorkContext>,
+    /// Present if testing ordinals is faster on their rows.
+    lane_words: OnceLock<Option<WordSet>>,
 }
 
 impl<'a> SegmentFilter<'a> {
@@ -49,7 +53,7 @@ impl<'a> SegmentFilter<'a> {
         work: Option<&'a WorkContext>,
     ) -> Self {
         let root = Binder { scope: Scope::from_segment(segment), work }.bind_expression(expression);
-        Self { segment, root, work }
+        Self { segment, root, work, lane_words: OnceLock::new() }
     }
 
     pub(super) fn is_canceled(&self) -> bool {
@@ -81,7 +85,7 @@ impl<'a> SegmentFilter<'a> {
     /// Evaluates the selective conditions and defers the others, such as `stock > 0`, whose cost
     /// would grow with the segment although a search visits only a few thousand documents.
     pub fn evaluate_selective(self) -> SplitFilter<'a> {
-        let Self { segment, root, work } = self;
+        let Self { segment, root, work, .. } = self;
         let (expression, mut operands) = (root.expression, root.into_conjuncts());
         let mut documents = Cow::Borrowed(segment.live());
         let mut selectivity = 1.0;
@@ -93,7 +97,10 @@ impl<'a> SegmentFilter<'a> {
         for index in 0..operands.len() {
             if index >= first_deferrable && documents.cardinality() >= MIN_DEFERRED_DOCUMENTS {
                 let root = Node::new(expression, Operation::And(operands.split_off(index)));
-                return SplitFilter { documents, deferred: Some(Self { segment, root, work }) };
+                return SplitFilter {
+                    documents,
+                    deferred: Some(Self { segment, root, work, lane_words: OnceLock::new() }),
+                };
             }
             documents = Cow::Owned(operands[index].select_documents(&documents));
         }
@@ -102,8 +109,24 @@ impl<'a> SegmentFilter<'a> {
 
     /// Removes the ordinals that do not match, whether or not they are live.
     pub fn retain_matches(&self, ordinals: &mut Vec<u32>) {
-        let length = self.root.retain_matches(ordinals);
-        ordinals.truncate(length);
+        let words = self.lane_words.get_or_init(|| {
+            // A row replaces the probes of several forward arrays, or of one and its overlay.
+            let is_cheap = matches!(&self.root.list_conjuncts(), [Node { operation: Operation::Leaf(leaf), .. }] if !leaf.field.has_layers());
+            (!is_cheap && self.root.has_lane_tests()).then(|| self.list_words(WordSet::default()))
+        });
+        if let Some(words) = *words {
+            *ordinals = RowSet::gather(self.segment, std::mem::take(ordinals), words)
+                .into_matches(|block, mask| self.root.retain_rows(block, mask));
+        } else {
+            let length = self.root.retain_matches(ordinals);
+            ordinals.truncate(length);
+        }
+    }
+
+    /// Adds the words of the row table that the conditions read to `words`.
+    pub(super) fn list_words(&self, mut words: WordSet) -> WordSet {
+        self.root.expression.visit_paths(&mut |path| words.add_path(self.segment, path));
+        words
     }
 
     /// Returns large sets that probably make up most of `candidate_count` matches, for facet counts.

@@ -53,10 +53,8 @@ impl Leaf<'_> {
     }
 
     fn get_lane_test(&self) -> Option<&LaneTest> {
-        let create_test = || {
-            let condition = self.condition?;
-            self.field.create_lane_test(&self.codes, |column| condition.find_interval(column))
-        };
+        let create_test =
+            || self.field.create_lane_test(&self.codes, self.condition?.is_interval());
         self.lane_test.get_or_init(create_test).as_ref()
     }
 

@@ -45,8 +45,7 @@ pub fn select_matches<'a>(
     };
     let mut plan = RowPlan::new(segment, &filter.root, text.map(|text| &**text));
     // Entries of the cache have the words of all conditions, so that more searches can share them.
-    let mut words = output_words;
-    filter.root.expression.visit_paths(&mut |path| words.add_path(segment, path));
+    let words = filter.list_words(output_words);
     let max_row_count =
         (plan.document_count * MAX_ROW_FRACTION).max(MAX_ROW_COUNT_OF_SMALL_SEGMENT);
     if words.is_empty() || plan.row_count > max_row_count {

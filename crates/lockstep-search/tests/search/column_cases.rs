@@ -13,7 +13,10 @@ use crate::harness::TestEngine;
 fn index_values(values: Value) -> TestEngine {
     let values = values.as_array().unwrap().iter().zip(0..);
     let settings = json!({"filterableAttributes": ["value"], "sortableAttributes": ["value"]});
-    TestEngine::with_index(settings, values.map(|(value, id)| json!({"id": id, "value": value})).collect())
+    TestEngine::with_index(
+        settings,
+        values.map(|(value, id)| json!({"id": id, "value": value})).collect(),
+    )
 }
 
 fn assert_filters(engine: &TestEngine, cases: &[(&str, &[u64])]) {
@@ -25,7 +28,15 @@ fn assert_filters(engine: &TestEngine, cases: &[(&str, &[u64])]) {
 #[test]
 fn spelled_prices_compare_as_numbers_and_other_text_never_does() {
     let engine = index_values(json!([
-        "1,234.50", "1234,50", "$1,234.50", "1.2345E+03", "848.50 TRY", 35, "on request", "12E3", "1,234"
+        "1,234.50",
+        "1234,50",
+        "$1,234.50",
+        "1.2345E+03",
+        "848.50 TRY",
+        35,
+        "on request",
+        "12E3",
+        "1,234"
     ]));
     assert_filters(
         &engine,
@@ -53,7 +64,10 @@ fn digit_groups_of_identifiers_are_not_equal_by_value() {
 #[test]
 fn timestamps_compare_by_instant_and_match_dates_as_written() {
     let engine = index_values(json!([
-        "2026-06-01T20:00:00-07:00", "2026-06-02T01:00:00Z", "2026-06-02T02:30:00.5+02:00", "2026-06-03"
+        "2026-06-01T20:00:00-07:00",
+        "2026-06-02T01:00:00Z",
+        "2026-06-02T02:30:00.5+02:00",
+        "2026-06-03"
     ]));
     assert_eq!(engine.search_ids(json!({"sort": ["value:asc"]})), [2, 1, 0, 3]);
     assert_filters(
@@ -75,9 +89,17 @@ fn element_conditions_work_under_any_name_and_setting() {
         {"id": 1, "my fits": {"make": "Ford", "year": 2}},
         {"id": 2, "my fits": [[{"make": "Ford", "year": 2, "note": "x"}], "Ford"]},
     ]);
-    let engine = TestEngine::with_index(json!({"filterableAttributes": ["my fits.make", "my fits.year"]}), documents);
-    assert_filters(&engine, &[("'my fits'.{make = Ford AND year = 2}", &[1, 2]), ("'my fits'.{make != Ford}", &[0])]);
-    for filter in ["'my fits'.{note = x}", "'my fits'{make = a}", "'my fits'.{}", "'my fits'.{make = a"] {
+    let engine = TestEngine::with_index(
+        json!({"filterableAttributes": ["my fits.make", "my fits.year"]}),
+        documents,
+    );
+    assert_filters(
+        &engine,
+        &[("'my fits'.{make = Ford AND year = 2}", &[1, 2]), ("'my fits'.{make != Ford}", &[0])],
+    );
+    for filter in
+        ["'my fits'.{note = x}", "'my fits'{make = a}", "'my fits'.{}", "'my fits'.{make = a"]
+    {
         let error = engine.run_search(json!({"filter": filter})).unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidSearchFilter, "{filter}");
     }
@@ -87,9 +109,13 @@ fn element_conditions_work_under_any_name_and_setting() {
 fn a_deletion_refuses_empty_groups_and_negations_of_absent_attributes() {
     let engine = index_values(json!([{"run": 56}, {"run": 57}]));
     let version = engine.get_version();
-    let check = |filter: &Value| check_deletion_filter(version.get_index(INDEX_UID).unwrap(), filter);
+    let check =
+        |filter: &Value| check_deletion_filter(version.get_index(INDEX_UID).unwrap(), filter);
     let refused = json!([
-        ["value.run = 56", []], ["value.run = 56", " "], "value.runId != 57", "value.runId NOT EXISTS",
+        ["value.run = 56", []],
+        ["value.run = 56", " "],
+        "value.runId != 57",
+        "value.runId NOT EXISTS",
         "value.run = 56 OR NOT value.{runId = 57}"
     ]);
     for filter in refused.as_array().unwrap() {
@@ -124,20 +150,26 @@ fn merged_facets_count_values_that_no_index_would_list() {
     let engine = TestEngine::open(None);
     let faceting = json!({"maxValuesPerFacet": 1, "sortFacetValuesBy": {"*": "count"}});
     for (index_uid, brands) in [("a", "aaavv"), ("b", "bbbvv")] {
-        let documents = brands.chars().zip(0..).map(|(brand, id)| json!({"id": id, "brand": brand}));
-        engine.add_index(index_uid, json!({"filterableAttributes": ["brand"], "faceting": faceting}), documents.collect());
+        let documents =
+            brands.chars().zip(0..).map(|(brand, id)| json!({"id": id, "brand": brand}));
+        engine.add_index(
+            index_uid,
+            json!({"filterableAttributes": ["brand"], "faceting": faceting}),
+            documents.collect(),
+        );
     }
     let federation = json!({"facetsByIndex": {"a": ["brand"], "b": ["brand"]}, "mergeFacets": {"maxValuesPerFacet": 2}});
     let body = json!({"federation": federation, "queries": [{"indexUid": "a"}, {"indexUid": "b"}]});
-    assert_eq!(engine.run_multi_search(body).unwrap()["facetDistribution"]["brand"], json!({"v": 4, "a": 3}));
+    assert_eq!(
+        engine.run_multi_search(body).unwrap()["facetDistribution"]["brand"],
+        json!({"v": 4, "a": 3})
+    );
 }
 
 /// 120,000 keys exceed the memory of one chunk, and the number of columns that are kept decoded.
 #[test]
 fn an_object_keyed_by_part_number_survives_builds_updates_and_merges() {
-    let create_document = |id: u64, label: &str| {
-        json!({"id": id, "value": (0..20).map(|key| (format!("{id}-{key}"), label)).collect::<Value>()})
-    };
+    let create_document = |id: u64, label: &str| json!({"id": id, "value": (0..20).map(|key| (format!("{id}-{key}"), label)).collect::<Value>()});
     let engine = index_values(json!([]));
     let write = |method, ids: std::ops::Range<u64>, label| {
         let documents: Value = ids.map(|id| create_document(id, label)).collect();
@@ -148,7 +180,10 @@ fn an_object_keyed_by_part_number_survives_builds_updates_and_merges() {
     write(WriteMethod::Replace, 6000..7000, "OEM");
     for _ in 0..2 {
         let filter = "value.0-0 = OEM OR value.15-7 = new OR value.16-7 = OEM OR value.5999-19 EXISTS OR value.6500-1 = oem";
-        assert_filters(&engine, &[(filter, &[0, 15, 5999, 6500]), ("value.{7-1 = OEM AND 7-2 = OEM}", &[7])]);
+        assert_filters(
+            &engine,
+            &[(filter, &[0, 15, 5999, 6500]), ("value.{7-1 = OEM AND 7-2 = OEM}", &[7])],
+        );
         let response = engine.run_search(json!({"facets": ["value.15-1*"]})).unwrap();
         assert_eq!(response["facetDistribution"].as_object().unwrap().len(), 11);
         engine.engine.run_pending_merges(|| {}).unwrap();
@@ -160,14 +195,26 @@ fn an_object_keyed_by_part_number_survives_builds_updates_and_merges() {
 fn the_work_budget_does_not_depend_on_segments_or_caches() {
     let engine = index_values(json!([]));
     for first_id in (0..6000).step_by(2000) {
-        let documents = (first_id..first_id + 2000).map(|id| json!({"id": id, "value": format!("P{id}")}));
-        engine.write_documents(INDEX_UID, WriteMethod::Replace, documents.collect::<Value>().to_string());
+        let documents =
+            (first_id..first_id + 2000).map(|id| json!({"id": id, "value": format!("P{id}")}));
+        engine.write_documents(
+            INDEX_UID,
+            WriteMethod::Replace,
+            documents.collect::<Value>().to_string(),
+        );
     }
     let filter = (0..2000).map(|number| format!("value CONTAINS {}", 4000 + number)).join(" OR ");
     let body = json!({"filter": filter, "facets": ["value"], "sort": ["value:asc"]});
     let request = SearchRequest::from_json(body.to_string().as_bytes()).unwrap();
     let fits_budget = |units| {
-        execute_search(&engine.get_version(), INDEX_UID, &request, &WorkContext::new(units), &mut Vec::new()).is_ok()
+        execute_search(
+            &engine.get_version(),
+            INDEX_UID,
+            &request,
+            &WorkContext::new(units),
+            &mut Vec::new(),
+        )
+        .is_ok()
     };
     let budgets = Vec::from_iter((0..1 << 12).map(|step| step << 10));
     let required = budgets[budgets.partition_point(|&units| !fits_budget(units))];
@@ -185,7 +232,8 @@ fn a_multi_search_and_a_deletion_have_one_budget_each() {
     let error = engine.run_multi_search(json!({"queries": [query, query, query]})).unwrap_err();
     assert!(error.message.contains("work budget"), "{}", error.message);
     let version = engine.get_version();
-    let error = check_deletion_filter(version.get_index(INDEX_UID).unwrap(), &json!(create_filter(4500)));
+    let error =
+        check_deletion_filter(version.get_index(INDEX_UID).unwrap(), &json!(create_filter(4500)));
     assert!(error.unwrap_err().message.contains("work budget"));
 }
 
@@ -193,13 +241,18 @@ fn a_multi_search_and_a_deletion_have_one_budget_each() {
 fn a_canceled_filter_leaves_no_partial_result_in_a_cache() {
     let engine = index_values((0..5000).map(|id| json!([{"size": id % 50}])).collect());
     let text = "value.{size = 7}";
-    let filter = lockstep_index::filter::Filter::parse(text, ErrorCode::BadRequest).unwrap().unwrap();
+    let filter =
+        lockstep_index::filter::Filter::parse(text, ErrorCode::BadRequest).unwrap().unwrap();
     let (version, work) = (engine.get_version(), WorkContext::default());
     let segment = &version.get_index(INDEX_UID).unwrap().segments()[0];
     work.cancel();
     for _ in 0..3 {
         let bound = filter.bind_cancelable(segment, &work);
-        assert_eq!(lockstep_index::filter::select_matches(segment, Some(&bound), None, &[]).count_documents(), 0);
+        assert_eq!(
+            lockstep_index::filter::select_matches(segment, Some(&bound), None, &[])
+                .count_documents(),
+            0
+        );
     }
     assert_eq!(engine.run_search(json!({"filter": text})).unwrap()["estimatedTotalHits"], 100);
 }

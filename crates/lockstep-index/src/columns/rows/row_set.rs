@@ -39,7 +39,7 @@ impl WordSet {
 
 #[derive(Clone, Default)]
 pub(crate) struct RowSet {
-    /// Ascending.
+    /// Ascending, in a set that is cached or sorted.
     pub(super) ordinals: Vec<u32>,
     /// Each is empty, or has an element for each ordinal.
     pub(super) words: [Vec<u64>; MAX_WORD_COUNT],
@@ -120,6 +120,12 @@ impl RowSet {
             }
         }
         selected
+    }
+
+    /// Returns the ordinals of the rows whose bits `retain` keeps, in their order.
+    pub fn into_matches(self, retain: impl FnMut(&RowBlock<'_>, &mut [u64])) -> Vec<u32> {
+        let mask = Vec::from_iter(self.ordinals.chunks(64).map(|it| u64::MAX >> (64 - it.len())));
+        self.select_rows(&mask, WordSet::default(), self.ordinals.len(), retain).ordinals
     }
 
     /// Appends the ordinals of the rows in `range` of `word`.

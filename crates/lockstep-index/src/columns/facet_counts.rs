@@ -1,0 +1,164 @@
+//! The counts of a facet in several columns, and their merge by value.
+
+use std::cmp::Ordering;
+
+use itertools::Itertools;
+
+use super::layout::FIRST_VALUE_CODE;
+use super::{Column, ColumnValue, Number};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ValueCount<'a> {
+    pub value: ColumnValue<'a>,
+    pub count: u64,
+}
+
+/// The counts of one facet in any number of columns.
+#[derive(Default)]
+pub struct FacetCounts<'a> {
+    pub(super) columns: Vec<ColumnCounts<'a>>,
+    /// The largest number of any column whose counts end early.
+    pub(super) maximum: Option<Number>,
+}
+
+impl<'a> FacetCounts<'a> {
+    /// Iterates in ascending order over the values whose normalized text, which is empty for a
+    /// number, is accepted. Each spelling occurs once, with the sum of its counts.
+    pub fn iterate_values(
+        &self,
+        accept: Option<&dyn Fn(&str) -> bool>,
+    ) -> impl Iterator<Item = ValueCount<'a>> {
+        let mut cursors = Vec::from_iter(self.columns.iter().filter_map(Cursor::new));
+        // Columns mostly have the same values, so one pass finds the smallest and its equals.
+        let mut equals = Vec::new();
+        std::iter::from_fn(move || {
+            loop {
+                let mut smallest = cursors.first()?.value;
+                equals.clear();
+                for (index, cursor) in cursors.iter().enumerate() {
+                    match if index == 0 { Ordering::Equal } else { cursor.value.compare(&smallest) }
+                    {
+                        Ordering::Greater => continue,
+                        Ordering::Less => {
+                            smallest = cursor.value;
+                            equals.clear();
+                        }
+                        Ordering::Equal => {}
+                    }
+                    equals.push(index);
+                }
+                let Cursor { column, counts, .. } = cursors[equals[0]];
+                let (code, mut count) = (counts[0].0, 0);
+                for &index in equals.iter().rev() {
+                    count += u64::from(cursors[index].counts[0].1);
+                    if !cursors[index].advance() {
+                        cursors.swap_remove(index);
+                    }
+                }
+                if accept.is_none_or(|accept| accept(column.get_normalized(code))) {
+                    return Some(ValueCount { value: column.get_value(code), count });
+                }
+            }
+        })
+    }
+
+    /// Returns the smallest and the largest of the numbers and numeric strings.
+    pub fn get_numeric_bounds(&self) -> Option<(Number, Number)> {
+        let numbers = self.columns.iter().flat_map(|ColumnCounts { column, counts }| {
+            let end_code = column.get_numeric_codes().end;
+            let numeric = &counts[..counts.partition_point(|&(code, _)| code < end_code)];
+            numeric
+                .first()
+                .into_iter()
+                .chain(numeric.last())
+                .map(|&(code, _)| column.get_number(code))
+        });
+        numbers.clone().min().zip(numbers.chain(self.maximum).max())
+    }
+}
+
+/// The values that the candidates have in one column, ascending, with their document counts.
+pub(super) struct ColumnCounts<'a> {
+    column: Column<'a>,
+    counts: Vec<(u32, u32)>,
+}
+
+impl<'a> ColumnCounts<'a> {
+    pub fn new(column: Column<'a>, counts: Vec<(u32, u32)>) -> Self {
+        Self { column, counts }
+    }
+
+    /// `tallies` has the count of each code.
+    pub fn from_tallies(column: &Column<'a>, tallies: &[u32]) -> Self {
+        // Branchless, because zeros are unpredictable.
+        let (mut counts, mut length) = (vec![(0, 0); tallies.len()], 0);
+        for (code, &count) in (FIRST_VALUE_CODE..).zip(&tallies[FIRST_VALUE_CODE as usize..]) {
+            counts[length] = (code, count);
+            length += usize::from(count > 0);
+        }
+        counts.truncate(length);
+        Self { column: column.clone(), counts }
+    }
+
+    /// Whether the values have more than `count` distinct sort keys.
+    pub fn has_more_keys(&self, count: usize) -> bool {
+        let keys = self.counts.iter().map(|&(code, _)| self.column.get_key(code));
+        self.counts.len() > count && keys.dedup().nth(count).is_some()
+    }
+}
+
+/// A value whose texts are not yet checked to be UTF-8, which only those in a response need.
+#[derive(Clone, Copy)]
+struct RawValue<'a> {
+    number: Option<Number>,
+    normalized: &'a [u8],
+    /// Empty if it equals `normalized`.
+    original: &'a [u8],
+}
+
+impl<'a> RawValue<'a> {
+    /// The order of [`ColumnValue`]s.
+    #[inline]
+    fn compare(&self, other: &Self) -> Ordering {
+        let get_key = |value: &Self| (value.number.is_none(), value.number);
+        let get_spelling = |it: &Self| -> &'a [u8] {
+            if it.original.is_empty() { it.normalized } else { it.original }
+        };
+        (get_key(self).cmp(&get_key(other)))
+            .then_with(|| compare_texts(self.normalized, other.normalized))
+            .then_with(|| compare_texts(get_spelling(self), get_spelling(other)))
+    }
+}
+
+/// Skips `memcmp` for the empty texts of numbers.
+#[inline]
+fn compare_texts(left: &[u8], right: &[u8]) -> Ordering {
+    if left.is_empty() || right.is_empty() { left.len().cmp(&right.len()) } else { left.cmp(right) }
+}
+
+struct Cursor<'a, 'c> {
+    column: &'c Column<'a>,
+    /// The remaining codes, of which the first has `value`.
+    counts: &'c [(u32, u32)],
+    value: RawValue<'a>,
+}
+
+impl<'a, 'c> Cursor<'a, 'c> {
+    fn new(ColumnCounts { column, counts }: &'c ColumnCounts<'a>) -> Option<Self> {
+        Some(Self { column, counts, value: read_value(column, counts.first()?.0) })
+    }
+
+    /// Returns `false` at the end.
+    #[inline]
+    fn advance(&mut self) -> bool {
+        self.counts = &self.counts[1..];
+        self.counts.first().map(|&(code, _)| self.value = read_value(self.column, code)).is_some()
+    }
+}
+
+#[inline]
+fn read_value<'a>(column: &Column<'a>, code: u32) -> RawValue<'a> {
+    let [normalized, original] = column.get_texts(code);
+    let number = column.get_numeric_codes().contains(&code).then(|| column.get_number(code));
+    RawValue { number, normalized, original }
+}
