@@ -39,6 +39,8 @@ groups:
         expr: >-
           lockstep_last_registered_task_uid offset 5m > lockstep_last_finished_task_uid
           or lockstep_applier_stopped == 1
+      - alert: LockstepBackupOld
+        expr: min(lockstep_backup_age_seconds) > 26 * 3600
       - alert: LockstepDiskAlmostFull
         expr: lockstep_disk_free_bytes / lockstep_disk_size_bytes < 0.1
         for: 5m

@@ -1,7 +1,9 @@
 // The live cluster view.
 
-import { fetchJson, sendRequest } from "./api.js";
-import { createBadge, createElement, createTable, formatBytes, setContent } from "./dom.js";
+import { fetchJson, ignoreForbidden, sendRequest } from "./api.js";
+import { createBadge, createCard, createElement, createTable, setContent } from "./dom.js";
+import { formatBytes, formatCount, formatDuration } from "./format.js";
+import { findLatencyBoundsMs } from "./latency.js";
 import { TimePlot } from "./plot.js";
 
 /** @import { Content } from "./dom.js" */
@@ -18,7 +20,8 @@ import { TimePlot } from "./plot.js";
  * @property {number} diskFreeBytes
  * @property {{totalBytes: number, completedBytes: number, remainingSeconds: number | null} | null} transfer
  *
- * @typedef {{name: string, role: string, safeToStop: boolean, replica: Replica | null}} Member
+ * @typedef {{name: string, role: string, safeToStop: boolean, storageError: string | null, replica: Replica | null}} Member
+ * @typedef {{indexUids: string[], type: string, payloadBytes: number, node: string, queuedMs: number}} QueuedWrite
  *
  * @typedef {object} Cluster
  * @property {string} name
@@ -26,139 +29,132 @@ import { TimePlot } from "./plot.js";
  * @property {number} term
  * @property {number | null} lastRegisteredTaskUid
  * @property {string | null} membershipBlocker
- * @property {string | null} storageError
+ * @property {string | null} forkedHistory
+ * @property {{waitingFor: string | null, isOneRebootFromOutage: boolean}} quorum
  * @property {Member[]} members
+ * @property {QueuedWrite[]} writeQueue
  * @property {{retainedBytes: number, retentionBudgetBytes: number, blockers: Record<"batch" | "retentionFloor", string | null>}} replication
  */
 
-const LATENCY_BUCKET_PATTERN = /^lockstep_http_request_duration_seconds_bucket(\S+) (\d+)/gm;
+const lagPlot = new TimePlot("Replica lag (tasks)", (count) => count.toLocaleString("en"));
+const stalenessPlot = new TimePlot("Staleness", formatDuration);
+const latencyPlot = new TimePlot("Search latency", formatDuration);
 
-const lagPlot = new TimePlot("lag-plot");
-const stalenessPlot = new TimePlot("staleness-plot");
-const latencyPlot = new TimePlot("latency-plot");
-
-/** @type {{boundMs: number, count: number}[]} */
-let previousBuckets = [];
-
-/**
- * Plots the histogram bounds that contain the median and the 99th percentile since the last call.
- * @type {(metrics: string) => void}
- */
-function plotLatency(metrics) {
-  /** @type {Map<number, number>} */
-  const totals = new Map();
-  for (const [, labels, count] of metrics.matchAll(LATENCY_BUCKET_PATTERN)) {
-    if (!labels.includes('search"')) continue;
-    const boundMs = Number(labels.match(/le="([\d.]+)"/)?.[1] ?? Infinity) * 1000;
-    totals.set(boundMs, (totals.get(boundMs) ?? 0) + Number(count));
-  }
-  const buckets = [...totals].map(([boundMs, count]) => ({ boundMs, count }));
-  const counts = buckets.map(
-    ({ count }, index) => count - (previousBuckets[index]?.count ?? count),
-  );
-  previousBuckets = buckets;
-  const total = counts.at(-1) ?? 0;
-  /** @type {(quantile: number) => number | undefined} */
-  const findBound = (quantile) => {
-    const index = counts.findIndex((count) => count >= total * quantile);
-    // The last bucket is unbounded.
-    return total > 0 ? buckets[Math.min(index, buckets.length - 2)].boundMs : undefined;
-  };
-  latencyPlot.appendSample([
-    ["p50", findBound(0.5)],
-    ["p99", findBound(0.99)],
-  ]);
-}
-
-/** @type {(replica: Replica | null) => HTMLElement} */
-function createReplicaState(replica) {
-  if (!replica) return createBadge("failure", "unreachable");
-  if (replica.error) return createElement("span", "failure", `${replica.phase}: ${replica.error}`);
-  if (replica.transfer) {
-    const { completedBytes, totalBytes, remainingSeconds } = replica.transfer;
-    return createBadge(
-      "warning",
-      `copying ${formatBytes(completedBytes)} of ${formatBytes(totalBytes)}, ${remainingSeconds ?? "?"} s remaining`,
-    );
-  }
-  if (replica.phase !== "applying") return createBadge("warning", replica.phase);
-  return replica.hasLease ? createBadge("success", "fresh") : createBadge("warning", "no lease");
+/** @type {(cluster: Cluster) => boolean} */
+function hasMajority({ members }) {
+  const voters = members.filter(({ role }) => role !== "learner");
+  return voters.filter(({ replica }) => replica).length > voters.length / 2;
 }
 
 /** @type {(cluster: Cluster) => HTMLElement} */
-function createClusterState({ leader, members }) {
-  const voters = members.filter(({ role }) => role !== "learner");
-  if (voters.filter(({ replica }) => replica).length <= voters.length / 2)
-    return createBadge("failure", "no majority: writes are refused");
-  if (!leader) return createBadge("warning", "electing a leader");
-  const freshCount = members.filter(({ replica }) => replica?.hasLease).length;
-  return createBadge(
-    freshCount === members.length ? "success" : "warning",
-    `${freshCount} of ${members.length} nodes fresh`,
+function createWriteState(cluster) {
+  const { members, leader, quorum } = cluster;
+  if (!members.length) return createBadge("warning", "this node has not joined a cluster");
+  if (!hasMajority(cluster)) return createBadge("failure", "no majority: writes are refused");
+  if (quorum.waitingFor) return createBadge("failure", "no verified majority: writes wait");
+  return members.some(({ name, replica }) => name === leader && replica)
+    ? createBadge("success", "writes are accepted")
+    : createBadge("warning", "electing a leader: writes wait");
+}
+
+/** @type {(cluster: Cluster, member: Member) => HTMLElement} */
+function createMemberState(cluster, { replica, storageError }) {
+  const error = storageError ?? replica?.error;
+  if (error) return createElement("div", "long-text failure", error);
+  if (!replica) return createBadge("failure", "unreachable");
+  if (replica.transfer) {
+    const { completedBytes, totalBytes, remainingSeconds } = replica.transfer;
+    const progress = `copied ${formatBytes(completedBytes)} of ${formatBytes(totalBytes)}`;
+    const estimate = remainingSeconds ? `, ${formatDuration(remainingSeconds * 1000)} left` : "";
+    return createBadge("warning", `catching up: ${progress}${estimate}`);
+  }
+  if (replica.hasLease) return createBadge("success", "fresh");
+  if (!hasMajority(cluster)) return createBadge("warning", "stale: no majority");
+  if (replica.phase !== "applying") return createBadge("warning", replica.phase);
+  return createBadge("warning", cluster.leader ? "catching up" : "stale: no leader");
+}
+
+/** @type {(cluster: Cluster) => HTMLElement} */
+function createMemberTable(cluster) {
+  const details = ["Applied task", "Staleness", "Index", "Payloads", "Disk free"];
+  /** @type {(member: Member) => Content[]} */
+  const createRow = (member) => {
+    const { name, role, replica } = member;
+    const isLeading = name === cluster.leader && replica && hasMajority(cluster);
+    return [
+      createElement("span", "name", name),
+      isLeading ? createBadge("accent", "leader") : role === "learner" ? role : "voter",
+      createMemberState(cluster, member),
+      ...(replica
+        ? [
+            String(replica.lastAppliedTaskUid ?? "none"),
+            formatDuration(replica.stalenessMs),
+            ...[replica.indexBytes, replica.payloadBytes, replica.diskFreeBytes].map(formatBytes),
+          ]
+        : details.map(() => "–")),
+      member.safeToStop ? "yes" : createBadge("warning", "no"),
+    ];
+  };
+  const headings = ["Node", "Role", "State", ...details, "Safe to stop"];
+  return createTable(headings, cluster.members.map(createRow));
+}
+
+/** @type {(cluster: Cluster) => HTMLElement} */
+function createNotes({ quorum, replication, writeQueue, ...cluster }) {
+  const { retainedBytes, retentionBudgetBytes, blockers } = replication;
+  const notes = [
+    ["Writes wait for", quorum.waitingFor],
+    ["Quorum", quorum.isOneRebootFromOutage && "one more reboot would stop writes"],
+    ["Forked history", cluster.forkedHistory],
+    ["Membership", cluster.membershipBlocker],
+    ["Oldest unfinished batch", blockers.batch],
+    ["Retention", blockers.retentionFloor],
+    ["Retained payloads", `${formatBytes(retainedBytes)} of ${formatBytes(retentionBudgetBytes)}`],
+    ...writeQueue.map((write) => [
+      `Queued ${write.type} of ${write.indexUids.join(", ")}`,
+      `${formatBytes(write.payloadBytes)} from ${write.node}, for ${formatDuration(write.queuedMs)}`,
+    ]),
+  ].filter(([, text]) => text);
+  return createElement(
+    "ul",
+    "summary",
+    ...notes.map((it) => createElement("li", "", it.join(": "))),
   );
 }
 
-/** @type {(member: Member) => Content[]} */
-function createMemberRow({ name, role, safeToStop, replica }) {
-  const details = replica
-    ? [
-        String(replica.lastAppliedTaskUid ?? "none"),
-        `${replica.stalenessMs} ms`,
-        ...[replica.indexBytes, replica.payloadBytes, replica.diskFreeBytes].map(formatBytes),
-      ]
-    : Array(5).fill("–");
-  return [
-    name,
-    role === "leader" ? createBadge("accent", role) : role,
-    createReplicaState(replica),
-    ...details,
-    safeToStop ? "yes" : createBadge("warning", "no"),
-  ];
+/** @type {(cluster: Cluster, signal: AbortSignal) => Promise<HTMLElement>} */
+async function createPlots({ members, lastRegisteredTaskUid }, signal) {
+  const metrics = await ignoreForbidden(sendRequest("metrics", signal));
+  const [p50, p99] = metrics
+    ? findLatencyBoundsMs(metrics.headers.get("lockstep-node"), await metrics.text(), [0.5, 0.99])
+    : [];
+  /** @type {(replica: Replica) => number} */
+  const computeLag = (replica) =>
+    Math.max(0, (lastRegisteredTaskUid ?? -1) - (replica.lastAppliedTaskUid ?? -1));
+  return createElement(
+    "div",
+    "plots",
+    lagPlot.appendSample(
+      members.map(({ name, replica }) => [name, replica ? computeLag(replica) : undefined]),
+    ),
+    stalenessPlot.appendSample(members.map(({ name, replica }) => [name, replica?.stalenessMs])),
+    latencyPlot.appendSample(Object.entries({ p50, p99 })),
+  );
 }
 
 /** @type {(signal: AbortSignal) => Promise<void>} */
 export async function renderCluster(signal) {
   /** @type {Cluster} */
   const cluster = await fetchJson("cluster", signal);
-  const { members, replication, lastRegisteredTaskUid } = cluster;
+  const plots = await createPlots(cluster, signal);
+  const { members, leader } = cluster;
+  const freshCount = members.filter(({ replica }) => replica?.hasLease).length;
   setContent(
-    "cluster-summary",
-    createClusterState(cluster),
-    ` Leader ${cluster.leader ?? "none"} · term ${cluster.term} · last task ${lastRegisteredTaskUid ?? "none"} · view of ${cluster.name}`,
+    "summary",
+    createWriteState(cluster),
+    ` ${freshCount} of ${formatCount(members.length, "node")} fresh`,
+    ` · leader ${(hasMajority(cluster) && leader) || "none"} · term ${cluster.term}`,
+    ` · last task ${cluster.lastRegisteredTaskUid ?? "none"} · as seen by ${cluster.name}`,
   );
-  const headings = [
-    "Node",
-    "Role",
-    "State",
-    "Applied task",
-    "Staleness",
-    "Index",
-    "Payloads",
-    "Disk free",
-    "Safe to stop",
-  ];
-  setContent("members", createTable(headings, members.map(createMemberRow)));
-  const notes = [
-    [
-      "Retained payloads",
-      `${formatBytes(replication.retainedBytes)} of ${formatBytes(replication.retentionBudgetBytes)}`,
-    ],
-    ["Oldest unfinished batch", replication.blockers.batch],
-    ["Retention floor", replication.blockers.retentionFloor],
-    ["Membership", cluster.membershipBlocker],
-    ["Storage", cluster.storageError],
-  ];
-  setContent(
-    "blockers",
-    ...notes.filter(([, text]) => text).map((note) => createElement("li", "", note.join(": "))),
-  );
-
-  /** @type {(replica: Replica) => number} */
-  const computeLag = (replica) =>
-    Math.max(0, (lastRegisteredTaskUid ?? -1) - (replica.lastAppliedTaskUid ?? -1));
-  lagPlot.appendSample(
-    members.map(({ name, replica }) => [name, replica ? computeLag(replica) : undefined]),
-  );
-  stalenessPlot.appendSample(members.map(({ name, replica }) => [name, replica?.stalenessMs]));
-  plotLatency(await (await sendRequest("metrics", signal)).text());
+  setContent("content", createCard("", createMemberTable(cluster)), createNotes(cluster), plots);
 }

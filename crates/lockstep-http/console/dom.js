@@ -14,17 +14,52 @@ export function getElement(id, type) {
   return element;
 }
 
-/** @type {(id: string, ...children: Content[]) => void} */
-export const setContent = (id, ...children) =>
-  getElement(id, HTMLElement).replaceChildren(...children);
-
 /** @type {(tag: string, className: string, ...children: Content[]) => HTMLElement} */
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
-  element.className = className;
+  if (className) element.className = className;
   element.append(...children);
   return element;
 }
+
+/** @type {<T extends Element>(element: T, attributes: Record<string, string | number | boolean>) => T} */
+export function setAttributes(element, attributes) {
+  for (const [name, value] of Object.entries(attributes))
+    if (value !== false) element.setAttribute(name, value === true ? "" : String(value));
+  return element;
+}
+
+/** @type {(current: Node, next: Node) => void} */
+function patchNode(current, next) {
+  if (current instanceof Element && next instanceof Element) {
+    for (const name of current.getAttributeNames())
+      if (!next.hasAttribute(name)) current.removeAttribute(name);
+    for (const { name, value } of next.attributes)
+      if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+    patchChildren(current, next);
+  } else if (current.nodeValue !== next.nodeValue) {
+    current.nodeValue = next.nodeValue;
+  }
+}
+
+/** @type {(parent: Node, source: Node) => void} */
+function patchChildren(parent, source) {
+  const nodes = [...source.childNodes];
+  for (const [index, next] of nodes.entries()) {
+    const current = parent.childNodes[index];
+    if (!current) parent.appendChild(next);
+    else if (current.nodeName === next.nodeName) patchNode(current, next);
+    else current.replaceWith(next);
+  }
+  while (parent.childNodes.length > nodes.length) parent.lastChild?.remove();
+}
+
+/**
+ * Changes only what differs, so that a refresh keeps the focus and the selected text.
+ * @type {(id: string, ...children: Content[]) => void}
+ */
+export const setContent = (id, ...children) =>
+  patchChildren(getElement(id, HTMLElement), createElement("div", "", ...children));
 
 /** @type {(severity: "success" | "warning" | "failure" | "accent", text: string) => HTMLElement} */
 export const createBadge = (severity, text) => createElement("span", `badge ${severity}`, text);
@@ -33,21 +68,33 @@ export const createBadge = (severity, text) => createElement("span", `badge ${se
 export const createFreshnessBadge = (isStale) =>
   isStale ? createBadge("warning", "stale") : createBadge("success", "fresh");
 
-/** @type {(headings: string[], rows: Content[][]) => HTMLElement} */
+/** @type {(title: string, ...children: Content[]) => HTMLElement} */
+export const createCard = (title, ...children) =>
+  createElement("div", "card", ...(title ? [createElement("h2", "", title)] : []), ...children);
+
+/**
+ * Creates a button that sets the URL parameter `name`. It is disabled if `value` is `undefined`.
+ * @type {(label: string, name: string, value: string | number | undefined) => HTMLElement}
+ */
+export const createPageButton = (label, name, value) =>
+  setAttributes(createElement("button", "", label), {
+    name,
+    value: value ?? "",
+    disabled: value === undefined,
+  });
+
+/**
+ * On a narrow screen, each row becomes a list that is labelled by `data-label`.
+ * @type {(headings: string[], rows: Content[][]) => HTMLElement}
+ */
 export function createTable(headings, rows) {
-  /** @type {(tag: string, cells: Content[]) => HTMLElement} */
-  const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  /** @type {(cell: Content, index: number) => HTMLElement} */
+  const createCell = (cell, index) =>
+    setAttributes(createElement("td", "", cell), { "data-label": headings[index] });
   return createElement(
     "table",
     "",
-    createRow("th", headings),
-    ...rows.map((row) => createRow("td", row)),
+    createElement("tr", "", ...headings.map((heading) => createElement("th", "", heading))),
+    ...rows.map((row) => createElement("tr", "", ...row.map(createCell))),
   );
-}
-
-/** @type {(byteCount: number) => string} */
-export function formatBytes(byteCount) {
-  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
-  return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
 }

@@ -1,7 +1,18 @@
-// Task and batch listings.
+// Listings of tasks, batches, and slow and empty searches.
 
-import { sendRequest } from "./api.js";
-import { createBadge, createFreshnessBadge, createTable, getElement, setContent } from "./dom.js";
+import { fetchJson, sendRequest } from "./api.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createFreshnessBadge,
+  createPageButton,
+  createTable,
+  getElement,
+  setContent,
+} from "./dom.js";
+import { createValue, formatCount, formatDuration, formatTime } from "./format.js";
+import { getParameter } from "./state.js";
 
 /** @import { Content } from "./dom.js" */
 
@@ -22,20 +33,12 @@ import { createBadge, createFreshnessBadge, createTable, getElement, setContent 
  * @property {{totalNbTasks: number, status: object, types: object, indexUids: object}} stats
  * @property {string | null} duration
  * @property {string} startedAt
+ *
+ * @typedef {{searchedAt: string, indexUid: string, q: string, totalHits: number, durationMs: number, request: string}} LoggedSearch
  */
 
-const MAX_DETAILS_LENGTH = 200;
-
-const statusSelect = getElement("status", HTMLSelectElement);
-const olderButton = getElement("older", HTMLButtonElement);
-
-/** @type {{from: number | null, next: number | null}} */
-const cursor = { from: null, next: null };
-const resetCursor = () => (cursor.from = null);
-addEventListener("hashchange", resetCursor);
-statusSelect.addEventListener("input", resetCursor);
-getElement("newest", HTMLButtonElement).addEventListener("click", resetCursor);
-olderButton.addEventListener("click", () => (cursor.from = cursor.next));
+const PAGE_SIZE = 25;
+const MAX_ARRAY_LENGTH = 10;
 
 /** @type {(status: string) => HTMLElement} */
 const createStatusBadge = (status) =>
@@ -45,62 +48,97 @@ const createStatusBadge = (status) =>
   );
 
 /** @type {(isoDuration: string | null) => string} */
-const formatDuration = (isoDuration) =>
-  isoDuration ? `${(parseFloat(isoDuration.slice(2)) * 1000).toFixed(1)} ms` : "";
+const formatIsoDuration = (isoDuration) =>
+  isoDuration ? formatDuration(parseFloat(isoDuration.slice(2)) * 1000) : "";
 
-/** @type {(fields: object | null) => string} */
-function formatFields(fields) {
-  const text = Object.entries(fields ?? {})
-    .map(([name, value]) => `${name}: ${JSON.stringify(value, null, 1)}`)
-    .join(", ");
-  return text.length > MAX_DETAILS_LENGTH ? `${text.slice(0, MAX_DETAILS_LENGTH)}…` : text;
+/** @type {(content: Content) => HTMLElement} */
+const createLongText = (content) => createElement("div", "long-text", content);
+
+/**
+ * New rows would move the selected text, so the listing waits while there is a selection.
+ * @type {(summary: Content[], ...cards: HTMLElement[]) => void}
+ */
+function showListing(summary, ...cards) {
+  const selection = getSelection();
+  const content = getElement("content", HTMLElement);
+  if (selection?.toString() && content.contains(selection.anchorNode))
+    return setContent("summary", createBadge("warning", "paused"), " while text is selected");
+  setContent("summary", ...summary);
+  setContent("content", ...cards);
 }
 
-/** @type {<T>(path: string, signal: AbortSignal, headings: string[], createRow: (item: T) => Content[]) => Promise<void>} */
-async function renderListing(path, signal, headings, createRow) {
-  const parameters = new URLSearchParams({ limit: "25" });
-  if (statusSelect.value) parameters.set("statuses", statusSelect.value);
-  if (cursor.from !== null) parameters.set("from", String(cursor.from));
-  const response = await sendRequest(`${path}?${parameters}`, signal);
+/** @type {<T>(names: [string, string], signal: AbortSignal, headings: string[], createRow: (item: T) => Content[]) => Promise<void>} */
+async function renderListing([singular, path], signal, headings, createRow) {
+  const cursorName = `${path}From`;
+  const parameters = Object.entries({
+    limit: String(PAGE_SIZE),
+    from: getParameter(cursorName),
+    uids: getParameter("taskUid").trim(),
+    indexUids: getParameter("taskIndex").trim(),
+    statuses: getParameter("status"),
+  }).filter(([, value]) => value);
+  const response = await sendRequest(`${path}?${new URLSearchParams(parameters)}`, signal);
   const page = await response.json();
-  cursor.next = page.next;
-  olderButton.disabled = page.next === null;
-  setContent(
-    "history-summary",
-    createFreshnessBadge(response.headers.get("lockstep-stale") === "true"),
-    ` ${page.total.toLocaleString()} ${path}`,
+  const badge = createFreshnessBadge(response.headers.get("lockstep-stale") === "true");
+  showListing(
+    [badge, ` ${formatCount(page.total, singular, path)}`],
+    createCard("", createTable(headings, page.results.map(createRow))),
   );
-  setContent("history", createTable(headings, page.results.map(createRow)));
+  setContent(
+    "pages",
+    createPageButton("Newest", cursorName, getParameter(cursorName) ? "" : undefined),
+    createPageButton("Older", cursorName, page.next ?? undefined),
+  );
 }
 
 /** @type {(signal: AbortSignal) => Promise<void>} */
 export function renderTasks(signal) {
   const headings = ["Task", "Status", "Type", "Index", "Batch", "Enqueued", "Duration", "Details"];
-  return renderListing("tasks", signal, headings, (/** @type {Task} */ task) => [
+  return renderListing(["task", "tasks"], signal, headings, (/** @type {Task} */ task) => [
     String(task.uid),
     createStatusBadge(task.status),
     task.type,
-    task.indexUid ?? "",
+    createElement("span", "name", task.indexUid ?? ""),
     String(task.batchUid ?? ""),
-    new Date(task.enqueuedAt).toLocaleString(),
-    formatDuration(task.duration),
-    task.error?.message ?? formatFields(task.details),
+    formatTime(task.enqueuedAt),
+    formatIsoDuration(task.duration),
+    createLongText(task.error?.message ?? createValue(task.details, MAX_ARRAY_LENGTH)),
   ]);
 }
 
 /** @type {(signal: AbortSignal) => Promise<void>} */
 export function renderBatches(signal) {
   const headings = ["Batch", "Tasks", "Statuses", "Types", "Indexes", "Started", "Duration"];
-  return renderListing(
-    "batches",
-    signal,
-    headings,
-    (/** @type {Batch} */ { uid, stats, startedAt, duration }) => [
-      String(uid),
-      String(stats.totalNbTasks),
-      ...[stats.status, stats.types, stats.indexUids].map(formatFields),
-      new Date(startedAt).toLocaleString(),
-      formatDuration(duration),
-    ],
+  return renderListing(["batch", "batches"], signal, headings, (/** @type {Batch} */ batch) => [
+    String(batch.uid),
+    String(batch.stats.totalNbTasks),
+    ...[batch.stats.status, batch.stats.types, batch.stats.indexUids].map((it) => createValue(it)),
+    formatTime(batch.startedAt),
+    formatIsoDuration(batch.duration),
+  ]);
+}
+
+/** @type {(signal: AbortSignal) => Promise<void>} */
+export async function renderSearchLog(signal) {
+  /** @type {{node: string, slowSearchMs: number, slow: LoggedSearch[], empty: LoggedSearch[]}} */
+  const log = await fetchJson(`search-log?limit=${PAGE_SIZE}`, signal);
+  /** @type {(search: LoggedSearch) => Content[]} */
+  const createRow = (search) => [
+    formatTime(search.searchedAt),
+    createElement("span", "name", search.indexUid),
+    createElement("span", "name", search.q),
+    formatDuration(search.durationMs),
+    createLongText(search.request),
+  ];
+  /** @type {(title: string, searches: LoggedSearch[]) => HTMLElement} */
+  const createList = (title, searches) =>
+    createCard(
+      title,
+      createTable(["Time", "Index", "Query", "Duration", "Request"], searches.map(createRow)),
+    );
+  showListing(
+    [`The most recent searches of node ${log.node}`],
+    createList(`Slower than ${formatDuration(log.slowSearchMs)}`, log.slow),
+    createList("Without a match", log.empty),
   );
 }

@@ -1,20 +1,67 @@
-// View selection, refresh scheduling and error display.
+// View selection, refresh scheduling, error display, and the binding of controls to the URL.
 
+import { getApiKey } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { getElement } from "./dom.js";
-import { renderBatches, renderTasks } from "./history.js";
+import { renderBatches, renderSearchLog, renderTasks } from "./history.js";
+import { renderSettings } from "./indexes.js";
 import { renderSearch } from "./search.js";
+import { deleteParameters, getParameters, updateParameters } from "./state.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+/** After this time without an answer, what is on screen can no longer be called current. */
+const OUTDATED_TIMEOUT_MS = 2500;
+const API_KEY_ITEM = "lockstep-api-key";
+const FILTER_PATTERN = /^(filter|page|make|model|year|facet\..*|facetQuery\..*)$/;
 
-const VIEWS = [
-  { hash: "#search", sectionId: "search-view", render: renderSearch, isLive: false },
-  { hash: "#cluster", sectionId: "cluster-view", render: renderCluster, isLive: true },
-  { hash: "#tasks", sectionId: "history-view", render: renderTasks, isLive: true },
-  { hash: "#batches", sectionId: "history-view", render: renderBatches, isLive: true },
-];
+const VIEWS = new Map([
+  ["search", renderSearch],
+  ["settings", renderSettings],
+  ["cluster", renderCluster],
+  ["tasks", renderTasks],
+  ["batches", renderBatches],
+  ["search-log", renderSearchLog],
+]);
 
+/** The parameters that a change of another one invalidates, besides the positions in listings. */
+const DEPENDENT_PARAMETERS = new Map([
+  ["index", new RegExp(`^sort$|${FILTER_PATTERN.source}`)],
+  ["make", /^(model|year)$/],
+  ["model", /^year$/],
+]);
+
+const keyInput = getElement("api-key", HTMLInputElement);
 let controller = new AbortController();
+
+/** @type {() => void} */
+function clearOutput() {
+  for (const element of document.querySelectorAll("[data-output]")) element.replaceChildren();
+}
+
+/** @type {(message: string) => void} */
+function showError(message) {
+  if (message) clearOutput();
+  const banner = getElement("error", HTMLElement);
+  if (banner.textContent !== message) banner.textContent = message;
+  banner.hidden = !message;
+}
+
+/** @type {(target: unknown) => target is HTMLInputElement | HTMLSelectElement} */
+const isControl = (target) =>
+  (target instanceof HTMLInputElement || target instanceof HTMLSelectElement) && target.name !== "";
+
+/** @type {(control: Element) => control is HTMLInputElement & {type: "checkbox"}} */
+const isCheckbox = (control) => control.matches("[type=checkbox]");
+
+/** @type {() => void} */
+function copyParametersToControls() {
+  const parameters = getParameters();
+  for (const control of [...document.querySelectorAll("[name]")].filter(isControl)) {
+    const value = parameters.get(control.name) ?? "";
+    if (isCheckbox(control)) control.checked = parameters.has(control.name, control.value);
+    else if (control.value !== value) control.value = value;
+  }
+}
 
 /** @type {() => Promise<void>} */
 async function refreshView() {
@@ -22,24 +69,58 @@ async function refreshView() {
   controller.abort();
   controller = new AbortController();
   const { signal } = controller;
-  const view = VIEWS.find(({ hash }) => hash === location.hash) ?? VIEWS[0];
-  for (const section of document.querySelectorAll("section"))
-    section.hidden = section.id !== view.sectionId;
-  for (const link of document.links) link.ariaCurrent = link.hash === view.hash ? "page" : null;
+  const view = VIEWS.has(location.hash.slice(1)) ? location.hash.slice(1) : "search";
+  for (const element of document.querySelectorAll("[data-views]"))
+    element.toggleAttribute("hidden", !element.matches(`[data-views~=${view}]`));
+  for (const link of document.links) link.ariaCurrent = link.hash === `#${view}` ? "page" : null;
+  copyParametersToControls();
 
-  const errorMessage = await view.render(signal).then(
-    () => "",
-    (error) => error.message,
-  );
+  const showTimeout = () => signal.aborted || showError(`Waiting for ${location.host}…`);
+  const timer = setTimeout(showTimeout, OUTDATED_TIMEOUT_MS);
+  const error = await VIEWS.get(view)?.(signal).catch((error) => error);
+  clearTimeout(timer);
   if (signal.aborted) return;
-  const banner = getElement("error", HTMLElement);
-  banner.textContent = errorMessage;
-  banner.hidden = !errorMessage;
-  if (view.isLive) setTimeout(() => signal.aborted || refreshView(), REFRESH_INTERVAL_MS);
+  showError(error?.message ?? "");
+  copyParametersToControls();
+  setTimeout(() => signal.aborted || document.hidden || refreshView(), REFRESH_INTERVAL_MS);
 }
 
-addEventListener("hashchange", refreshView);
-addEventListener("input", refreshView);
-for (const button of document.querySelectorAll("button"))
-  button.addEventListener("click", refreshView);
+/** @type {() => void} */
+function restartView() {
+  clearOutput();
+  refreshView();
+}
+
+addEventListener("input", ({ target }) => {
+  if (!isControl(target)) return;
+  const { name, value } = target;
+  deleteParameters(/^(page|tasksFrom|batchesFrom)$/);
+  const dependents = DEPENDENT_PARAMETERS.get(name);
+  if (dependents) deleteParameters(dependents);
+  updateParameters((parameters) => {
+    if (!isCheckbox(target)) parameters.set(name, value);
+    else if (target.checked) parameters.append(name, value);
+    else parameters.delete(name, value);
+  });
+  if (name === "index") clearOutput();
+  refreshView();
+});
+addEventListener("click", ({ target }) => {
+  if (!(target instanceof HTMLButtonElement)) return;
+  if (target.id === "clear-filters") deleteParameters(FILTER_PATTERN);
+  else updateParameters((parameters) => parameters.set(target.name, target.value));
+  getSelection()?.removeAllRanges();
+  scrollTo(0, 0);
+  refreshView();
+});
+keyInput.addEventListener("input", () => {
+  sessionStorage.setItem(API_KEY_ITEM, getApiKey());
+  for (const id of ["index-list", "sort"]) getElement(id, HTMLElement).replaceChildren();
+  restartView();
+});
+addEventListener("hashchange", restartView);
+// A hidden page is not refreshed, so its content is out of date when it returns.
+document.addEventListener("visibilitychange", () => document.hidden || restartView());
+
+keyInput.value = sessionStorage.getItem(API_KEY_ITEM) ?? "";
 refreshView();

@@ -1,29 +1,35 @@
 // A line plot of the last two minutes.
 
-import { createElement, setContent } from "./dom.js";
+import { createCard, createElement, setAttributes } from "./dom.js";
 
 const WINDOW_MS = 120_000;
 const MAX_SAMPLE_GAP_MS = 4000;
-const AREA = { left: 46, right: 356, top: 10, bottom: 160 };
+const AREA = { left: 58, right: 356, top: 10, bottom: 160 };
 
 /** @type {(tag: string, attributes: Record<string, string | number>, text?: string) => SVGElement} */
 function createSvgElement(tag, attributes, text = "") {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
   element.textContent = text;
-  return element;
+  return setAttributes(element, attributes);
 }
 
 export class TimePlot {
   /** @type {{time: number, values: Map<string, number | undefined>}[]} */
   samples = [];
 
-  /** @param {string} elementId */
-  constructor(elementId) {
-    this.elementId = elementId;
+  /**
+   * @param {string} title
+   * @param {(value: number) => string} formatValue
+   */
+  constructor(title, formatValue) {
+    this.title = title;
+    this.formatValue = formatValue;
   }
 
-  /** @param {[string, number | undefined][]} values One value for each series; `undefined` leaves a gap. */
+  /**
+   * Returns the updated plot.
+   * @param {[string, number | undefined][]} values One value for each series; `undefined` leaves a gap.
+   */
   appendSample(values) {
     const now = Date.now();
     this.samples = this.samples.filter(({ time }) => now - time < WINDOW_MS);
@@ -37,7 +43,11 @@ export class TimePlot {
     /** @type {(value: number) => number} */
     const scaleValue = (value) => AREA.bottom - (value / maximum) * (AREA.bottom - AREA.top);
 
-    const svg = createSvgElement("svg", { viewBox: "0 0 360 182", role: "img" });
+    const svg = createSvgElement("svg", {
+      viewBox: "0 0 360 182",
+      role: "img",
+      "aria-label": this.title,
+    });
     for (const value of [0, maximum / 2, maximum]) {
       const y = scaleValue(value);
       svg.append(
@@ -45,7 +55,7 @@ export class TimePlot {
         createSvgElement(
           "text",
           { x: AREA.left - 6, y: y + 4, "text-anchor": "end" },
-          value.toLocaleString("en", { notation: "compact" }),
+          this.formatValue(value),
         ),
       );
     }
@@ -64,8 +74,8 @@ export class TimePlot {
         previousTime = sample.time;
       }
       svg.append(createSvgElement("path", { d: path, class: `series-${index % 5}` }));
-      return createElement("span", `legend series-${index % 5}`, `● ${name}`);
+      return createElement("span", "legend", createElement("span", `series-${index % 5}`), name);
     });
-    setContent(this.elementId, svg, ...legend);
+    return createCard(this.title, svg, ...legend);
   }
 }

@@ -1,126 +1,142 @@
-// Search as you type, with facets and the freshness of each answer.
+// Search as you type, with facets, pages and the freshness of each answer.
 
-import { fetchJson } from "./api.js";
-import { createElement, createFreshnessBadge, getElement, setContent } from "./dom.js";
+import { fetchJson, getApiKey, ignoreForbidden } from "./api.js";
+import { createCard, createFreshnessBadge, createPageButton, setContent } from "./dom.js";
+import { addChoices, createFacet, listChosenFacets } from "./facets.js";
+import { MATCH_DELIMITER, createValue, formatCount, formatDuration } from "./format.js";
+import { getIndexPath, selectIndex } from "./indexes.js";
+import { getParameter } from "./state.js";
+import { VEHICLE_FACETS, createVehicleSelector, getVehicleFilter } from "./vehicle.js";
+
+/** @import { FacetResult, Selection } from "./facets.js" */
 
 /**
- * @typedef {object} SearchResponse
- * @property {{_formatted?: object}[]} hits
- * @property {number} estimatedTotalHits
- * @property {number} processingTimeMs
- * @property {Record<string, Record<string, number>>} [facetDistribution]
- * @property {Record<string, {min: number, max: number}>} [facetStats]
- * @property {number | null} lastAppliedTaskUid
- * @property {boolean} stale
- * @property {number} stalenessMs
+ * @typedef {object} Settings
+ * @property {string[]} sortableAttributes
+ * @property {string | null} distinctAttribute
+ * @property {{maxTotalHits: number}} pagination
+ *
+ * @typedef {FacetResult & {hits: {_formatted?: object}[], totalHits: number, totalPages: number, processingTimeMs: number}} Result
+ * @typedef {{results: Result[], lastAppliedTaskUid: number | null, stale: boolean, stalenessMs: number}} MultiSearchResponse
  */
 
-// A Unicode noncharacter delimits matches, so highlighting needs no HTML parsing.
-const MATCH_DELIMITER = "\uFDD0";
-const MAX_FACET_VALUE_COUNT = 8;
+const DEFAULT_MAX_TOTAL_HITS = 1000;
+const MAX_FACET_COUNT = 12;
+const MAX_ARRAY_LENGTH = 6;
+const FACET_CACHE_DURATION_MS = 30_000;
 
-const indexSelect = getElement("index", HTMLSelectElement);
-const sortSelect = getElement("sort", HTMLSelectElement);
+let facetCache = { key: "", expiryTime: 0, names: /** @type {string[]} */ ([]) };
 
-/** @type {{uid: string, facets: string[], conditions: Set<string>} | undefined} */
-let currentIndex;
-
-/** @type {() => void} */
-function clearIndexMetadata() {
-  currentIndex = undefined;
-}
-addEventListener("hashchange", clearIndexMetadata);
-getElement("api-key", HTMLInputElement).addEventListener("input", clearIndexMetadata);
-indexSelect.addEventListener("input", clearIndexMetadata);
-
-/** @type {(signal: AbortSignal) => Promise<NonNullable<typeof currentIndex>>} */
-async function loadIndexMetadata(signal) {
-  /** @type {{results: {uid: string}[]}} */
-  const { results } = await fetchJson("indexes?limit=1000", signal);
-  if (!results.length) throw new Error("There is no index yet. Create one with `lockstep import`.");
-  indexSelect.replaceChildren(
-    ...results.map(({ uid }) => new Option(uid, uid, false, uid === indexSelect.value)),
-  );
-  const uid = indexSelect.value;
-  /** @type {{filterableAttributes: unknown[], sortableAttributes: string[]}} */
-  const settings = await fetchJson(`indexes/${uid}/settings`, signal);
-  const sortOrders = settings.sortableAttributes.flatMap((name) => [`${name}:asc`, `${name}:desc`]);
-  sortSelect.replaceChildren(
-    new Option("Relevance", ""),
-    ...sortOrders.map((order) => new Option(order)),
-  );
-  const facets = settings.filterableAttributes.filter((name) => typeof name === "string");
-  return { uid, facets, conditions: new Set() };
+/**
+ * Finds the facets by a search, which also works with a search-only key and for nested attributes.
+ * @type {(uid: string, settings: Settings | undefined, signal: AbortSignal) => Promise<string[]>}
+ */
+async function listFacetNames(uid, settings, signal) {
+  const key = JSON.stringify([getApiKey(), uid, settings]);
+  if (facetCache.key !== key || facetCache.expiryTime < Date.now() || !facetCache.names.length) {
+    /** @type {FacetResult} */
+    const result = await fetchJson(getIndexPath(uid, "search"), signal, { facets: ["*"], limit: 0 })
+      // Counting every facet may exceed the work budget. The search itself reports other errors.
+      .catch(() => ({}));
+    signal.throwIfAborted();
+    const names = Object.entries(result.facetDistribution ?? {})
+      .filter(([, counts]) => Object.keys(counts).length)
+      .map(([name]) => name);
+    facetCache = { key, expiryTime: Date.now() + FACET_CACHE_DURATION_MS, names };
+  }
+  return facetCache.names;
 }
 
-/** @type {(value: unknown) => string} */
-function formatValue(value) {
-  if (Array.isArray(value)) return value.map(formatValue).join(", ");
-  return typeof value === "string" ? value : JSON.stringify(value);
+/**
+ * `totalHits` stops at `maxTotalHits`. Beyond it, a listing gives the exact total of a search
+ * without words, and facet counts give a lower bound.
+ * @type {(uid: string, settings: Settings | undefined, selection: Selection, result: Result, signal: AbortSignal) => Promise<string>}
+ */
+async function describeTotal(uid, settings, { q, filter }, result, signal) {
+  const counts = Object.values(result.facetDistribution ?? {}).flatMap(Object.values);
+  const minimum = Math.max(result.totalHits, ...counts);
+  if (minimum < (settings?.pagination.maxTotalHits ?? DEFAULT_MAX_TOTAL_HITS))
+    return `${minimum > result.totalHits ? "At least " : ""}${formatCount(minimum, "hit")}`;
+  /** @type {{total: number} | undefined} */
+  const listing =
+    settings && !settings.distinctAttribute && !q.trim()
+      ? await ignoreForbidden(
+          fetchJson(getIndexPath(uid, "documents/fetch"), signal, { filter, limit: 0 }),
+        )
+      : undefined;
+  return listing ? formatCount(listing.total, "hit") : `At least ${formatCount(minimum, "hit")}`;
 }
 
-/** @type {(fields: object) => HTMLElement} */
-function createHit(fields) {
-  const rows = Object.entries(fields).flatMap(([name, value]) => {
-    const fragments = formatValue(value).split(MATCH_DELIMITER);
-    const content = fragments.map((text, index) =>
-      index % 2 ? createElement("mark", "", text) : text,
-    );
-    return [createElement("dt", "", name), createElement("dd", "", ...content)];
-  });
-  return createElement("dl", "card", ...rows);
+/** @type {(settings: Settings | undefined) => void} */
+function renderSortOrders(settings) {
+  const orders = settings?.sortableAttributes.flatMap((name) => [`${name}:asc`, `${name}:desc`]);
+  const options = [...new Set([...(orders ?? []), getParameter("sort")])].filter(Boolean);
+  setContent("sort", new Option("Relevance", ""), ...options.map((order) => new Option(order)));
 }
 
-/** @type {(name: string, counts: Record<string, number>, conditions: Set<string>) => HTMLElement[]} */
-function createFacetValues(name, counts, conditions) {
-  const values = Object.entries(counts).sort((left, right) => right[1] - left[1]);
-  return values.slice(0, MAX_FACET_VALUE_COUNT).map(([value, count]) => {
-    const condition = `${JSON.stringify(name)} = ${JSON.stringify(value)}`;
-    const checkbox = document.createElement("input");
-    checkbox.type = "checkbox";
-    checkbox.checked = conditions.has(condition);
-    checkbox.addEventListener(
-      "input",
-      () => conditions.delete(condition) || conditions.add(condition),
-    );
-    return createElement(
-      "label",
-      "",
-      checkbox,
-      value,
-      createElement("span", "count", count.toLocaleString()),
-    );
-  });
-}
+/** @type {(page: number, pageCount: number) => HTMLElement[]} */
+const createPageButtons = (page, pageCount) => [
+  createPageButton("Previous", "page", page > 1 ? Math.min(page - 1, pageCount) : undefined),
+  createPageButton("Next", "page", page < pageCount ? page + 1 : undefined),
+];
 
 /** @type {(signal: AbortSignal) => Promise<void>} */
 export async function renderSearch(signal) {
-  currentIndex ??= await loadIndexMetadata(signal);
-  const { uid, facets, conditions } = currentIndex;
-  /** @type {SearchResponse} */
-  const response = await fetchJson(`indexes/${uid}/search`, signal, {
-    q: getElement("query", HTMLInputElement).value,
-    filter: [getElement("filter", HTMLInputElement).value.trim(), ...conditions].filter(Boolean),
-    sort: sortSelect.value ? [sortSelect.value] : undefined,
-    facets,
-    attributesToHighlight: ["*"],
-    highlightPreTag: MATCH_DELIMITER,
-    highlightPostTag: MATCH_DELIMITER,
-  });
+  const uid = await selectIndex(signal);
+  /** @type {Settings | undefined} */
+  const settings = await ignoreForbidden(fetchJson(getIndexPath(uid, "settings"), signal));
+  renderSortOrders(settings);
+  const allNames = await listFacetNames(uid, settings, signal);
+  const hasVehicles = VEHICLE_FACETS.every((name) => allNames.includes(name));
+  const otherNames = allNames.filter((name) => !(hasVehicles && VEHICLE_FACETS.includes(name)));
+  const chosenNames = listChosenFacets();
+  const names = [...new Set([...otherNames.slice(0, MAX_FACET_COUNT), ...chosenNames])];
+
+  const filter = [getParameter("filter").trim(), ...getVehicleFilter()].filter(Boolean);
+  const base = { q: getParameter("q"), filter };
+  const page = Number(getParameter("page")) || 1;
+  const common = { indexUid: uid, sortFacetValuesBy: "count" };
+  const queries = [
+    {
+      ...common,
+      ...addChoices(base),
+      page,
+      sort: [getParameter("sort")].filter(Boolean),
+      facets: names,
+      attributesToHighlight: ["*"],
+      highlightPreTag: MATCH_DELIMITER,
+      highlightPostTag: MATCH_DELIMITER,
+    },
+    ...chosenNames.map((name) => ({
+      ...common,
+      ...addChoices(base, name),
+      facets: [name],
+      limit: 0,
+    })),
+  ];
+  /** @type {MultiSearchResponse} */
+  const response = await fetchJson("multi-search", signal, { queries });
+  const [result] = response.results;
+  /** @type {(name: string) => Result} */
+  const findFacetResult = (name) => response.results[chosenNames.indexOf(name) + 1];
+  const [total, vehicleSelector, facets] = await Promise.all([
+    describeTotal(uid, settings, addChoices(base), result, signal),
+    hasVehicles ? createVehicleSelector(uid, signal) : [],
+    Promise.all(names.map((name) => createFacet(uid, name, base, findFacetResult(name), signal))),
+  ]);
+  signal.throwIfAborted();
+
   setContent(
-    "search-summary",
+    "summary",
     createFreshnessBadge(response.stale),
-    ` About ${response.estimatedTotalHits.toLocaleString()} hits in ${response.processingTimeMs} ms`,
-    ` · includes every task up to ${response.lastAppliedTaskUid} · at most ${response.stalenessMs} ms old`,
+    ` ${total} in ${formatDuration(result.processingTimeMs)}`,
+    result.totalPages > 1 || page > 1 ? ` · page ${page} of ${result.totalPages}` : "",
+    ` · includes every task up to ${response.lastAppliedTaskUid}`,
+    ` · at most ${formatDuration(response.stalenessMs)} old`,
   );
-  setContent("hits", ...response.hits.map((hit) => createHit(hit._formatted ?? hit)));
-  const statistics = new Map(Object.entries(response.facetStats ?? {}));
-  const facetCards = Object.entries(response.facetDistribution ?? {}).map(([name, counts]) => {
-    const range = Object.keys(counts).length > MAX_FACET_VALUE_COUNT && statistics.get(name);
-    const content = range
-      ? [`${range.min} to ${range.max}`]
-      : createFacetValues(name, counts, conditions);
-    return createElement("div", "card", createElement("h2", "", name), ...content);
-  });
-  setContent("facets", ...facetCards);
+  setContent("vehicle", ...vehicleSelector);
+  setContent("facets", ...facets);
+  const hits = result.hits.map((hit) => createValue(hit._formatted ?? hit, MAX_ARRAY_LENGTH));
+  setContent("hits", ...hits.map((hit) => createCard("", hit)));
+  setContent("pages", ...createPageButtons(page, result.totalPages));
 }

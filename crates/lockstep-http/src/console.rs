@@ -18,10 +18,16 @@ const FILES: &[(&str, &str)] = embed_files!(
     "api.js",
     "cluster.js",
     "dom.js",
+    "facets.js",
+    "format.js",
     "history.js",
+    "indexes.js",
+    "latency.js",
     "main.js",
     "plot.js",
-    "search.js"
+    "search.js",
+    "state.js",
+    "vehicle.js"
 );
 
 pub(crate) async fn get_console_file(_: &Api, request: &mut Request, _: &Access) -> ApiResult {

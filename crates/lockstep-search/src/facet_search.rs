@@ -47,7 +47,8 @@ pub fn execute_facet_search(
     );
     let counter =
         FacetCounter::new(index, &result.matches, (search.filter.as_ref(), distinct), work);
-    let selection = (settings.faceting.get_order(path), settings.faceting.max_values_per_facet);
+    let order = search.facet_order.unwrap_or_else(|| settings.faceting.get_order(path));
+    let selection = (order, settings.faceting.max_values_per_facet);
     let accept = |text: &str| !text.is_empty() && matcher.matches_value(text);
     let values = counter.count_facet(path, selection, Some(&accept))?.values;
     let hits: Vec<_> = values

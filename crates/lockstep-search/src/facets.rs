@@ -174,14 +174,16 @@ fn unite_bounds(bounds: impl Iterator<Item = (Number, Number)>) -> Option<(Numbe
 
 impl<'a> Facets<'a> {
     /// With `merged_limit`, keeps the values that [`Self::merge`] needs for exact counts.
+    /// `order` overrides the index's setting.
     pub fn compute(
         counter: &FacetCounter<'a, '_>,
         paths: &[&'a str],
+        order: Option<FacetOrder>,
         merged_limit: Option<usize>,
     ) -> Result<Self, ApiError> {
         let faceting = &counter.index.settings().faceting;
         let compute_facet = |&path: &&'a str| {
-            let order = faceting.get_order(path);
+            let order = order.unwrap_or_else(|| faceting.get_order(path));
             let limit = match merged_limit {
                 // A value that is rare in each index may be among the most frequent of all.
                 Some(_) if order != FacetOrder::Alpha => usize::MAX,

@@ -75,7 +75,7 @@ pub(crate) fn write_search<'a>(
             (request.filter.as_ref(), scope.distinct),
             work,
         );
-        Facets::compute(&counter, paths, None)?.write_members(
+        Facets::compute(&counter, paths, request.facet_order, None)?.write_members(
             "facetDistribution",
             "facetStats",
             output,

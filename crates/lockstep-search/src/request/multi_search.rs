@@ -102,6 +102,10 @@ impl IndexQuery {
                 "Using facet options is not allowed in federated queries. Pass them in \
                  `federation.facetsByIndex` instead.",
             ),
+            Some(_) if self.request.facet_order.is_some() => (
+                InvalidMultiSearchQueryFacets,
+                "Using `sortFacetValuesBy` is not allowed in federated queries.",
+            ),
             Some(Federation { distinct: Some(_), .. }) if self.request.distinct.is_some() => (
                 InvalidMultiSearchDistinct,
                 "Using `distinct` is not allowed together with `federation.distinct`.",

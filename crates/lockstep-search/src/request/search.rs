@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use lockstep_index::Locale;
+use lockstep_index::FacetOrder;
 use lockstep_index::filter::Filter;
 use lockstep_parameters::{Fields, Parameters, Rejection, parse_body, parse_query};
 use lockstep_types::ApiError;
@@ -29,6 +30,8 @@ pub struct SearchRequest {
     pub(crate) sort: Vec<SortCriterion>,
     pub(crate) distinct: Option<String>,
     pub(crate) facets: Option<Vec<String>>,
+    /// Overrides `faceting.sortFacetValuesBy`.
+    pub(crate) facet_order: Option<FacetOrder>,
     pub(crate) matching_strategy: MatchingStrategy,
     pub(crate) attributes_to_search_on: Option<Vec<String>>,
     pub(crate) locales: Vec<Locale>,
@@ -105,6 +108,8 @@ impl Parameters for SearchRequest {
             .describe("Each criterion is `ATTRIBUTE:asc` or `ATTRIBUTE:desc`.");
         fields.add("distinct", &mut self.distinct, InvalidSearchDistinct);
         fields.add_with("facets", &mut self.facets, InvalidSearchFacets, check_names);
+        fields.add_with("sortFacetValuesBy", &mut self.facet_order, InvalidSearchFacets, parse_facet_order)
+            .describe("`alpha` or `count`. Overrides the index's setting for every facet.");
         fields.add_with("matchingStrategy", &mut self.matching_strategy, InvalidSearchMatchingStrategy, parse_strategy)
             .describe("`last`, `all` or `frequency`. Without it, any words may be missing while few documents match.");
         fields.add_with("locales", &mut self.locales, InvalidSearchLocales, parse_locales);
@@ -172,6 +177,14 @@ fn parse_strategy(name: String) -> Result<MatchingStrategy, Rejection> {
         "all" => Ok(MatchingStrategy::All),
         "frequency" => Ok(MatchingStrategy::Frequency),
         _ => Err("expected one of `last`, `all`, `frequency`".into()),
+    }
+}
+
+fn parse_facet_order(name: String) -> Result<Option<FacetOrder>, Rejection> {
+    match name.as_str() {
+        "alpha" => Ok(Some(FacetOrder::Alpha)),
+        "count" => Ok(Some(FacetOrder::Count)),
+        _ => Err("expected one of `alpha`, `count`".into()),
     }
 }
 

@@ -13,7 +13,7 @@ const PATTERNS: [&str; 3] = ["prices.*", "!prices.42", "*.cost"];
 async fn load_twin_indexes(master: &Client) -> Result<()> {
     let settings = json!({
         "filterableAttributes": ["prices", "offers"], "sortableAttributes": ["prices"],
-        "distinctAttribute": "prices.8",
+        "distinctAttribute": "prices.8", "rankingRules": ["words", "sort", "prices.7:desc"],
     });
     for (index_uid, prices) in [("first", [1977, 25_000]), ("other", [2600, 2600])] {
         let create_document = |id: usize| {
@@ -76,6 +76,15 @@ fn list_revealing_requests() -> Vec<(&'static str, Value)> {
         json!({"attributesToRetrieve": ["prices"], "attributesToHighlight": ["*"]}),
         json!({"attributesToRetrieve": [], "attributesToCrop": ["offers"]}),
         json!({"facets": ["prices.7"], "limit": 0}),
+        json!({"facets": ["*"], "limit": 0}),
+        json!({"q": "1977", "limit": 0}),
+        json!({"q": "250", "limit": 0}),
+        json!({"q": "pad -\"1977\"", "attributesToRetrieve": ["id"]}),
+        json!({"q": "pad 1977", "matchingStrategy": "frequency", "attributesToRetrieve": ["id"], "showRankingScore": true}),
+        json!({"q": "1977", "attributesToSearchOn": ["prices"], "limit": 0}),
+        json!({"attributesToRetrieve": ["id"], "showRankingScoreDetails": true, "limit": 1}),
+        json!({"facets": ["offers*"], "limit": 0}),
+        json!({"filter": "offers.{seller = north AND cost < 2000}", "limit": 0}),
     ] {
         requests.push(("/indexes/INDEX/search", search.clone()));
         search["indexUid"] = "INDEX".into();
@@ -88,6 +97,8 @@ fn list_revealing_requests() -> Vec<(&'static str, Value)> {
             "/multi-search",
             json!({"queries": queries, "federation": {"facetsByIndex": {"INDEX": ["prices.7"]}}}),
         ),
+        ("/multi-search", json!({"queries": queries, "federation": {"facetsByIndex": {"INDEX": ["*"]}}})),
+        ("/indexes/INDEX/facet-search", json!({"facetName": "offers.seller", "filter": "prices.7 < 2000"})),
         ("/indexes/INDEX/documents", Value::Null),
         ("/indexes/INDEX/documents/1?fields=prices.7", Value::Null),
         ("/indexes/INDEX/documents/fetch", json!({"filter": "prices.7 > 3000", "limit": 0})),

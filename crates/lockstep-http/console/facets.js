@@ -1,0 +1,112 @@
+// The facets beside the hits. The chosen values of one facet are alternatives.
+
+import { fetchJson } from "./api.js";
+import { createCard, createElement, setAttributes } from "./dom.js";
+import { getIndexPath } from "./indexes.js";
+import { getParameter, getParameters } from "./state.js";
+
+/**
+ * @typedef {object} FacetResult
+ * @property {Record<string, Record<string, number>>} [facetDistribution]
+ * @property {Record<string, {min: number, max: number}>} [facetStats]
+ *
+ * @typedef {{q: string, filter: (string | string[])[]}} Selection
+ */
+
+const CHOICE_PREFIX = "facet.";
+const QUERY_PREFIX = "facetQuery.";
+const MAX_VALUE_COUNT = 8;
+
+/** @type {(text: string) => string} */
+export const quoteText = (text) => `"${text.replace(/["\\]/g, "\\$&")}"`;
+
+/** @type {() => string[]} */
+export const listChosenFacets = () =>
+  [...new Set(getParameters().keys())]
+    .filter((name) => name.startsWith(CHOICE_PREFIX))
+    .map((name) => name.slice(CHOICE_PREFIX.length));
+
+/** @type {(name: string) => string[]} */
+const listChosenValues = (name) => getParameters().getAll(CHOICE_PREFIX + name);
+
+/**
+ * Adds the choices in all facets but `ignoredName` to `base`.
+ * @type {(base: Selection, ignoredName?: string) => Selection}
+ */
+export function addChoices(base, ignoredName) {
+  const groups = listChosenFacets()
+    .filter((name) => name !== ignoredName)
+    .map((name) => listChosenValues(name).map((it) => `${quoteText(name)} = ${quoteText(it)}`));
+  return { ...base, filter: [...base.filter, ...groups] };
+}
+
+/** @type {(uid: string, name: string, base: Selection, signal: AbortSignal) => Promise<[string, number][]>} */
+async function searchValues(uid, name, base, signal) {
+  const query = getParameter(QUERY_PREFIX + name);
+  /** @type {{facetHits: {value: string, count: number}[]}} */
+  const { facetHits } = await fetchJson(getIndexPath(uid, "facet-search"), signal, {
+    ...addChoices(base, name),
+    facetName: name,
+    facetQuery: query,
+    sortFacetValuesBy: "count",
+  });
+  // Larger values with a typo must not displace the value that was typed.
+  const prefixHits = facetHits.filter(({ value }) =>
+    value.toLowerCase().startsWith(query.toLowerCase()),
+  );
+  return (prefixHits.length ? prefixHits : facetHits).map(({ value, count }) => [value, count]);
+}
+
+/** @type {(name: string, value: string, count: number | undefined) => HTMLElement} */
+function createChoice(name, value, count) {
+  const attributes = { type: "checkbox", name: CHOICE_PREFIX + name, value };
+  return createElement(
+    "label",
+    "",
+    setAttributes(createElement("input", ""), attributes),
+    createElement("span", "", value),
+    createElement("span", "count", count?.toLocaleString("en") ?? ""),
+  );
+}
+
+/**
+ * `result` counts the documents that match `base` and the choices in the other facets.
+ * @type {(uid: string, name: string, base: Selection, result: FacetResult, signal: AbortSignal) => Promise<HTMLElement>}
+ */
+export async function createFacet(uid, name, base, result, signal) {
+  const counts = new Map(Object.entries(result.facetDistribution?.[name] ?? {}));
+  const range = new Map(Object.entries(result.facetStats ?? {})).get(name);
+  const chosenValues = listChosenValues(name);
+  const hasMore = counts.size > MAX_VALUE_COUNT;
+  if (range && hasMore && !chosenValues.length)
+    return createCard(name, `${range.min} to ${range.max}`);
+
+  const query = getParameter(QUERY_PREFIX + name);
+  /** @type {HTMLElement[]} */
+  const notes = [];
+  const candidates = !query
+    ? [...counts]
+    : await searchValues(uid, name, base, signal).catch((error) => {
+        notes.push(createElement("p", "failure", error.message));
+        return [];
+      });
+  const largest = candidates.sort((left, right) => right[1] - left[1]).slice(0, MAX_VALUE_COUNT);
+  // A chosen value stays visible. A truncated distribution does not tell that its count is 0.
+  const values = new Map([
+    ...largest,
+    ...chosenValues
+      .filter((value) => !largest.some(([listed]) => listed === value))
+      .map(
+        (value) => /** @type {const} */ ([value, counts.get(value) ?? (hasMore ? undefined : 0)]),
+      ),
+  ]);
+  const searchBox = setAttributes(createElement("input", ""), {
+    type: "search",
+    name: QUERY_PREFIX + name,
+    placeholder: "Find a value",
+    "aria-label": `Find a value of ${name}`,
+    hidden: !hasMore && !query,
+  });
+  const choices = [...values].map(([value, count]) => createChoice(name, value, count));
+  return createCard(name, searchBox, ...notes, ...choices);
+}
