@@ -5,21 +5,19 @@
 
 mod admission;
 mod auth;
-mod body;
 mod client_socket;
 mod compression;
 pub mod config;
 mod connections;
-mod console;
 mod dispatch;
 mod executor;
 mod metrics;
 mod openapi;
 mod parameters;
 mod read;
+mod request;
 mod response;
 mod routes;
-mod routing;
 mod search_log;
 mod server;
 mod timestamp;
@@ -35,7 +33,6 @@ use tokio::runtime::Handle;
 
 pub use config::{HttpConfig, TlsFiles};
 pub use executor::Executor;
-pub use openapi::build_openapi_document;
 pub use server::{Server, TlsAcceptor};
 
 /// The state that all requests share.
@@ -78,7 +75,8 @@ impl Api {
             engine,
             cluster_runtime,
         });
-        read::register_read_handlers(&api);
+        dispatch::register_forwarded_read_handler(&api);
+        read::register_sampler(&api);
         Ok(api)
     }
 

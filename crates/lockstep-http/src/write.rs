@@ -20,10 +20,10 @@ use serde_json::{Value, json};
 use strum::VariantNames;
 
 use crate::Api;
-use crate::body::BodyReader;
 use crate::client_socket::ClientSocket;
 use crate::config::{MAX_CUSTOM_METADATA_BYTES, MAX_SMALL_BODY_BYTES};
-use crate::dispatch::Request;
+use crate::request::Request;
+use crate::request::body::BodyReader;
 use crate::response::{ApiResult, api_error, build_json_response};
 use crate::timestamp::{DateTimeText, format_timestamp};
 

@@ -135,7 +135,10 @@ fn execute_federation<'a>(
             let (index_uid, paths) = &facet_paths[position];
             facets.push((
                 position,
-                (*index_uid, Facets::compute(&counter, paths, None, federation.merged_facet_limit)?),
+                (
+                    *index_uid,
+                    Facets::compute(&counter, paths, None, federation.merged_facet_limit)?,
+                ),
             ));
         }
     }

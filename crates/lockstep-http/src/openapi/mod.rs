@@ -6,12 +6,9 @@ use schemars::generate::SchemaSettings;
 use schemars::{Schema, SchemaGenerator};
 use serde_json::{Value, json};
 
-use crate::Api;
-use crate::auth::Access;
-use crate::body::JSON_CONTENT_TYPE;
-use crate::dispatch::Request;
-use crate::response::{ApiResult, ErrorObject, respond_ok};
-use crate::routing::{Handler, ROUTES, Route};
+use crate::request::body::JSON_CONTENT_TYPE;
+use crate::request::{Handler, Route};
+use crate::response::ErrorObject;
 use crate::write::TaskSummary;
 
 /// Generates the schema of a request body. It is inline, because a type's request schema differs
@@ -22,17 +19,13 @@ pub(crate) fn build_request_schema(build: impl FnOnce(&mut SchemaGenerator) -> S
     build(&mut settings.into_generator()).into()
 }
 
-pub(crate) async fn get_openapi_document(_: &Api, _: &mut Request, _: &Access) -> ApiResult {
-    respond_ok(&build_openapi_document())
-}
-
 /// Describes every route in OpenAPI 3.1. An operation's security scope is the action it requires.
-pub fn build_openapi_document() -> Value {
+pub(crate) fn build_openapi_document(routes: &[Route]) -> Value {
     let mut settings = SchemaSettings::draft2020_12().for_serialize();
     settings.definitions_path = "/components/schemas".into();
     let mut generator = settings.into_generator();
     let mut paths = json!({});
-    for route in ROUTES.iter() {
+    for route in routes {
         let method = route.method.as_str().to_lowercase();
         paths[&route.path][method] = describe_operation(route, &mut generator);
     }

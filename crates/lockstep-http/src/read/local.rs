@@ -6,11 +6,11 @@ use hyper::header::HeaderName;
 use lockstep_cluster::read::{LocalOutcome, ReadExecutor, ReadGate, VersionCheck};
 use lockstep_types::ErrorCode;
 
-use super::{ReadContext, ReadFunction, forwarded};
+use super::forwarded;
 use crate::Api;
 use crate::auth::Access;
-use crate::body::JSON_CONTENT_TYPE;
-use crate::dispatch::Request;
+use crate::request::body::JSON_CONTENT_TYPE;
+use crate::request::{ReadContext, ReadFunction, Request};
 use crate::response::{
     ApiResult, Response, build_error_response, build_response, set_node_header, set_stale_header,
 };

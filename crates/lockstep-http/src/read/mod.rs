@@ -1,56 +1,22 @@
 //! Reads of the index state. The cluster's `ReadCoordinator` decides which node answers; this module
 //! parses a read, executes it here, and carries it to another node.
 
-mod forwarded;
+pub(crate) mod forwarded;
 mod local;
 mod options;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lockstep_cluster::lease::Freshness;
 pub(crate) use lockstep_cluster::read::build_unavailable_error;
 use lockstep_cluster::read::{ForwardTerms, ReadMode};
 use lockstep_cluster::scrub::SampledVersion;
-use lockstep_index::Version;
 pub(crate) use options::MIN_TASK_PARAMETERS;
 
 use crate::Api;
-use crate::auth::Access;
 use crate::config::MAX_REQUEST_BODY_BYTES;
-use crate::dispatch::Request;
-use crate::response::{ApiResult, serialize_json};
-use crate::routing::ReadParser;
-
-pub(crate) struct ReadContext<'a> {
-    pub api: &'a Api,
-    pub request: &'a Request,
-    pub access: &'a Access,
-    pub version: &'a Version,
-    pub freshness: Freshness,
-}
-
-type ReadFunction = Box<dyn FnOnce(&ReadContext) -> ApiResult<Vec<u8>> + Send>;
-
-/// A parsed read.
-pub(crate) struct ReadPlan {
-    /// `minTaskUid` and `minTaskTimeoutMs` of the request body.
-    pub min_task: lockstep_search::Freshness,
-    /// Returns the response JSON.
-    pub execute: ReadFunction,
-}
-
-impl ReadPlan {
-    /// Plans a read whose response is a JSON value.
-    pub(crate) fn from_renderer<T: serde::Serialize>(
-        render: impl FnOnce(&ReadContext) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<Self> {
-        Ok(Self {
-            min_task: Default::default(),
-            execute: Box::new(|context| Ok(serialize_json(&render(context)?))),
-        })
-    }
-}
+use crate::request::{ReadParser, ReadPlan, Request};
+use crate::response::ApiResult;
 
 async fn parse_read(
     api: &Api,
@@ -100,9 +66,8 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
     }
 }
 
-/// Lets the cluster run forwarded reads and sampled queries on this node.
-pub(crate) fn register_read_handlers(api: &Arc<Api>) {
-    forwarded::register_handler(api);
+/// Lets the cluster run sampled queries on this node.
+pub(crate) fn register_sampler(api: &Api) {
     let engine = api.engine.clone();
     api.node.replica().scrubber.set_sampler(Arc::new(move || {
         let version = engine.get_version()?;

@@ -7,10 +7,9 @@ use hyper::header::HeaderName;
 use lockstep_cluster::read::{MinTask, ReadMode, ReadOptions};
 use lockstep_types::{ApiError, ErrorCode};
 
-use super::ReadPlan;
 use crate::config::MAX_MIN_TASK_TIMEOUT_MS;
-use crate::dispatch::Request;
 use crate::parameters::parse_integer;
+use crate::request::{ReadPlan, Request};
 use crate::response::{ApiResult, api_error};
 
 pub(crate) const MIN_TASK_PARAMETERS: [&str; 2] = ["minTaskUid", "minTaskTimeoutMs"];

@@ -11,8 +11,8 @@ use serde::Serialize;
 
 use crate::Api;
 use crate::auth::Access;
-use crate::dispatch::Request;
 use crate::parameters::{parse_integer, validate_index_uid};
+use crate::request::Request;
 use crate::response::{ApiResult, api_error, build_empty_response, build_response, respond_ok};
 
 const BINARY_CONTENT_TYPE: &str = "application/octet-stream";

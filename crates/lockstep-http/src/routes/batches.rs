@@ -12,7 +12,7 @@ use super::task_filter::{build_access_filter, parse_page_request, parse_task_fil
 use super::tasks::{parse_path_uid, render_details, render_page, respond_after_barrier};
 use crate::Api;
 use crate::auth::Access;
-use crate::dispatch::Request;
+use crate::request::Request;
 use crate::response::{ApiResult, api_error};
 use crate::timestamp::{DateTimeText, format_duration, format_timestamp};
 

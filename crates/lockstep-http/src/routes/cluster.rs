@@ -11,9 +11,9 @@ use serde_json::json;
 
 use crate::Api;
 use crate::auth::Access;
-use crate::dispatch::Request;
 use crate::parameters::parse_integer;
 use crate::read::build_unavailable_error;
+use crate::request::Request;
 use crate::response::{ApiResult, api_error, build_empty_response, respond_ok};
 
 /// The Meilisearch release whose API this server implements. Clients test it for features.

@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use crate::Api;
 use crate::auth::Access;
-use crate::dispatch::Request;
+use crate::request::Request;
 use crate::response::{ApiResult, respond_ok};
 
 #[derive(Serialize, JsonSchema)]

@@ -16,10 +16,9 @@ use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::{Access, Action};
-use crate::body::{JSON_CONTENT_TYPE, match_content_type, parse_json};
 use crate::config::MAX_ID_LIST_BODY_BYTES;
-use crate::dispatch::Request;
-use crate::read::{ReadContext, ReadPlan};
+use crate::request::body::{JSON_CONTENT_TYPE, match_content_type, parse_json};
+use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error, serialize_json};
 use crate::write::{submit_documents, submit_task};
 

@@ -5,8 +5,8 @@ use serde_json::{Map, Value};
 
 use crate::Api;
 use crate::auth::Access;
-use crate::body::parse_json;
-use crate::dispatch::Request;
+use crate::request::Request;
+use crate::request::body::parse_json;
 use crate::response::{ApiResult, api_error, respond_ok};
 
 pub(super) const EXPERIMENTAL_FEATURES: &str = r#"{

@@ -12,9 +12,8 @@ use serde_json::json;
 
 use crate::Api;
 use crate::auth::Access;
-use crate::dispatch::Request;
 use crate::parameters::Pagination;
-use crate::read::{ReadContext, ReadPlan};
+use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error};
 use crate::timestamp::{DateTimeText, format_timestamp};
 use crate::write::submit_task;

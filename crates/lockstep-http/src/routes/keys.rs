@@ -16,8 +16,8 @@ use super::tasks::respond_after_barrier;
 use crate::Api;
 use crate::auth::{Access, Action, derive_key_value, grants_index_action, is_valid_action_pattern};
 use crate::config::MAX_KEY_BODY_BYTES;
-use crate::dispatch::Request;
 use crate::parameters::{Pagination, validate_index_uid};
+use crate::request::Request;
 use crate::response::{ApiResult, api_error, build_empty_response, build_json_response};
 use crate::timestamp::{DateTimeText, format_timestamp, get_current_timestamp, parse_timestamp};
 

@@ -3,37 +3,41 @@
 mod backups;
 mod batches;
 mod cluster;
+mod console;
 mod disk_trust;
 mod documents;
 mod features;
 mod indexes;
 mod keys;
+mod metrics;
 mod search;
 mod settings;
 mod stats;
+mod table;
 mod task_filter;
 mod tasks;
+
+use std::sync::LazyLock;
 
 use hyper::StatusCode;
 use lockstep_cluster::ClusterStatus;
 use lockstep_index::SETTING_NAMES;
-use lockstep_parameters::{FromParameter, Parameters, list_names};
 use lockstep_search::{
     DocumentId, FacetSearchRequest, FetchRequest, GetDocumentRequest, MultiSearchRequest,
     SearchRequest,
 };
-use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value};
 
-use crate::auth::Action::{self, *};
-use crate::body::JSON_CONTENT_TYPE;
-use crate::openapi::build_request_schema;
+use self::table::RouteTable;
+use crate::Api;
+use crate::auth::Access;
+use crate::auth::Action::*;
+use crate::openapi::build_openapi_document;
 use crate::openapi::responses::*;
 use crate::parameters::{Page, Pagination};
-use crate::read::MIN_TASK_PARAMETERS;
-use crate::routing::Handler::{self, Constant, Read, Unsupported};
-use crate::routing::Route;
-use crate::{metrics, openapi};
+use crate::request::Handler::{self, Constant, Read, Unsupported};
+use crate::request::{Request, Route};
+use crate::response::{ApiResult, respond_ok};
 
 /// Wraps an `async fn(&Api, &mut Request, &Access)` as a [`Handler`].
 macro_rules! call {
@@ -44,96 +48,13 @@ macro_rules! call {
 
 type JsonObject = Map<String, Value>;
 
-struct RouteTable(Vec<Route>);
+pub(crate) static ROUTES: LazyLock<Vec<Route>> = LazyLock::new(build_route_table);
 
-impl RouteTable {
-    /// Adds the route `METHOD /path`.
-    fn add(
-        &mut self,
-        method_and_path: &str,
-        action: impl Into<Option<Action>>,
-        handler: Handler,
-    ) -> &mut Route {
-        let (method, path) = method_and_path.split_once(' ').expect("a route has a method");
-        let query_parameters: &[_] = if let Read(_) = handler { &MIN_TASK_PARAMETERS } else { &[] };
-        self.0.push_mut(Route {
-            method: method.parse().expect("a route has a valid method"),
-            path: path.to_owned(),
-            summary: String::new(),
-            action: action.into(),
-            handler,
-            query_parameters: query_parameters.iter().map(ToString::to_string).collect(),
-            content_types: &[],
-            request_schema: Value::Null,
-            build_response_schema: None,
-            registers_task: false,
-            success_status: StatusCode::OK,
-        })
-    }
-
-    /// Adds the route `METHOD /suffix` below `/indexes/{indexUid}`.
-    fn add_to_index(
-        &mut self,
-        method_and_suffix: &str,
-        action: Action,
-        handler: Handler,
-    ) -> &mut Route {
-        self.add(&method_and_suffix.replace(' ', " /indexes/{indexUid}"), action, handler)
-    }
+async fn get_openapi_document(_: &Api, _: &mut Request, _: &Access) -> ApiResult {
+    respond_ok(&build_openapi_document(&ROUTES))
 }
 
-impl Route {
-    fn with_summary(&mut self, summary: impl Into<String>) -> &mut Self {
-        self.summary = summary.into();
-        self
-    }
-
-    /// Describes a route that registers a task.
-    fn with_task(&mut self, summary: impl Into<String>) -> &mut Self {
-        self.registers_task = true;
-        self.with_summary(summary).with_status(StatusCode::ACCEPTED)
-    }
-
-    fn with_status(&mut self, status: StatusCode) -> &mut Self {
-        self.success_status = status;
-        self
-    }
-
-    fn with_query(&mut self, names: &[&str]) -> &mut Self {
-        self.query_parameters.retain(|name| !names.contains(&name.as_str()));
-        self.query_parameters.extend(names.iter().map(ToString::to_string));
-        self
-    }
-
-    /// Accepts the fields of `T` as query parameters.
-    fn with_query_fields<T: Parameters>(&mut self) -> &mut Self {
-        self.with_query(&Vec::from_iter(list_names::<T>().iter().map(String::as_str)))
-    }
-
-    fn with_body<T: FromParameter>(&mut self) -> &mut Self {
-        self.content_types = &[JSON_CONTENT_TYPE];
-        self.request_schema = T::build_schema();
-        self
-    }
-
-    /// Describes a body whose members are not parameters.
-    fn with_json_body<T: JsonSchema>(&mut self) -> &mut Self {
-        self.with_body_schema(T::json_schema)
-    }
-
-    fn with_body_schema(&mut self, build: impl Fn(&mut SchemaGenerator) -> Schema) -> &mut Self {
-        self.content_types = &[JSON_CONTENT_TYPE];
-        self.request_schema = build_request_schema(build);
-        self
-    }
-
-    fn with_response<T: JsonSchema + 'static>(&mut self) -> &mut Self {
-        self.build_response_schema = Some(Box::new(SchemaGenerator::subschema_for::<T>));
-        self
-    }
-}
-
-pub(crate) fn build_route_table() -> Vec<Route> {
+fn build_route_table() -> Vec<Route> {
     let mut table = RouteTable(Vec::new());
     add_search_routes(&mut table);
     add_document_routes(&mut table);
@@ -322,11 +243,11 @@ fn add_cluster_routes(table: &mut RouteTable) {
     table.add("GET /health/fresh", None, call!(cluster::check_freshness))
         .with_summary("Check that the node holds a usable read lease")
         .with_response::<cluster::Health>();
-    table.add("GET /", None, call!(crate::console::get_console_file))
+    table.add("GET /", None, call!(console::get_console_file))
         .with_summary("Get the web console");
-    table.add("GET /console/{file}", None, call!(crate::console::get_console_file))
+    table.add("GET /console/{file}", None, call!(console::get_console_file))
         .with_summary("Get a script or style sheet of the web console");
-    table.add("GET /openapi.json", None, call!(openapi::get_openapi_document))
+    table.add("GET /openapi.json", None, call!(get_openapi_document))
         .with_summary("Get this document");
     table.add("GET /version", Version, call!(cluster::get_version))
         .with_summary("Get the Meilisearch API version and the Lockstep version")

@@ -14,9 +14,8 @@ use uuid::Uuid;
 
 use crate::Api;
 use crate::auth::Access;
-use crate::body::parse_json;
-use crate::dispatch::Request;
-use crate::read::{ReadContext, ReadPlan};
+use crate::request::body::parse_json;
+use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, respond_ok};
 use crate::search_log::{ExecutedQuery, LoggedSearch, RecentSearches, RequestExcerpt};
 

@@ -8,10 +8,9 @@ use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::{Access, Action};
-use crate::body::parse_json;
 use crate::config::MAX_SETTINGS_BODY_BYTES;
-use crate::dispatch::Request;
-use crate::read::{ReadContext, ReadPlan};
+use crate::request::body::parse_json;
+use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, serialize_json};
 use crate::write::submit_task;
 

@@ -7,9 +7,8 @@ use lockstep_types::ErrorCode;
 use serde_json::{Map, Value, json};
 
 use crate::auth::Access;
-use crate::dispatch::Request;
 use crate::parameters::Query;
-use crate::read::{ReadContext, ReadPlan};
+use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::ApiResult;
 use crate::timestamp::format_timestamp;
 

@@ -14,8 +14,8 @@ use super::task_filter::{
 };
 use crate::Api;
 use crate::auth::{Access, Action};
-use crate::dispatch::Request;
 use crate::parameters::{format_names, parse_integer};
+use crate::request::Request;
 use crate::response::{
     ApiResult, ErrorObject, api_error, build_error_response, build_response, render_error,
     respond_ok, set_stale_header,

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use lockstep_index::Locale;
 use lockstep_index::FacetOrder;
+use lockstep_index::Locale;
 use lockstep_index::filter::Filter;
 use lockstep_parameters::{Fields, Parameters, Rejection, parse_body, parse_query};
 use lockstep_types::ApiError;

@@ -97,8 +97,14 @@ fn list_revealing_requests() -> Vec<(&'static str, Value)> {
             "/multi-search",
             json!({"queries": queries, "federation": {"facetsByIndex": {"INDEX": ["prices.7"]}}}),
         ),
-        ("/multi-search", json!({"queries": queries, "federation": {"facetsByIndex": {"INDEX": ["*"]}}})),
-        ("/indexes/INDEX/facet-search", json!({"facetName": "offers.seller", "filter": "prices.7 < 2000"})),
+        (
+            "/multi-search",
+            json!({"queries": queries, "federation": {"facetsByIndex": {"INDEX": ["*"]}}}),
+        ),
+        (
+            "/indexes/INDEX/facet-search",
+            json!({"facetName": "offers.seller", "filter": "prices.7 < 2000"}),
+        ),
         ("/indexes/INDEX/documents", Value::Null),
         ("/indexes/INDEX/documents/1?fields=prices.7", Value::Null),
         ("/indexes/INDEX/documents/fetch", json!({"filter": "prices.7 > 3000", "limit": 0})),

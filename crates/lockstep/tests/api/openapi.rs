@@ -110,7 +110,12 @@ async fn call_search_routes(client: &mut ValidatingClient) -> Result<()> {
         "matchingStrategy": "all", "locales": ["eng"], "attributesToSearchOn": ["name"], "rankingScoreThreshold": 0.1,
         "showRankingScore": true, "showRankingScoreDetails": true,
     });
-    let search = merge_objects(&[&query, &page, &min_task, &json!({"facets": ["price"], "sortFacetValuesBy": "count"})]);
+    let search = merge_objects(&[
+        &query,
+        &page,
+        &min_task,
+        &json!({"facets": ["price"], "sortFacetValuesBy": "count"}),
+    ]);
     let result = client.post_all_fields("/indexes/{indexUid}/search", search.clone()).await?;
     assert_eq!(result["totalHits"], 2);
     client.call_route("GET /indexes/{indexUid}/search?q=oil", "", Value::Null).await?;

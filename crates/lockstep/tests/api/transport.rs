@@ -119,7 +119,9 @@ async fn alert_rules_and_the_manual_match_the_metrics() -> Result<()> {
     client.get_json(SEARCH_PATH).await?;
     client.get("/indexes/absent").await?;
     let backup_directory = cluster.get_scratch_directory().join("backup");
-    cluster.run_command(&["backup", backup_directory.to_str().unwrap(), "--url", &client.url]).await?;
+    cluster
+        .run_command(&["backup", backup_directory.to_str().unwrap(), "--url", &client.url])
+        .await?;
     let metrics = client.get_json("/metrics").await?;
     let metrics = metrics.as_str().unwrap();
     assert!(metrics.contains("\nlockstep_failed_tasks_total 1\n"));

@@ -5,11 +5,11 @@ use lockstep_types::ErrorCode;
 
 use crate::Api;
 use crate::auth::Access;
-use crate::dispatch::Request;
+use crate::request::Request;
 use crate::response::{ApiResult, api_error, build_response};
 
 macro_rules! embed_files {
-    ($($name:literal),+) => { &[$(($name, include_str!(concat!("../console/", $name)))),+] };
+    ($($name:literal),+) => { &[$(($name, include_str!(concat!("../../console/", $name)))),+] };
 }
 
 const FILES: &[(&str, &str)] = embed_files!(
@@ -30,7 +30,7 @@ const FILES: &[(&str, &str)] = embed_files!(
     "vehicle.js"
 );
 
-pub(crate) async fn get_console_file(_: &Api, request: &mut Request, _: &Access) -> ApiResult {
+pub(super) async fn get_console_file(_: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let name = if request.resource_id.is_empty() { "index.html" } else { &request.resource_id };
     let Some((_, content)) = FILES.iter().find(|(candidate, _)| *candidate == name) else {
         return Err(api_error!(ErrorCode::RouteNotFound, "The console has no file `{name}`."));

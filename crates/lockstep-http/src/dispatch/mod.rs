@@ -1,5 +1,8 @@
 //! The steps that every request passes: CORS, routing, authorization, validation and logging.
 
+mod forwarded;
+mod router;
+
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,148 +12,26 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
-use lockstep_parameters::{FromParameter, parse_body};
-use lockstep_types::{ApiError, ErrorCode, WorkContext};
+use lockstep_types::{ApiError, ErrorCode};
 
+pub(crate) use self::forwarded::register_forwarded_read_handler;
+use self::router::match_route;
 use crate::Api;
-use crate::admission::{Resource, SearchPermit, UsageGuard, get_key_share};
-use crate::auth::{Access, Action, Credential, redact_error, redact_tasks};
-use crate::body::{BodyReader, JSON_CONTENT_TYPE, match_content_type};
-use crate::client_socket::ClientSocket;
+use crate::auth::{Action, redact_error, redact_tasks};
 use crate::compression::{Encoding, compress_response};
-use crate::config::MAX_REQUEST_BODY_BYTES;
-use crate::connections::{BusyGuard, ConnectionState};
-use crate::parameters::{Query, validate_index_uid};
+use crate::connections::ConnectionState;
 use crate::read::serve_read;
+use crate::request::body::{BodyReader, JSON_CONTENT_TYPE};
+use crate::request::{Handler, Request, Route};
 use crate::response::{
     ApiResult, Response, api_error, build_empty_response, build_error_response, build_response,
     serialize_json,
 };
-use crate::routing::{Handler, Route, RouteMatch, match_route};
 
 /// How long a node without a read lease waits for current API keys before it uses its own.
 const KEY_BARRIER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long the first health checks wait for the comparison of master keys.
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(200);
-
-pub(crate) struct Request {
-    pub route: &'static Route,
-    pub head: Parts,
-    pub body: BodyReader,
-    /// The `{indexUid}` path parameter, or an empty string.
-    pub index_uid: String,
-    /// The other path parameter, or an empty string.
-    pub resource_id: String,
-    /// Set by [`Self::validate_head`].
-    pub query: Query,
-    /// The budget of a read. It is canceled if the client disconnects.
-    pub work: WorkContext,
-    /// Set by [`Self::authorize`].
-    pub credential: Credential,
-    /// `None` for a read that another node has forwarded.
-    connection: Option<Arc<ConnectionState>>,
-    has_passed_key_barrier: bool,
-    has_exclusions: bool,
-    busy_guard: Option<BusyGuard>,
-    usage_guard: Option<UsageGuard>,
-}
-
-impl Request {
-    pub(crate) fn new(matched: RouteMatch, head: Parts, body: BodyReader) -> Self {
-        let RouteMatch { route, index_uid, resource_id } = matched;
-        Self {
-            route,
-            head,
-            body,
-            index_uid,
-            resource_id,
-            query: Query::default(),
-            work: WorkContext::default(),
-            credential: Credential::default(),
-            connection: None,
-            has_passed_key_barrier: false,
-            has_exclusions: false,
-            busy_guard: None,
-            usage_guard: None,
-        }
-    }
-
-    fn get_path_index_uid(&self) -> Option<&str> {
-        Some(self.index_uid.as_str()).filter(|index_uid| !index_uid.is_empty())
-    }
-
-    pub(crate) fn get_client_socket(&self) -> Option<ClientSocket> {
-        self.connection.as_ref().map(|connection| connection.client_socket)
-    }
-
-    /// Checks the credential, and counts the request toward its key's share of the connections.
-    pub(crate) fn authorize(&mut self, api: &Api) -> ApiResult<Access> {
-        let Some(action) = self.route.action else { return Ok(Access::default()) };
-        let (headers, index_uid) = (&self.head.headers, self.get_path_index_uid());
-        let access =
-            api.authenticator.authorize(headers, action, index_uid, self.has_passed_key_barrier)?;
-        if let Some(usage) = access.credential.get_key_usage() {
-            let limit = get_key_share(api.config.max_connections);
-            self.usage_guard =
-                Some(usage.try_acquire(Resource::Request, limit).ok_or_else(|| {
-                    api_error!(
-                        ErrorCode::TooManyRequests,
-                        "This API key has {limit} open requests, its share of `--max-connections`."
-                    )
-                })?);
-        }
-        if self.busy_guard.is_none() {
-            self.busy_guard = self.connection.as_ref().map(ConnectionState::mark_busy);
-        }
-        let resource =
-            if self.route.registers_task { Resource::Upload } else { Resource::ReadBody };
-        self.body.set_sender(access.credential.clone(), resource);
-        self.credential = access.credential.clone();
-        self.has_exclusions = access.has_exclusions();
-        Ok(access)
-    }
-
-    /// Refuses a read that the search queue would refuse.
-    pub(crate) fn check_search_capacity(&self, api: &Api) -> ApiResult<()> {
-        api.search_admission.check_capacity(self.credential.get_sender())
-    }
-
-    /// Waits until the read may execute. While the permit is held, a disconnection cancels `work`.
-    /// `has_waited` tells that the read was blocked on its `minTaskUid`.
-    pub(crate) fn acquire_search_permit<'a>(
-        &'a self,
-        api: &'a Api,
-        has_waited: bool,
-    ) -> impl Future<Output = ApiResult<SearchPermit<'a>>> + Send {
-        let (credential, connection, work) = (&self.credential, &self.connection, &self.work);
-        async move {
-            let sender = credential.get_sender();
-            let mut permit = api.search_admission.acquire_permit(sender, has_waited).await?;
-            api.authenticator.check_validity(credential)?;
-            if let Some(connection) = connection {
-                permit.cancel_on_disconnect(connection.socket, work);
-            }
-            Ok(permit)
-        }
-    }
-
-    /// Checks the index uid, the content type and the query parameter names against the route.
-    pub(crate) fn validate_head(&mut self) -> ApiResult<()> {
-        self.get_path_index_uid().map_or(Ok(()), validate_index_uid)?;
-        if !self.route.content_types.is_empty() {
-            match_content_type(&self.head.headers, self.route.content_types)?;
-        }
-        // Health checkers and browsers append cache-busting parameters to public routes.
-        if let (Some(query_string), Some(_)) = (self.head.uri.query(), self.route.action) {
-            self.query = Query::parse(query_string, &self.route.query_parameters)?;
-        }
-        Ok(())
-    }
-
-    pub(crate) async fn read_parameters<T: FromParameter>(&mut self) -> ApiResult<T> {
-        parse_body(&self.body.read_json_text(MAX_REQUEST_BODY_BYTES).await?)
-    }
-}
 
 pub(crate) async fn handle_request(
     api: &Arc<Api>,
@@ -209,7 +90,7 @@ fn build_preflight_response(head: &Parts) -> Response {
 }
 
 /// Runs the handler, then records the request in the metrics and the log.
-pub(crate) async fn serve_and_record(api: &Api, request: &mut Request) -> Response {
+async fn serve_and_record(api: &Api, request: &mut Request) -> Response {
     let start_time = Instant::now();
     let mut response = AssertUnwindSafe(run_handler(api, request))
         .catch_unwind()
