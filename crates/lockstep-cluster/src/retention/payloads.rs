@@ -19,7 +19,7 @@ const CONCURRENT_REPAIRS: usize = 32;
 const CONCURRENT_LARGE_REPAIRS: usize = 2;
 const MIN_LARGE_PAYLOAD_BYTES: u64 = 64 << 10;
 
-/// Asks whether the node `node_id` could serve as one of the majority of I6 and I8.
+/// Asks whether the node `node_id` holds all that a voter must: a checkpoint, and the payloads after it.
 #[derive(Serialize, Deserialize)]
 struct RetainedStateCheck {
     node_id: NodeId,

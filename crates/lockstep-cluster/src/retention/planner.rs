@@ -143,8 +143,8 @@ impl RetentionPlanner {
         }
     }
 
-    /// Returns `None` if nothing changes. The state machine checks I8 again at the entry's
-    /// position, where the voter sets may differ.
+    /// Returns `None` if nothing changes. The state machine checks the majority and the pins again at
+    /// the entry's position, where the voter sets may differ.
     fn plan_retention_update(&self, term: u64, view: &ClusterView) -> Option<UpdateRetention> {
         let reports: BTreeMap<NodeId, RetentionReport> = {
             let now = self.context.get_time();
@@ -160,23 +160,24 @@ impl RetentionPlanner {
         let budget_bytes = *budgets.get(budgets.len() / 2)?;
         let (input, finished_batch_count) = self.context.consensus.read_state(|state| {
             let input = RetentionInput {
-                floor: get_retention_floor(state),
+                retention_floor: get_retention_floor(state),
                 records: state.retention().members.clone(),
                 members: view.members.keys().copied().collect(),
                 voter_sets: state.get_required_voter_sets(),
                 reports,
-                budget_floor: find_budget_floor(state, budget_bytes),
+                first_batch_within_budget: find_first_batch_within_budget(state, budget_bytes),
                 pin_timeout: self.context.config.pin_timeout,
                 now: self.context.clock.get_time_micros(),
             };
             (input, state.next_unfinished_batch_uid())
         });
         let mut plan = plan_retention(&input);
-        let mut blocker =
-            (plan.floor < finished_batch_count).then(|| describe_floor_blocker(&plan, view));
+        let mut blocker = (plan.retention_floor < finished_batch_count)
+            .then(|| describe_retention_blocker(&plan, view));
         let backup_pin = self.context.consensus.read_state(|s| s.backups().find_lowest_pin());
-        if let Some(pin) = backup_pin.filter(|pin| *pin < plan.floor) {
-            (plan.floor, blocker) = (pin, Some(format!("batch {pin} is pinned by a backup")));
+        if let Some(pin) = backup_pin.filter(|pin| *pin < plan.retention_floor) {
+            (plan.retention_floor, blocker) =
+                (pin, Some(format!("batch {pin} is pinned by a backup")));
         }
         *self.blocker.lock() = blocker;
 
@@ -185,34 +186,38 @@ impl RetentionPlanner {
             .filter(|id| input.records.get(id) != plan.records.get(id))
             .map(|id| (*id, plan.records.get(id).copied()))
             .collect();
-        let floor = (plan.floor > input.floor).then(|| plan.floor - 1);
-        (floor.is_some() || !members.is_empty()).then(|| UpdateRetention {
+        let retention_floor =
+            (plan.retention_floor > input.retention_floor).then(|| plan.retention_floor - 1);
+        (retention_floor.is_some() || !members.is_empty()).then(|| UpdateRetention {
             members,
-            floor,
+            floor: retention_floor,
             ..UpdateRetention::default()
         })
     }
 }
 
-/// Returns the lowest floor at which at most `budget_bytes` of payloads are retained.
-fn find_budget_floor(state: &TaskState, budget_bytes: u64) -> BatchUid {
-    let mut floor = get_retention_floor(state);
+/// Returns the lowest retention floor at which at most `budget_bytes` of payloads are retained.
+fn find_first_batch_within_budget(state: &TaskState, budget_bytes: u64) -> BatchUid {
+    let mut retention_floor = get_retention_floor(state);
     let mut retained_bytes = state.retained_payload_bytes();
     while retained_bytes > budget_bytes
-        && let Some(batch) = state.get_replay_batch(floor)
+        && let Some(batch) = state.get_replay_batch(retention_floor)
     {
         let payloads = state.get_replay_tasks(batch).filter_map(|task| task.payload);
         retained_bytes -= payloads.map(|payload| payload.size_bytes).sum::<u64>();
-        floor += 1;
+        retention_floor += 1;
     }
-    floor
+    retention_floor
 }
 
-fn describe_floor_blocker(plan: &RetentionPlan, view: &ClusterView) -> String {
-    let floor = plan.floor;
-    if floor >= plan.majority_batch_count {
-        return format!("no majority of the voters has checkpointed batch {floor}");
+fn describe_retention_blocker(plan: &RetentionPlan, view: &ClusterView) -> String {
+    let retention_floor = plan.retention_floor;
+    if retention_floor >= plan.majority_batch_count {
+        return format!("no majority of the voters has checkpointed batch {retention_floor}");
     }
-    let pinning = plan.records.iter().filter(|(_, record)| record.pin == Some(floor));
-    format!("batch {floor} is pinned by {}", join_member_names(view, pinning.map(|(id, _)| id)))
+    let pinning = plan.records.iter().filter(|(_, record)| record.pin == Some(retention_floor));
+    format!(
+        "batch {retention_floor} is pinned by {}",
+        join_member_names(view, pinning.map(|(id, _)| id))
+    )
 }

@@ -19,22 +19,22 @@ pub(crate) struct RetentionReport {
 
 pub(super) struct RetentionInput {
     /// The first retained batch.
-    pub floor: BatchUid,
+    pub retention_floor: BatchUid,
     pub records: BTreeMap<NodeId, MemberRetention>,
     pub members: BTreeSet<NodeId>,
-    /// The floor needs a majority of each set (I9).
+    /// The retention floor needs a majority of each set (I9).
     pub voter_sets: BTreeSet<BTreeSet<NodeId>>,
     /// Recent reports only: a silent member may have lost its checkpoint.
     pub reports: BTreeMap<NodeId, RetentionReport>,
-    /// The lowest floor at which the retained bytes fit in the budget.
-    pub budget_floor: BatchUid,
+    /// The lowest retention floor at which the retained bytes fit in the budget.
+    pub first_batch_within_budget: BatchUid,
     pub pin_timeout: Duration,
     pub now: TimestampMicros,
 }
 
 #[derive(Debug)]
 pub(super) struct RetentionPlan {
-    pub floor: BatchUid,
+    pub retention_floor: BatchUid,
     pub records: BTreeMap<NodeId, MemberRetention>,
     /// The number of batches that a majority of each voter set has checkpointed.
     pub majority_batch_count: u64,
@@ -58,23 +58,29 @@ pub(super) fn plan_retention(input: &RetentionInput) -> RetentionPlan {
     let mut records: BTreeMap<NodeId, MemberRetention> =
         input.members.iter().map(|id| (*id, update_record(input, *id))).collect();
     let lowest_pin = records.values().filter_map(|record| record.pin).min().unwrap_or(u64::MAX);
-    let floor = lowest_pin.max(input.budget_floor).min(majority_batch_count).max(input.floor);
+    let retention_floor = lowest_pin
+        .max(input.first_batch_within_budget)
+        .min(majority_batch_count)
+        .max(input.retention_floor);
     for record in records.values_mut() {
-        record.pin.take_if(|pin| *pin < floor);
+        record.pin.take_if(|pin| *pin < retention_floor);
     }
-    RetentionPlan { floor, records, majority_batch_count }
+    RetentionPlan { retention_floor, records, majority_batch_count }
 }
 
 /// A member whose checkpoint is below the floor pins the floor. Every snapshot that it can be
 /// offered is at or above that, so it can replay from whichever it installs (F2).
 fn update_record(input: &RetentionInput, id: NodeId) -> MemberRetention {
     let timeout_micros = input.pin_timeout.as_micros() as u64;
-    let initial_record =
-        MemberRetention { checkpoint: None, pin: Some(input.floor), last_progress_at: input.now };
+    let initial_record = MemberRetention {
+        checkpoint: None,
+        pin: Some(input.retention_floor),
+        last_progress_at: input.now,
+    };
     let mut record = input.records.get(&id).copied().unwrap_or(initial_record);
     if let Some(report) = input.reports.get(&id) {
         record.checkpoint = report.checkpoint_batch_count.checked_sub(1);
-        record.pin = Some(report.checkpoint_batch_count.max(input.floor));
+        record.pin = Some(report.checkpoint_batch_count.max(input.retention_floor));
         let progress_at = input.now.saturating_sub(report.stall_duration.as_micros() as u64);
         // The timestamp is coarse, so that an idle cluster writes almost nothing.
         if record.last_progress_at.abs_diff(progress_at) > timeout_micros / 128 {
@@ -98,7 +104,7 @@ mod tests {
         let create_report =
             |count| RetentionReport { checkpoint_batch_count: count, ..RetentionReport::default() };
         let mut input = RetentionInput {
-            floor: 5,
+            retention_floor: 5,
             records: [(
                 3,
                 MemberRetention { checkpoint: Some(6), pin: Some(7), last_progress_at: 0 },
@@ -107,7 +113,7 @@ mod tests {
             members: [1, 2, 3].into(),
             voter_sets: [[1, 2, 3].into()].into(),
             reports: (1..).zip(checkpoints.map(create_report)).collect(),
-            budget_floor: 0,
+            first_batch_within_budget: 0,
             pin_timeout: PIN_TIMEOUT,
             now: 1,
         };
@@ -118,7 +124,10 @@ mod tests {
     #[test]
     fn pin_of_a_stopped_member_holds_the_floor() {
         let plan = plan_with([30, 20], |_| ());
-        assert_eq!((plan.floor, plan.majority_batch_count, plan.records[&3].pin), (7, 20, Some(7)));
+        assert_eq!(
+            (plan.retention_floor, plan.majority_batch_count, plan.records[&3].pin),
+            (7, 20, Some(7))
+        );
     }
 
     #[test]
@@ -127,7 +136,7 @@ mod tests {
         let removed = plan_with([30, 20], |input| input.members = [1, 2].into());
         for plan in [expired, removed] {
             assert_eq!(
-                (plan.floor, plan.records.get(&3).and_then(|record| record.pin)),
+                (plan.retention_floor, plan.records.get(&3).and_then(|record| record.pin)),
                 (20, None)
             );
         }
@@ -135,19 +144,42 @@ mod tests {
 
     #[test]
     fn budget_overrides_pins_but_not_the_majority() {
-        let plan = plan_with([30, 20], |input| input.budget_floor = 25);
-        assert_eq!((plan.floor, plan.records.get(&3).and_then(|record| record.pin)), (20, None));
+        let plan = plan_with([30, 20], |input| input.first_batch_within_budget = 25);
+        assert_eq!(
+            (plan.retention_floor, plan.records.get(&3).and_then(|record| record.pin)),
+            (20, None)
+        );
     }
 
     #[test]
     fn floor_never_decreases_and_a_rejoining_member_pins_it() {
         let plan = plan_with([30, 0], |_| ());
-        assert_eq!((plan.floor, plan.records[&2].pin), (5, Some(5)));
+        assert_eq!((plan.retention_floor, plan.records[&2].pin), (5, Some(5)));
+    }
+
+    #[test]
+    fn majority_value_is_the_median_of_all_voters() {
+        let get_value = |id: &NodeId| (*id > 1).then_some(id * 10);
+        for (voter_count, expected) in [(1, 0), (2, 0), (3, 20), (4, 20), (5, 30)] {
+            assert_eq!(get_majority_value(&(1..=voter_count).collect(), get_value), expected);
+        }
+    }
+
+    #[test]
+    fn progress_time_is_logged_only_when_it_has_moved_by_a_fraction_of_the_timeout() {
+        let step_micros = PIN_TIMEOUT.as_micros() as u64 / 128;
+        for (now, expected) in [(step_micros, 0), (step_micros + 1, step_micros + 1)] {
+            let plan = plan_with([30, 20], |input| {
+                input.reports.insert(3, RetentionReport::default());
+                input.now = now;
+            });
+            assert_eq!(plan.records[&3].last_progress_at, expected);
+        }
     }
 
     #[test]
     fn floor_needs_a_majority_of_the_prepared_voters() {
         let voter_sets = [[1, 2, 3].into(), [1, 3, 4].into()].into();
-        assert_eq!(plan_with([30, 20], |input| input.voter_sets = voter_sets).floor, 5);
+        assert_eq!(plan_with([30, 20], |input| input.voter_sets = voter_sets).retention_floor, 5);
     }
 }

@@ -109,6 +109,24 @@ mod tests {
     }
 
     #[test]
+    fn backlog_must_shrink_by_a_thirty_second_within_the_timeout() {
+        let config = ReplicaConfig::default();
+        let observe_counts = |tracker: &mut CatchUpTracker, batch_count| {
+            [(Duration::ZERO, 320), (config.replay_progress_timeout, batch_count)].map(
+                |(now, batch_count)| {
+                    tracker.observe_backlog(Backlog { batch_count, payload_bytes: 0 }, &config, now)
+                },
+            )
+        };
+        let mut tracker = CatchUpTracker::default();
+        assert_eq!(observe_counts(&mut tracker, 310), [true, false]);
+        assert_eq!(observe_counts(&mut tracker, 309), [true, true]);
+        tracker.restart_replay();
+        let backlog = Backlog { batch_count: 999, payload_bytes: 0 };
+        assert!(tracker.observe_backlog(backlog, &config, config.replay_progress_timeout * 9));
+    }
+
+    #[test]
     fn rounds_that_do_not_halve_escalate_for_a_bounded_time() {
         use CatchUpStage::*;
         let config = ReplicaConfig::default();
@@ -122,10 +140,13 @@ mod tests {
         assert_eq!(stages, expected);
         assert_eq!(tracker.get_stage(config.max_throttle_duration), CannotKeepUp);
 
-        tracker.finish_catch_up();
-        for _ in 0..3 {
-            tracker.complete_round(100, &config, Duration::from_secs(1));
+        for (seconds, expected) in [(1799, CannotKeepUp), (1800, BulkWritesThrottled)] {
+            let now = Duration::from_secs(seconds);
+            tracker.finish_catch_up();
+            for download_bytes in [400, 200, 100] {
+                tracker.complete_round(download_bytes, &config, now);
+            }
+            assert_eq!(tracker.get_stage(now), expected);
         }
-        assert_eq!(tracker.get_stage(Duration::from_secs(1)), CannotKeepUp);
     }
 }

@@ -99,7 +99,9 @@ fn acknowledged_hold_replaces_a_report() {
     assert_eq!(fixture.decide_digest(), Ok(7));
 
     assert_eq!(fixture.advance_to(10_999), NO_NODES);
-    assert!(fixture.request_lease(5));
+    assert!(
+        fixture.request_lease(5) && !fixture.table.is_on_probation(create_session(5), fixture.now)
+    );
     fixture.advance_to(11_000);
     assert!(!fixture.request_lease(5), "node 5 is `max_lag_behind_majority` behind");
     assert!(fixture.table.is_on_probation(create_session(5), fixture.now));
@@ -130,6 +132,60 @@ fn unresponsive_holder_blocks_for_the_rest_of_its_lease() {
     assert!(!fixture.request_lease(5));
     fixture.advance_to(12_500);
     assert!(fixture.request_lease(5));
+}
+
+/// Returns whether node 5, whose lease has expired and whose probation runs, is asked to hold its
+/// searches at 12.92 s, for a batch that was due at `due_ms`. Its last message came at `seen_ms`.
+fn is_asked_during_probation(seen_ms: u64, due_ms: u64) -> bool {
+    let mut fixture = Fixture::with_holders(5, 4);
+    let report_count = |fixture: &mut Fixture, node_id, applied_batch_count, time_ms| {
+        let report =
+            Report { session: create_session(node_id), applied_batch_count, ..Report::default() };
+        fixture.table.record_report(report, Duration::from_millis(time_ms));
+    };
+    for time_ms in [10_020, 10_120, 11_000] {
+        fixture.advance_to(time_ms);
+    }
+    report_count(&mut fixture, 5, 1, seen_ms);
+    fixture
+        .table
+        .sessions
+        .get_mut(&create_session(5))
+        .unwrap()
+        .probation
+        .record_lateness(false, Duration::from_millis(12_800));
+    (1..=4).for_each(|node_id| report_count(&mut fixture, node_id, 2, due_ms));
+    fixture.table.update_due_count(Duration::from_millis(due_ms));
+    fixture.advance_to(12_920) == [5]
+}
+
+#[test]
+fn session_on_probation_is_tested_with_holds_while_it_is_present_and_near() {
+    assert!(is_asked_during_probation(11_921, 12_900));
+    assert!(!is_asked_during_probation(11_920, 12_900));
+    assert!(!is_asked_during_probation(12_900, 11_920));
+}
+
+#[test]
+fn session_without_a_lease_or_a_probation_gets_no_hold() {
+    let mut fixture = Fixture::with_holders(3, 3);
+    fixture
+        .table
+        .record_report(Report { session: create_session(5), ..Report::default() }, fixture.now);
+    assert_eq!(fixture.advance_to(10_020), NO_NODES);
+}
+
+#[test]
+fn majority_that_already_holds_its_searches_is_not_waited_for() {
+    let mut fixture = Fixture::with_holders(3, 2);
+    fixture.acknowledge_hold(3);
+    assert_eq!(fixture.decide_digest(), Ok(7));
+    for session in [1, 2].map(create_session) {
+        let report = Report { session, applied_batch_count: 2, ..Report::default() };
+        fixture.table.record_report(report, fixture.now);
+    }
+    fixture.advance_to(10_100);
+    assert_eq!(fixture.advance_to(10_120), [3]);
 }
 
 #[test]

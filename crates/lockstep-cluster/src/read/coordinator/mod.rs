@@ -1,16 +1,17 @@
-//! The route of one read.
+//! The entry points of reads, and their answer on a node with a usable lease.
+
+mod route;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lockstep_types::{ApiError, EngineError, ErrorCode, NodeId, TaskUid};
+use lockstep_types::{ApiError, EngineError, ErrorCode, NodeId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use super::forwarding::{
-    Attempts, Decline, ForwardTerms, ForwardedRead, Forwarder, MAX_FORWARD_DURATION, Requirement,
-};
+use self::route::Route;
+use super::forwarding::{Attempts, Decline, ForwardTerms, ForwardedRead, Forwarder, Requirement};
 use super::{
     LocalOutcome, MinTask, PeerMonitor, ReadExecutor, ReadGate, ReadHandler, ReadMode, ReadOptions,
 };
@@ -22,10 +23,10 @@ use crate::scrub::Scrubber;
 const MAX_HOLD_WAIT: Duration = Duration::from_millis(5);
 /// How often a waiting read is reconsidered, since holds and expiries wake nobody.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// Thousands of reads may wait for one task for a minute.
+const MAX_RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// For how long after a start or a restore stale reads wait for the replay of the local log.
 const MAX_REPLAY_WAIT: Duration = Duration::from_secs(120);
-/// A read that has failed on this many nodes would probably fail on all.
-const MAX_FAILURE_COUNT: usize = 2;
 
 pub fn build_unavailable_error() -> ApiError {
     build_refusal("has no complete index state yet. `GET /cluster` shows its progress")
@@ -35,7 +36,7 @@ fn build_refusal(cause: &str) -> ApiError {
     ApiError::new(ErrorCode::ReplicaUnavailable, format!("This node {cause}."))
 }
 
-fn build_failure_error(error: Option<EngineError>) -> ApiError {
+fn build_failure_error(error: Option<&EngineError>) -> ApiError {
     match error {
         Some(EngineError::Corrupt(_) | EngineError::Io(_)) => {
             build_refusal("has found damaged index data, and no other replica answers")
@@ -106,7 +107,7 @@ impl ReadCoordinator {
         if options.mode == ReadMode::Local {
             let max_wait = self.context.config.max_lag_behind_majority;
             self.wait_for_usable_lease(&mut gate, max_wait).await;
-            return Box::pin(self.read_own_state(executor, gate, allows_stale)).await;
+            return Box::pin(self.read_own_state(executor, &mut gate, allows_stale)).await;
         }
         let mut failure = None;
         if self.wait_for_usable_lease(&mut gate, MAX_HOLD_WAIT).await {
@@ -123,7 +124,7 @@ impl ReadCoordinator {
                 LocalOutcome::Unsuitable => {}
             }
         }
-        Box::pin(self.route_read(executor, gate, allows_stale, failure)).await
+        Box::pin(Route::new(self, executor, gate, allows_stale, failure).serve_read()).await
     }
 
     /// Answers a read from this node's own state if that meets `terms`, and never forwards it.
@@ -187,7 +188,7 @@ impl ReadCoordinator {
         gate: &mut ReadGate<'_>,
         max_hold_wait: Duration,
     ) -> bool {
-        let mut hold_deadline = None;
+        let (mut hold_deadline, mut recheck_interval) = (None, RECHECK_INTERVAL);
         loop {
             let position = self.state.get_position();
             let max_wait = match self.leases.get_status(position) {
@@ -203,8 +204,9 @@ impl ReadCoordinator {
             }
             gate.has_waited = true;
             let next_task =
-                self.state.wait_for_task(count_tasks(position), max_wait.min(RECHECK_INTERVAL));
+                self.state.wait_for_task(count_tasks(position), max_wait.min(recheck_interval));
             Box::pin(next_task).await;
+recheck_interval = MAX_RECHECK_INTERVAL.min(recheck_interval * 2);
         }
     }
 
@@ -237,139 +239,25 @@ impl ReadCoordinator {
         (targets, notice.requested_at)
     }
 
-    /// Serves a read that this node could not answer fresh at once.
-    ///
-    /// When no named holder answers, the majority may just have been lost, which must cause no
-    /// refusal (P4). So the read is refused only if the leader names holders again after that, and
-    /// they fail again. Otherwise the names age, and the read is answered stale.
-    async fn route_read<E: ReadExecutor>(
-        &self,
-        executor: &mut E,
-        mut gate: ReadGate<'_>,
-        allows_stale: bool,
-        mut failure: Option<EngineError>,
-    ) -> Result<E::Response, ApiError> {
-        let deadline = Instant::now() + gate.get_remaining_timeout() + MAX_FORWARD_DURATION;
-        let mut attempts = Attempts::new(&self.forwarder, executor.encode_request());
-        let (mut notices, mut peer_views) = (self.leases.watch_notice(), self.peers.watch_view());
-        let (mut exhausted_at, mut has_retried) = (None, false);
-        loop {
-            self.refuse_skipped_uid(&gate)?;
-            let position = self.state.get_position();
-            let status = if failure.is_none() {
-                self.leases.get_status(position)
-            } else {
-                LeaseStatus::Absent
-            };
-            if status == LeaseStatus::Usable && !gate.is_waiting_for_task(position) {
-                match self.execute_locally(executor, &gate).await {
-                    LocalOutcome::Answered(response) => return Ok(response),
-                    LocalOutcome::Overloaded(error) => return Err(error),
-                    LocalOutcome::Failed(error) => failure = Some(error),
-                    LocalOutcome::Unsuitable => {}
-                }
-            }
-            if attempts.failed_targets.len() + usize::from(failure.is_some()) >= MAX_FAILURE_COUNT {
-                return Err(build_failure_error(failure));
-            }
-            let (targets, named_at) = self.list_fresh_targets();
-            // A peer that answers probes as fresh, and that the read did not reach, counts as named.
-            let named_at =
-                named_at.max(self.peers.get_last_fresh_time(&attempts.unreachable_targets));
-            if !has_retried && exhausted_at.is_some() && named_at > exhausted_at {
-                has_retried = true;
-                attempts.forget_ended_attempts();
-            }
-            let min_task = gate.get_remaining_min_task();
-            let terms = ForwardTerms { requirement: Requirement::Fresh, min_task };
-            let is_forwarding = attempts.start_due_attempt(&targets, terms);
-            if !is_forwarding && status == LeaseStatus::Absent {
-                if attempts.is_any_overloaded || (named_at.is_some() && has_retried) {
-                    break;
-                }
-                exhausted_at.get_or_insert(self.context.get_time());
-                if named_at.is_none() && self.peers.ensure_recent_round() {
-                    if !allows_stale {
-                        break;
-                    }
-                    if let Some(response) =
-                        self.read_from_peer(executor, &gate, failure.is_some()).await
-                    {
-                        return Ok(response);
-                    }
-                    if failure.is_some() {
-                        break;
-                    }
-                    if !self.is_replaying_log() && !gate.is_waiting_for_task(position) {
-                        return self.read_own_state(executor, gate, true).await;
-                    }
-                }
-            }
-            if Instant::now() >= deadline {
-                break;
-            }
-            tokio::select! {
-                biased;
-                response = attempts.wait_for_event() => match response.and_then(E::decode_response) {
-                    Some(response) => return Ok(response),
-                    None => continue,
-                },
-                _ = self.state.wait_for_task(count_tasks(position), RECHECK_INTERVAL), if status != LeaseStatus::Absent => {}
-                _ = notices.changed() => {}
-                _ = peer_views.changed() => {}
-                () = sleep(RECHECK_INTERVAL) => {}
-            }
-            gate.has_waited = true;
-        }
-        Err(match failure {
-            Some(error) => build_failure_error(Some(error)),
-            None if attempts.is_any_overloaded => ApiError::new(
-                ErrorCode::TooManySearchRequests,
-                "This node has no usable read lease, and the lease holders are overloaded.",
-            ),
-            None => build_refusal("has no usable read lease, and no lease holder answers"),
-        })
-    }
-
-    /// Forwards a read to a peer that is ahead, or to a level one if this node cannot answer.
-    async fn read_from_peer<E: ReadExecutor>(
-        &self,
-        executor: &mut E,
-        gate: &ReadGate<'_>,
-        has_failed: bool,
-    ) -> Option<E::Response> {
-        let is_level_enough = has_failed || !self.can_answer_stale();
-        let own_count = count_tasks(self.state.get_position());
-        let required_count = gate.min_task.map_or(0, |(uid, _)| uid.saturating_add(1));
-        let min_count = required_count.max(own_count + u64::from(!is_level_enough));
-        let mut targets = self.peers.list_newest_peers(min_count);
-        self.forwarder.retain_preferred(&mut targets);
-        targets.first()?;
-        let terms =
-            ForwardTerms { requirement: Requirement::MinTaskCount(min_count), min_task: None };
-        let attempts = Attempts::new(&self.forwarder, executor.encode_request());
-        E::decode_response(attempts.try_briefly(&targets, terms).await?)
-    }
-
     async fn read_own_state<E: ReadExecutor>(
         &self,
         executor: &mut E,
-        mut gate: ReadGate<'_>,
+        gate: &mut ReadGate<'_>,
         allows_stale: bool,
     ) -> Result<E::Response, ApiError> {
         if let Some(MinTask { uid, timeout }) = gate.get_remaining_min_task() {
             gate.has_waited |= gate.is_waiting_for_task(self.state.get_position());
             self.state.wait_for_task(uid, timeout).await;
             // A joining node learns of a gap only with the task state.
-            self.refuse_skipped_uid(&gate)?;
+            self.refuse_skipped_uid(gate)?;
             // A restore can publish an older version after the wait.
             gate.min_task = Some((uid, Instant::now()));
         }
         gate.allows_stale = allows_stale;
-        match self.execute_locally(executor, &gate).await {
+        match self.execute_locally(executor, gate).await {
             LocalOutcome::Answered(response) => Ok(response),
             LocalOutcome::Overloaded(error) => Err(error),
-            LocalOutcome::Failed(error) => Err(build_failure_error(Some(error))),
+            LocalOutcome::Failed(error) => Err(build_failure_error(Some(&error))),
             LocalOutcome::Unsuitable if self.state.get_serving_state().can_serve => {
                 Err(build_refusal("has no usable read lease, and runs with `--stale-reads refuse`"))
             }
@@ -400,7 +288,7 @@ impl ReadCoordinator {
     }
 
     fn refuse_skipped_uid(&self, gate: &ReadGate) -> Result<(), ApiError> {
-        let Some((task_uid, _)): Option<(TaskUid, _)> = gate.min_task else { return Ok(()) };
+        let Some((task_uid, _)) = gate.min_task else { return Ok(()) };
         let serving = self.state.get_serving_state();
         let Some(gap) = serving.skipped_task_uids.iter().find(|gap| gap.contains(&task_uid)) else {
             return Ok(());
