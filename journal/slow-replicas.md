@@ -47,6 +47,9 @@ the search path has no new check.
 
 - After 30 s with a stuck bare majority the leader sent holds, and the next task then waited 2.8 s
   more, because it was again not due. A majority that already holds its searches is no longer waited for.
+- A node counted as fresh only once its lease had been usable. A replacement on a slow link, always
+  0.5 s behind, got leases whose holds it never caught up with, so it never became a voter. A lease
+  that is being renewed now counts.
 - The first model of holds kept requests and replies in transit, and had 62.6 million states. A
   request that may arrive at any time covers the same interleavings.
 

@@ -23,7 +23,7 @@ pub struct Freshness {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LeaseStatus {
     Usable,
-    /// The lease has been usable, and is usable again once the batches of a hold are published.
+    /// The lease is being renewed, and is usable once a few more batches are published.
     Held,
     Absent,
 }
@@ -34,8 +34,8 @@ struct Lease {
     expires_at: Duration,
     /// Never decreases within a session.
     required_batch_count: u64,
-    /// Whether the lease has been usable, and each renewal since then was granted.
-    is_established: bool,
+    /// Whether the last request was granted, which shows that the replica is near the majority.
+    is_renewed: bool,
 }
 
 /// Every task acknowledged before `requested_at` has a uid below `task_count`.
@@ -68,7 +68,7 @@ impl LeaseState {
             LeaseStatus::Absent
         } else if has_bound && count_batches(position) >= lease.required_batch_count {
             LeaseStatus::Usable
-        } else if lease.is_established {
+        } else if lease.is_renewed {
             LeaseStatus::Held
         } else {
             LeaseStatus::Absent
@@ -94,15 +94,12 @@ impl LeaseState {
         session_nonce: u64,
         grant: Option<Grant>,
         requested_at: Duration,
-        position: Option<AppliedPosition>,
     ) {
-        let get_status = |state: &Self| state.get_status(session_nonce, position, requested_at);
-        let was_established = get_status(self) != LeaseStatus::Absent;
-        self.lease.is_established = false;
+        self.lease.is_renewed = false;
         if let Some(Grant { duration, required_batch_count }) = grant {
             self.hold_reads(session_nonce, required_batch_count);
             self.lease.expires_at = requested_at + duration - duration / CLOCK_DRIFT_DIVISOR;
-            self.lease.is_established = was_established || get_status(self) == LeaseStatus::Usable;
+            self.lease.is_renewed = true;
         }
     }
 
@@ -156,16 +153,16 @@ mod tests {
         let (requested_at, duration) = (Duration::from_secs(10), Duration::from_secs(2));
         state.add_observation(CommitObservation { requested_at, task_count: 3 }, batch_count);
         let grant = required_count.map(|count| Grant { duration, required_batch_count: count });
-        state.renew_lease(NONCE, grant, requested_at, create_position(batch_count));
+        state.renew_lease(NONCE, grant, requested_at);
     }
 
     #[test]
     fn lease_needs_its_batches_its_session_and_a_bound_and_expires_early() {
         let mut state = LeaseState::default();
         renew_lease(&mut state, Some(2), 2);
-        assert_eq!(get_status(&state, 2, 10_001), LeaseStatus::Absent);
+        assert_eq!(get_status(&state, 2, 10_001), LeaseStatus::Held);
         renew_lease(&mut state, Some(5), 2);
-        assert_eq!(get_status(&state, 4, 10_001), LeaseStatus::Absent);
+        assert_eq!(get_status(&state, 4, 10_001), LeaseStatus::Held);
         assert_eq!(get_status(&state, 5, 11_799), LeaseStatus::Usable);
         assert_eq!(get_status(&state, 5, 11_800), LeaseStatus::Absent);
         let status = state.get_status(NONCE + 1, create_position(5), Duration::from_secs(10));

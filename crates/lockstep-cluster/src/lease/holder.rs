@@ -341,7 +341,7 @@ impl LeaseHolder {
                 CommitObservation { requested_at, task_count: reply.committed_task_count };
             state.add_observation(observation, count_tasks(progress.position));
             if is_same_session {
-                state.renew_lease(session_nonce, reply.grant, requested_at, progress.position);
+                state.renew_lease(session_nonce, reply.grant, requested_at);
             }
         });
         if is_same_session && reply.grant.is_some_and(|grant| grant.required_batch_count == 0) {

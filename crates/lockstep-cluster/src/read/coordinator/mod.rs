@@ -206,7 +206,7 @@ impl ReadCoordinator {
             let next_task =
                 self.state.wait_for_task(count_tasks(position), max_wait.min(recheck_interval));
             Box::pin(next_task).await;
-recheck_interval = MAX_RECHECK_INTERVAL.min(recheck_interval * 2);
+            recheck_interval = MAX_RECHECK_INTERVAL.min(recheck_interval * 2);
         }
     }
 
