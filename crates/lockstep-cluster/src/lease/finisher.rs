@@ -183,13 +183,17 @@ impl BatchFinisher {
     fn update_table(&self, update: impl FnOnce(&mut LeaseTable, Duration)) {
         if let Some(term) = self.context.consensus.get_view().get_leading_term() {
             self.with_leader_state(term, |leader, now| update(&mut leader.table, now));
-            self.finish_wakeup.notify_one();
-            self.hold_wakeup.notify_one();
+            self.wake_loops();
         }
     }
 
+    fn wake_loops(&self) {
+        self.finish_wakeup.notify_one();
+        self.hold_wakeup.notify_one();
+    }
+
     async fn handle_report(self: Arc<Self>, report: Report) {
-        self.update_table(|table, now| table.record_report(report, now));
+        self.update_table(|table, now| _ = table.record_report(report, now));
     }
 
     async fn handle_release(self: Arc<Self>, Release(session): Release) {
@@ -220,9 +224,11 @@ impl BatchFinisher {
         let max_holder_count =
             if session.node_id == view.node_id { usize::MAX } else { MAX_NAMED_HOLDER_COUNT };
         self.retention.record_report(term, session.node_id, request.retention);
-        let reply = self.with_leader_state(term, |LeaderState { table, members, .. }, now| {
+        self.with_leader_state(term, |LeaderState { table, members, .. }, now| {
             let has_retry_permit = members.record_request(&request, now);
-            table.record_report(request.report, now);
+            if table.record_report(request.report, now) {
+                self.wake_loops();
+            }
             let is_throttled = members.has_member_in_stage(CatchUpStage::BulkWritesThrottled);
             let holders = table.list_timely_holders(now);
             LeaseReply {
@@ -237,10 +243,7 @@ impl BatchFinisher {
                     || members.has_member_in_stage(CatchUpStage::MergesDeferred),
                 are_large_writes_throttled: is_throttled,
             }
-        });
-        self.finish_wakeup.notify_one();
-        self.hold_wakeup.notify_one();
-        reply
+        })
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -351,7 +354,7 @@ impl BatchFinisher {
         let Some(member) = view.members.get(&request.session.node_id) else { return };
         let timeout = self.context.config.lease_duration;
         if let Ok(report) = self.context.endpoint.call(&member.address, &request, timeout).await {
-            self.update_table(|table, now| table.record_report(report, now));
+            self.update_table(|table, now| _ = table.record_report(report, now));
         }
     }
 

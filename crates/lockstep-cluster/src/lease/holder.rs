@@ -27,6 +27,8 @@ use crate::snapshot::SnapshotClient;
 /// How far the leader's wall clock may be ahead of this node's in a staleness estimate.
 const WALL_CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(1);
 
+const LARGE_CLUSTER_MEMBER_COUNT: usize = 16;
+
 struct Renewal {
     session_nonce: u64,
     requested_at: Duration,
@@ -280,6 +282,7 @@ impl LeaseHolder {
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut requests = FuturesUnordered::new();
         let mut previous_view = view.borrow().clone();
+        let mut is_odd_tick = false;
         let mut newest_requested_at = Duration::ZERO;
         loop {
             tokio::select! {
@@ -291,7 +294,12 @@ impl LeaseHolder {
                         self.install_renewal(renewal);
                     }
                 }
-                _ = interval.tick() => requests.push(self.request_lease()),
+                _ = interval.tick() => {
+                    is_odd_tick = !is_odd_tick;
+                    if !(is_odd_tick && self.may_skip_renewal()) {
+                        requests.push(self.request_lease());
+                    }
+                }
                 Ok(()) = view.changed() => {
                     let current_view = view.borrow().clone();
                     if !previous_view.members.keys().eq(current_view.members.keys()) {
@@ -302,6 +310,14 @@ impl LeaseHolder {
                 }
             }
         }
+    }
+
+    /// In a large cluster, read replicas with a young lease renew half as often.
+    fn may_skip_renewal(&self) -> bool {
+        let view = self.context.consensus.get_view();
+        view.members.len() >= LARGE_CLUSTER_MEMBER_COUNT
+            && !view.is_voter(view.node_id)
+            && self.stays_fresh_for(self.context.config.lease_duration * 3 / 4)
     }
 
     async fn request_lease(&self) -> Option<Renewal> {

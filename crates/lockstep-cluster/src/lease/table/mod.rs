@@ -114,12 +114,16 @@ impl LeaseTable {
         now >= self.previous_leases_expire_at
     }
 
-    pub fn record_report(&mut self, report: Report, now: Duration) {
+    /// Returns whether the report may change a decision. That of an idle replica does not.
+    pub fn record_report(&mut self, report: Report, now: Duration) -> bool {
         let session = self.sessions.entry(report.session).or_default();
         session.last_seen_at = now;
         if session.must_recompute || session.is_released {
-            return;
+            return false;
         }
+        let has_news = !report.batches.is_empty()
+            || report.applied_batch_count > session.applied_batch_count
+            || report.held_batch_count > session.held_batch_count;
         session.applied_batch_count = session.applied_batch_count.max(report.applied_batch_count);
         session.held_batch_count = session.held_batch_count.max(report.held_batch_count);
         let covered_count = session.count_covered_batches();
@@ -127,6 +131,7 @@ impl LeaseTable {
         for batch in report.batches {
             session.reports.entry(batch.result.position.batch_uid).or_insert((now, batch));
         }
+        has_news
     }
 
     /// Whether the session took part in a tie, and must replay from its last verified checkpoint.

@@ -189,6 +189,21 @@ fn majority_that_already_holds_its_searches_is_not_waited_for() {
 }
 
 #[test]
+fn only_progress_or_a_result_is_news() {
+    let (mut fixture, session) = (Fixture::with_holders(1, 1), create_session(1));
+    for (applied_batch_count, held_batch_count, expected) in
+        [(1, 0, false), (2, 0, true), (2, 3, true), (2, 3, false)]
+    {
+        let report = Report { session, applied_batch_count, held_batch_count, batches: vec![] };
+        assert_eq!(fixture.table.record_report(report, fixture.now), expected);
+    }
+    let batches = vec![fixture.table.sessions[&session].reports[&0].1.clone()];
+    assert!(
+        fixture.table.record_report(Report { session, batches, ..Report::default() }, fixture.now)
+    );
+}
+
+#[test]
 fn majority_keeps_its_leases() {
     for (holder_count, keeps_lease) in [(3, true), (4, false)] {
         let mut fixture = Fixture::with_holders(holder_count, holder_count as usize - 1);
