@@ -66,3 +66,28 @@ An FST of ids would store every id a second time. Every caller of a lookup reads
 Numbers must keep their digits, which rules out parsers that build a tree of `f64`. One pass validates and canonicalizes a document, and borrows the input if it is canonical already. Upload validation runs at 500-570 MB/s on one core. Property tests compare it with `serde_json`, and a fuzz target covers it together with indexing.
 
 Trying files as users save them showed two silent misreads in CSV, both fixed: a space after each comma stayed in the values, and `PRICE:NUMBER` became a string column with that name. The `csv` parser joins an unclosed quote with all following rows without an error, so cells are checked for that separately. A title row is refused and not skipped: it cannot be told from a one-column file with an unquoted comma.
+
+## Merges that copy documents
+
+Recompression was 4.4 of the 18.4 core-seconds of a merge after 300 MB, because each segment trained its own dictionary.
+
+| Option | Verdict |
+| --- | --- |
+| Several dictionaries in one segment, with an index in each document | Not built: their number grows with every merge, and each takes 270 KB of cache |
+| The output keeps the dictionary of its largest input | Not built: a replica that skipped a merge would keep another dictionary for good, and never share a file again |
+| **One dictionary for each index, replaced by a rule on replicated sizes** | Chosen. The task that makes it due pins the documents, and the first user trains it, so no batch waits |
+
+The OnPair crate cannot encode with a stored dictionary, so the engine has its own matcher. Both rows were measured on the reference documents, on a machine with other load:
+
+| Matcher | MB/s |
+| --- | --- |
+| A double-array trie, one document at a time | 115 |
+| **A binary search over the 16 token lengths in a perfect hash table, eight documents at a time** | 170 |
+
+Wrong guess: that the second would reach 600 MB/s. It has no unpredictable branch, but runs about 137 instructions for each token.
+
+Each code depends only on the next 16 bytes. A patched document therefore keeps the codes before its change, and those after the first token boundary that both parses share. The result equals a full recompression, which a test checks, so files still do not depend on merge history.
+
+The table of ids now keeps 32 bits of each hash in 5-byte entries, so a merge sorts integers and reads no id. That costs about 1 byte for each document. The checksum and the length of the versions cost 5 more.
+
+A checksum covers the stored record and its ordinal, and not the JSON, so a merge verifies a document without decompressing it. The dictionary and the set of patched ordinals are on the heap: damage to either would change an answer without failing a record's checksum.

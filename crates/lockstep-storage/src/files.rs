@@ -25,8 +25,10 @@ const TEMPORARY_EXTENSION: &str = "tmp";
 const HEADROOM_DIVISOR: u64 = 50;
 const MAX_HEADROOM_BYTES: u64 = 512 << 20;
 
-/// Spare files take at most as much space as the used files, and leave this share of the disk free.
+/// Spare files take at most as much space as the used files, and leave this share of the disk free,
+/// up to a maximum.
 const FREE_SPACE_DIVISOR: u64 = 10;
+const MAX_FREE_SPACE_BYTES: u64 = 4 << 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Durability {
@@ -323,7 +325,9 @@ impl FileStore {
                 store.release_temporary_file(path, intact.map_or(0, |file| file.id.size_bytes));
             }
             let missing_bytes = store.disk().get_space(store.directory()).map_or(0, |space| {
-                (space.total_bytes / FREE_SPACE_DIVISOR).saturating_sub(space.available_bytes)
+                (space.total_bytes / FREE_SPACE_DIVISOR)
+                    .min(MAX_FREE_SPACE_BYTES)
+                    .saturating_sub(space.available_bytes)
             });
             store.free_spare_files(missing_bytes, used_bytes);
         }
@@ -351,8 +355,8 @@ impl FileStore {
         Ok(self.get_allocatable_bytes()? + self.directory.spares.lock().get_total_bytes())
     }
 
-    /// Frees spare files until a file can grow by `size_bytes`.
-    pub(crate) fn ensure_space(&self, size_bytes: u64) -> io::Result<()> {
+    /// Frees spare files until files can grow by `size_bytes`.
+    pub fn ensure_space(&self, size_bytes: u64) -> io::Result<()> {
         let missing_bytes = size_bytes.saturating_sub(self.get_allocatable_bytes()?);
         if missing_bytes > 0 {
             self.free_spare_files(missing_bytes, u64::MAX);

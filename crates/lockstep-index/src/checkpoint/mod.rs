@@ -241,10 +241,13 @@ impl Checkpointer {
         self.downloads.delete_downloads_except(&checkpoint.files)?;
         let find_missing_part =
             |id| io::Result::Ok(self.downloads.resume_download(id)?.map(|offset| (id, offset)));
-        Ok(map_in_parallel(checkpoint.files.clone(), find_missing_part)?
-            .into_iter()
-            .flatten()
-            .collect())
+        let parts = Vec::from_iter(
+            map_in_parallel(checkpoint.files.clone(), find_missing_part)?.into_iter().flatten(),
+        );
+        // The caller compares the free space with these bytes, and leaves a margin for payloads.
+        let missing_bytes: u64 = parts.iter().map(|(id, offset)| id.size_bytes - offset).sum();
+        self.files.ensure_space(missing_bytes + missing_bytes / 2)?;
+        Ok(parts)
     }
 
     pub fn install_checkpoint(
