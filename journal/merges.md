@@ -137,3 +137,30 @@ Until the merge ends, searches read 2.25 million documents in two large segments
 ## Lending priority to a preparation
 
 A thread cannot leave the idle class, so a preparation's pool has as many unstarted workers as started ones. A batch that has to wait starts them, and they inherit its priority and steal the remaining work. An idle-class thread can still hold a chunk, so the wait ends after 1 s for each 20 MB. A preparation that is still queued when its batch arrives is skipped. A unit test covers the takeover; its gain on a slow replica is not measured.
+
+## Structural merges
+
+A 300 MB replacement and its merge cost each replica 31 core-seconds, 18.4 of them in the merge. The figures below are CPU seconds for the merge of 3 million reference documents after such a task, one run each. The first is from a loaded machine, and the text and column formats changed between the two rows.
+
+| State | CPU, s |
+| --- | --- |
+| Documents copied; text sorted by ordinal for each term; columns rebuilt from JSON | 30.7 |
+| Posting lists merged field by field without a sort; columns merged from their codes | 14.0 |
+
+In the first state's profile the two radix sorts of the text merge took 13% of the time that was not compression, and reading JSON for columns about a sixth. The second profile is flat: no function has over 11%, and over half is the text section, which decodes, renumbers and encodes every posting and builds prefix covers again. That is 4.7 µs for each document. A segment's postings cannot be copied, because a replacement keeps its position in the order and so shifts every later ordinal.
+
+The target of 12 core-seconds for the task and its merge is missed: building the task's segment alone takes 13.4.
+
+### Folds
+
+A price list made its segment due for a full merge, although patches change no text. A *fold* keeps the ordinals and the text file, and rewrites only documents and columns: 9.1 s instead of 21.1 s for 3 million documents with every price changed (the second figure still rebuilt columns from JSON). A third of what remains is recompressing the ends of documents.
+
+This was rejected at first, because a replica that had not finished the previous merge would produce other files. The first version did, and the test of identical files caught it. A fold that is planned during a merge is now queued. When the merge ends, its output catches up to the fold's pinned state first, and becomes the fold's input. Replicas can still differ if one skips a whole fold, until the next full merge.
+
+### Memory
+
+The text merge used to hold eight shards whatever their size, and a table with one entry for each field and position, which an object keyed by part number made huge. Shards are now grouped by their input bytes. Each section kind estimates its peak, the scheduler reserves that from the node's budget, and a merge whose estimate exceeds 1 GiB writes several segments. Sections are merged one after the other, so their peaks do not add up.
+
+### Overload
+
+A merge in the idle class that a later saturation starved used to stay there. It is now abandoned after 30 s without spare CPU time and repeated at nice 10. Lending it threads, as preparations do, would not help: its sequential parts would still run on an idle-class thread.

@@ -283,3 +283,18 @@ fn a_large_merge_waits_for_the_memory_budget() {
     engine.engine.run_pending_merges(|| assert!(memory_budget.get_reserved_bytes() > 0)).unwrap();
     assert_eq!((engine.get_index().segments().len(), memory_budget.get_reserved_bytes()), (1, 0));
 }
+
+#[test]
+fn large_patch_layers_merge_outside_batches_and_the_newest_wins() {
+    let engine = TestEngine::new();
+    engine.apply_task(Task::update_settings(json!({ "searchableAttributes": ["name"] })));
+    engine.apply_task(create_price_list(0..400_000, 0));
+    for (ids, price) in [(0..66_000, 1), (60_000..126_000, 2), (0..10, 3)] {
+        engine.apply_task(create_price_list(ids, price));
+    }
+    let (old_bytes, expected) =
+        (engine.get_index().get_stats().index_bytes, list_documents(&engine.get_index()));
+    engine.engine.run_pending_merges(|| {}).unwrap();
+    assert!(engine.get_index().get_stats().index_bytes < old_bytes, "6,000 patches are superseded");
+    assert!(list_documents(&engine.get_index()) == expected);
+}
