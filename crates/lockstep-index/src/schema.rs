@@ -7,37 +7,50 @@ use std::sync::Arc;
 use crate::analysis::{SynonymMap, Tokenizer, find_fallback_title};
 use crate::scalars::ScalarRules;
 use crate::storage::Section;
-use crate::{RankingRule, Settings, is_path_within};
+use crate::{RankingRule, SETTING_NAMES, Settings, is_path_within};
 
 pub(crate) struct Schema {
     pub settings: Settings,
+    pub analyzer_version: u32,
     pub tokenizer: Tokenizer,
     pub synonyms: SynonymMap,
     /// The settings as JSON.
     pub section: Arc<Section>,
-    /// The hash of the canonical encoding of the settings.
+    /// The hash of the canonical encoding of the settings, and of the analyzer version.
     pub hash: blake3::Hash,
     has_scalar_terms: bool,
 }
 
 impl Schema {
-    pub fn new(settings: Settings) -> Arc<Self> {
+    pub fn new(settings: Settings, analyzer_version: u32) -> Arc<Self> {
         let json = serde_json::to_vec(&settings).expect("settings have only string keys");
-        Self::derive(settings, Section::from_heap(json))
+        Self::derive(settings, analyzer_version, Section::from_heap(json))
     }
 
-    pub fn open(section: Arc<Section>) -> io::Result<Arc<Self>> {
-        let settings = serde_json::from_slice(&section.bytes)?;
-        Ok(Self::derive(settings, section))
+    /// Returns a schema with other settings and the same analyzer.
+    pub fn with_settings(&self, settings: Settings) -> Arc<Self> {
+        Self::new(settings, self.analyzer_version)
     }
 
-    fn derive(settings: Settings, section: Arc<Section>) -> Arc<Self> {
+    /// Skips the settings of later releases. They keep their defaults until the cluster version
+    /// rises, after which this release no longer starts.
+    pub fn open(section: Arc<Section>, analyzer_version: u32) -> io::Result<Arc<Self>> {
+        let mut fields: serde_json::Map<_, _> = serde_json::from_slice(&section.bytes)?;
+        fields.retain(|name, _| SETTING_NAMES.contains(&name.as_str()));
+        Ok(Self::derive(serde_json::from_value(fields.into())?, analyzer_version, section))
+    }
+
+    fn derive(settings: Settings, analyzer_version: u32, section: Arc<Section>) -> Arc<Self> {
         let tokenizer = Tokenizer::new(&settings.get_tokenizer_options());
         let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
         Arc::new(Self {
             has_scalar_terms: ScalarRules::new(&settings, "").is_some(),
-            hash: blake3::hash(&settings.encode_canonically()),
+            hash: blake3::Hasher::new()
+                .update(&analyzer_version.to_le_bytes())
+                .update(&settings.encode_canonically())
+                .finalize(),
             settings,
+            analyzer_version,
             tokenizer,
             synonyms,
             section,
@@ -78,7 +91,7 @@ impl Schema {
                 settings.get_tokenizer_options(),
             )
         });
-        left == right
+        left == right && self.analyzer_version == other.analyzer_version
     }
 
     /// Whether both schemas build the same column sections.

@@ -5,6 +5,7 @@ mod table;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use lockstep_types::versions::select_analyzer_version;
 use lockstep_types::{ApiError, AppliedPosition, Digest, ErrorCode, TaskUid, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,8 @@ pub struct Version {
     /// `None` before the first batch.
     pub position: Option<AppliedPosition>,
     pub indexes: IndexTable,
+    /// That of the last batch, or of the one being applied.
+    pub(crate) engine_version: u32,
 }
 
 impl Version {
@@ -127,7 +130,11 @@ pub struct IndexView {
 }
 
 impl IndexView {
-    pub(crate) fn create_empty(epoch: TaskUid, created_at: TimestampMicros) -> Self {
+    pub(crate) fn create_empty(
+        epoch: TaskUid,
+        created_at: TimestampMicros,
+        engine_version: u32,
+    ) -> Self {
         Self {
             metadata: IndexMetadata {
                 created_at,
@@ -135,7 +142,7 @@ impl IndexView {
                 epoch,
                 ..Default::default()
             },
-            schema: Schema::new(Settings::default()),
+            schema: Schema::new(Settings::default(), select_analyzer_version(engine_version)),
             segments: Vec::new(),
             floors: FloorTable::default(),
             dictionary: IndexDictionary::default(),

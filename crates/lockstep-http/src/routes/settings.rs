@@ -65,8 +65,9 @@ async fn submit_patch(
     api: &Api,
     request: &mut Request,
     access: &Access,
-    patch: SettingsPatch,
+    mut patch: SettingsPatch,
 ) -> ApiResult {
+    patch.restrict_to_version(api.node.read_state(|state| state.cluster_version()))?;
     let operation = IndexOperation::UpdateSettings {
         index_uid: request.index_uid.clone(),
         allow_index_creation: access.allows_action(Action::IndexesCreate),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use lockstep_types::Checkpoint;
 use lockstep_types::encoding::{append_tagged, decode_tagged};
-use lockstep_types::versions::{Format, INDEX_MANIFEST};
+use lockstep_types::versions::{ANALYZER, Format, INDEX_MANIFEST};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,7 @@ struct Manifest {
     /// The index in `Checkpoint::files` and the byte range of each section.
     sections: Vec<(usize, Range<usize>)>,
     indexes: Vec<IndexRecord>,
+    engine_version: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +39,7 @@ struct IndexRecord {
     uid: String,
     metadata: IndexMetadata,
     settings: SectionId,
+    analyzer_version: u32,
     dictionary: DictionaryRecord,
     floor_layers: Vec<SectionId>,
     segments: Vec<SegmentRecord>,
@@ -146,6 +148,7 @@ impl RecordEncoder {
             uid: uid.clone(),
             metadata: index.metadata.clone(),
             settings: self.encode_section(&index.schema.section),
+            analyzer_version: index.schema.analyzer_version,
             dictionary: self.encode_dictionary(&index.dictionary),
             floor_layers: index
                 .floors
@@ -178,6 +181,7 @@ pub(super) fn encode_manifest(version: &Version, files: &[lockstep_types::IndexF
     encode_versioned(&Manifest {
         sections: encoder.sections.iter().map(locate_section).collect(),
         indexes,
+        engine_version: version.engine_version,
     })
 }
 
@@ -198,8 +202,11 @@ pub(super) fn open_version(
     let sections = manifest.sections.into_iter().map(open_section).try_collect()?;
     let decoder = RecordDecoder { store, sections, segment_ids: Mutex::default() };
     let indexes = map_in_parallel(manifest.indexes, |record| decoder.open_index(record))?;
-    let version =
-        Version { position: Some(checkpoint.position), indexes: indexes.into_iter().collect() };
+    let version = Version {
+        position: Some(checkpoint.position),
+        indexes: indexes.into_iter().collect(),
+        engine_version: manifest.engine_version,
+    };
     if !crate::migration::has_digest(&version, checkpoint.position.digest) {
         return Err(create_corruption_error("the manifest does not match the checkpoint's digest"));
     }
@@ -223,7 +230,8 @@ impl RecordDecoder<'_> {
     }
 
     fn open_index(&self, record: IndexRecord) -> io::Result<(String, Arc<IndexView>)> {
-        let schema = Schema::open(self.get_section(record.settings))?;
+        check_version(ANALYZER, record.analyzer_version)?;
+        let schema = Schema::open(self.get_section(record.settings), record.analyzer_version)?;
         let open_segments =
             |records| map_in_parallel(records, |record| self.open_segment(&record, &schema));
         let open_merge = |record: MergeRecord| {

@@ -97,10 +97,10 @@ mod tests {
     fn documents_must_match_the_digest_although_every_file_is_intact() {
         let directory = tempfile::tempdir().unwrap();
         let engine = Engine::open(directory.path(), Default::default()).unwrap();
-        let mut index = IndexView::create_empty(0, 0);
+        let mut index = IndexView::create_empty(0, 0, 0);
         index.metadata.totals.hash_sum = 1;
         let indexes = [("parts".to_owned(), Arc::new(index))].into_iter().collect();
-        let mut version = Version { position: None, indexes };
+        let mut version = Version { indexes, ..Version::default() };
         version.position =
             Some(AppliedPosition { batch_uid: 0, task_uid: 0, digest: version.compute_digest() });
         engine.install_version(version).unwrap();

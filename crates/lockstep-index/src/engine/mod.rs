@@ -186,6 +186,7 @@ impl Engine {
         if version.position.is_some_and(|position| position.batch_uid >= batch.uid) {
             return Err(io::Error::other(format!("batch {} is already applied", batch.uid)));
         }
+        version.engine_version = batch.engine_version;
         let has_version_1_rules = batch.engine_version == migration::ENGINE_VERSION;
         let mut outcomes = Vec::with_capacity(batch.tasks.len());
         for task in &batch.tasks {

@@ -23,7 +23,6 @@ use self::stored::StoredIndex;
 pub(crate) use self::stored::{decode_checkpoint, needs_migration};
 pub(crate) use self::tasks::apply_task;
 use crate::merge::plan_merges;
-use crate::schema::Schema;
 use crate::segment::DocumentSource;
 use crate::storage::{FileStore, create_corruption_error};
 use crate::{IndexView, MergePolicy, Settings, Version, iterate_fields};
@@ -61,8 +60,8 @@ fn rebuild_index(
     stored: StoredIndex,
 ) -> io::Result<IndexView> {
     let StoredIndex { metadata, settings_json, segments, .. } = stored;
-    let mut index = IndexView::create_empty(metadata.epoch, metadata.created_at);
-    index.schema = Schema::new(serde_json::from_slice(&settings_json)?);
+    let mut index = IndexView::create_empty(metadata.epoch, metadata.created_at, ENGINE_VERSION);
+    index.schema = index.schema.with_settings(serde_json::from_slice(&settings_json)?);
     index.metadata.primary_key = metadata.primary_key;
     index.metadata.updated_at = metadata.updated_at;
     index.metadata.next_sequence = metadata.next_sequence;

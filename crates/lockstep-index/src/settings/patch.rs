@@ -52,6 +52,9 @@ define_settings! {
     "versionAttribute" => InvalidSettingsVersionAttribute,
 }
 
+/// The settings that version 1 lacks, each with the cluster version that introduced it.
+const ADDED_SETTINGS: &[(&str, u32)] = &[("versionAttribute", 2)];
+
 /// Objects whose fields are patched one by one. Every other value is replaced as a whole.
 const MERGED_OBJECT_NAMES: [&str; 5] =
     ["typoTolerance", "minWordSizeForTypos", "wordPosition", "faceting", "pagination"];
@@ -93,6 +96,23 @@ impl SettingsPatch {
     /// The patch that resets every setting.
     pub fn reset_all() -> Self {
         Self(SETTING_NAMES.iter().map(|name| (name.to_string(), Value::Null)).collect())
+    }
+
+    /// Makes the patch valid on every member of a cluster of `cluster_version`. Drops the resets of
+    /// later settings, which still have their defaults, and refuses other values for them.
+    pub fn restrict_to_version(&mut self, cluster_version: u32) -> Result<(), ApiError> {
+        for (name, version) in
+            ADDED_SETTINGS.iter().filter(|(_, version)| *version > cluster_version)
+        {
+            if self.0.shift_remove(*name).is_some_and(|value| !value.is_null()) {
+                let message = format!(
+                    "The setting `{name}` needs cluster version {version}, and the cluster has \
+                     version {cluster_version}. Upgrade every node first."
+                );
+                return Err(ApiError::new(ErrorCode::FeatureNotEnabled, message));
+            }
+        }
+        Ok(())
     }
 
     /// The task's payload and its `details`: an equivalent patch in normal form.

@@ -3,7 +3,6 @@
 
 use std::io;
 
-use crate::schema::Schema;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::{IndexView, SegmentView, Settings};
@@ -31,7 +30,7 @@ pub(super) fn build_filter_segment(
     index: &IndexView,
     documents: &[String],
 ) -> io::Result<SegmentView> {
-    let schema = Schema::new(Settings {
+    let schema = index.schema.with_settings(Settings {
         searchable_attributes: Vec::new(),
         filterable_attributes: index.settings().filterable_attributes.clone(),
         ..Settings::default()

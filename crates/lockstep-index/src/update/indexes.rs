@@ -30,7 +30,7 @@ pub(super) fn create_index(
     primary_key: Option<&str>,
 ) -> Result<(), ApiError> {
     check_uid_unused(version, uid)?;
-    let mut index = IndexView::create_empty(task.uid, task.enqueued_at);
+    let mut index = IndexView::create_empty(task.uid, task.enqueued_at, version.engine_version);
     index.metadata.primary_key = primary_key.map(str::to_owned);
     version.indexes.insert(uid.to_owned(), Arc::new(index));
     Ok(())

@@ -24,7 +24,9 @@ pub(super) fn is_prepared_for(
     patch: &SettingsPatch,
 ) -> bool {
     let settings = patch.apply_to(index.settings());
-    settings.is_ok_and(|settings| has_sections_for(prepared, index, &Schema::new(settings)))
+    settings.is_ok_and(|settings| {
+        has_sections_for(prepared, index, &index.schema.with_settings(settings))
+    })
 }
 
 fn has_sections_for(prepared: &IndexView, index: &IndexView, schema: &Schema) -> bool {
@@ -41,7 +43,7 @@ pub(super) fn update_settings(
     patch: &SettingsPatch,
     prepared: Option<&IndexView>,
 ) -> Result<bool, TaskError> {
-    let schema = Schema::new(patch.apply_to(index.settings())?);
+    let schema = index.schema.with_settings(patch.apply_to(index.settings())?);
     let rebuilds_text = !schema.has_same_text(&index.schema);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
     let prepared = prepared.filter(|prepared| has_sections_for(prepared, index, &schema));

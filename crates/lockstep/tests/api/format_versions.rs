@@ -75,14 +75,16 @@ async fn check_migrated_node(cluster: &mut Cluster, answers: &Value) -> Result<V
     );
     let verification = client.send_json(Method::POST, "/cluster/verify", &json!({})).await?.body;
     assert_eq!(verification["verified"], true, "{verification}");
+    cluster.verify_convergence().await?;
     Ok(client.get_json("/cluster/digest").await?["digest"].take())
 }
 
 #[tokio::test]
 async fn an_early_and_a_late_checkpoint_migrate_to_the_same_state() -> Result<()> {
     let (mut killed, answers) = unpack_fixture("killed").await?;
-    let (mut stopped, _) = unpack_fixture("stopped").await?;
     let digest = check_migrated_node(&mut killed, &answers).await?;
+    drop(killed);
+    let (mut stopped, _) = unpack_fixture("stopped").await?;
     assert_eq!(check_migrated_node(&mut stopped, &answers).await?, digest);
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use lockstep_verify::history::{Availability, Failure};
-use lockstep_verify::{Cluster, WorkloadOptions};
+use lockstep_verify::{Cluster, Workload, WorkloadOptions};
 
 use crate::create_options;
 use crate::lost_disks::wait_for_status_field;
@@ -122,6 +122,13 @@ async fn rolling_restart_fails_no_request() -> Result<()> {
         cluster.start_node(node)?;
         cluster.wait_until_all_vote().await?;
     }
+    verify_no_request_failed(&mut cluster, workload).await
+}
+
+pub(crate) async fn verify_no_request_failed(
+    cluster: &mut Cluster,
+    workload: Workload,
+) -> Result<()> {
     let recorder = workload.get_recorder();
     cluster.verify_workload(workload).await?;
     let history = recorder.lock_history();

@@ -203,6 +203,11 @@ impl Cluster {
         self.nodes[node].arguments.extend(arguments.iter().map(ToString::to_string));
     }
 
+    /// Selects the binary of every later start and command.
+    pub fn set_binary(&mut self, binary: &Path) {
+        self.options.binary = binary.to_owned();
+    }
+
     /// Runs the binary with `arguments` and returns its standard output. Fails unless it succeeds.
     pub async fn run_command(&self, arguments: &[&str]) -> Result<String> {
         self.recorder.record_fault(format!("run lockstep {}", arguments.join(" ")));
