@@ -33,7 +33,7 @@ const MAX_CONCURRENT_WRITES: usize = 32;
 const MAX_RESERVE_DIVISOR: u64 = 8;
 /// Payloads up to this size leave only a part of the reserve, so that price changes outlast feeds.
 const MAX_PRIVILEGED_BYTES: u64 = 16 << 10;
-const PRIVILEGED_RESERVE_DIVISOR: u64 = 4;
+const PRIVILEGED_RESERVE_DIVISOR: u64 = 12;
 
 pub(crate) struct PayloadFiles {
     pub runtime: Runtime,

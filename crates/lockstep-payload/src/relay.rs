@@ -188,7 +188,7 @@ impl UploadCopy {
             let Some(relay) = &location.relay_address else { break read };
             let timeout = MIN_RELAY_TIMEOUT + *self.origin_read_time.lock() * RELAY_TIMEOUT_FACTOR;
             // A member outwaits its relay, which may have to find another relay itself.
-            let timeout = timeout * if is_voter { 1 } else { 2 + location.depth };
+            let timeout = timeout + timeout * (location.depth + u32::from(!is_voter)) / 4;
             let timeout = timeout.min(config.get_chunk_timeout());
             if let Ok(Ok(chunk)) = store.state.endpoint.call(relay, &read, timeout).await {
                 return Ok(chunk);

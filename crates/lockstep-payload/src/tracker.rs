@@ -24,8 +24,8 @@ struct ChunkReaders {
 }
 
 impl Tracker {
-    pub fn has_voter(&self, offset: u64) -> bool {
-        self.readers.get(&offset).is_some_and(|readers| !readers.voters.is_empty())
+    pub fn count_voters(&self, offset: u64) -> usize {
+        self.readers.get(&offset).map_or(0, |readers| readers.voters.len())
     }
 
     /// Returns the relay of a chunk, or `None` for the origin, and the count of non-voters through

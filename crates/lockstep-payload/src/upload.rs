@@ -21,7 +21,9 @@ use crate::{PayloadError, PayloadStore, compute_hash};
 const MAX_BUFFERED_PAUSE: Duration = Duration::from_millis(50);
 
 /// How long a non-voter waits for a voter to relay a chunk, before it reads from the origin.
-const MAX_VOTER_WAIT: Duration = Duration::from_millis(500);
+const FIRST_VOTER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long it then waits for the other voters, which may be slow or dead.
+const LAST_VOTER_TIMEOUT: Duration = Duration::from_millis(15);
 
 /// Names a staged body to any node. Holds the bytes of a small body; cheap to clone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,10 +144,15 @@ impl PayloadStore {
         let range = upload.file.wait_for_range(request.offset, config.chunk_bytes as u32);
         let Ok(length) = timeout(config.get_poll_interval(), range).await else { return Ok(None) };
         let mut location = ChunkLocation { length: length?, relay_address: None, depth: 0 };
-        if !request.is_voter && self.get_members().list_voter_peers().next().is_some() {
+        if !request.is_voter {
+            // The last voter of the chain is the one whose link is not yet in use.
+            let voter_count = self.get_members().list_voter_peers().count();
             let mut readers = tracker.subscribe();
-            let voter = readers.wait_for(|readers| readers.has_voter(request.offset));
-            drop(timeout(MAX_VOTER_WAIT, voter).await);
+            for (count, max_wait) in [(1, FIRST_VOTER_TIMEOUT), (voter_count, LAST_VOTER_TIMEOUT)] {
+                let count = count.min(voter_count);
+                let voters = readers.wait_for(|readers| readers.count_voters(request.offset) >= count);
+                drop(timeout(max_wait, voters).await);
+            }
         }
         // Only a voter's request wakes the waiting ones, or each chunk would wake them all repeatedly.
         tracker.send_if_modified(|tracker| {
