@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+use crate::Node;
 use crate::consensus::{ClusterView, ConsensusError};
-use crate::{ClusterConfig, Node};
 
 /// How often a leader change after a long attempt may extend the deadline of one request.
 const MAX_DEADLINE_EXTENSIONS: u32 = 3;
@@ -64,11 +64,6 @@ pub(crate) trait LeaderRequest:
     type Output: Serialize + DeserializeOwned + Send + 'static;
     const SERVICE: &'static str;
     const LANE: Lane = Lane::Control;
-
-    /// Returns how much longer than the request's deadline a working leader may need.
-    fn estimate_extra_duration(&self, _config: &ClusterConfig) -> Duration {
-        Duration::ZERO
-    }
 
     /// Runs on the caller before each attempt.
     fn begin_attempt(&mut self, _node: &Node, _view: &ClusterView) {}
@@ -163,7 +158,7 @@ impl Node {
                 Err(AttemptError::NotLeader) => last_error = None,
                 Err(AttemptError::OutcomeUnknown) => may_have_effect = true,
             }
-            // A bulk task that loses its leader during preparation has used up its deadline.
+            // An attempt that waited long for a leader which then failed has used up its deadline.
             if was_interrupted
                 && started_at.elapsed() >= retry_timeout / 2
                 && self.consensus.get_leaderless_duration() < self.config.raft.election_timeout
@@ -196,8 +191,7 @@ impl Node {
         request.begin_attempt(self, view);
         let remaining_duration = deadline.saturating_duration_since(Instant::now());
         let response_margin = self.config.raft.election_timeout;
-        let call_timeout =
-            remaining_duration + request.estimate_extra_duration(&self.config) + response_margin;
+        let call_timeout = remaining_duration + response_margin;
         let attempt_id = self.runtime.random.generate_u64();
         let attempt = Attempt { attempt_id, term: view.term, remaining_duration, request };
         if view.leader_id == Some(view.node_id) {

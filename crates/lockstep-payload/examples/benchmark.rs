@@ -121,7 +121,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         sleep(SMALL_PAYLOAD_INTERVAL).await;
     }
     println!("{:.2?} to all members", started_at.elapsed());
-    let copies = stores.iter().map(|store| store.get_usage().sent_bytes as f64 / 1e6 / payload_megabytes);
+    let copies =
+        stores.iter().map(|store| store.get_usage().sent_bytes as f64 / 1e6 / payload_megabytes);
     println!("copies sent by each member: {:.1?}", Vec::from_iter(copies));
     Ok(())
 }

@@ -150,7 +150,8 @@ impl PayloadStore {
             let mut readers = tracker.subscribe();
             for (count, max_wait) in [(1, FIRST_VOTER_TIMEOUT), (voter_count, LAST_VOTER_TIMEOUT)] {
                 let count = count.min(voter_count);
-                let voters = readers.wait_for(|readers| readers.count_voters(request.offset) >= count);
+                let voters =
+                    readers.wait_for(|readers| readers.count_voters(request.offset) >= count);
                 drop(timeout(max_wait, voters).await);
             }
         }

@@ -78,7 +78,11 @@ impl Network for ModelNetwork {
 
 /// Uploads a payload to member 0. Returns the time until every member but the slow one holds it,
 /// over the time of the client's transfer, and the copies that member 0 has sent.
-async fn measure_upload(member_count: u64, round_trip_ms: u64, slow_address: Option<&'static str>) -> (f64, f64) {
+async fn measure_upload(
+    member_count: u64,
+    round_trip_ms: u64,
+    slow_address: Option<&'static str>,
+) -> (f64, f64) {
     let (root, hosts) = (tempfile::tempdir().unwrap(), Arc::default());
     let system_runtime = create_runtime(TcpListener::bind("127.0.0.1:0").unwrap(), None).unwrap();
     let addresses = BTreeMap::from_iter((0..member_count).map(|id| (id, id.to_string())));
@@ -93,11 +97,16 @@ async fn measure_upload(member_count: u64, round_trip_ms: u64, slow_address: Opt
     let mut stores = Vec::new();
     for (id, address) in &addresses {
         let (hosts, round_trip) = (Arc::clone(&hosts), Duration::from_millis(round_trip_ms));
-        let network = Arc::new(ModelNetwork { address: address.clone(), hosts, round_trip, slow_address });
-        let runtime = Runtime { network, executor: Arc::new(InlineExecutor), ..system_runtime.clone() };
+        let network =
+            Arc::new(ModelNetwork { address: address.clone(), hosts, round_trip, slow_address });
+        let runtime =
+            Runtime { network, executor: Arc::new(InlineExecutor), ..system_runtime.clone() };
         let endpoint = Endpoint::new(&runtime);
         endpoint.set_cluster_id(1);
-        let store = PayloadStore::open(runtime, endpoint, root.path().join(address), config.clone()).await.unwrap();
+        let store =
+            PayloadStore::open(runtime, endpoint, root.path().join(address), config.clone())
+                .await
+                .unwrap();
         store.set_members(*id, addresses.clone(), (0..VOTER_COUNT).collect());
         stores.extend((Some(address.as_str()) != slow_address).then_some(store));
     }
@@ -136,7 +145,8 @@ async fn payload_reaches_every_member_soon_after_its_upload_ends() {
         (30, 2, Some("2")),
         (30, 2, Some("6")),
     ] {
-        let (duration_ratio, copy_count) = measure_upload(member_count, round_trip_ms, slow_address).await;
+        let (duration_ratio, copy_count) =
+            measure_upload(member_count, round_trip_ms, slow_address).await;
         if duration_ratio > 1.35 || copy_count > 1.5 {
             misses.push((member_count, round_trip_ms, slow_address));
         }

@@ -113,6 +113,9 @@ impl Entry {
     pub fn record_arrival(&mut self, arrival: Arrival, close_at: Instant) {
         let Arrival { submission, cost, arrived_at, deadline, responder } = arrival;
         let work = &mut self.work;
+        if submission.is_heartbeat && work.submission.is_none() {
+            return drop(responder.send(Ok(WriteStatus::Incomplete)));
+        }
         work.responders.retain(|responder| !responder.is_closed());
         work.responders.push(responder);
         work.close_at = close_at;

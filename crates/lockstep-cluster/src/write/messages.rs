@@ -32,6 +32,8 @@ pub(super) struct Submission {
     pub intent: Intent,
     /// Whether a leader has answered that the write is in the logged queue.
     pub is_queued: bool,
+    /// If set, `upload` is left out, because the leader has just answered `Queued`.
+    pub is_heartbeat: bool,
     /// If set, the write continues only if it is already in the queue or in the log.
     pub is_abandoned: bool,
     /// On the leader's clock.
@@ -57,6 +59,8 @@ pub(super) enum WriteStatus {
     /// No attempt of this request has registered the write, and none will.
     Rejected(ApiError),
     Queued,
+    /// Answers a heartbeat: the write is queued, but this leader has not received its payload.
+    Incomplete,
     /// A held write that no earlier write blocks, with the last registered task.
     Held(Option<TaskUid>),
 }

@@ -124,6 +124,7 @@ impl SubmitTask {
             index_uids,
             intent: Intent::Register,
             is_queued: false,
+            is_heartbeat: false,
             is_abandoned: false,
             sent_at: None,
         };
@@ -132,6 +133,7 @@ impl SubmitTask {
 
     /// Repeats the submission for as long as the leader answers `Queued`.
     async fn wait_for_decision(&mut self, node: &Node) -> Result<WriteStatus, ApiError> {
+        let mut is_heartbeat = false;
         loop {
             self.begin_attempt(node, &node.consensus.get_view());
             let Submission { is_queued, is_abandoned, .. } = self.submission;
@@ -139,8 +141,12 @@ impl SubmitTask {
             if is_abandoned && is_generated && !is_queued {
                 return Err(build_abandoned_error());
             }
-            match node.call_leader(self.clone(), node.config.write_timeout).await {
-                Ok(WriteStatus::Queued) => self.submission.is_queued = true,
+            let mut request = self.clone();
+            request.submission.is_heartbeat = is_heartbeat;
+            request.submission.upload.take_if(|_| is_heartbeat);
+            match node.call_leader(request, node.config.write_timeout).await {
+                Ok(WriteStatus::Queued) => (self.submission.is_queued, is_heartbeat) = (true, true),
+                Ok(WriteStatus::Incomplete) => is_heartbeat = false,
                 Ok(WriteStatus::Rejected(error)) => return Err(error),
                 Ok(status) => {
                     self.submission.is_queued = true;

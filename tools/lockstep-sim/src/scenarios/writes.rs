@@ -19,6 +19,7 @@ use crate::workload::{VALID_INDEX, create_document_write};
 const SMALL_BYTES: usize = 20;
 const MEDIUM_BYTES: usize = 100_000;
 const FEED_BYTES: usize = 3_000_000;
+const LARGE_BYTES: usize = 8 << 20;
 
 type Response = Arc<OnceLock<Result<TaskSummary, ErrorCode>>>;
 
@@ -87,6 +88,25 @@ impl Simulation {
     fn suspend_host(&mut self, index: usize, duration: Duration) {
         self.hosts[index].resume_at = self.now + duration;
         self.hosts[index].process.as_mut().expect("it is running").skipped_time += duration;
+    }
+
+    /// Makes every preparation take a lease period, and queues a settings change.
+    fn start_slow_settings_change(&mut self, leader: usize) -> Response {
+        (0..self.hosts.len())
+            .for_each(|index| self.get_process(index).engine.set_batches_stalled(true));
+        assert_eq!(self.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        let operation = IndexOperation::UpdateSettings {
+            index_uid: VALID_INDEX.into(),
+            allow_index_creation: true,
+        };
+        let response = self.send_request(
+            leader,
+            TaskRequest::new(TaskOperation::Index(operation)),
+            2,
+            SMALL_BYTES,
+        );
+        self.wait_for_queue_length(leader, 1);
+        response
     }
 
     fn assert_task_count_stays(&mut self, expected: u64) {
@@ -289,5 +309,30 @@ fn fast_clock_of_the_leader_moves_no_timestamp() {
         let timestamp = simulation.get_node(leader).read_state(|state| state.last_timestamp());
         let real_time = simulation.hosts[followers[0]].clock.get_wall_time_micros();
         assert!(timestamp.abs_diff(real_time) < 1_000_000, "{timestamp}, expected {real_time}");
+    });
+}
+
+#[test]
+fn small_write_passes_a_settings_change_and_a_prepared_one_is_prepared_again() {
+    run_cluster(3, |simulation, leader, _| {
+        let settings = simulation.start_slow_settings_change(leader);
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(2));
+        simulation.run_steps(WRITE_DURATION, |_| {});
+        let prepared = simulation.send_request(leader, create_request(), 0, MEDIUM_BYTES);
+        assert_eq!(simulation.wait_for_uid(&settings), Ok(3));
+        assert!(simulation.wait_until(|_| prepared.get().is_some()) >= LEASE_DURATION);
+        assert_eq!(simulation.wait_for_uid(&prepared), Ok(4));
+    });
+}
+
+#[test]
+fn settings_change_yields_to_a_large_write_that_has_a_waiter() {
+    run_cluster(1, |simulation, host, _| {
+        let settings = simulation.start_slow_settings_change(host);
+        let feed = simulation.send_request(host, create_request(), 0, LARGE_BYTES);
+        simulation.wait_for_queue_length(host, 2);
+        let waiter = simulation.send_request(host, create_request(), 0, SMALL_BYTES);
+        let uids = [feed, waiter, settings].map(|write| simulation.wait_for_uid(&write));
+        assert_eq!(uids, [Ok(2), Ok(3), Ok(4)]);
     });
 }

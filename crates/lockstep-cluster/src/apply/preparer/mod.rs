@@ -134,17 +134,20 @@ impl Preparer {
         }
     }
 
-    /// Returns the ids in `content` under the primary key that the registered tasks leave.
+    /// Returns whether the published version has every registered task within a lease period.
+    pub async fn wait_for_registered_tasks(&self) -> bool {
+        match self.context.consensus.read_state(|state| state.last_task_uid()) {
+            Some(uid) => self.state.wait_for_task(uid, self.context.config.lease_duration).await,
+            None => true,
+        }
+    }
+
+    /// Returns the ids in `content` under the primary key of the published version.
     pub async fn read_write_set(
         &self,
         operation: &IndexOperation,
         content: VerifiedPayload,
     ) -> Option<WriteSet> {
-        if let Some(uid) = self.context.consensus.read_state(|state| state.last_task_uid())
-            && !self.state.wait_for_task(uid, self.context.config.lease_duration).await
-        {
-            return None;
-        }
         let (operation, crashes) = (operation.clone(), self.crashes.clone());
         let read = self.context.call_engine(Priority::Foreground, move |engine| {
             let read = || engine.read_write_set(&operation, &content);

@@ -13,7 +13,7 @@ use futures::future::{Aborted, BoxFuture, FutureExt};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use lockstep_payload::PayloadError;
 use lockstep_tasks::{Command, MAX_QUEUED_WRITE_COUNT, Reply, RequestId, build_closed_write_error};
-use lockstep_types::{ApiError, ErrorCode, PayloadRef, WriteSet};
+use lockstep_types::{ApiError, ErrorCode, PayloadRef};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 
@@ -41,7 +41,7 @@ enum JobResult {
     /// The payload, and the membership epoch in which its majority was counted.
     Stored(Result<(PayloadRef, u64), PayloadError>),
     Prepared(Result<(), ApiError>),
-    WriteSetRead(Option<WriteSet>),
+    WriteSetRead(WriteSetState),
 }
 
 pub(super) struct Session<'a> {
@@ -222,9 +222,7 @@ impl<'a> Session<'a> {
         let Some(offset) = self.find_offset(id) else { return };
         let Entry { position, work } = &mut self.entries[offset];
         match result {
-            JobResult::WriteSetRead(write_set) => {
-                position.write_set = WriteSetState::Read(write_set)
-            }
+            JobResult::WriteSetRead(write_set) => position.write_set = write_set,
             JobResult::Stored(Ok(payload)) => {
                 work.payload = Some(payload);
                 work.stage =

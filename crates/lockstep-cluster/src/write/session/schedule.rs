@@ -233,7 +233,14 @@ impl<'a> Session<'a> {
             };
             preparer.read_write_set(submission.get_index_operation()?, content).await
         };
-        self.start_job(offset, read.map(JobResult::WriteSetRead));
+        let read_when_current = async move {
+            // A registered task may set the primary key.
+            JobResult::WriteSetRead(match preparer.wait_for_registered_tasks().await {
+                true => WriteSetState::Read(read.await),
+                false => WriteSetState::Unread,
+            })
+        };
+        self.start_job(offset, read_when_current);
     }
 
     /// Batches the tasks whose `StartBatch` was lost with an earlier leader, and closes payload ids
