@@ -55,13 +55,71 @@ pub fn append_selected<T: bytemuck::Pod>(values: &[T], mask: &[u64], output: &mu
     visit_set_bits(&mask[word_count..], |index| output.push(values[word_count * 64 + index]));
 }
 
+/// Counts the `rows` that have each value of the field at `shift`, in `counters`, which has an
+/// element for every value. The two counts of an element add up to the result. They take alternate
+/// rows, so that equal values wait less for each other's store.
+pub fn tally_field(rows: &[u64], shift: u32, counters: &mut [[u32; 2]]) {
+    assert!(counters.len().is_power_of_two(), "the field has {} values", counters.len());
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("popcnt") {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { x86::tally_with_avx512(rows, shift, counters) };
+    }
+    tally_each_row(rows, shift, counters);
+}
+
+#[inline(always)]
+fn tally_each_row(rows: &[u64], shift: u32, counters: &mut [[u32; 2]]) {
+    let Some(mask) = counters.len().checked_sub(1) else { return };
+    let (groups, remainder) = rows.as_chunks::<8>();
+    for group in groups {
+        for (index, row) in group.iter().enumerate() {
+            counters[(row >> shift) as usize & mask][index % 2] += 1;
+        }
+    }
+    remainder.iter().for_each(|row| counters[(row >> shift) as usize & mask][0] += 1);
+}
+
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
 
     use bytemuck::{Pod, cast, pod_read_unaligned};
 
-    use super::FieldRange;
+    use super::{FieldRange, tally_each_row};
+
+    /// Callers read rows in blocks, several times each. The hardware's prefetcher does not follow
+    /// that, so a pass loads the rows this far ahead.
+    const PREFETCH_DISTANCE: usize = 2048;
+    /// A field with at most this many values is counted by comparisons, 64 rows at a time.
+    const MAX_COMPARED_VALUE_COUNT: usize = 64;
+
+    #[target_feature(enable = "avx512bw,bmi2,popcnt")]
+    pub fn tally_with_avx512(rows: &[u64], shift: u32, counters: &mut [[u32; 2]]) {
+        let (mask, Some(first)) = (counters.len() - 1, rows.first()) else { return };
+        // The field of the condition that chose the rows is often a facet too.
+        let is_constant = |rows: &[u64]| (rows.iter().fold(0, |bits, row| bits | row ^ first) >> shift) as usize & mask == 0;
+        if is_constant(&rows[..rows.len().min(16)]) && is_constant(rows) {
+            counters[(first >> shift) as usize & mask][0] += rows.len() as u32;
+            return;
+        } else if counters.len() > MAX_COMPARED_VALUE_COUNT {
+            return tally_each_row(rows, shift, counters);
+        }
+        let (chunks, remainder) = rows.as_chunks::<64>();
+        tally_each_row(remainder, shift, counters);
+        for chunks in chunks.chunks(32) {
+            let (mut values, mut present) = ([[0_u8; 64]; 32], 0_u64);
+            for (values, chunk) in values.iter_mut().zip(chunks) {
+                *values = chunk.map(|row| (row >> shift) as u8 & mask as u8);
+                present |= chunk.iter().fold(0, |bits, row| bits | 1 << ((row >> shift) as usize & mask & 63));
+            }
+            super::visit_set_bits(&[present], |value| {
+                let expected = _mm512_set1_epi8(value as i8);
+                let matches = values[..chunks.len()].iter().map(|it| _mm512_cmpeq_epi8_mask(cast(*it), expected));
+                counters[value][0] += matches.map(u64::count_ones).sum::<u32>();
+            });
+        }
+    }
 
     #[target_feature(enable = "avx512f")]
     pub fn mark_with_avx512(chunks: &[[u64; 64]], range: FieldRange, mask: &mut [u64]) {
@@ -70,6 +128,7 @@ mod x86 {
         for (chunk, word) in chunks.iter().zip(mask) {
             let mut bytes = [0; 8];
             for (byte, rows) in bytes.iter_mut().zip(chunk.as_chunks::<8>().0) {
+                _mm_prefetch::<_MM_HINT_T1>(rows.as_ptr().wrapping_add(PREFETCH_DISTANCE).cast());
                 let distance = _mm512_sub_epi64(_mm512_and_si512(cast(*rows), field), low);
                 *byte = _mm512_cmple_epu64_mask(distance, span);
             }
@@ -85,6 +144,7 @@ mod x86 {
         for (chunk, word) in chunks.iter().zip(mask) {
             let mut outside = 0;
             for (index, rows) in chunk.as_chunks::<4>().0.iter().enumerate() {
+                _mm_prefetch::<_MM_HINT_T1>(rows.as_ptr().wrapping_add(PREFETCH_DISTANCE).cast());
                 let distance = _mm256_sub_epi64(_mm256_and_si256(cast(*rows), field), low);
                 let flags = _mm256_castsi256_pd(_mm256_cmpgt_epi64(distance, span));
                 outside |= (_mm256_movemask_pd(flags) as u64) << (4 * index);
@@ -140,6 +200,12 @@ mod tests {
                 // SAFETY: the processor has the feature that the function enables.
                 unsafe { x86::mark_with_avx2(rows.as_chunks().0, range, &mut other) };
                 assert_eq!(other, mask[..length / 64]);
+            }
+            for (rows, value_count) in [(&rows, 8), (&rows, 32), (&rows, 1024), (&vec![!0; length], 16)] {
+                let (mut counters, mut expected) = (vec![[0; 2]; value_count], vec![0; value_count]);
+                tally_field(rows, shift, &mut counters);
+                rows.iter().for_each(|row| expected[(row >> shift) as usize % value_count] += 1);
+                assert_eq!(Vec::from_iter(counters.iter().map(|[left, right]| left + right)), expected);
             }
             let (mut wide, mut narrow) = (vec![7], Vec::new());
             append_selected(&rows, &mask, &mut wide);

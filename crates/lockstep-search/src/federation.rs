@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Instant;
 
 use itertools::Itertools;
-use lockstep_index::columns::{ColumnValue, FieldView, MatchSet};
+use lockstep_index::columns::{ColumnValue, FieldView, MatchOutputs, MatchSet};
 use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::json;
@@ -122,7 +122,7 @@ fn execute_federation<'a>(
             Vec::from_iter(
                 segments
                     .zip(union)
-                    .map(|(segment, it)| MatchSet::from_documents(segment, it, paths)),
+                    .map(|(segment, it)| MatchSet::from_documents(segment, it, &MatchOutputs { facet_paths: paths, ..Default::default() })),
             )
         });
         total_hits +=
@@ -221,7 +221,7 @@ fn check_sort_compatibility(results: &[RankedQuery<'_>]) -> Result<(), ApiError>
 
 /// Returns the first `count` hits, each document once, and how many documents `distinct` removed.
 fn merge_hits<'a>(
-    results: &'a [RankedQuery<'a>],
+    results: &'a [RankedQuery<'_>],
     distinct: Option<&str>,
     count: usize,
 ) -> (Vec<FederatedHit<'a>>, usize) {

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use croaring::Bitmap;
 use itertools::Itertools;
-use lockstep_index::columns::{MatchSet, SortDirection, TopSelection, select_top_documents};
+use lockstep_index::columns::{MatchOutputs, MatchSet, SortDirection, TopSelection, select_top_documents};
 use lockstep_index::filter::{Filter, SegmentFilter, SplitFilter, WorkScale, select_matches};
 use lockstep_index::{IndexView, RankingRule, SegmentView};
 use lockstep_types::{ApiError, WorkContext};
@@ -185,7 +185,7 @@ impl<'a> QueryPlan<'a, '_> {
             is_degraded: ranking.degraded,
             ranking: Some(keep_hits(ranking, range)),
             matches: matches
-                .map(|(segment, it)| MatchSet::from_documents(segment, it, self.facet_paths))
+                .map(|(segment, it)| MatchSet::from_documents(segment, it, &self.describe_outputs(0)))
                 .collect(),
         })
     }
@@ -201,10 +201,14 @@ impl<'a> QueryPlan<'a, '_> {
         Some(self.request.filter.as_ref()?.bind_cancelable(segment, self.work))
     }
 
-    /// Returns the paths whose rows a search reads after its filter.
-    fn list_output_paths(&self) -> Vec<&str> {
-        let sort_path = self.criteria.first().filter(|_| !self.text.has_terms());
-        self.facet_paths.iter().copied().chain(sort_path.map(|&(path, _)| path)).collect()
+    /// `count` is the number of hits from the first.
+    fn describe_outputs(&self, count: usize) -> MatchOutputs<'_> {
+        let criterion = self.criteria.first().filter(|_| !self.text.has_terms());
+        MatchOutputs {
+            facet_paths: self.facet_paths,
+            value_limit: self.index.settings().faceting.max_values_per_facet,
+            top: criterion.map(|&(path, direction)| (path, direction, count)),
+        }
     }
 
     /// Returns the hits at the positions `range` among the documents of `page`.
@@ -221,14 +225,14 @@ impl<'a> QueryPlan<'a, '_> {
 
     fn rank_matches(&self, range: Range<usize>) -> Result<QueryResult<'a>, ApiError> {
         let texts = self.text.has_terms().then(|| self.text.find_matches()).transpose()?;
-        let (paths, mut matches, mut filters) = (self.list_output_paths(), Vec::new(), Vec::new());
+        let (outputs, mut matches, mut filters) = (self.describe_outputs(range.end), Vec::new(), Vec::new());
         for (number, segment) in self.index.segments().iter().enumerate() {
             let text = texts.map(|texts| &texts[number]);
             let filter = text
                 .is_none_or(|it| !it.documents.is_empty())
                 .then(|| self.bind_filter(segment))
                 .flatten();
-            matches.push(select_matches(segment, filter.as_ref(), text, &paths));
+            matches.push(select_matches(segment, filter.as_ref(), text, &outputs));
             filters.push(filter);
         }
         let total_hits: u64 = matches.iter().map(MatchSet::count_documents).sum();
@@ -271,7 +275,7 @@ impl<'a> QueryPlan<'a, '_> {
         let mut selection =
             (self.criteria.first().filter(|(path, _)| count > 0 && !self.is_restricted(path)))
                 .map(|&(path, direction)| (path, TopSelection::new(count, direction, keep_ties)));
-        let (paths, mut total_hits) = (self.list_output_paths(), 0);
+        let (outputs, mut total_hits) = (self.describe_outputs(count), 0);
         let mut page = PageBuilder::new(self.request.filter.as_ref(), &self.criteria);
         for (number, segment) in self.index.segments().iter().enumerate() {
             let filter = self.bind_filter(segment);
@@ -296,7 +300,7 @@ impl<'a> QueryPlan<'a, '_> {
                     continue;
                 }
             }
-            let matches = select_matches(segment, filter.as_ref(), None, &paths);
+            let matches = select_matches(segment, filter.as_ref(), None, &outputs);
             total_hits += matches.count_documents() as usize;
             page.add_documents(number, segment, |fields| matches.select_top(fields, count));
         }

@@ -7,7 +7,7 @@ use lockstep_codec::bitsets::contains_bit;
 
 use super::count::Decomposition;
 use super::field::subtract_all;
-use super::rows::{Lane, RowSet, WordSet};
+use super::rows::{CachedRows, Lane, ROWS_PER_FIRST_VALUE, RowMatches, WordSet};
 use super::*;
 use crate::SegmentView;
 
@@ -20,16 +20,13 @@ const ROWS_PER_PROBE: u64 = 4;
 const PROBES_PER_MEMBERSHIP_TEST: usize = 3;
 /// A dictionary is large if it has this many values for each one that is needed.
 const LARGE_DICTIONARY_RATIO: usize = 8;
-/// The first values of a facet are looked for among this many documents for each, and then among
-/// that many times more.
-const PREFIX_GROWTH: usize = 3;
 
 /// Live documents in up to three forms, each computed on first use from the one that it began in.
 pub struct MatchSet<'a> {
     segment: &'a SegmentView,
     count: u64,
     documents: OnceCell<Bitmap>,
-    rows: OnceCell<RowSet>,
+    rows: OnceCell<RowMatches<'a>>,
     /// The words that facets and sorting will read.
     words: WordSet,
     /// Large sets that probably make up most of the documents.
@@ -54,9 +51,9 @@ impl<'a> MatchSet<'a> {
         }
     }
 
-    /// `documents` must be live. `paths` are those of the facets and the sort criteria.
-    pub fn from_documents(segment: &'a SegmentView, documents: Bitmap, paths: &[&str]) -> Self {
-        let set = Self::new(segment, documents.cardinality(), WordSet::new(segment, paths));
+    /// `documents` must be live. `outputs` affect only the speed.
+    pub fn from_documents(segment: &'a SegmentView, documents: Bitmap, outputs: &MatchOutputs<'_>) -> Self {
+        let set = Self::new(segment, documents.cardinality(), outputs.list_words(segment));
         let is_most = set.count > u64::from(segment.live_count()) / 2;
         let anchors = Vec::from_iter(is_most.then(|| Anchor::from_all_documents(segment)));
         Self { documents: documents.into(), anchors, ..set }
@@ -72,8 +69,8 @@ impl<'a> MatchSet<'a> {
         Self { anchors: vec![anchor], is_anchor: true, ..set }
     }
 
-    pub(crate) fn from_rows(segment: &'a SegmentView, rows: RowSet, words: WordSet) -> Self {
-        let set = Self::new(segment, rows.get_ordinals().len() as u64, words);
+    pub(crate) fn from_rows(segment: &'a SegmentView, rows: RowMatches<'a>) -> Self {
+        let set = Self::new(segment, rows.count_documents(), WordSet::default());
         Self { rows: rows.into(), ..set }
     }
 
@@ -86,18 +83,22 @@ impl<'a> MatchSet<'a> {
             return self.segment.live();
         }
         self.documents.get_or_init(|| match self.rows.get() {
-            Some(rows) => Bitmap::of(rows.get_ordinals()),
+            Some(rows) => Bitmap::of(&rows.list_ordinals(usize::MAX)),
             None => self.anchors[0].documents.andnot(self.segment.get_deleted()),
         })
     }
 
     /// Returns the rows and the lane of `field`, if they are at hand or worth gathering.
-    fn find_rows<'b>(&'b self, field: &'b FieldView<'a>) -> Option<(&'b RowSet, &'b Lane<'a>)> {
-        let lane = field.lane.as_ref()?;
-        let is_sparse = self.count * MIN_GATHER_RATIO <= self.segment.document_count().into();
-        let gather = || RowSet::gather(self.segment, self.get_documents().to_vec(), self.words);
+    fn find_rows(&self, field: &FieldView<'a>) -> Option<(&RowMatches<'a>, Lane<'a>)> {
+        let (lane, segment) = (field.lane?, self.segment);
+        let is_sparse = self.count * MIN_GATHER_RATIO <= segment.document_count().into();
+        let gather = || {
+            let documents = if self.is_anchor { &self.anchors[0].documents } else { self.get_documents() };
+            let source = CachedRows::new(segment, documents.to_vec(), self.words);
+            RowMatches::new(segment, source.into(), &MatchOutputs::default(), |_, _| {})
+        };
         let rows = if is_sparse { Some(self.rows.get_or_init(gather)) } else { self.rows.get() };
-        Some((rows.filter(|rows| rows.has_lane(lane))?, lane))
+        Some((rows.filter(|rows| rows.has_lane(&lane))?, lane))
     }
 
     /// Returns few ascending documents that include the first `count` by `criteria` and then by
@@ -109,17 +110,14 @@ impl<'a> MatchSet<'a> {
     ) -> Vec<u32> {
         let first = match (criteria.first(), self.rows.get()) {
             _ if count == 0 => return Vec::new(),
-            (None, Some(rows)) => return rows.get_ordinals().iter().copied().take(count).collect(),
-            (_, Some(rows)) if rows.get_ordinals().len() <= count => {
-                return rows.get_ordinals().to_vec();
-            }
+            (None, Some(rows)) => return rows.list_ordinals(count).into_iter().take(count).collect(),
+            (_, Some(rows)) if self.count <= count as u64 => return rows.list_ordinals(count),
             (Some(&(field, direction)), Some(_)) => self.select_first(field, direction, count),
             (_, None) => None,
         };
-        let Some(mut ordinals) = first else {
+        let Some(ordinals) = first else {
             return select_top_documents(criteria, self.get_documents(), count).to_vec();
         };
-        ordinals.sort_unstable();
         if ordinals.len() > super::top::get_max_ranked_count(count) {
             return select_top_documents(criteria, &Bitmap::of(&ordinals), count).to_vec();
         }
@@ -133,7 +131,7 @@ impl<'a> MatchSet<'a> {
         count: usize,
     ) -> Option<Vec<u32>> {
         let (rows, lane) = self.find_rows(field)?;
-        rows.select_first((lane, field.base.as_ref()?), direction, count)
+        rows.select_first(lane, direction, count)
     }
 
     /// Adds the counts of the values of `field` to `output`. With `value_limit`, only that many
@@ -176,7 +174,7 @@ impl<'a> MatchSet<'a> {
             self.count_from_anchors(field, column, parts, output);
         } else if let Some(((rows, lane), column)) = self.find_rows(field).zip(base) {
             if is_sampled {
-                return output.columns.extend(count_ordinals(field, rows.get_ordinals()));
+                return output.columns.extend(count_ordinals(field, &rows.list_ordinals(usize::MAX)));
             }
             let mut tallies = vec![0; column.get_code_count() as usize];
             let others = rows.tally_codes(lane, &mut tallies);
@@ -271,10 +269,9 @@ impl<'a> MatchSet<'a> {
         // A document with several values would add to later values, whose counts are incomplete.
         field.lane.filter(|lane| !lane.has_exceptions)?;
         let first = loop {
-            document_count = document_count.saturating_mul(PREFIX_GROWTH);
-            let mut ordinals =
+            document_count = document_count.saturating_mul(ROWS_PER_FIRST_VALUE);
+            let ordinals =
                 self.select_first(field, SortDirection::Ascending, document_count)?;
-            ordinals.sort_unstable();
             let counts = Vec::from_iter(count_ordinals(field, &ordinals));
             // The last key may continue among the other documents.
             if counts.iter().any(|counts| counts.has_more_keys(limit)) {

@@ -53,6 +53,7 @@ pub use number_spelling::{DecimalMark, NumberSpelling, parse_number_spelling};
 pub use overlay::ColumnOverlay;
 pub(crate) use overlay::{CompactedLayers, merge_columns};
 pub(crate) use rank_directory::RankDirectory;
+pub use rows::MatchOutputs;
 pub(crate) use select::{BATCH_SIZE, compact_ordinals, filter_bitmap, visit_batches};
 pub use sort::{SortBound, SortDirection, SortKey, TopSelection};
 pub use table::Columns;

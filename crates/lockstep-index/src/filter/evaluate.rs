@@ -116,7 +116,7 @@ impl<'a> SegmentFilter<'a> {
         });
         if let Some(words) = *words {
             *ordinals = RowSet::gather(self.segment, std::mem::take(ordinals), words)
-                .into_matches(|block, mask| self.root.retain_rows(block, mask));
+                .select_ordinals(|block, mask| self.root.retain_rows(block, mask));
         } else {
             let length = self.root.retain_matches(ordinals);
             ordinals.truncate(length);

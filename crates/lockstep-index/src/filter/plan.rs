@@ -11,8 +11,8 @@ use croaring::Bitmap;
 use super::node::{Node, Operation};
 use super::{Condition, SegmentFilter};
 use crate::SegmentView;
-use crate::columns::rows::{CachedRows, WordSet};
-use crate::columns::{Anchor, CacheKey, MatchSet};
+use crate::columns::rows::{CachedRows, RowMatches};
+use crate::columns::{Anchor, CacheKey, MatchOutputs, MatchSet};
 use crate::text::TermDocuments;
 
 /// Rows are read for at most this fraction of a segment, or for at most this many documents.
@@ -29,15 +29,15 @@ const POSTINGS_PER_GATHERED_ROW: f64 = 6.0;
 /// Drivers with fewer documents in all are not worth a cache entry.
 const MIN_CACHED_POSTING_COUNT: f64 = 256.0;
 
-/// Returns the live documents of `segment` that are in `text` and match `filter`. `paths` are those
-/// of the facets and the sort criteria.
+/// Returns the live documents of `segment` that are in `text` and match `filter`. `outputs` affect
+/// only the speed.
 pub fn select_matches<'a>(
     segment: &'a SegmentView,
     filter: Option<&SegmentFilter<'_>>,
     text: Option<&Arc<TermDocuments>>,
-    paths: &[&str],
+    outputs: &MatchOutputs<'_>,
 ) -> MatchSet<'a> {
-    let output_words = WordSet::new(segment, paths);
+    let output_words = outputs.list_words(segment);
     let text_anchor = text.map(|text| Anchor::from_term(text.clone()));
     let Some(filter) = filter else {
         let anchor = text_anchor.unwrap_or_else(|| Anchor::from_all_documents(segment));
@@ -55,7 +55,7 @@ pub fn select_matches<'a>(
         };
         let anchors =
             text_anchor.map_or_else(|| filter.find_anchors(documents.cardinality()), |it| vec![it]);
-        return MatchSet::from_documents(segment, documents, paths).with_anchors(anchors);
+        return MatchSet::from_documents(segment, documents, outputs).with_anchors(anchors);
     }
     let list_ordinals = || Some(plan.list_ordinals()).filter(|_| !filter.is_canceled());
     let cached = (plan.posting_count >= MIN_CACHED_POSTING_COUNT)
@@ -70,13 +70,10 @@ pub fn select_matches<'a>(
     });
     // Lanes come first, because they are much cheaper to test.
     plan.tests.sort_by_key(|node| !node.has_lane_tests());
-    let selectivity: f64 = plan.tests.iter().map(|node| node.selectivity.sqrt()).product();
-    let expected_count = (source.rows.get_ordinals().len() as f64 * selectivity) as usize;
-    let rows =
-        source.rows.select_rows(&source.live_mask, output_words, expected_count, |block, mask| {
-            plan.tests.iter().for_each(|node| node.retain_rows(block, mask))
-        });
-    MatchSet::from_rows(segment, rows, output_words)
+    let rows = RowMatches::new(segment, source, outputs, |block, mask| {
+        plan.tests.iter().for_each(|node| node.retain_rows(block, mask))
+    });
+    MatchSet::from_rows(segment, rows)
 }
 
 /// The conjuncts of a filter, divided into drivers and tests.

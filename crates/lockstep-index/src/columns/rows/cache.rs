@@ -34,8 +34,8 @@ pub(crate) struct RowSetCache {
 /// The rows of a set of documents, deleted ones included.
 #[derive(Clone)]
 pub(crate) struct CachedRows {
-    pub rows: RowSet,
-    pub live_mask: Vec<u64>,
+    pub(super) rows: RowSet,
+    pub(super) live_mask: Vec<u64>,
     stamp: UpdateStamp,
     live_set_id: LiveSetId,
 }
@@ -95,11 +95,10 @@ impl CachedRows {
                 Some(stamps) => find_changed_rows(ordinals, stamps, self.stamp, &mut positions),
                 None => positions.extend(0..ordinals.len() as u32),
             }
-            let mut targets = positions.iter();
-            let changed = positions.iter().map(|&position| ordinals[position as usize]);
-            gather_rows(segment, word, changed, |row| {
-                rows[*targets.next().expect("each row has a position") as usize] = row
-            });
+            let changed = Vec::from_iter(positions.iter().map(|&position| ordinals[position as usize]));
+            let mut current = Vec::with_capacity(changed.len());
+            gather_rows(segment, word, &changed, &mut current);
+            positions.iter().zip(current).for_each(|(&position, row)| rows[position as usize] = row);
         }
         let max_cost = ordinals.len() / ROWS_PER_LOGGED_DELETE;
         match segment.live.log.list_deletes_since(self.live_set_id, max_cost) {

@@ -5,13 +5,14 @@
 //! and an update renumbers nothing.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use lockstep_codec::packed::{PackedLayout, find_partition_point};
 use lockstep_codec::row_kernels::FieldRange;
 use serde::{Deserialize, Serialize};
 
 use crate::columns::layout::FIRST_VALUE_CODE;
-use crate::columns::{Column, ColumnOverlay, ColumnValue, Columns};
+use crate::columns::{Column, ColumnKind, ColumnOverlay, ColumnValue, Columns};
 
 /// The lane code that says nothing about a document's values.
 pub(super) const EXCEPTION: u32 = 0;
@@ -24,6 +25,9 @@ pub(super) struct LaneLayout {
     pub entry_count: u32,
     pub coding: LaneCoding,
     pub has_exceptions: bool,
+    /// The even code between the numbers and the strings, which may stand for either.
+    #[serde(skip)]
+    pub mixed_gap: OnceLock<u32>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -49,7 +53,7 @@ impl LaneLayout {
 #[derive(Clone, Copy)]
 pub(in crate::columns) struct Lane<'a> {
     pub(super) layout: &'a LaneLayout,
-    section: &'a [u8],
+    columns: &'a Columns,
     /// Whether a row may have an even code, and whether it may have [`EXCEPTION`].
     pub(super) has_inexact_rows: bool,
     pub has_exceptions: bool,
@@ -66,10 +70,14 @@ impl<'a> Lane<'a> {
 
     /// Returns the lane as it is before any update.
     pub(super) fn new(columns: &'a Columns, index: usize) -> Self {
-        let (layout, section) = (&columns.rows.lanes[index], &*columns.section);
+        let layout = &columns.rows.lanes[index];
         let has_exceptions = layout.has_exceptions;
-        let lane = Self { layout, section, has_inexact_rows: false, has_exceptions };
+        let lane = Self { layout, columns, has_inexact_rows: false, has_exceptions };
         Self { has_inexact_rows: has_exceptions || lane.is_sampled(), ..lane }
+    }
+
+    pub(super) fn is_same(&self, other: &Lane) -> bool {
+        std::ptr::eq(self.layout, other.layout)
     }
 
     pub fn get_word(&self) -> usize {
@@ -116,10 +124,10 @@ impl<'a> Lane<'a> {
                 (index as usize..index as usize + 1, boundaries)
             }
             LaneCoding::Sets { ranges, codes } => {
-                (ranges.open(self.section).get_range(index as usize), Some(codes))
+                (ranges.open(&self.columns.section).get_range(index as usize), Some(codes))
             }
         };
-        let array = array.map(|array| array.open(self.section));
+        let array = array.map(|array| array.open(&self.columns.section));
         positions.map(move |position| array.map_or(position, |array| array.get(position)) as u32)
     }
 
@@ -135,6 +143,15 @@ impl<'a> Lane<'a> {
         2 * find_partition_point(0..self.layout.entry_count, |index| {
             self.get_boundary(index) < code
         })
+    }
+
+    pub(super) fn get_column(&self) -> Column<'a> {
+        let column = self.columns.get_table().find_column(ColumnKind::Values, &self.layout.path);
+        column.expect("a lane has a column")
+    }
+
+    pub(super) fn get_mixed_gap(&self) -> u32 {
+        *self.layout.mixed_gap.get_or_init(|| self.find_gap(self.get_column().get_string_codes().start))
     }
 
     /// Returns the lane code of a single value in an ordered lane over `column`.

@@ -8,8 +8,10 @@
 
 mod builder;
 mod cache;
+mod collectors;
 mod lane;
 mod lane_test;
+mod matches;
 mod pages;
 mod row_set;
 
@@ -20,6 +22,9 @@ pub(crate) use self::cache::{CachedRows, RowSetCache};
 pub(super) use self::lane::Lane;
 use self::lane::LaneLayout;
 pub(crate) use self::lane_test::LaneTest;
+pub use self::matches::MatchOutputs;
+pub(super) use self::matches::ROWS_PER_FIRST_VALUE;
+pub(crate) use self::matches::RowMatches;
 pub(super) use self::pages::RowChanges;
 pub(crate) use self::row_set::{RowBlock, RowSet, WordSet};
 

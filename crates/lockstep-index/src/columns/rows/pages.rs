@@ -15,8 +15,8 @@ use crate::{SegmentView, get_top_level_name};
 
 /// After this many updates, most pages have changed anyway.
 const MAX_HISTORY_LENGTH: usize = 1024;
-/// This many rows are loading while one is read. A power of two.
-const PREFETCH_DISTANCE: usize = 64;
+/// The rows of one batch load while those of the previous one are read.
+const GATHER_BATCH_LENGTH: usize = 128;
 
 type Page = [[u8; 8]; PAGE_LENGTH];
 
@@ -73,9 +73,8 @@ impl RowChanges {
         for (index, layout) in base.rows.lanes.iter().enumerate() {
             let Some(ordinals) = ordinals.get(get_top_level_name(&layout.path)) else { continue };
             let lane = Lane::new(base, index);
-            let [column, updated] = [base, update]
-                .map(|it| it.get_table().find_column(ColumnKind::Values, &layout.path));
-            let codes = encode_rows(lane, &column.expect("a lane has a column"), updated, ordinals);
+            let updated = update.get_table().find_column(ColumnKind::Values, &layout.path);
+            let codes = encode_rows(lane, &lane.get_column(), updated, ordinals);
             self.inexact_lanes |= u32::from(codes.iter().any(|code| code % 2 == 0)) << index;
             self.exception_lanes |= u32::from(codes.contains(&(EXCEPTION as u16))) << index;
             has_changes |= self.write_lane(base, lane, ordinals, &codes, stamp);
@@ -177,28 +176,21 @@ fn encode_rows(lane: Lane, column: &Column, updated: Option<Column>, ordinals: &
     lane_codes
 }
 
-/// Calls `store` with `word` of the current row of each of `ordinals`, in order.
-#[inline]
-pub(super) fn gather_rows(
-    segment: &SegmentView,
-    word: usize,
-    ordinals: impl Iterator<Item = u32>,
-    mut store: impl FnMut(u64),
-) {
-    let (changed, stored) =
-        (&*segment.overlay().rows.words[word], get_stored_pages(segment.columns(), word));
-    let (mut loading, mut count) = ([&[0; 8]; PREFETCH_DISTANCE], 0);
-    ordinals.for_each(|ordinal| {
-        let page = changed.get_page(stored, ordinal as usize / PAGE_LENGTH);
-        let row = &page[ordinal as usize % PAGE_LENGTH];
+/// Appends `word` of the current row of each of `ordinals` to `output`.
+pub(super) fn gather_rows(segment: &SegmentView, word: usize, ordinals: &[u32], output: &mut Vec<u64>) {
+    let (changed, stored) = (&*segment.overlay().rows.words[word], get_stored_pages(segment.columns(), word));
+    let load_row = |ordinal: u32| {
+        let row = &changed.get_page(stored, ordinal as usize / PAGE_LENGTH)[ordinal as usize % PAGE_LENGTH];
         prefetch_line(row, 0);
-        let loaded = std::mem::replace(&mut loading[count % PREFETCH_DISTANCE], row);
-        if count >= PREFETCH_DISTANCE {
-            store(u64::from_le_bytes(*loaded));
-        }
-        count += 1;
-    });
-    for index in count.saturating_sub(PREFETCH_DISTANCE)..count {
-        store(u64::from_le_bytes(*loading[index % PREFETCH_DISTANCE]));
+        row
+    };
+    let (first, later) = ordinals.split_at(ordinals.len().min(GATHER_BATCH_LENGTH));
+    let mut loading = [&[0; 8]; GATHER_BATCH_LENGTH];
+    loading.iter_mut().zip(first).for_each(|(row, &ordinal)| *row = load_row(ordinal));
+    for batch in later.chunks(GATHER_BATCH_LENGTH) {
+        let rows = loading.iter_mut().zip(batch).map(|(row, &next)| std::mem::replace(row, load_row(next)));
+        output.extend(rows.map(|row| u64::from_le_bytes(*row)));
     }
+    loading[..first.len()].rotate_left(later.len() % GATHER_BATCH_LENGTH);
+    output.extend(loading[..first.len()].iter().map(|row| u64::from_le_bytes(**row)));
 }
