@@ -61,7 +61,10 @@ pub fn append_selected<T: bytemuck::Pod>(values: &[T], mask: &[u64], output: &mu
 pub fn tally_field(rows: &[u64], shift: u32, counters: &mut [[u32; 2]]) {
     assert!(counters.len().is_power_of_two(), "the field has {} values", counters.len());
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("popcnt") {
+    if is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("bmi2")
+        && is_x86_feature_detected!("popcnt")
+    {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { x86::tally_with_avx512(rows, shift, counters) };
     }
@@ -98,7 +101,9 @@ mod x86 {
     pub fn tally_with_avx512(rows: &[u64], shift: u32, counters: &mut [[u32; 2]]) {
         let (mask, Some(first)) = (counters.len() - 1, rows.first()) else { return };
         // The field of the condition that chose the rows is often a facet too.
-        let is_constant = |rows: &[u64]| (rows.iter().fold(0, |bits, row| bits | row ^ first) >> shift) as usize & mask == 0;
+        let is_constant = |rows: &[u64]| {
+            (rows.iter().fold(0, |bits, row| bits | row ^ first) >> shift) as usize & mask == 0
+        };
         if is_constant(&rows[..rows.len().min(16)]) && is_constant(rows) {
             counters[(first >> shift) as usize & mask][0] += rows.len() as u32;
             return;
@@ -111,11 +116,15 @@ mod x86 {
             let (mut values, mut present) = ([[0_u8; 64]; 32], 0_u64);
             for (values, chunk) in values.iter_mut().zip(chunks) {
                 *values = chunk.map(|row| (row >> shift) as u8 & mask as u8);
-                present |= chunk.iter().fold(0, |bits, row| bits | 1 << ((row >> shift) as usize & mask & 63));
+                present |= chunk
+                    .iter()
+                    .fold(0, |bits, row| bits | 1 << ((row >> shift) as usize & mask & 63));
             }
             super::visit_set_bits(&[present], |value| {
                 let expected = _mm512_set1_epi8(value as i8);
-                let matches = values[..chunks.len()].iter().map(|it| _mm512_cmpeq_epi8_mask(cast(*it), expected));
+                let matches = values[..chunks.len()]
+                    .iter()
+                    .map(|it| _mm512_cmpeq_epi8_mask(cast(*it), expected));
                 counters[value][0] += matches.map(u64::count_ones).sum::<u32>();
             });
         }
@@ -201,11 +210,17 @@ mod tests {
                 unsafe { x86::mark_with_avx2(rows.as_chunks().0, range, &mut other) };
                 assert_eq!(other, mask[..length / 64]);
             }
-            for (rows, value_count) in [(&rows, 8), (&rows, 32), (&rows, 1024), (&vec![!0; length], 16)] {
-                let (mut counters, mut expected) = (vec![[0; 2]; value_count], vec![0; value_count]);
+            for (rows, value_count) in
+                [(&rows, 8), (&rows, 32), (&rows, 1024), (&vec![!0; length], 16)]
+            {
+                let (mut counters, mut expected) =
+                    (vec![[0; 2]; value_count], vec![0; value_count]);
                 tally_field(rows, shift, &mut counters);
                 rows.iter().for_each(|row| expected[(row >> shift) as usize % value_count] += 1);
-                assert_eq!(Vec::from_iter(counters.iter().map(|[left, right]| left + right)), expected);
+                assert_eq!(
+                    Vec::from_iter(counters.iter().map(|[left, right]| left + right)),
+                    expected
+                );
             }
             let (mut wide, mut narrow) = (vec![7], Vec::new());
             append_selected(&rows, &mask, &mut wide);

@@ -7,12 +7,12 @@ mod harness;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
 use harness::TestEngine;
-use lockstep_bench::workload::{Catalog, Change, Mix, Random, Revision, encode_id};
+use lockstep_bench::workload::{Catalog, Change, Mix, Random, Revision, Schema, encode_id};
 use lockstep_index::Version;
 use lockstep_search::*;
 use lockstep_types::{ApiError, IndexEngine, IndexOperation, WorkContext, WriteMethod};
@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 #[global_allocator]
 static ALLOCATOR: lockstep_runtime::CachingAllocator = lockstep_runtime::CachingAllocator;
 
-const WORST_CASE_COUNT: u64 = 16;
+const WORST_CASE_COUNT: u64 = 21;
 
 #[derive(Parser)]
 struct Options {
@@ -44,6 +44,12 @@ struct Options {
     /// Indexes the lines of this file, repeated up to `--documents`, and searches for their words.
     #[arg(long)]
     names: Option<PathBuf>,
+    /// Times the search bodies on the lines of these files, in turns. A file's name is their kind.
+    #[arg(long)]
+    requests: Vec<PathBuf>,
+    /// Applies an update task after this many searches, so that caches must follow it.
+    #[arg(long)]
+    searches_per_update: Option<usize>,
     #[arg(long, default_value_t = 20_000)]
     searches: usize,
     /// Untimed requests before those. The default is a quarter of `--searches`.
@@ -71,15 +77,26 @@ fn load_catalog(engine: &TestEngine, catalog: &Catalog, update_count: u64) {
             engine.write_documents(&uid, WriteMethod::Replace, catalog.encode_update(&update));
         }
         for number in 1..=(update_count as f64 * catalog.compute_index_weight(index)) as u64 {
-            let update = catalog.generate_update(index, number);
-            let payload = catalog.encode_update(&update);
-            match update.change {
-                Change::Write => engine.write_documents(&uid, WriteMethod::Replace, payload),
-                Change::Price => engine.write_documents(&uid, WriteMethod::Update, payload),
-                Change::Delete => engine.delete_documents(&uid, payload),
-            }
+            apply_update(engine, catalog, index, number);
         }
     }
+}
+
+fn apply_update(engine: &TestEngine, catalog: &Catalog, index: u64, number: u64) {
+    let (uid, update) = (Catalog::get_index_uid(index), catalog.generate_update(index, number));
+    let payload = catalog.encode_update(&update);
+    match update.change {
+        Change::Write => engine.write_documents(&uid, WriteMethod::Replace, payload),
+        Change::Price => engine.write_documents(&uid, WriteMethod::Update, payload),
+        Change::Delete => engine.delete_documents(&uid, payload),
+    }
+}
+
+/// Returns the name of the file at `path`, and its requests.
+fn read_requests(path: &Path) -> (&str, Vec<Value>) {
+    let text = std::fs::read_to_string(path).unwrap();
+    let requests = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    (path.file_stem().unwrap().to_str().unwrap(), requests)
 }
 
 fn load_names(engine: &TestEngine, names: &[&str], document_count: u64) {
@@ -162,6 +179,23 @@ fn generate_worst_case(catalog: &Catalog, size: u64, number: u64) -> (&'static s
         14 => (
             "facet-search-q",
             json!({"facetName": "brand", "facetQuery": part.brand[..2], "q": name}),
+        ),
+        15 => ("distinct", json!({"q": name, "distinct": "brand"})),
+        16 => ("distinct-pages", json!({"q": name, "distinct": "price", "page": 1 + number % 3})),
+        17 => ("distinct-facets", json!({"q": name, "distinct": "price", "facets": ["brand"]})),
+        18 => ("threshold", json!({"q": name, "rankingScoreThreshold": 0.5})),
+        19 if catalog.schema != Schema::Reference => {
+            let (make, year) = (part.fits[0].get_names().0, part.fits[0].year_from);
+            let (condition, facet) = match part.id % 2 {
+                0 => (String::new(), "fits.make"),
+                _ => (format!("make = {make} AND "), "fits.model"),
+            };
+            let filter = format!("fits.{{{condition}yearFrom <= {year} AND yearTo >= {year}}}");
+            ("selector", json!({"filter": filter, "facets": [facet], "limit": 0}))
+        }
+        19 => (
+            "range-facets",
+            json!({"filter": format!("price {price} TO {}", price * 2), "facets": ["brand"]}),
         ),
         _ => {
             let queries = (0..catalog.index_count)
@@ -265,7 +299,7 @@ fn main() {
     if let Some(step) = options.price_change_step {
         change_prices(&engine, catalog, step);
     }
-    let (version, uid, size) =
+    let (mut version, uid, size) =
         (engine.get_version(), Catalog::get_index_uid(0), catalog.compute_index_size(0));
     let index = version.get_index(&uid).unwrap();
     let sizes: Vec<_> = index
@@ -284,8 +318,12 @@ fn main() {
 
     let index_sizes =
         Vec::from_iter((0..catalog.index_count).map(|index| catalog.compute_index_size(index)));
-    let generate_request = |number| {
-        let (kind, body) = if options.worst_cases {
+    let files = Vec::from_iter(options.requests.iter().map(|path| read_requests(path)));
+    let generate_request = |number: u64| {
+        let (kind, body) = if !files.is_empty() {
+            let (kind, bodies) = &files[number as usize % files.len()];
+            (*kind, bodies[number as usize / files.len() % bodies.len()].clone())
+        } else if options.worst_cases {
             generate_worst_case(catalog, size, number)
         } else if !names.is_empty() {
             generate_name_search(&names, number)
@@ -310,8 +348,13 @@ fn main() {
         .map(|(index, kind, body)| (Catalog::get_index_uid(index), kind, body.to_string()))
         .collect();
     let (mut output, mut response_hasher) = (Vec::new(), DefaultHasher::new());
-    let mut samples: Vec<_> = (requests.iter())
-        .map(|(uid, kind, body)| {
+    let mut samples: Vec<_> = (requests.iter().enumerate())
+        .map(|(position, (uid, kind, body))| {
+            if options.searches_per_update.is_some_and(|interval| position % interval == 0) {
+                apply_update(&engine, catalog, 0, options.updates + 1 + position as u64);
+                engine.engine.run_pending_merges(|| {}).unwrap();
+                version = engine.get_version();
+            }
             output.clear();
             let start_time = get_thread_cpu_time();
             execute_request(&version, uid, kind, body.as_bytes(), &mut output).unwrap();

@@ -119,11 +119,13 @@ fn execute_federation<'a>(
         let union = unions.remove(&*query.index_uid).map(|union| {
             let (segments, paths) =
                 (index.segments().iter(), paths.map_or(&[][..], |it| &facet_paths[it].1));
-            Vec::from_iter(
-                segments
-                    .zip(union)
-                    .map(|(segment, it)| MatchSet::from_documents(segment, it, &MatchOutputs { facet_paths: paths, ..Default::default() })),
-            )
+            Vec::from_iter(segments.zip(union).map(|(segment, it)| {
+                MatchSet::from_documents(
+                    segment,
+                    it,
+                    &MatchOutputs { facet_paths: paths, ..Default::default() },
+                )
+            }))
         });
         total_hits +=
             union.as_ref().map_or(result.total_hits, |it| count_union(index, it, *distinct));

@@ -10,7 +10,9 @@ use std::rc::Rc;
 
 use croaring::Bitmap;
 use itertools::Itertools;
-use lockstep_index::columns::{MatchOutputs, MatchSet, SortDirection, TopSelection, select_top_documents};
+use lockstep_index::columns::{
+    MatchOutputs, MatchSet, SortDirection, TopSelection, select_top_documents,
+};
 use lockstep_index::filter::{Filter, SegmentFilter, SplitFilter, WorkScale, select_matches};
 use lockstep_index::{IndexView, RankingRule, SegmentView};
 use lockstep_types::{ApiError, WorkContext};
@@ -185,7 +187,9 @@ impl<'a> QueryPlan<'a, '_> {
             is_degraded: ranking.degraded,
             ranking: Some(keep_hits(ranking, range)),
             matches: matches
-                .map(|(segment, it)| MatchSet::from_documents(segment, it, &self.describe_outputs(0)))
+                .map(|(segment, it)| {
+                    MatchSet::from_documents(segment, it, &self.describe_outputs(0))
+                })
                 .collect(),
         })
     }
@@ -225,7 +229,8 @@ impl<'a> QueryPlan<'a, '_> {
 
     fn rank_matches(&self, range: Range<usize>) -> Result<QueryResult<'a>, ApiError> {
         let texts = self.text.has_terms().then(|| self.text.find_matches()).transpose()?;
-        let (outputs, mut matches, mut filters) = (self.describe_outputs(range.end), Vec::new(), Vec::new());
+        let (outputs, mut matches, mut filters) =
+            (self.describe_outputs(range.end), Vec::new(), Vec::new());
         for (number, segment) in self.index.segments().iter().enumerate() {
             let text = texts.map(|texts| &texts[number]);
             let filter = text

@@ -52,7 +52,11 @@ impl<'a> MatchSet<'a> {
     }
 
     /// `documents` must be live. `outputs` affect only the speed.
-    pub fn from_documents(segment: &'a SegmentView, documents: Bitmap, outputs: &MatchOutputs<'_>) -> Self {
+    pub fn from_documents(
+        segment: &'a SegmentView,
+        documents: Bitmap,
+        outputs: &MatchOutputs<'_>,
+    ) -> Self {
         let set = Self::new(segment, documents.cardinality(), outputs.list_words(segment));
         let is_most = set.count > u64::from(segment.live_count()) / 2;
         let anchors = Vec::from_iter(is_most.then(|| Anchor::from_all_documents(segment)));
@@ -93,7 +97,8 @@ impl<'a> MatchSet<'a> {
         let (lane, segment) = (field.lane?, self.segment);
         let is_sparse = self.count * MIN_GATHER_RATIO <= segment.document_count().into();
         let gather = || {
-            let documents = if self.is_anchor { &self.anchors[0].documents } else { self.get_documents() };
+            let documents =
+                if self.is_anchor { &self.anchors[0].documents } else { self.get_documents() };
             let source = CachedRows::new(segment, documents.to_vec(), self.words);
             RowMatches::new(segment, source.into(), &MatchOutputs::default(), |_, _| {})
         };
@@ -110,7 +115,9 @@ impl<'a> MatchSet<'a> {
     ) -> Vec<u32> {
         let first = match (criteria.first(), self.rows.get()) {
             _ if count == 0 => return Vec::new(),
-            (None, Some(rows)) => return rows.list_ordinals(count).into_iter().take(count).collect(),
+            (None, Some(rows)) => {
+                return rows.list_ordinals(count).into_iter().take(count).collect();
+            }
             (_, Some(rows)) if self.count <= count as u64 => return rows.list_ordinals(count),
             (Some(&(field, direction)), Some(_)) => self.select_first(field, direction, count),
             (_, None) => None,
@@ -174,7 +181,9 @@ impl<'a> MatchSet<'a> {
             self.count_from_anchors(field, column, parts, output);
         } else if let Some(((rows, lane), column)) = self.find_rows(field).zip(base) {
             if is_sampled {
-                return output.columns.extend(count_ordinals(field, &rows.list_ordinals(usize::MAX)));
+                return output
+                    .columns
+                    .extend(count_ordinals(field, &rows.list_ordinals(usize::MAX)));
             }
             let mut tallies = vec![0; column.get_code_count() as usize];
             let others = rows.tally_codes(lane, &mut tallies);
@@ -270,8 +279,7 @@ impl<'a> MatchSet<'a> {
         field.lane.filter(|lane| !lane.has_exceptions)?;
         let first = loop {
             document_count = document_count.saturating_mul(ROWS_PER_FIRST_VALUE);
-            let ordinals =
-                self.select_first(field, SortDirection::Ascending, document_count)?;
+            let ordinals = self.select_first(field, SortDirection::Ascending, document_count)?;
             let counts = Vec::from_iter(count_ordinals(field, &ordinals));
             // The last key may continue among the other documents.
             if counts.iter().any(|counts| counts.has_more_keys(limit)) {

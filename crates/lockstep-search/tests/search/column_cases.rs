@@ -249,8 +249,13 @@ fn a_canceled_filter_leaves_no_partial_result_in_a_cache() {
     for _ in 0..3 {
         let bound = filter.bind_cancelable(segment, &work);
         assert_eq!(
-            lockstep_index::filter::select_matches(segment, Some(&bound), None, &Default::default())
-                .count_documents(),
+            lockstep_index::filter::select_matches(
+                segment,
+                Some(&bound),
+                None,
+                &Default::default()
+            )
+            .count_documents(),
             0
         );
     }

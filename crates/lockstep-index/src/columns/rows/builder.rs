@@ -106,7 +106,15 @@ impl<'a> RowTableBuilder<'a> {
                 },
             };
             let has_exceptions = lane_codes.contains(&(EXCEPTION as u16));
-            let lane = LaneLayout { path, word: 0, shift: 0, entry_count, coding, has_exceptions, mixed_gap: Default::default() };
+            let lane = LaneLayout {
+                path,
+                word: 0,
+                shift: 0,
+                entry_count,
+                coding,
+                has_exceptions,
+                mixed_gap: Default::default(),
+            };
             let width = lane.get_bit_width();
             if let Some(word) = words.iter().position(|(used, _)| used + width <= u64::BITS) {
                 let shift = words[word].0;

@@ -95,10 +95,14 @@ impl CachedRows {
                 Some(stamps) => find_changed_rows(ordinals, stamps, self.stamp, &mut positions),
                 None => positions.extend(0..ordinals.len() as u32),
             }
-            let changed = Vec::from_iter(positions.iter().map(|&position| ordinals[position as usize]));
+            let changed =
+                Vec::from_iter(positions.iter().map(|&position| ordinals[position as usize]));
             let mut current = Vec::with_capacity(changed.len());
             gather_rows(segment, word, &changed, &mut current);
-            positions.iter().zip(current).for_each(|(&position, row)| rows[position as usize] = row);
+            positions
+                .iter()
+                .zip(current)
+                .for_each(|(&position, row)| rows[position as usize] = row);
         }
         let max_cost = ordinals.len() / ROWS_PER_LOGGED_DELETE;
         match segment.live.log.list_deletes_since(self.live_set_id, max_cost) {

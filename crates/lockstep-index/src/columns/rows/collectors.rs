@@ -44,7 +44,8 @@ impl<'a> Tally<'a> {
 
     /// Adds the rows with an exact lane code to the count of each code of the segment's column.
     pub fn add_counts(&self, counts: &mut [u32]) {
-        let sums = self.counters.as_chunks::<2>().0.iter().map(|[_, [first, second]]| first + second);
+        let sums =
+            self.counters.as_chunks::<2>().0.iter().map(|[_, [first, second]]| first + second);
         if let LaneCoding::Ordered { boundaries: None, .. } = self.lane.layout.coding {
             return counts.iter_mut().zip(sums).for_each(|(count, sum)| *count += sum);
         }
@@ -76,7 +77,8 @@ impl<'a> TopRows<'a> {
     /// Returns `None` for a lane without an order. `count` is at least 1.
     pub fn new(lane: Lane<'a>, direction: SortDirection, count: usize) -> Option<Self> {
         let LaneCoding::Ordered { max_tie_distance, .. } = lane.layout.coding else { return None };
-        let (first_gap, mixed_gap, end) = (2 * FIRST_VALUE_CODE, lane.get_mixed_gap(), lane.get_code_count());
+        let (first_gap, mixed_gap, end) =
+            (2 * FIRST_VALUE_CODE, lane.get_mixed_gap(), lane.get_code_count());
         let is_descending = direction == SortDirection::Descending;
         let ranked_codes = match is_descending {
             false => first_gap..end,
@@ -113,14 +115,22 @@ impl<'a> TopRows<'a> {
         let is_descending = self.direction == SortDirection::Descending;
         let offsets = block.positions.clone().step_by(64 * step);
         for ((rows, mask), offset) in rows.chunks(64 * step).zip(mask.chunks(step)).zip(offsets) {
-            let codes = if is_descending { end - self.rank_limit..end } else { start..start + self.rank_limit };
+            let codes = if is_descending {
+                end - self.rank_limit..end
+            } else {
+                start..start + self.rank_limit
+            };
             visit_range(rows, mask, lane.select_range(codes), |row| {
                 let code = extract(rows[row]);
                 let rank = if is_descending { end - 1 - code } else { code - start };
                 self.ranked.push((rank, (offset + row) as u32))
             });
             if self.ranked.len() / 2 >= self.retained_count {
-                self.rank_limit = self.rank_limit.min(truncate_ranks(&mut self.ranked, self.count, self.max_tie_distance));
+                self.rank_limit = self.rank_limit.min(truncate_ranks(
+                    &mut self.ranked,
+                    self.count,
+                    self.max_tie_distance,
+                ));
                 self.retained_count = self.ranked.len();
             }
         }
@@ -138,7 +148,8 @@ impl<'a> TopRows<'a> {
 
 /// Keeps the first `count` rows and their possible ties. Returns the first rank that it removes.
 fn truncate_ranks(ranked: &mut Vec<(u32, u32)>, count: usize, max_tie_distance: u32) -> u32 {
-    let rank_limit = ranked.select_nth_unstable_by_key(count - 1, |it| it.0).1.0 + max_tie_distance + 1;
+    let rank_limit =
+        ranked.select_nth_unstable_by_key(count - 1, |it| it.0).1.0 + max_tie_distance + 1;
     ranked.retain(|&(rank, _)| rank < rank_limit);
     rank_limit
 }

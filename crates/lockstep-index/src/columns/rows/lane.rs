@@ -151,7 +151,10 @@ impl<'a> Lane<'a> {
     }
 
     pub(super) fn get_mixed_gap(&self) -> u32 {
-        *self.layout.mixed_gap.get_or_init(|| self.find_gap(self.get_column().get_string_codes().start))
+        *self
+            .layout
+            .mixed_gap
+            .get_or_init(|| self.find_gap(self.get_column().get_string_codes().start))
     }
 
     /// Returns the lane code of a single value in an ordered lane over `column`.

@@ -76,11 +76,16 @@ impl<'a> RowMatches<'a> {
     ) -> Self {
         let find_lane = |path| Lane::find(segment.columns(), segment.overlay(), path);
         let (mut mask, mut collected) = (source.live_mask.clone(), Collectors::default());
-        let mut add_top = |lane, direction, count| collected.tops.extend(TopRows::new(lane, direction, count));
+        let mut add_top =
+            |lane, direction, count| collected.tops.extend(TopRows::new(lane, direction, count));
         for lane in outputs.facet_paths.iter().filter_map(|path| find_lane(path)) {
             if lane.is_sampled() {
                 let count = outputs.value_limit.max(1).saturating_mul(ROWS_PER_FIRST_VALUE);
-                add_top(lane, SortDirection::Ascending, count.saturating_add(mask.len() * 64 / ROWS_PER_EXTRA_ROW));
+                add_top(
+                    lane,
+                    SortDirection::Ascending,
+                    count.saturating_add(mask.len() * 64 / ROWS_PER_EXTRA_ROW),
+                );
                 add_top(lane, SortDirection::Descending, 1);
             } else {
                 collected.tallies.push(Tally::new(lane));
@@ -89,7 +94,9 @@ impl<'a> RowMatches<'a> {
         if let Some((path, direction, count @ 1..)) = outputs.top {
             find_lane(path).inspect(|&lane| add_top(lane, direction, count));
         }
-        for (block, mask) in source.rows.iterate_blocks().zip(mask.chunks_mut(RowBlock::MASK_LENGTH)) {
+        for (block, mask) in
+            source.rows.iterate_blocks().zip(mask.chunks_mut(RowBlock::MASK_LENGTH))
+        {
             retain(&block, mask);
             collected.add_block(&block, mask);
         }
@@ -134,23 +141,38 @@ impl<'a> RowMatches<'a> {
         };
         match self.collected.tallies.iter().find(|tally| tally.lane.is_same(&lane)) {
             Some(tally) => finish(tally),
-            None => finish(&self.collect_again(Collectors { tallies: vec![Tally::new(lane)], ..Default::default() }).tallies[0]),
+            None => finish(
+                &self
+                    .collect_again(Collectors {
+                        tallies: vec![Tally::new(lane)],
+                        ..Default::default()
+                    })
+                    .tallies[0],
+            ),
         }
     }
 
     /// Returns the ascending documents up to some value in the order of `lane`: at least the first
     /// `count`, all that tie with them, and all with several values. Returns `None` if the lane has
     /// no order, or if that would be all documents.
-    pub(in crate::columns) fn select_first(&self, lane: Lane<'a>, direction: SortDirection, count: usize) -> Option<Vec<u32>> {
+    pub(in crate::columns) fn select_first(
+        &self,
+        lane: Lane<'a>,
+        direction: SortDirection,
+        count: usize,
+    ) -> Option<Vec<u32>> {
         let finish = |top: &TopRows| Some(self.convert_positions(top.list_positions(count)?));
-        let is_enough = |top: &&TopRows| top.lane.is_same(&lane) && top.direction == direction && top.count >= count;
-        let mut ordinals = match self.collected.tops.iter().filter(is_enough).min_by_key(|top| top.count) {
-            Some(top) => finish(top)?,
-            None => {
-                let tops = vec![TopRows::new(lane, direction, count)?];
-                finish(&self.collect_again(Collectors { tops, ..Default::default() }).tops[0])?
-            }
+        let is_enough = |top: &&TopRows| {
+            top.lane.is_same(&lane) && top.direction == direction && top.count >= count
         };
+        let mut ordinals =
+            match self.collected.tops.iter().filter(is_enough).min_by_key(|top| top.count) {
+                Some(top) => finish(top)?,
+                None => {
+                    let tops = vec![TopRows::new(lane, direction, count)?];
+                    finish(&self.collect_again(Collectors { tops, ..Default::default() }).tops[0])?
+                }
+            };
         ordinals.sort_unstable();
         Some(ordinals)
     }

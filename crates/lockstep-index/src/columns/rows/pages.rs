@@ -177,10 +177,17 @@ fn encode_rows(lane: Lane, column: &Column, updated: Option<Column>, ordinals: &
 }
 
 /// Appends `word` of the current row of each of `ordinals` to `output`.
-pub(super) fn gather_rows(segment: &SegmentView, word: usize, ordinals: &[u32], output: &mut Vec<u64>) {
-    let (changed, stored) = (&*segment.overlay().rows.words[word], get_stored_pages(segment.columns(), word));
+pub(super) fn gather_rows(
+    segment: &SegmentView,
+    word: usize,
+    ordinals: &[u32],
+    output: &mut Vec<u64>,
+) {
+    let (changed, stored) =
+        (&*segment.overlay().rows.words[word], get_stored_pages(segment.columns(), word));
     let load_row = |ordinal: u32| {
-        let row = &changed.get_page(stored, ordinal as usize / PAGE_LENGTH)[ordinal as usize % PAGE_LENGTH];
+        let row = &changed.get_page(stored, ordinal as usize / PAGE_LENGTH)
+            [ordinal as usize % PAGE_LENGTH];
         prefetch_line(row, 0);
         row
     };
@@ -188,7 +195,10 @@ pub(super) fn gather_rows(segment: &SegmentView, word: usize, ordinals: &[u32], 
     let mut loading = [&[0; 8]; GATHER_BATCH_LENGTH];
     loading.iter_mut().zip(first).for_each(|(row, &ordinal)| *row = load_row(ordinal));
     for batch in later.chunks(GATHER_BATCH_LENGTH) {
-        let rows = loading.iter_mut().zip(batch).map(|(row, &next)| std::mem::replace(row, load_row(next)));
+        let rows = loading
+            .iter_mut()
+            .zip(batch)
+            .map(|(row, &next)| std::mem::replace(row, load_row(next)));
         output.extend(rows.map(|row| u64::from_le_bytes(*row)));
     }
     loading[..first.len()].rotate_left(later.len() % GATHER_BATCH_LENGTH);
