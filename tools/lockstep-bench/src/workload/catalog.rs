@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use super::part::FIRST_YEAR;
 use super::vocabulary::*;
-use super::{Fit, Part, Random};
+use super::{Fit, Part, Random, Schema};
 
 const VOCABULARY_SIZE: u64 = 2_000_000;
 /// With 40 indexes, the largest holds a fifth of the documents.
@@ -22,16 +22,6 @@ const PART_NUMBER_LAYOUTS: &[&str] = &[
     "009999999",
     "9A9 999 999 A",
 ];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
-pub enum Schema {
-    /// Parts of about 500 bytes, with a list of vehicle ids.
-    Reference,
-    /// The same parts with fitment objects, for element filters.
-    Fitment,
-    /// Listings of about 1 KB with long titles, a category hierarchy and fitment.
-    Listings,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum SettingsProfile {

@@ -11,9 +11,9 @@ mod text;
 mod updates;
 mod vocabulary;
 
-pub use catalog::{CHANNEL_COUNT, Catalog, Revision, Schema, SettingsProfile};
+pub use catalog::{CHANNEL_COUNT, Catalog, Revision, SettingsProfile};
 pub use mixes::Mix;
-pub use part::{Fit, Part, Vehicle, decode_id, encode_id};
+pub use part::{Fit, Part, Schema, Vehicle, decode_id, encode_id};
 pub use random::Random;
 pub use search::*;
 pub(crate) use text::insert_typo;

@@ -2,13 +2,24 @@
 
 use std::fmt;
 
-use super::Schema;
+use serde::{Deserialize, Serialize};
+
 use super::vocabulary::{MAKES, MODELS};
 
 pub(super) const FIRST_YEAR: u32 = 1996;
 const YEAR_COUNT: u32 = 32;
 /// Inverses modulo 2^32.
 const ID_MULTIPLIERS: [u32; 2] = [0x9e37_79b1, 0x0e8b_2f51];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum Schema {
+    /// Parts of about 500 bytes, with a list of vehicle ids.
+    Reference,
+    /// The same parts with fitment objects, for element filters.
+    Fitment,
+    /// Listings of about 1 KB with long titles, a category hierarchy and fitment.
+    Listings,
+}
 
 /// Maps the consecutive ids of the workload to the ids in documents, which have no order.
 pub fn encode_id(id: u64) -> u64 {
