@@ -19,9 +19,6 @@ pub use versions::ENGINE_VERSION;
 pub use work::*;
 pub use write_set::*;
 
-/// Version of the data directory layout and of every file and peer message.
-pub const FORMAT_VERSION: u32 = 1;
-
 pub type TaskUid = u64;
 pub type BatchUid = u64;
 

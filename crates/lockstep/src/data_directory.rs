@@ -86,8 +86,7 @@ fn check_migration_space(path: &Path) -> Result<()> {
     let files = walkdir::WalkDir::new(path.join(INDEX_DIRECTORY_NAME)).into_iter().flatten();
     let index_bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
     let statistics = rustix::fs::statvfs(path)?;
-    let (required_bytes, free_bytes) =
-        (2 * index_bytes, statistics.f_bavail * statistics.f_frsize);
+    let (required_bytes, free_bytes) = (2 * index_bytes, statistics.f_bavail * statistics.f_frsize);
     ensure!(
         free_bytes >= required_bytes,
         "its migration from format version 1 needs {required_bytes} free bytes, and the disk has \

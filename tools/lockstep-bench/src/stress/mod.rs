@@ -19,6 +19,7 @@ use crate::target::{Target, fetch_json};
 use crate::workload::Random;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+const MIN_LOGGED_DURATION: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -78,11 +79,20 @@ async fn send_extreme_requests(
         (request, generator) =
             tokio::task::spawn_blocking(move || (generate(&mut generator), generator)).await?;
         let (shape, start_time) = (request.shape, Instant::now());
+        let description =
+            format!("{number} ({shape}, {} bytes) to {}", request.body.len(), request.path);
         let outcome = match send_request(target, number % target.options.urls.len(), request).await
         {
             Ok(outcome) => outcome,
-            Err(error) => bail!("{outcomes}request {number} ({shape}) failed: {error:#}"),
+            Err(error) => bail!("{outcomes}request {description} failed: {error:#}"),
         };
+        if start_time.elapsed() > MIN_LOGGED_DURATION {
+            let end_time = std::time::UNIX_EPOCH.elapsed()?.as_secs();
+            println!(
+                "{end_time}: request {description} took {:.1?}: {outcome}",
+                start_time.elapsed()
+            );
+        }
         let (count, longest) = outcomes.0.entry((shape, outcome)).or_default();
         (*count, *longest) = (*count + 1, start_time.elapsed().max(*longest));
     }

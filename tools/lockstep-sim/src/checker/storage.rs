@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_cluster::Node;
 use lockstep_tasks::TaskState;
-use lockstep_types::{
-    AppliedPosition, Digest, FORMAT_VERSION, NodeId, PayloadId, PayloadRef, TaskUid,
-};
+use lockstep_types::{AppliedPosition, Digest, NodeId, PayloadId, PayloadRef, TaskUid};
 
 use super::Checker;
 use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, TASK_DIRECTORY};
@@ -213,5 +211,5 @@ fn holds_checkpoint(host: &Host, floor: AppliedPosition) -> bool {
 }
 
 fn format_payload_path(id: PayloadId) -> String {
-    format!("{PAYLOAD_DIRECTORY}{id}.v{FORMAT_VERSION}")
+    format!("{PAYLOAD_DIRECTORY}{id}.v{}", lockstep_types::versions::PAYLOAD_STORE.current)
 }
