@@ -15,10 +15,10 @@ use crate::OrdinalMap;
 use crate::analysis::Namespace;
 
 /// Merging a shard takes about this many times its input bytes of heap.
-const HEAP_BYTES_PER_INPUT_BYTE: u64 = 5;
+const HEAP_BYTES_PER_INPUT_BYTE: u64 = 3;
 
 /// Shards are merged at the same time while they need at most this much heap together.
-const WINDOW_HEAP_BYTES: u64 = 256 << 20;
+const WINDOW_HEAP_BYTES: u64 = 640 << 20;
 
 /// Inline occurrences that are mapped at a time, so that their cache misses overlap.
 const INLINE_BATCH_LENGTH: u32 = 512;
