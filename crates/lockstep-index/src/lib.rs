@@ -11,6 +11,7 @@ pub mod columns;
 mod document;
 mod engine;
 pub mod filter;
+mod layers;
 pub mod limits;
 mod merge;
 mod migration;

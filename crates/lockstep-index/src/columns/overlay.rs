@@ -19,15 +19,12 @@ use super::rank_directory::RankDirectory;
 use super::rows::RowChanges;
 use super::write::{MergeInput, OrdinalTranslation, write_merged_section};
 use super::{Column, ColumnKind, Columns};
+use crate::layers::{LayerPolicy, replace_layer_run};
 use crate::parallel::map_in_parallel;
 use crate::storage::{FileStore, SpilledFile, spill_bytes};
 use crate::{Settings, get_top_level_name};
 
-/// A layer is merged into the previous one unless that one is this many times larger. A higher
-/// ratio means fewer layers to read and more merge work per update.
-const LAYER_SIZE_RATIO: u64 = 8;
-/// An update never merges a layer of this many documents, which bounds its duration.
-const MIN_LARGE_LAYER_SIZE: u64 = 1 << 14;
+const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 8, min_large_length: 1 << 14 };
 
 /// Identifies one update in the process. Data that no update has changed has the stamp 0.
 pub(crate) type UpdateStamp = u64;
@@ -59,8 +56,8 @@ pub(super) struct Layer {
 }
 
 impl Layer {
-    fn is_large(&self) -> bool {
-        self.documents.cardinality() >= MIN_LARGE_LAYER_SIZE
+    fn get_length(self: &Arc<Self>) -> usize {
+        self.directory.get_length()
     }
 
     pub fn find_column(&self, kind: ColumnKind, path: &str) -> Option<Column<'_>> {
@@ -115,10 +112,14 @@ impl ColumnOverlay {
             let field = self.fields.entry(name.clone()).or_default();
             let layers = &mut field.layers;
             field.stamp = stamp;
+            // A large layer is already a file, and merges in the background.
+            let kept_count = match layer.directory.get_length() {
+                length if length >= LAYER_POLICY.min_large_length => layers.len(),
+                length => LAYER_POLICY.count_kept_layers(layers, Layer::get_length, length),
+            };
             layers.push(Arc::new(layer));
-            let merged_count = select_layers_to_merge(&layers[find_small_layers(layers)..]).len();
-            if merged_count > 0 {
-                let inputs = layers.split_off(layers.len() - merged_count);
+            if kept_count + 1 < layers.len() {
+                let inputs = layers.split_off(kept_count);
                 layers.push(Arc::new(merge_layers(&name, &inputs, files)));
             }
         }
@@ -138,7 +139,7 @@ impl ColumnOverlay {
     fn iterate_compaction_inputs(&self) -> impl Iterator<Item = (&str, &[Arc<Layer>])> {
         self.iterate_fields()
             .map(|(name, layers)| {
-                (name, select_layers_to_merge(&layers[..find_small_layers(layers)]))
+                (name, LAYER_POLICY.select_compaction_inputs(layers, Layer::get_length))
             })
             .filter(|(_, inputs)| !inputs.is_empty())
     }
@@ -160,13 +161,8 @@ impl ColumnOverlay {
     /// Skips the fields that no longer have the inputs of `compacted`.
     pub(crate) fn replace_layers(&mut self, compacted: &CompactedLayers) {
         for (name, inputs, output) in &compacted.0 {
-            let is_input_run = |run: &[Arc<Layer>]| {
-                std::iter::zip(run, inputs).all(|(layer, input)| Arc::ptr_eq(layer, input))
-            };
-            if let Some(FieldLayers { layers, .. }) = self.fields.get_mut(name)
-                && let Some(start) = layers.windows(inputs.len()).position(is_input_run)
-            {
-                layers.splice(start..start + inputs.len(), [output.clone()]);
+            if let Some(field) = self.fields.get_mut(name) {
+                replace_layer_run(&mut field.layers, (inputs, output), Arc::ptr_eq);
             }
         }
     }
@@ -184,22 +180,6 @@ pub(crate) fn merge_columns<'a>(
         MergeInput::new(columns.get_table(), OrdinalTranslation::Map(map)).apply_overlay(overlay)
     });
     write_merged_section(sink, files, &Vec::from_iter(inputs), document_count, Some(settings))
-}
-
-/// Returns the index after the last large layer.
-fn find_small_layers(layers: &[Arc<Layer>]) -> usize {
-    layers.iter().rposition(|layer| layer.is_large()).map_or(0, |index| index + 1)
-}
-
-/// Returns the longest suffix whose first layer is within `LAYER_SIZE_RATIO` of the others' sum.
-fn select_layers_to_merge(layers: &[Arc<Layer>]) -> &[Arc<Layer>] {
-    let mut newer_size: u64 = layers.iter().map(|layer| layer.documents.cardinality()).sum();
-    let start = layers.iter().position(|layer| {
-        let size = layer.documents.cardinality();
-        newer_size -= size;
-        size < newer_size * LAYER_SIZE_RATIO
-    });
-    &layers[start.unwrap_or(layers.len())..]
 }
 
 /// `document_count` is the number of documents that have values in `section`.

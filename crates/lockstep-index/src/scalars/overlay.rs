@@ -9,15 +9,15 @@ use croaring::Bitmap;
 
 use super::table::{FieldTerms, create_entry, sort_chunks};
 use super::{ScalarRules, ScalarTable, TermCollector};
+use crate::layers::LayerPolicy;
 use crate::parallel::map_in_parallel;
 use crate::segment::{Patch, prefetch_patch_texts};
 use crate::{Settings, iterate_fields};
 
-/// A new layer absorbs the previous one unless that one is this many times larger.
-const LAYER_SIZE_RATIO: u64 = 8;
+const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 8, min_large_length: 1 << 17 };
 
-/// An update absorbs no layer above this size and above its own, which bounds its duration.
-const MAX_ABSORBED_LENGTH: u64 = 1 << 17;
+/// A set of this many hidden documents is probed as a bitset.
+const MIN_BITSET_LENGTH: u64 = 1 << 13;
 
 /// Patches that one thread reads at a time.
 const CHUNK_LENGTH: usize = 1 << 16;
@@ -98,7 +98,7 @@ fn append_visible_entries(
     entries: &mut Vec<u64>,
 ) {
     // A bitset is faster to probe, but takes time for the whole range of ordinals.
-    match (hidden.cardinality() >= MAX_ABSORBED_LENGTH / 16).then(|| hidden.to_bitset()).flatten() {
+    match (hidden.cardinality() >= MIN_BITSET_LENGTH).then(|| hidden.to_bitset()).flatten() {
         Some(hidden) => terms.append_entries(
             |ordinal| (!hidden.get(ordinal as usize)).then(|| map_ordinal(ordinal))?,
             entries,
@@ -111,10 +111,11 @@ fn append_visible_entries(
 }
 
 fn push_layer(layers: &mut Vec<Arc<Layer>>, mut documents: Bitmap, mut entries: Vec<u64>) {
-    let max_length = MAX_ABSORBED_LENGTH.max(documents.cardinality() * 2);
-    while let Some(layer) = layers.pop_if(|layer| {
-        layer.documents.cardinality() < max_length.min(documents.cardinality() * LAYER_SIZE_RATIO)
-    }) {
+    let new_length = documents.cardinality() as usize;
+    let get_length = |layer: &Arc<Layer>| layer.documents.cardinality() as usize;
+    let kept_count =
+        LAYER_POLICY.scale_to_update(new_length).count_kept_layers(layers, get_length, new_length);
+    for layer in layers.drain(kept_count..).rev() {
         append_visible_entries(&layer.terms, &documents, Some, &mut entries);
         documents |= &layer.documents;
     }

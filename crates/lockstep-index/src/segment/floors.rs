@@ -12,13 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::ascending::AscendingArray;
 use super::keys::{KeyEntry, KeyTable, hash_document_id};
 use super::record::{append_record, read_record};
+use crate::layers::LayerPolicy;
 use crate::storage::{FileStore, Section, SectionWriter, read_footer};
 
-/// A new layer absorbs the previous one unless that one is this many times larger.
-const LAYER_SIZE_RATIO: usize = 4;
-
-/// An update copies this many entries at most, or `LAYER_SIZE_RATIO` times its own.
-const MAX_ABSORBED_LENGTH: usize = 1 << 17;
+const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 4, min_large_length: 1 << 17 };
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Layout {
@@ -114,7 +111,6 @@ impl FloorTable {
     }
 
     /// Sets the floors of distinct ids, in any order. An empty floor removes its id.
-    #[allow(dead_code)]
     pub(crate) fn insert_entries<'a>(
         &mut self,
         files: &FileStore,
@@ -124,15 +120,9 @@ impl FloorTable {
         if entries.len() == 0 {
             return Ok(());
         }
-        let max_length = MAX_ABSORBED_LENGTH.max(entries.len() * LAYER_SIZE_RATIO);
-        let mut new_length = entries.len();
-        let last_kept_index = self.layers.iter().rposition(|layer| {
-            let length = layer.layout.length as usize;
-            let is_kept = length >= max_length.min(new_length * LAYER_SIZE_RATIO);
-            new_length += length;
-            is_kept
-        });
-        let kept_count = last_kept_index.map_or(0, |index| index + 1);
+        let get_length = |layer: &Layer| layer.layout.length as usize;
+        let policy = LAYER_POLICY.scale_to_update(entries.len());
+        let kept_count = policy.count_kept_layers(&self.layers, get_length, entries.len());
         let entries = entries
             .as_slice()
             .iter()

@@ -14,15 +14,11 @@ use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
 use super::record::{append_record, read_record};
 use crate::apply_patch;
 use crate::columns::RankDirectory;
+use crate::layers::{LayerPolicy, replace_layer_run};
 use crate::storage::{Section, SectionWriter, read_footer};
 use lockstep_codec::encoding::prefetch_range;
 
-/// A new layer absorbs the previous one unless that one is this many times larger.
-const LAYER_SIZE_RATIO: usize = 4;
-
-/// Layers of this size are not copied by an update, which bounds the cost of one update. They
-/// merge in the background.
-const MAX_ABSORBED_LAYER_LENGTH: usize = 1 << 16;
+const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 4, min_large_length: 1 << 16 };
 
 /// The patch of one document.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -215,18 +211,8 @@ impl PatchStack {
         self.layers.iter().map(|layer| layer.iterate_indexes_after(generation).count()).sum()
     }
 
-    /// The large layers that are due to merge: the longest run, up to the last large layer, whose
-    /// first is within `LAYER_SIZE_RATIO` of the others' sum.
     fn select_layers_to_compact(&self) -> &[Layer] {
-        let is_large = |layer: &Layer| layer.layout.length >= MAX_ABSORBED_LAYER_LENGTH;
-        let layers =
-            &self.layers[..self.layers.iter().rposition(is_large).map_or(0, |index| index + 1)];
-        let mut newer_length: usize = layers.iter().map(|layer| layer.layout.length).sum();
-        let start = layers.iter().position(|layer| {
-            newer_length -= layer.layout.length;
-            layer.layout.length < newer_length * LAYER_SIZE_RATIO
-        });
-        &layers[start.unwrap_or(layers.len())..]
+        LAYER_POLICY.select_compaction_inputs(&self.layers, |layer| layer.layout.length)
     }
 
     pub fn needs_compaction(&self) -> bool {
@@ -258,13 +244,9 @@ impl PatchStack {
 
     /// Does nothing if the stack no longer has the inputs of `compacted`.
     pub fn replace_layers(&mut self, CompactedPatches { inputs, output }: &CompactedPatches) {
-        let is_input = |(layer, input): (&Layer, &Layer)| {
+        replace_layer_run(&mut self.layers, (inputs, output), |layer, input| {
             Arc::ptr_eq(&layer.directory, &input.directory) && layer.generation == input.generation
-        };
-        let mut runs = self.layers.windows(inputs.len());
-        if let Some(start) = runs.position(|run| run.iter().zip(inputs).all(is_input)) {
-            self.layers.splice(start..start + inputs.len(), [output.clone()]);
-        }
+        });
     }
 
     pub(super) fn map_relocated_layers(&mut self) {
@@ -317,14 +299,11 @@ impl PatchStack {
 
     /// Adds at least one patch. Ordinals must ascend.
     pub fn add_patches(&mut self, writer: SectionWriter, patches: &[Patch]) -> io::Result<()> {
-        let mut new_length = patches.len();
-        let last_kept_index = self.layers.iter().rposition(|layer| {
-            let length = layer.layout.length;
-            let is_kept = length >= MAX_ABSORBED_LAYER_LENGTH.min(new_length * LAYER_SIZE_RATIO);
-            new_length += length;
-            is_kept
-        });
-        let kept_count = last_kept_index.map_or(0, |index| index + 1);
+        let kept_count = LAYER_POLICY.count_kept_layers(
+            &self.layers,
+            |layer| layer.layout.length,
+            patches.len(),
+        );
         let generation = self.get_generation() + 1;
         let absorbed = merge_entries(
             self.layers[kept_count..].iter().rev().flat_map(|layer| layer.iterate_after(0)),
