@@ -20,6 +20,7 @@ mod parallel;
 mod payload;
 mod priority;
 mod publisher;
+mod rank_directory;
 pub mod scalars;
 mod schema;
 mod segment;

@@ -10,10 +10,10 @@ use croaring::{Bitmap, Portable};
 
 use super::forward::ForwardArray;
 use super::layout::{ColumnLayout, FIRST_VALUE_CODE, TimestampLayout};
-use super::rank_directory::RankDirectory;
 use super::string_table::LazyStringTable;
 use super::value::EMPTY_TEXT;
 use super::{ColumnValue, Columns, Number, Table, ValueKey, normalize_facet_text};
+use crate::rank_directory::RankDirectory;
 use lockstep_codec::encoding::prefetch_line;
 use lockstep_codec::packed::{find_partition_point, read_u64};
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::BATCH_SIZE;
 use super::layout::MISSING_CODE;
-use super::rank_directory::RankDirectory;
+use crate::rank_directory::RankDirectory;
 use lockstep_codec::packed::{PackedArray, PackedLayout, find_partition_point};
 
 /// The rows of this many ordinals of a sparse column are found before their slots are read.

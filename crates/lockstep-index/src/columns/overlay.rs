@@ -15,12 +15,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use croaring::Bitmap;
 
-use super::rank_directory::RankDirectory;
 use super::rows::RowChanges;
 use super::write::{MergeInput, OrdinalTranslation, write_merged_section};
 use super::{Column, ColumnKind, Columns};
 use crate::layers::{LayerPolicy, replace_layer_run};
 use crate::parallel::map_in_parallel;
+use crate::rank_directory::RankDirectory;
 use crate::storage::{FileStore, SpilledFile, spill_bytes};
 use crate::{Settings, get_top_level_name};
 

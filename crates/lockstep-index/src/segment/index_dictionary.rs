@@ -10,8 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::documents::Dictionary;
-use super::sections::train_dictionary;
-use super::{DocumentSource, MergeSource, SegmentView};
+use super::{DocumentSource, MergeSource, ReadBuffers, SegmentView};
 use crate::storage::{Section, StorageLimits};
 
 /// An index is retrained after it has grown by this factor.
@@ -19,6 +18,10 @@ const MAX_GROWTH_FACTOR: u64 = 4;
 
 /// An index is retrained after merges have rewritten each document this often on average.
 const MAX_REWRITE_FACTOR: u64 = 64;
+
+/// The dictionary is trained on at most this many bytes, and one in this many documents.
+const MAX_SAMPLE_BYTES: usize = 12 << 20;
+const MIN_SAMPLE_STRIDE: u32 = 31;
 
 /// The part that the manifest stores as it is.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -108,4 +111,20 @@ impl IndexDictionary {
             self.finish_training().map(|(dictionary, _)| dictionary)
         }
     }
+}
+
+fn train_dictionary(source: &impl DocumentSource) -> Arc<Dictionary> {
+    let document_count = source.document_count();
+    let stride =
+        (document_count / source.estimate_document_count(MAX_SAMPLE_BYTES)).max(MIN_SAMPLE_STRIDE);
+    let buffers = &mut ReadBuffers::default();
+    let mut remaining_bytes = MAX_SAMPLE_BYTES;
+    let read_sample = |ordinal| {
+        let document = source.read_document(ordinal, buffers).as_bytes();
+        let length = document.len().min(remaining_bytes);
+        remaining_bytes -= length;
+        (length > 0).then(|| document[..length].to_vec())
+    };
+    let ordinals = (0..document_count).step_by(stride as usize);
+    Dictionary::train(&Vec::from_iter(ordinals.map_while(read_sample)))
 }

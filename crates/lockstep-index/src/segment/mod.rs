@@ -2,7 +2,6 @@
 //! updates since they were built.
 
 mod ascending;
-mod builder;
 mod delete_log;
 mod documents;
 mod floors;
@@ -18,7 +17,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-pub(crate) use builder::{SegmentBuilder, estimate_merge_heap};
 use croaring::{Bitmap, Bitset};
 use delete_log::DeleteLog;
 pub(crate) use delete_log::LiveSetId;
@@ -27,7 +25,7 @@ pub(crate) use index_dictionary::{DictionaryAge, IndexDictionary};
 pub(crate) use keys::hash_document_id;
 pub(crate) use live_set::LiveSet;
 pub(crate) use patches::{Generation, Patch, PatchStack, prefetch_patch_texts};
-pub(crate) use sections::{OpenSection, SectionFormat};
+pub(crate) use sections::{OpenSection, SectionFormat, SegmentBuilder, estimate_merge_heap};
 use serde::{Deserialize, Serialize};
 pub(crate) use source::{DocumentSource, MergeSource, ReadBuffers};
 

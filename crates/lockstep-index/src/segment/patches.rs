@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
 use super::record::{append_record, read_record};
 use crate::apply_patch;
-use crate::columns::RankDirectory;
 use crate::layers::{LayerPolicy, replace_layer_run};
+use crate::rank_directory::RankDirectory;
 use crate::storage::{Section, SectionWriter, read_footer};
 use lockstep_codec::encoding::prefetch_range;
 

@@ -2,21 +2,16 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 
 use lockstep_types::versions::{DOCUMENT_SECTION, Format};
 
 use super::{OpenSection, SectionFormat};
 use crate::parallel::{map_in_parallel, sort_by_unique_key, split_range};
-use crate::segment::documents::{Dictionary, DocumentStore, DocumentWriter, RecordChunk};
+use crate::segment::documents::{DocumentStore, DocumentWriter, RecordChunk};
 use crate::segment::keys::{KeyEntry, hash_document_id};
 use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
 use crate::storage::SectionWriter;
 use crate::{Blob, OrdinalMap, extract_document_id};
-
-/// The dictionary is trained on at most this many bytes, and one in this many documents.
-const MAX_SAMPLE_BYTES: usize = 12 << 20;
-const MIN_SAMPLE_STRIDE: u32 = 31;
 
 /// JSON that one thread encodes at a time.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -151,20 +146,4 @@ fn merge_keys(source: &MergeSource) -> Vec<KeyEntry> {
     // The stable sort merges the ascending runs.
     keys.sort();
     keys
-}
-
-pub(in crate::segment) fn train_dictionary(source: &impl DocumentSource) -> Arc<Dictionary> {
-    let document_count = source.document_count();
-    let stride =
-        (document_count / source.estimate_document_count(MAX_SAMPLE_BYTES)).max(MIN_SAMPLE_STRIDE);
-    let buffers = &mut ReadBuffers::default();
-    let mut remaining_bytes = MAX_SAMPLE_BYTES;
-    let read_sample = |ordinal| {
-        let document = source.read_document(ordinal, buffers).as_bytes();
-        let length = document.len().min(remaining_bytes);
-        remaining_bytes -= length;
-        (length > 0).then(|| document[..length].to_vec())
-    };
-    let ordinals = (0..document_count).step_by(stride as usize);
-    Dictionary::train(&Vec::from_iter(ordinals.map_while(read_sample)))
 }

@@ -1,4 +1,4 @@
-//! The kinds of sections that every segment has. To add a kind, implement [`SectionFormat`] and
+//! Builds and merges the sections of a segment. To add a kind, implement [`SectionFormat`] and
 //! give `SegmentView` a field for it; the compiler then lists the places that build and store it.
 
 mod columns;
@@ -10,13 +10,23 @@ use std::io;
 use std::sync::Arc;
 
 pub(super) use columns::extend_overlay;
-pub(super) use documents::train_dictionary;
 use lockstep_types::IndexFile;
 use lockstep_types::versions::Format;
 
-use super::{DocumentSource, MergeSource, SegmentBuilder, SegmentView};
+use super::documents::DocumentStore;
+use super::{DocumentSource, IndexDictionary, MergeSource, SegmentView};
 use crate::Blob;
-use crate::storage::{Section, SectionWriter};
+use crate::columns::Columns;
+use crate::parallel::run_both;
+use crate::schema::Schema;
+use crate::storage::{CancellationCheck, FileStore, Section, SectionLocation, SectionWriter};
+use crate::text::TextReader;
+
+/// A typical ratio, from which a build selects the unused file to overwrite.
+const JSON_BYTES_PER_SECTION_BYTE: u64 = 4;
+
+/// An `OrdinalMap` has an entry for each input and each output document.
+const MAP_BYTES_PER_DOCUMENT: u64 = 8;
 
 /// Implemented by the reader of a section. `build` and `merge` must write equal bytes for equal
 /// input, whatever the thread count, because replicas identify files by their hash.
@@ -71,4 +81,119 @@ impl<Reader: SectionFormat> OpenSection<Reader> {
             .map_relocated()
             .map_or_else(|| Ok(self.clone()), |section| Self::open(section, self.format_version))
     }
+}
+
+/// Builds sections under the settings of one index.
+#[derive(Clone, Copy)]
+pub(crate) struct SegmentBuilder<'a> {
+    pub files: &'a FileStore,
+    pub schema: &'a Schema,
+    pub primary_key: &'a str,
+    pub dictionary: &'a IndexDictionary,
+    /// Sections of the merge that other replicas have built.
+    pub copied_files: Option<&'a lockstep_types::MergeFiles>,
+    pub is_cancelled: CancellationCheck<'a>,
+}
+
+impl<'a> SegmentBuilder<'a> {
+    pub fn create_writer(self) -> SectionWriter<'a> {
+        SectionWriter::new(self.files, self.is_cancelled)
+    }
+
+    fn write_section<Reader: SectionFormat>(
+        self,
+        expected_bytes: u64,
+        write: impl FnOnce(&mut SectionWriter) -> io::Result<()>,
+    ) -> io::Result<Arc<OpenSection<Reader>>> {
+        let mut writer = self.create_writer();
+        writer.set_expected_bytes(expected_bytes);
+        write(&mut writer)?;
+        OpenSection::open(writer.finish()?, Reader::FORMAT.current)
+    }
+
+    pub fn build_section<Reader: SectionFormat>(
+        self,
+        source: &impl DocumentSource,
+    ) -> io::Result<Arc<OpenSection<Reader>>> {
+        const SAMPLE_BYTES: usize = 1 << 30;
+        let json_bytes = SAMPLE_BYTES as u64 * u64::from(source.document_count())
+            / u64::from(source.estimate_document_count(SAMPLE_BYTES));
+        self.write_section(json_bytes / JSON_BYTES_PER_SECTION_BYTE, |writer| {
+            Reader::build(self, source, writer)
+        })
+    }
+
+    pub fn build_columns(
+        self,
+        source: &impl DocumentSource,
+    ) -> io::Result<Arc<OpenSection<Columns>>> {
+        self.build_section(source)
+    }
+
+    pub fn build_text(
+        self,
+        source: &impl DocumentSource,
+    ) -> io::Result<Arc<OpenSection<TextReader>>> {
+        self.build_section(source)
+    }
+
+    pub fn build_segment(self, source: &impl DocumentSource) -> io::Result<SegmentView> {
+        let ((columns, scalars), (documents, text)) = run_both(
+            || run_both(|| self.build_section(source), || self.build_section(source)),
+            || run_both(|| self.build_section(source), || self.build_section(source)),
+        );
+        Ok(SegmentView::new(documents?, text?, columns?, scalars?))
+    }
+
+    fn merge_section<Reader: SectionFormat>(
+        self,
+        source: &MergeSource,
+    ) -> io::Result<Arc<OpenSection<Reader>>> {
+        if let Some(&id) = self.copied_files.and_then(|files| files.get(Reader::KIND))
+            && let Some(file) = self.files.find_intact_file(id)
+            && let Some(section) =
+                Section::from_location(SectionLocation { file, range: 0..id.size_bytes as usize })
+        {
+            return OpenSection::open(section, Reader::FORMAT.current);
+        }
+        let estimate_bytes = |input: &SegmentView| {
+            Reader::get_section(input).section.bytes.len() as u64 * u64::from(input.live_count())
+                / u64::from(input.document_count().max(1))
+        };
+        let expected_bytes = source.inputs.iter().map(estimate_bytes).sum();
+        self.write_section(expected_bytes, |writer| Reader::merge(self, source, writer))
+    }
+
+    /// Merges one section after the other, which bounds the heap.
+    pub fn merge_segments(self, source: &MergeSource) -> io::Result<SegmentView> {
+        let (documents, text) = (self.merge_section(source)?, self.merge_section(source)?);
+        Ok(SegmentView::new(
+            documents,
+            text,
+            self.merge_section(source)?,
+            self.merge_section(source)?,
+        ))
+    }
+
+    /// Folds the patches of `segment` into its documents and columns. Patches change no text, so
+    /// keeping every ordinal saves the most expensive part of a merge.
+    pub fn fold_patches(self, source: &MergeSource) -> io::Result<SegmentView> {
+        let [input] = source.inputs else { panic!("a fold has one input") };
+        assert_eq!(source.document_count(), input.document_count(), "a fold keeps every ordinal");
+        let (documents, columns) = (self.merge_section(source)?, self.merge_section(source)?);
+        Ok(SegmentView {
+            live: input.live.clone(),
+            ..SegmentView::new(documents, input.text.clone(), columns, self.merge_section(source)?)
+        })
+    }
+}
+
+/// An estimate of the peak heap bytes of [`SegmentBuilder::merge_segments`] and its source.
+pub(crate) fn estimate_merge_heap(inputs: &[SegmentView], is_fold: bool) -> u64 {
+    let document_count: u64 = inputs.iter().map(|input| u64::from(input.document_count())).sum();
+    let section_bytes = DocumentStore::estimate_merge_heap(inputs)
+        .max(if is_fold { 0 } else { TextReader::estimate_merge_heap(inputs) })
+        .max(crate::scalars::ScalarTable::estimate_merge_heap(inputs))
+        .max(Columns::estimate_merge_heap(inputs));
+    document_count * MAP_BYTES_PER_DOCUMENT + section_bytes
 }

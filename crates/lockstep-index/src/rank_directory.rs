@@ -1,4 +1,4 @@
-//! Membership and rank queries in the document set of an overlay layer.
+//! Membership and rank queries in the document set of a layer of patches or of an overlay.
 //!
 //! Ordinals are divided into cells of equal width, with one bit for each cell that is not empty. In
 //! a dense set a cell is one ordinal, and a rank is a population count. A sparse set has wider
