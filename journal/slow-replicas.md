@@ -55,3 +55,36 @@ the search path has no new check.
 
 ## Measurements
 
+Five processes on one idle 8-core host, old and new alternately. "Starved" stops one follower for
+450 ms of every 500. Times are p50 / p99 in ms from sending a 30-document price change, 7 a second.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Healthy, visible on all five (3 runs) | 10.8-12.7 / 23-32 | 10.8-11.4 / 21-34 |
+| Starved follower, finished (3 runs) | 347-348 / 355 | 10-12 / 23-31 |
+| Follower with 200 ms fsyncs and 20 kB/s, visible through every node (3 runs) | 11-13 / 16-18 twice; 1,498 / 4,188 once | 11-13 / 15-20 |
+| Follower with 200 ms fsyncs and 3 MB/s: changes that took over 150 ms (1 run) | 95% | 0% |
+| Burst of 40 s with a follower at a tenth of its CPU time: longest delay of `succeeded` (1 run) | 14.2 s | 1.7 s |
+
+The starved case shows the probation alone, because that follower answers no hold in time. Without
+holds, the simulator's stalled replica delays a task by its lease.
+
+With 100 replicas on the same 8 cores, the idle leader used 0.35 cores before and 0.37 after, and
+tasks were visible at p50 61 and 89 ms (one run each, with other changes in the second build). The
+host is then short of CPU, so these say little about separate hosts. Each replica causes ten heartbeats
+and five lease requests a second. Read replicas in clusters of 16 or more now renew half as often, and
+a request without progress no longer wakes the two loops that scan all sessions.
+
+## Mutation testing
+
+cargo-mutants ran on the pure decision code of leases, retention, catch-up and the scrub with its unit
+tests alone: 310 mutants, 45 that did not compile, 243 caught and 22 missed. The code around it, which
+does I/O, was checked by reverting twelve of its rules and running the simulator's scenarios.
+
+| Survivors | Result |
+| --- | --- |
+| 8 in the choice of which sessions on probation get holds | New tests |
+| 1 in the wait for a majority that already holds its searches | New test |
+| 6 in the median of checkpoints and the coarse progress time of a pin | New tests |
+| 6 in the catch-up thresholds | New tests |
+| `<` to `<=` between two reports of one node with the same arrival time | No test: either session may have the vote |

@@ -1,11 +1,16 @@
 //! What reads and health checks return on a node that is rejected, alone or damaged.
 
+use std::os::unix::process::ExitStatusExt;
+
 use anyhow::{Context, Result, ensure};
 use lockstep_verify::{Client, Cluster, Method, Response, wait_for_convergence, wait_until};
 use serde_json::{Value, json};
 
 use crate::catalog::*;
 use crate::create_options;
+use crate::lost_disks::wait_for_status_field;
+
+const SIGBUS: i32 = 7;
 
 async fn read_with_mode(client: &Client, path: &str, mode: Option<&str>) -> Result<Response> {
     let mut request = client.build_request(Method::GET, path);
@@ -124,6 +129,33 @@ async fn damaged_document_in_an_open_file_is_served_by_a_peer_and_repaired() -> 
     let verification = client.send_json(Method::POST, "/cluster/verify", &Value::Null).await?;
     assert_eq!(verification.body["verified"], true, "{}", verification.body);
     cluster.verify_convergence().await
+}
+
+/// Truncating a mapped file has the effect of a read error on its pages.
+#[tokio::test]
+async fn node_keeps_its_file_after_sigbus_and_repairs_it() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let (client, parts) = (cluster.get_client(0), generate_parts(0..20_000));
+    let task_uid = client.run_task(Method::POST, DOCUMENTS_PATH, &parts).await?;
+    wait_for_status_number(&cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid).await?;
+    wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |floor| floor > 0).await?;
+    let files = cluster.list_files(0, "indexes");
+    let large_files = Vec::from_iter(files.iter().filter(|(_, size_bytes)| *size_bytes > 1 << 20));
+    for (path, _) in &large_files {
+        std::fs::File::options().write(true).open(path)?.set_len(4096)?;
+    }
+    let listing_path = format!("{DOCUMENTS_PATH}?limit=20000");
+    assert!(read_with_mode(&client, &listing_path, None).await.is_err());
+    assert_eq!(cluster.wait_for_exit(0).await?.signal(), Some(SIGBUS));
+
+    cluster.isolate_nodes(&[0]);
+    cluster.start_node(0)?;
+    wait_for_status_field(&cluster, 0, "/replica/error").await?;
+    assert!(large_files.iter().all(|(path, _)| path.exists()));
+    cluster.verify_convergence().await?;
+    let listing = read_with_mode(&client, &listing_path, Some("local")).await?.into_success()?;
+    assert!(listing["results"] == parts);
+    Ok(())
 }
 
 #[tokio::test]

@@ -25,6 +25,8 @@ fn fast_clock_of_the_leader_expires_no_pin() {
         simulation.run_for_millis(4500);
         let node_id = simulation.get_node(followers[0]).consensus().get_view().node_id;
         simulation.crash_host(followers[0]);
+        // Until its last report has aged, the member counts as making progress.
+        simulation.run_for_millis(3500);
         simulation.checker.lock().has_wall_clock_errors = true;
         simulation.hosts[leader].clock.set_error(0.0, DAY_MICROS);
         simulation.time_completion(leader);
