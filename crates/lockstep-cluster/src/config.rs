@@ -8,7 +8,7 @@ use lockstep_payload::PayloadConfig;
 use lockstep_tasks::DEFAULT_MAX_TASK_HISTORY;
 use lockstep_types::ENGINE_VERSION;
 
-use crate::replica::ReplicaConfig;
+use crate::replica_config::ReplicaConfig;
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {

@@ -19,6 +19,7 @@ mod node;
 pub mod read;
 mod read_barrier;
 pub mod replica;
+mod replica_config;
 mod retention;
 pub mod scrub;
 mod snapshot;

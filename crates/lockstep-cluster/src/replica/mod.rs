@@ -1,17 +1,16 @@
-//! What the components of a node's index replica have in common: their configuration, their access
+//! What the components of a node's index replica have in common: their access
 //! to the rest of the node, the position of the published version, and their status types.
 //!
 //! A *batch count* is the number of batches in a state, and so the uid of the next batch. The
 //! *retention floor* is the first retained batch. Locks are taken in this order: the lease table,
 //! the task state, the progress.
 
-mod config;
 mod context;
 mod position;
 mod state;
 mod status;
 
-pub use config::{MergeStrategy, ReplicaConfig};
+pub use crate::replica_config::{MergeStrategy, ReplicaConfig};
 pub(crate) use context::{ReplicaContext, join_member_names};
 pub(crate) use position::*;
 pub(crate) use state::{Progress, ReplicaState, Restore};

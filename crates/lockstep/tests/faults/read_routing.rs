@@ -137,7 +137,8 @@ async fn node_keeps_its_file_after_sigbus_and_repairs_it() -> Result<()> {
     let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
     let (client, parts) = (cluster.get_client(0), generate_parts(0..20_000));
     let task_uid = client.run_task(Method::POST, DOCUMENTS_PATH, &parts).await?;
-    wait_for_status_number(&cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid).await?;
+    wait_for_status_number(&cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid)
+        .await?;
     wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |floor| floor > 0).await?;
     let files = cluster.list_files(0, "indexes");
     let large_files = Vec::from_iter(files.iter().filter(|(_, size_bytes)| *size_bytes > 1 << 20));

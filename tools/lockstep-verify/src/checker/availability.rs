@@ -64,51 +64,52 @@ pub fn find_missing_progress(history: &History, expectation: &Expectation) -> Op
     (is_majority && !has_finished_task).then(|| format!("task {first_uid:?} did not finish"))
 }
 
-impl Checker<'_> {
-    pub(super) fn check_availability(&mut self) {
-        let history = self.history;
-        for expectation in &history.expectations {
-            if let Some(missing) = find_missing_progress(history, expectation) {
-                self.report.add_violation(Check::Progress, format!("{missing}: {expectation:?}"));
-            }
-            for write in list_new_writes(history, expectation) {
-                if expectation.availability == Availability::Minority && write.result.is_ok() {
-                    let reason = format!("got {:?} without a majority", write.result);
-                    self.reject_exchange(Check::MinorityWrite, write, reason);
-                }
-            }
+pub(super) fn check_availability(checker: &mut Checker) {
+    let history = checker.history;
+    for expectation in &history.expectations {
+        if let Some(missing) = find_missing_progress(history, expectation) {
+            checker.report.add_violation(Check::Progress, format!("{missing}: {expectation:?}"));
         }
-        for write in &history.writes {
-            for attempt in &write.attempts {
-                self.check_error(attempt, &[WRITE_ERRORS]);
+        for write in list_new_writes(history, expectation) {
+            if expectation.availability == Availability::Minority && write.result.is_ok() {
+                let reason = format!("got {:?} without a majority", write.result);
+                checker.reject_exchange(Check::MinorityWrite, write, reason);
             }
-            if let Some(reuse) = &write.key_reuse {
-                self.check_error(reuse, &[WRITE_ERRORS, KEY_REUSE_ERRORS]);
-            }
-        }
-        for read in &history.reads {
-            let has_waited =
-                read.exchange.received_at - read.exchange.sent_at >= MIN_TASK_WAIT_MICROS;
-            let min_task_errors =
-                (read.request.min_task_uid.is_some() && has_waited).then_some(MIN_TASK_ERRORS);
-            self.check_error(&read.exchange, &[READ_ERRORS, min_task_errors.unwrap_or_default()]);
-        }
-        for exchange in &history.task_reads {
-            self.check_error(exchange, &[READ_ERRORS]);
         }
     }
-
-    fn check_error<T>(&mut self, exchange: &Exchange<T>, allowed_errors: &[&[(u16, &str)]]) {
-        let Err(failure) = &exchange.result else { return };
-        let is_allowed = match failure {
-            Failure::NotConnected | Failure::NoResponse => true,
-            Failure::Status { status, code, .. } => {
-                allowed_errors.iter().any(|errors| errors.contains(&(*status, code)))
-            }
-            Failure::Malformed(_) => false,
-        };
-        if !is_allowed {
-            self.reject_exchange(Check::Contract, exchange, format!("{failure:?}"));
+    for write in &history.writes {
+        for attempt in &write.attempts {
+            check_error(checker, attempt, &[WRITE_ERRORS]);
         }
+        if let Some(reuse) = &write.key_reuse {
+            check_error(checker, reuse, &[WRITE_ERRORS, KEY_REUSE_ERRORS]);
+        }
+    }
+    for read in &history.reads {
+        let has_waited = read.exchange.received_at - read.exchange.sent_at >= MIN_TASK_WAIT_MICROS;
+        let min_task_errors =
+            (read.request.min_task_uid.is_some() && has_waited).then_some(MIN_TASK_ERRORS);
+        check_error(checker, &read.exchange, &[READ_ERRORS, min_task_errors.unwrap_or_default()]);
+    }
+    for exchange in &history.task_reads {
+        check_error(checker, exchange, &[READ_ERRORS]);
+    }
+}
+
+fn check_error<T>(
+    checker: &mut Checker,
+    exchange: &Exchange<T>,
+    allowed_errors: &[&[(u16, &str)]],
+) {
+    let Err(failure) = &exchange.result else { return };
+    let is_allowed = match failure {
+        Failure::NotConnected | Failure::NoResponse => true,
+        Failure::Status { status, code, .. } => {
+            allowed_errors.iter().any(|errors| errors.contains(&(*status, code)))
+        }
+        Failure::Malformed(_) => false,
+    };
+    if !is_allowed {
+        checker.reject_exchange(Check::Contract, exchange, format!("{failure:?}"));
     }
 }

@@ -37,16 +37,17 @@ pub fn check_history(history: &History) -> Report {
         finished: Timeline::new(finish_reports),
         report,
     };
-    checker.check_final_states(reference);
-    checker.check_task_reads();
-    let writes_by_uid = checker.check_writes();
-    checker.check_reads(&writes_by_uid);
-    checker.check_write_order(&writes_by_uid);
-    checker.check_read_routing();
-    checker.check_availability();
+    listings::check_final_states(&mut checker, reference);
+    listings::check_task_reads(&mut checker);
+    let writes_by_uid = writes::check_writes(&mut checker);
+    reads::check_reads(&mut checker, &writes_by_uid);
+    ordering::check_write_order(&mut checker, &writes_by_uid);
+    routing::check_read_routing(&mut checker);
+    availability::check_availability(&mut checker);
     checker.report
 }
 
+/// What every check reads, and the report to which it adds.
 struct Checker<'a> {
     history: &'a History,
     /// The final task listing, indexed by uid.

@@ -36,32 +36,28 @@ fn is_conflict(left: &Write, right: &Write) -> bool {
             .is_none_or(|(left, right)| left.iter().any(|id| right.contains(id)))
 }
 
-impl Checker<'_> {
-    pub(super) fn check_write_order(&mut self, writes_by_uid: &BTreeMap<u64, &Write>) {
-        let mut listing_times = BTreeMap::<&str, Timestamp>::new();
-        for (time, label) in &self.history.queued_writes {
-            let earliest = listing_times.entry(label).or_insert(*time);
-            *earliest = (*time).min(*earliest);
-        }
-        for (&uid, write) in writes_by_uid {
-            // A retry can register a write whose first attempt was refused.
-            let [attempt] = &write.attempts[..] else { continue };
-            let listed_at = listing_times.get(Write::format_label(write.id).as_str()).copied();
-            let closed_at = (attempt.result == Err(Failure::NoResponse))
-                .then_some(attempt.received_at + CLOSE_DETECTION_MICROS);
-            for (check, time) in
-                [(Check::QueueOrder, listed_at), (Check::AbandonedWrite, closed_at)]
+pub(super) fn check_write_order(checker: &mut Checker, writes_by_uid: &BTreeMap<u64, &Write>) {
+    let mut listing_times = BTreeMap::<&str, Timestamp>::new();
+    for (time, label) in &checker.history.queued_writes {
+        let earliest = listing_times.entry(label).or_insert(*time);
+        *earliest = (*time).min(*earliest);
+    }
+    for (&uid, write) in writes_by_uid {
+        // A retry can register a write whose first attempt was refused.
+        let [attempt] = &write.attempts[..] else { continue };
+        let listed_at = listing_times.get(Write::format_label(write.id).as_str()).copied();
+        let closed_at = (attempt.result == Err(Failure::NoResponse))
+            .then_some(attempt.received_at + CLOSE_DETECTION_MICROS);
+        for (check, time) in [(Check::QueueOrder, listed_at), (Check::AbandonedWrite, closed_at)] {
+            let Some(time) = time else { continue };
+            let is_overtaking =
+                |other: &Write| other.attempts[0].sent_at > time && is_conflict(write, other);
+            if let Some((other_uid, _)) =
+                writes_by_uid.range(..uid).find(|(_, other)| is_overtaking(other))
             {
-                let Some(time) = time else { continue };
-                let is_overtaking =
-                    |other: &Write| other.attempts[0].sent_at > time && is_conflict(write, other);
-                if let Some((other_uid, _)) =
-                    writes_by_uid.range(..uid).find(|(_, other)| is_overtaking(other))
-                {
-                    let reason =
-                        format!("became task {uid}, after task {other_uid} that was sent later");
-                    self.reject_exchange(check, attempt, reason);
-                }
+                let reason =
+                    format!("became task {uid}, after task {other_uid} that was sent later");
+                checker.reject_exchange(check, attempt, reason);
             }
         }
     }

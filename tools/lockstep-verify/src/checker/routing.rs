@@ -21,43 +21,38 @@ fn is_covered(times: &[Timestamp], start: Timestamp, end: Timestamp) -> bool {
     })
 }
 
-impl Checker<'_> {
-    /// Rejects a stale answer of a node that was connected to a node with fresh answers.
-    pub(super) fn check_read_routing(&mut self) {
-        let history = self.history;
-        let answers = || {
-            history
-                .reads
-                .iter()
-                .filter_map(|read| Some((read, read.exchange.result.as_ref().ok()?)))
-        };
-        let mut fresh_times = BTreeMap::<&str, Vec<Timestamp>>::new();
-        for (read, response) in answers() {
-            let exchange = &read.exchange;
-            if !response.is_stale
-                && exchange.received_at - exchange.sent_at <= MAX_ANSWER_GAP_MICROS / 4
-            {
-                fresh_times.entry(&response.answering_node).or_default().push(exchange.sent_at);
-            }
+/// Rejects a stale answer of a node that was connected to a node with fresh answers.
+pub(super) fn check_read_routing(checker: &mut Checker) {
+    let history = checker.history;
+    let answers = || {
+        history.reads.iter().filter_map(|read| Some((read, read.exchange.result.as_ref().ok()?)))
+    };
+    let mut fresh_times = BTreeMap::<&str, Vec<Timestamp>>::new();
+    for (read, response) in answers() {
+        let exchange = &read.exchange;
+        if !response.is_stale
+            && exchange.received_at - exchange.sent_at <= MAX_ANSWER_GAP_MICROS / 4
+        {
+            fresh_times.entry(&response.answering_node).or_default().push(exchange.sent_at);
         }
-        fresh_times.values_mut().for_each(|times| times.sort_unstable());
-        for (read, _) in answers().filter(|(_, response)| response.is_stale) {
-            let exchange = &read.exchange;
-            if read.request.is_fresh_only {
-                self.reject_exchange(Check::Contract, exchange, "a `fresh` read was stale".into());
-            }
-            let (start, end) =
-                (exchange.sent_at.saturating_sub(DISCOVERY_MICROS), exchange.received_at);
-            let is_connected =
-                history.is_network_intact(start.saturating_sub(RECONNECTION_MICROS), end);
-            if is_connected
-                && !read.request.is_local
-                && let Some((holder, _)) =
-                    fresh_times.iter().find(|(_, times)| is_covered(times, start, end))
-            {
-                let reason = format!("the answer was stale while {holder} gave fresh ones");
-                self.reject_exchange(Check::NewestState, exchange, reason);
-            }
+    }
+    fresh_times.values_mut().for_each(|times| times.sort_unstable());
+    for (read, _) in answers().filter(|(_, response)| response.is_stale) {
+        let exchange = &read.exchange;
+        if read.request.is_fresh_only {
+            checker.reject_exchange(Check::Contract, exchange, "a `fresh` read was stale".into());
+        }
+        let (start, end) =
+            (exchange.sent_at.saturating_sub(DISCOVERY_MICROS), exchange.received_at);
+        let is_connected =
+            history.is_network_intact(start.saturating_sub(RECONNECTION_MICROS), end);
+        if is_connected
+            && !read.request.is_local
+            && let Some((holder, _)) =
+                fresh_times.iter().find(|(_, times)| is_covered(times, start, end))
+        {
+            let reason = format!("the answer was stale while {holder} gave fresh ones");
+            checker.reject_exchange(Check::NewestState, exchange, reason);
         }
     }
 }

@@ -21,81 +21,79 @@ fn is_task_of_write(task: &Value, write: &Write) -> bool {
             || task["customMetadata"] == Write::format_label(write.id))
 }
 
-impl<'a> Checker<'a> {
-    /// Returns the write that produced each of the workload's tasks, by task uid.
-    pub(super) fn check_writes(&mut self) -> BTreeMap<u64, &'a Write> {
-        let mut uids_by_label = HashMap::<&str, BTreeSet<u64>>::new();
-        for (uid, task) in (0..).zip(self.tasks) {
-            if let Some(label) = task["customMetadata"].as_str() {
-                uids_by_label.entry(label).or_default().insert(uid);
-            }
+/// Returns the write that produced each of the workload's tasks, by task uid.
+pub(super) fn check_writes<'a>(checker: &mut Checker<'a>) -> BTreeMap<u64, &'a Write> {
+    let mut uids_by_label = HashMap::<&str, BTreeSet<u64>>::new();
+    for (uid, task) in (0..).zip(checker.tasks) {
+        if let Some(label) = task["customMetadata"].as_str() {
+            uids_by_label.entry(label).or_default().insert(uid);
         }
-        let applied = Timeline::new(self.history.reads.iter().filter_map(|read| {
-            let uid = read.exchange.result.as_ref().ok()?.last_applied_task_uid?;
-            Some((read.exchange.received_at, uid))
-        }));
-        let mut writes_by_uid = BTreeMap::new();
-        for write in &self.history.writes {
-            let label = Write::format_label(write.id);
-            let mut uids = uids_by_label.remove(label.as_str()).unwrap_or_default();
-            uids.extend(self.check_acknowledgements(write));
-            if uids.len() > 1 {
-                self.report.add_violation(Check::ExactlyOnce, format!("{label} is tasks {uids:?}"));
-            }
-            for uid in uids {
-                self.check_registration(write, uid, &applied);
-                if let Some(other) = writes_by_uid.insert(uid, write) {
-                    let description = format!("task {uid} is writes {} and {}", other.id, write.id);
-                    self.report.add_violation(Check::Durability, description);
-                }
-            }
-        }
-        for (uid, task) in (0..).zip(self.tasks) {
-            let is_workload_task = get_index_uid(task).starts_with(INDEX_UID_PREFIX);
-            if is_workload_task && !writes_by_uid.contains_key(&uid) {
-                let description = format!("no accepted write corresponds to {task}");
-                self.report.add_violation(Check::ExactlyOnce, description);
-            }
-        }
-        writes_by_uid
     }
-
-    /// Returns the acknowledged uid of `write`, if the final listing has that task.
-    fn check_acknowledgements(&mut self, write: &Write) -> Option<u64> {
-        let (_, first) = write.get_acknowledgement()?;
-        let id = write.id;
-        for attempt in &write.attempts {
-            if attempt.result.as_ref().is_ok_and(|repeat| repeat != first) {
-                let reason = format!("write {id} got {first:?}, then {:?}", attempt.result);
-                self.reject_exchange(Check::Idempotency, attempt, reason);
+    let applied = Timeline::new(checker.history.reads.iter().filter_map(|read| {
+        let uid = read.exchange.result.as_ref().ok()?.last_applied_task_uid?;
+        Some((read.exchange.received_at, uid))
+    }));
+    let mut writes_by_uid = BTreeMap::new();
+    for write in &checker.history.writes {
+        let label = Write::format_label(write.id);
+        let mut uids = uids_by_label.remove(label.as_str()).unwrap_or_default();
+        uids.extend(check_acknowledgements(checker, write));
+        if uids.len() > 1 {
+            checker.report.add_violation(Check::ExactlyOnce, format!("{label} is tasks {uids:?}"));
+        }
+        for uid in uids {
+            check_registration(checker, write, uid, &applied);
+            if let Some(other) = writes_by_uid.insert(uid, write) {
+                let description = format!("task {uid} is writes {} and {}", other.id, write.id);
+                checker.report.add_violation(Check::Durability, description);
             }
         }
-        if let Some(reuse) = write.key_reuse.as_ref().filter(|reuse| reuse.result.is_ok()) {
-            let reason = format!("the key of write {id} was accepted for another request");
-            self.reject_exchange(Check::Idempotency, reuse, reason);
-        }
-        let task = self.tasks.get(first.task_uid as usize).unwrap_or(&Value::Null);
-        if !is_task_of_write(task, write) || task["enqueuedAt"] != first.enqueued_at {
-            let description = format!("write {id} got {first:?}, but the final task is {task}");
-            self.report.add_violation(Check::Durability, description);
-        }
-        is_task_of_write(task, write).then_some(first.task_uid)
     }
-
-    /// Checks that some attempt of `write` may have registered task `uid`.
-    fn check_registration(&mut self, write: &Write, uid: u64, applied: &Timeline) {
-        let mut attempts = write.attempts.iter();
-        let Some(attempt) = attempts
-            .find(|attempt| !attempt.result.as_ref().is_err_and(|failure| failure.is_definite()))
-        else {
-            let description = format!("task {uid} exists despite {:?}", write.attempts);
-            return self.report.add_violation(Check::RefusedWrite, description);
-        };
-        let timelines = [&self.acknowledged, &self.finished, applied].into_iter();
-        let observed = timelines.filter_map(|uids| uids.get_highest_before(attempt.sent_at)).max();
-        if let Some(observed) = observed.filter(|&observed| observed >= uid) {
-            let reason = format!("became task {uid}, but task {observed} existed before it");
-            self.reject_exchange(Check::RealTimeOrder, attempt, reason);
+    for (uid, task) in (0..).zip(checker.tasks) {
+        let is_workload_task = get_index_uid(task).starts_with(INDEX_UID_PREFIX);
+        if is_workload_task && !writes_by_uid.contains_key(&uid) {
+            let description = format!("no accepted write corresponds to {task}");
+            checker.report.add_violation(Check::ExactlyOnce, description);
         }
+    }
+    writes_by_uid
+}
+
+/// Returns the acknowledged uid of `write`, if the final listing has that task.
+fn check_acknowledgements(checker: &mut Checker, write: &Write) -> Option<u64> {
+    let (_, first) = write.get_acknowledgement()?;
+    let id = write.id;
+    for attempt in &write.attempts {
+        if attempt.result.as_ref().is_ok_and(|repeat| repeat != first) {
+            let reason = format!("write {id} got {first:?}, then {:?}", attempt.result);
+            checker.reject_exchange(Check::Idempotency, attempt, reason);
+        }
+    }
+    if let Some(reuse) = write.key_reuse.as_ref().filter(|reuse| reuse.result.is_ok()) {
+        let reason = format!("the key of write {id} was accepted for another request");
+        checker.reject_exchange(Check::Idempotency, reuse, reason);
+    }
+    let task = checker.tasks.get(first.task_uid as usize).unwrap_or(&Value::Null);
+    if !is_task_of_write(task, write) || task["enqueuedAt"] != first.enqueued_at {
+        let description = format!("write {id} got {first:?}, but the final task is {task}");
+        checker.report.add_violation(Check::Durability, description);
+    }
+    is_task_of_write(task, write).then_some(first.task_uid)
+}
+
+/// Checks that some attempt of `write` may have registered task `uid`.
+fn check_registration(checker: &mut Checker, write: &Write, uid: u64, applied: &Timeline) {
+    let mut attempts = write.attempts.iter();
+    let Some(attempt) = attempts
+        .find(|attempt| !attempt.result.as_ref().is_err_and(|failure| failure.is_definite()))
+    else {
+        let description = format!("task {uid} exists despite {:?}", write.attempts);
+        return checker.report.add_violation(Check::RefusedWrite, description);
+    };
+    let timelines = [&checker.acknowledged, &checker.finished, applied].into_iter();
+    let observed = timelines.filter_map(|uids| uids.get_highest_before(attempt.sent_at)).max();
+    if let Some(observed) = observed.filter(|&observed| observed >= uid) {
+        let reason = format!("became task {uid}, but task {observed} existed before it");
+        checker.reject_exchange(Check::RealTimeOrder, attempt, reason);
     }
 }

@@ -7,10 +7,9 @@
 
 mod disk_faults;
 mod network;
-mod network_faults;
+mod node_faults;
 mod preload;
 mod process;
-mod process_faults;
 
 use std::fs;
 use std::net::SocketAddr;
