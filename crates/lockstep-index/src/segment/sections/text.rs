@@ -20,6 +20,13 @@ use crate::{Blob, Flattener};
 const MIN_TEXT_CHUNK_BYTES: usize = 256 << 10;
 const MAX_TEXT_CHUNK_BYTES: usize = 2 << 20;
 
+/// Chunks that are tokenized before their memory is counted.
+const CHUNKS_PER_STEP: usize = 32;
+
+/// Runs above this multiple of `max_build_bytes` are written as a part, and the parts are merged.
+/// Text that consists of codes has ten times the terms of prose.
+const RUN_BYTES_PER_BUILD_BYTE: usize = 2;
+
 impl SectionFormat for TextReader {
     const KIND: &'static str = "text";
     const FORMAT: Format = TEXT_SECTION;
@@ -30,17 +37,30 @@ impl SectionFormat for TextReader {
         writer: &mut SectionWriter,
     ) -> io::Result<()> {
         let document_count = source.document_count();
-        let part_length = source.estimate_document_count(builder.files.limits.max_build_bytes);
-        // The margin keeps an imprecise estimate from splitting a source that its caller sized.
-        if document_count <= part_length + part_length / 4 {
-            return write_part(builder, source, 0..document_count, writer);
+        let min_chunk_length = source.estimate_document_count(MIN_TEXT_CHUNK_BYTES);
+        let max_chunk_length =
+            min_chunk_length * (MAX_TEXT_CHUNK_BYTES / MIN_TEXT_CHUNK_BYTES) as u32;
+        let chunk_length = (document_count / 16).clamp(min_chunk_length, max_chunk_length);
+        let chunks = split_range(0..document_count, chunk_length);
+        let max_run_bytes = builder.files.limits.max_build_bytes * RUN_BYTES_PER_BUILD_BYTE;
+        let (mut parts, mut runs, mut part_start) = (Vec::new(), Vec::new(), 0);
+        for chunks in chunks.chunks(CHUNKS_PER_STEP) {
+            writer.check_cancellation()?;
+            let tokenize = |range| io::Result::Ok(tokenize_documents(builder, source, range));
+            runs.extend(map_in_parallel(chunks.to_vec(), tokenize)?);
+            let end = chunks[chunks.len() - 1].end;
+            let ends_part = match end < document_count {
+                true => runs.iter().map(TextRun::get_heap_bytes).sum::<usize>() > max_run_bytes,
+                false => !parts.is_empty(),
+            };
+            if ends_part {
+                let runs = std::mem::take(&mut runs);
+                let part = builder.write_section::<Self>(0, |writer| write_text(&runs, writer))?;
+                parts.push((part, Vec::from_iter(std::mem::replace(&mut part_start, end)..end)));
+            }
         }
-        let mut parts = Vec::new();
-        for range in split_range(0..document_count, part_length) {
-            let part = builder.write_section::<Self>(0, |writer| {
-                write_part(builder, source, range.clone(), writer)
-            })?;
-            parts.push((part, Vec::from_iter(range)));
+        if parts.is_empty() {
+            return write_text(&runs, writer);
         }
         let inputs = parts
             .iter()
@@ -71,20 +91,6 @@ impl SectionFormat for TextReader {
     fn get_section(segment: &SegmentView) -> &OpenSection<Self> {
         &segment.text
     }
-}
-
-fn write_part(
-    builder: SegmentBuilder,
-    source: &impl DocumentSource,
-    ordinals: Range<u32>,
-    writer: &mut SectionWriter,
-) -> io::Result<()> {
-    let min_chunk_length = source.estimate_document_count(MIN_TEXT_CHUNK_BYTES);
-    let max_chunk_length = min_chunk_length * (MAX_TEXT_CHUNK_BYTES / MIN_TEXT_CHUNK_BYTES) as u32;
-    let chunk_length = (ordinals.len() as u32 / 16).clamp(min_chunk_length, max_chunk_length);
-    let tokenize = |range| io::Result::Ok(tokenize_documents(builder, source, range));
-    let runs = map_in_parallel(split_range(ordinals, chunk_length), tokenize)?;
-    write_text(&runs, writer)
 }
 
 fn tokenize_documents(
