@@ -21,6 +21,35 @@ pub fn set_bits(words: &mut [u64], first_ordinal: u32, ordinals: &[u32]) {
     }
 }
 
+/// Adds one to a binary counter for each clear bit of `words`, and then clears `words`. `digits` holds
+/// one bitset for each digit of the counters, from the lowest. Where a counter overflows, or has no
+/// digits, the bit of `survivors` is cleared.
+pub fn count_clear_bits(words: &mut [u64], digits: &mut [u64], survivors: &mut [u64]) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has the feature that the function enables.
+        return unsafe { count_with_avx2(words, digits, survivors) };
+    }
+    count_portably(words, digits, survivors);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn count_with_avx2(words: &mut [u64], digits: &mut [u64], survivors: &mut [u64]) {
+    count_portably(words, digits, survivors);
+}
+
+#[inline(always)]
+fn count_portably(words: &mut [u64], digits: &mut [u64], survivors: &mut [u64]) {
+    // A clear bit of `words` is a carry.
+    for digit in digits.chunks_exact_mut(words.len().max(1)) {
+        for (digit, word) in digit.iter_mut().zip(words.iter_mut()) {
+            (*digit, *word) = (*digit ^ !*word, *word | !*digit);
+        }
+    }
+    survivors.iter_mut().zip(words).for_each(|(survivor, word)| *survivor &= std::mem::take(word));
+}
+
 /// Appends `first_ordinal` plus the index of each set bit to `output`, until it has at least
 /// `max_length` elements.
 pub fn append_set_bits(
@@ -106,6 +135,20 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn counters_overflow_at_the_right_count() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for (digit_count, count) in itertools::iproduct!(0..4, [count_clear_bits, count_portably]) {
+            let (mut digits, mut survivors) = (vec![0; digit_count * 9], [u64::MAX; 9]);
+            let inputs: Vec<[u64; 9]> = (1..2 << digit_count).map(|_| random.random()).collect();
+            inputs.iter().for_each(|input| count(&mut input.clone(), &mut digits, &mut survivors));
+            for bit in 0..9 * 64 {
+                let clear_count = inputs.iter().filter(|input| !contains_bit(*input, bit)).count();
+                assert_eq!(contains_bit(&survivors, bit), clear_count < 1 << digit_count);
+            }
+        }
+    }
 
     #[test]
     fn operations_equal_their_definitions() {

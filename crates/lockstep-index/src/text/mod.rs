@@ -37,6 +37,7 @@ mod shard_writer;
 mod suffix_filter;
 #[cfg(test)]
 mod tests;
+mod title_lengths;
 mod typo_search;
 mod typos;
 mod word_filter;

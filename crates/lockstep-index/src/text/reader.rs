@@ -54,6 +54,16 @@ impl TextReader {
         self.footer.tables.document_count
     }
 
+    /// Calls `visit` with each of `ordinals` and its [`Field::title_length`], or zero without a title.
+    #[inline]
+    pub fn visit_title_lengths(&self, ordinals: &[u32], visit: impl FnMut(u32, u8)) {
+        super::title_lengths::visit_lengths(
+            &self.bytes[self.footer.title_lengths..],
+            ordinals,
+            visit,
+        );
+    }
+
     /// Sorted.
     pub fn get_fields(&self) -> &[Field] {
         &self.footer.tables.fields

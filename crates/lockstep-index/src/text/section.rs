@@ -1,4 +1,4 @@
-//! Layout of the text section: the shards, a postcard [`Footer`] and the footer's length.
+//! Layout of the text section: the shards, the title lengths, a postcard [`Footer`] and the footer's length.
 //!
 //! The section is part of a segment file, whose header carries the format version.
 
@@ -138,6 +138,7 @@ pub(super) struct Footer<Tables = SectionTables> {
     pub tables: Tables,
     /// The shards that have terms, ordered by shard number.
     pub shards: Vec<(u16, Shard<usize>)>,
+    pub title_lengths: usize,
 }
 
 impl Footer {
@@ -177,13 +178,17 @@ pub(super) fn write_section(
         length += part.len();
         Ok(length - part.len())
     };
-    let mut shards = Vec::new();
+    let (mut shards, mut title_lengths) =
+        (Vec::new(), vec![0; tables.document_count.div_ceil(2) as usize]);
     let max_length =
         if tables.document_count < MIN_PARALLEL_DOCUMENT_COUNT { 1 } else { SHARD_COUNT };
     for window in windows.iter().flat_map(|window| window.chunks(max_length)) {
         let built = map_in_parallel(window.to_vec(), |number| io::Result::Ok(build_shard(number)))?;
         for (&number, shard) in window.iter().zip(built) {
             let Some(shard) = shard else { continue };
+            if get_namespace(number) == Namespace::Titles {
+                super::title_lengths::add_titles(tables, &shard, &mut title_lengths);
+            }
             let offsets = Shard {
                 root: shard.root,
                 word_filter: write_part(shard.word_filter)?,
@@ -198,7 +203,9 @@ pub(super) fn write_section(
             shards.push((number as u16, offsets));
         }
     }
-    let footer = postcard::to_stdvec(&Footer { tables, shards }).map_err(io::Error::other)?;
+    let title_lengths = write_part(title_lengths)?;
+    let footer =
+        postcard::to_stdvec(&Footer { tables, shards, title_lengths }).map_err(io::Error::other)?;
     output.write_all(&footer)?;
     output.write_all(&(footer.len() as u32).to_le_bytes())
 }

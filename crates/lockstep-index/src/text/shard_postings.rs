@@ -22,6 +22,20 @@ const UNION_BITMAP_RATIO: usize = 32;
 /// The same for a list of one field, which ranking probes less often.
 const FIELD_BITMAP_RATIO: usize = 8;
 
+/// Which lists a union covers.
+#[derive(Clone, Copy)]
+struct UnionPolicy {
+    /// All of them, if together they have one in this many documents.
+    dense_ratio: usize,
+    /// Otherwise those with a smaller share of the documents, since a long list is not worth copying.
+    max_copied_percent: usize,
+}
+
+const TERM_UNION: UnionPolicy =
+    UnionPolicy { dense_ratio: UNION_BITMAP_RATIO, max_copied_percent: 55 };
+/// A posting is in the covers of several prefixes, so their unions copy less.
+const COVER_UNION: UnionPolicy = UnionPolicy { dense_ratio: 12, max_copied_percent: 12 };
+
 /// Expanding a prefix costs one unit per inline occurrence, and at most this much per list.
 const MAX_LIST_EXPANSION_COST: u32 = 256;
 /// A cover refers to this many of the longest lists instead of copying them.
@@ -102,7 +116,8 @@ impl ShardPostings {
     pub fn write_groups(&mut self, groups: &[FieldGroup]) {
         let lengths = groups.iter().map(|group| group.ordinals.len());
         let lengths = Vec::from_iter(lengths.take_while(|&length| length >= MIN_LIST_LENGTH));
-        let (first_covered, mut covered_lists) = (self.plan_union(&lengths), Vec::new());
+        let (first_covered, mut covered_lists) =
+            (self.plan_union(&lengths, TERM_UNION), Vec::new());
         for (index, group) in groups[..lengths.len()].iter().enumerate() {
             let label = ListLabel { field: group.field, is_covered: index >= first_covered };
             let list = self.write_list(label, &group.ordinals, &group.positions);
@@ -116,16 +131,16 @@ impl ShardPostings {
         }
     }
 
-    /// Given the descending lengths of some lists, returns the first that their union covers. A list
-    /// that holds most of the documents is not worth copying, except into a bitmap.
-    fn plan_union(&self, lengths: &[usize]) -> usize {
+    /// Given the descending lengths of some lists, returns the first that their union covers.
+    fn plan_union(&self, lengths: &[usize], policy: UnionPolicy) -> usize {
         let total: usize = lengths.iter().sum();
         if !self.is_words || total < MIN_UNION_LENGTH {
             return lengths.len();
-        } else if total * UNION_BITMAP_RATIO >= self.document_count {
+        } else if total * policy.dense_ratio >= self.document_count {
             return 0;
         }
-        let first = usize::from(lengths[0] * 5 >= total * 3);
+        let first =
+            lengths.partition_point(|length| length * 100 >= total * policy.max_copied_percent);
         let is_useful =
             lengths.len() - first > 1 && lengths[first..].iter().sum::<usize>() >= MIN_UNION_LENGTH;
         if is_useful { first } else { lengths.len() }
@@ -165,7 +180,8 @@ impl ShardPostings {
         let mut lists = self.merge_by_field(ranges);
         let get_length = |list: u32| self.lists.get_list(list).document_count as usize;
         lists.sort_by_key(|&list| Reverse(get_length(list)));
-        let first_covered = self.plan_union(&Vec::from_iter(lists.iter().copied().map(get_length)));
+        let first_covered =
+            self.plan_union(&Vec::from_iter(lists.iter().copied().map(get_length)), COVER_UNION);
         entries.extend(lists.iter().enumerate().map(|(rank, &list)| (list, rank >= first_covered)));
         if first_covered < lists.len() {
             entries

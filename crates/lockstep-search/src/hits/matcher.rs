@@ -209,7 +209,7 @@ impl<'a> Matcher<'a> {
                     .then(|| find_prefix_end(text, token, term, buffer))
             }
             Pattern::Term { namespace: Namespace::Pairs, text: key, is_prefix } => {
-                let next = get_next().filter(|next| next.kind == TokenKind::Number)?;
+                let next = get_next()?;
                 buffer.clear();
                 write_pair_key(token.text, next.text, buffer);
                 let (_, digits) =

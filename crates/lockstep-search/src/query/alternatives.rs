@@ -9,8 +9,8 @@ use lockstep_index::analysis::{
 use super::MatchKind::*;
 use super::codes::{add_code_spans, add_quoted_part_number};
 use super::{
-    Alternative, Coverage, MatchKind, Pattern, Query, QueryText, Scope, Term, TermKind,
-    TypoCandidate, WordBudget,
+    Alternative, Coverage, MIN_SPLIT_PART_BYTES, MatchKind, Pattern, Query, QueryText, Scope, Term,
+    TermKind, TypoCandidate, WordBudget,
 };
 
 const MAX_JOINED_TERM_COUNT: usize = 3;
@@ -118,7 +118,17 @@ impl Builder<'_> {
             }
         }
         let character_count = word.chars().count();
-        if character_count > 1 && word.len() <= MAX_SPLIT_WORD_LENGTH {
+        for (offset, _) in word
+            .char_indices()
+            .skip(1)
+            .filter(|(offset, _)| *offset.max(&(word.len() - offset)) < MIN_SPLIT_PART_BYTES)
+        {
+            let key = create_pair_key(&word[..offset], &word[offset..]);
+            query.add_term(coverage, (OneTypo, Scope::All), Namespace::Pairs, key, false);
+        }
+        if character_count > 1
+            && (MIN_SPLIT_PART_BYTES + 1..=MAX_SPLIT_WORD_LENGTH).contains(&word.len())
+        {
             let pattern = Pattern::Split(word.to_owned());
             query.alternatives.push(Alternative {
                 pattern,
@@ -160,7 +170,11 @@ impl Builder<'_> {
                 query.add_term(coverage, (NumberPrefix, Scope::All), Namespace::Words, start, true);
             }
         }
-        if (MIN_CODE_KEY_BYTES..=MAX_SPLIT_NUMBER_LENGTH).contains(&number.len())
+        // One group of a longer code is not split further.
+        let is_alone = term.gap >= Gap::Space
+            && self.text.terms.get(index + 1).is_none_or(|next| next.gap >= Gap::Space);
+        if is_alone
+            && (MIN_CODE_KEY_BYTES..=MAX_SPLIT_NUMBER_LENGTH).contains(&number.len())
             && is_integer(number)
         {
             for offset in 1..number.len() {

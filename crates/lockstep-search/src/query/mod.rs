@@ -17,6 +17,9 @@ use lockstep_index::{PrefixSearch, Settings};
 
 pub const MAX_TERM_COUNT: usize = 64;
 
+/// Two shorter words are frequent in part numbers, so only titles match them as a split word.
+pub const MIN_SPLIT_PART_BYTES: usize = 3;
+
 /// Bit `n` stands for term `n`, or for the pair of terms `n` and `n + 1`.
 pub type TermMask = u64;
 
@@ -37,7 +40,7 @@ pub enum Pattern {
         is_prefix: bool,
     },
     Phrase(Phrase),
-    /// Any two adjacent words that form this one.
+    /// Any two adjacent words that form this one, if one has [`MIN_SPLIT_PART_BYTES`].
     Split(String),
     /// The words at exactly this edit distance.
     Typos {

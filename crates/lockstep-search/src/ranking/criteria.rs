@@ -1,4 +1,4 @@
-//! Splits the cost of a document into independent criteria, and scores batches of documents.
+//! Splits the cost of a document into independent criteria, and derives bounds from them.
 //!
 //! A *criterion* is a term, a term in a category, a pair of terms, or equality with the query. Its
 //! sources form *levels* of equal cost. A document pays for each criterion the cost of the first level
@@ -7,10 +7,35 @@
 
 use std::ops::Range;
 
+use super::filter::DocumentFilter;
+use super::match_scan::MatchScan;
 use super::match_set::{MatchSet, is_category_match};
 use super::rules::{Cost, NO_MATCH, NO_TITLE, RuleSet, TextRule};
-use super::sources::{Scratch, SourceSet};
+use super::sources::{SourceSet, Union};
 use crate::query::{MAX_TERM_COUNT, iterate_terms};
+
+/// A level is rare if a lower share of the tested documents is in it. The second number applies once
+/// the page is full of documents that are in all first levels.
+const RARE_HIT_RATES: [f32; 2] = [1.0 / 8.0, 1.0 / 64.0];
+/// A level's density counts as much toward its hit rate as this many tests.
+const PRIOR_TEST_COUNT: f32 = 4.0;
+const MIN_SIGNIFICANT_TEST_COUNT: f32 = 24.0;
+
+/// What is known about the titles of some documents.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Titles {
+    Unknown,
+    /// Zero if they have none.
+    Length(u8),
+}
+
+impl Titles {
+    /// Whether a source whose title length is `length`, or zero outside titles, can have one of them.
+    #[inline]
+    pub fn admit_length(self, length: u8) -> bool {
+        length == 0 || self == Self::Unknown || self == Self::Length(length)
+    }
+}
 
 /// A source of a level.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,13 +54,18 @@ pub(super) struct Level {
     members: Range<usize>,
     /// Bit `n` is set if a member has title length `n`.
     title_lengths: u16,
+    /// How many documents have been tested against it as the first level, and how many it had.
+    tested_count: f32,
+    hit_count: f32,
 }
 
 impl Level {
-    /// Whether it can have a document whose title has `title_length`, which is zero if unknown.
     #[inline]
-    fn admits_length(&self, title_length: u8) -> bool {
-        title_length == 0 || self.title_lengths & (1 | 1 << title_length) != 0
+    fn admit_titles(&self, titles: Titles) -> bool {
+        match titles {
+            Titles::Unknown => true,
+            Titles::Length(length) => self.title_lengths & (1 | 1 << length) != 0,
+        }
     }
 
     pub fn is_in_titles(&self) -> bool {
@@ -43,40 +73,29 @@ impl Level {
     }
 }
 
-pub(super) struct Criterion {
+struct Criterion {
     /// The levels whose documents have not all been offered yet, from the cheapest.
     levels: Range<usize>,
     /// [`NO_MATCH`] for a required term.
     absence_cost: Cost,
-    pub is_term: bool,
-    /// How many documents it has tested, and how many stayed competitive.
-    tested_count: u32,
-    passed_count: u32,
+    /// The index of the term, if it is one.
+    term: Option<usize>,
 }
 
 /// The criteria of one segment.
 pub(super) struct Criteria<'s> {
-    set: &'s SourceSet<'s>,
-    rules: &'s RuleSet,
-    max_missing_count: u64,
+    pub set: &'s SourceSet<'s>,
+    /// The bits of a cost that count missing terms, and their greatest allowed value.
+    missing_mask: Cost,
+    max_missing_cost: Cost,
+    max_missing_count: u32,
     members: Vec<Member>,
     levels: Vec<Level>,
-    pub criteria: Vec<Criterion>,
-}
-
-/// Ascending ordinals with their costs, and memory for scoring them.
-#[derive(Default)]
-pub(super) struct Batch {
-    pub ordinals: Vec<u32>,
-    pub costs: Vec<Cost>,
-    title_lengths: Vec<u8>,
-    pending_indexes: Vec<u32>,
-    pending_ordinals: Vec<u32>,
-    order: Vec<usize>,
+    criteria: Vec<Criterion>,
 }
 
 impl<'s> Criteria<'s> {
-    pub fn new(matches: &MatchSet<'_>, set: &'s SourceSet<'s>, rules: &'s RuleSet) -> Self {
+    pub fn new(matches: &MatchSet<'_>, set: &'s SourceSet<'s>, rules: &RuleSet) -> Self {
         let (query, rule) = (&matches.query, matches.rule);
         // Criteria are numbered in blocks: terms, categories, pairs and equality.
         let [first_category, first_pair, equality] = [1, 2, 3].map(|block| block * MAX_TERM_COUNT);
@@ -132,41 +151,118 @@ impl<'s> Criteria<'s> {
             let mut start =
                 members.partition_point(|member| usize::from(member.criterion) < criterion);
             let end = members.partition_point(|member| usize::from(member.criterion) <= criterion);
-            let (first_level, mut first_count) = (levels.len(), None);
+            let first_level = levels.len();
             for group in members[start..end].chunk_by(|left, right| left.cost == right.cost) {
                 let title_lengths =
                     group.iter().fold(0, |lengths, member| lengths | 1 << member.title_length);
+                let document_count: f32 =
+                    group.iter().map(|member| member.document_count as f32).sum();
+                let density = (document_count / set.view.document_count() as f32).min(1.0);
                 levels.push(Level {
                     cost: group[0].cost,
                     members: start..start + group.len(),
                     title_lengths,
-                });
-                first_count.get_or_insert_with(|| {
-                    group.iter().map(|member| u64::from(member.document_count)).sum::<u64>()
+                    tested_count: PRIOR_TEST_COUNT,
+                    hit_count: PRIOR_TEST_COUNT * density,
                 });
                 start += group.len();
             }
-            // Before any test, the density of the first level estimates the pass rate.
-            let passed_count = (first_count.unwrap_or(0) * 32
-                / u64::from(set.view.document_count()))
-            .min(32) as u32;
-            let is_term = criterion < first_category;
-            criteria.push(Criterion {
-                levels: first_level..levels.len(),
-                absence_cost,
-                is_term,
-                tested_count: 32,
-                passed_count,
-            });
+            let term = (criterion < first_category).then_some(criterion);
+            criteria.push(Criterion { levels: first_level..levels.len(), absence_cost, term });
         }
         Self {
             set,
-            rules,
-            max_missing_count: rule.max_missing_count.into(),
+            missing_mask: rules.get_mask(TextRule::MissingWords),
+            max_missing_cost: rules.get_unit(TextRule::MissingWords)
+                * u64::from(rule.max_missing_count),
+            max_missing_count: rule.max_missing_count,
             members,
             levels,
             criteria,
         }
+    }
+
+    pub fn count_criteria(&self) -> usize {
+        self.criteria.len()
+    }
+
+    /// [`NO_MATCH`] for a required term.
+    pub fn get_absence_cost(&self, criterion: usize) -> Cost {
+        self.criteria[criterion].absence_cost
+    }
+
+    /// The estimated share of candidates that are in the first level of `criterion`.
+    pub fn get_hit_rate(&self, criterion: usize) -> f32 {
+        self.get_first_level(criterion).map_or(1.0, |level| level.hit_count / level.tested_count)
+    }
+
+    pub fn record_hits(&mut self, criterion: usize, hit_count: usize, tested_count: usize) {
+        if let Some(level) = self.levels[self.criteria[criterion].levels.clone()].first_mut() {
+            level.hit_count += hit_count as f32;
+            level.tested_count += tested_count as f32;
+        }
+    }
+
+    /// The criterion other than `driver` whose first level keeps the bound out of reach, if any.
+    pub fn find_rare_level(&self, driver: usize, is_page_at_bound: bool) -> Option<usize> {
+        let is_rare = |&index: &usize| {
+            index != driver
+                && self
+                    .get_first_level(index)
+                    .is_some_and(|level| level.tested_count >= MIN_SIGNIFICANT_TEST_COUNT)
+                && self.get_hit_rate(index) < RARE_HIT_RATES[usize::from(is_page_at_bound)]
+        };
+        let get_gain = |index: usize| {
+            self.get_next_increment(index) as f32 / (self.get_hit_rate(index) + 1e-3)
+        };
+        (0..self.criteria.len())
+            .filter(is_rare)
+            .max_by(|&left, &right| get_gain(left).total_cmp(&get_gain(right)))
+    }
+
+    /// A scan from `first_ordinal` of the matches that may cost less than `limit` and are in no dropped
+    /// level. With a `criterion`, it finds only those in its first level.
+    pub fn create_scan(
+        &self,
+        criterion: Option<usize>,
+        limit: Cost,
+        filter: DocumentFilter<'s>,
+        first_ordinal: u32,
+    ) -> MatchScan<'s> {
+        let base_cost = self.sum_first_levels(Titles::Unknown);
+        let unite_levels = |levels: &[Level]| {
+            let mut union = Union::default();
+            for member in levels.iter().flat_map(|level| self.get_members(level)) {
+                union.sources.push(member.source);
+                union.document_count += u64::from(member.document_count);
+            }
+            union
+        };
+        let mut terms = Vec::with_capacity(self.criteria.len());
+        for (index, Criterion { levels, absence_cost, term }) in self.criteria.iter().enumerate() {
+            let levels = &self.levels[levels.clone()];
+            match (term, levels) {
+                _ if criterion == Some(index) => terms.push((unite_levels(&levels[..1]), true)),
+                (Some(_), []) => terms.push((Union::default(), false)),
+                (Some(term), [first, ..]) => {
+                    let is_required = base_cost.saturating_add(absence_cost - first.cost) >= limit;
+                    terms.push((
+                        self.set.select_union(|coverage| coverage.terms >> term & 1 != 0),
+                        is_required,
+                    ));
+                }
+                (None, _) => {}
+            }
+        }
+        MatchScan::from_terms(
+            self.set,
+            terms,
+            self.max_missing_count,
+            filter,
+            first_ordinal,
+            usize::MAX,
+        )
+        .exclude_negated()
     }
 
     pub fn get_first_level(&self, criterion: usize) -> Option<&Level> {
@@ -192,25 +288,23 @@ impl<'s> Criteria<'s> {
         self.criteria[criterion].levels.start += 1;
     }
 
-    fn iterate_levels(
-        &self,
-        criterion: &Criterion,
-        title_length: u8,
-    ) -> impl Iterator<Item = &Level> {
-        self.levels[criterion.levels.clone()]
+    /// The remaining levels of `criterion` that can have a document with such `titles`.
+    pub fn iterate_levels(&self, criterion: usize, titles: Titles) -> impl Iterator<Item = &Level> {
+        self.levels[self.criteria[criterion].levels.clone()]
             .iter()
-            .filter(move |level| level.admits_length(title_length))
+            .filter(move |level| level.admit_titles(titles))
     }
 
+    /// Whether few enough terms are missing.
     #[inline]
-    fn is_match(&self, cost: Cost) -> bool {
-        self.rules.get_penalty(cost, TextRule::MissingWords) <= self.max_missing_count
+    pub fn is_match(&self, cost: Cost) -> bool {
+        cost & self.missing_mask <= self.max_missing_cost
     }
 
     /// The least cost before the title length, of a document that is in no dropped level.
-    fn sum_first_levels(&self, title_length: u8) -> Cost {
-        let costs = self.criteria.iter().map(|criterion| {
-            self.iterate_levels(criterion, title_length)
+    pub fn sum_first_levels(&self, titles: Titles) -> Cost {
+        let costs = self.criteria.iter().enumerate().map(|(index, criterion)| {
+            self.iterate_levels(index, titles)
                 .next()
                 .map_or(criterion.absence_cost, |level| level.cost)
         });
@@ -219,12 +313,12 @@ impl<'s> Criteria<'s> {
             .unwrap_or(NO_MATCH)
     }
 
-    /// The least cost of a document that is in no dropped level. `title_length` is zero if unknown.
-    pub fn compute_lower_bound(&self, title_length: u8) -> Cost {
+    /// The least cost of a document that is in no dropped level.
+    pub fn compute_lower_bound(&self, titles: Titles) -> Cost {
         let first_levels =
             (0..self.criteria.len()).filter_map(|criterion| self.get_first_level(criterion));
-        let min_length = if title_length > 0 {
-            title_length
+        let min_length = if let Titles::Length(length) = titles {
+            if length == 0 { NO_TITLE } else { length }
         } else {
             // Leaving a first level costs more than any title length.
             let lengths = first_levels.fold((0, u16::MAX), |(any, all), level| {
@@ -235,153 +329,6 @@ impl<'s> Criteria<'s> {
             });
             ((lengths.0 & lengths.1 & !1).trailing_zeros() as u8).min(NO_TITLE)
         };
-        self.sum_first_levels(title_length).saturating_add(min_length.into())
-    }
-
-    /// Computes the costs of `batch.ordinals`, and removes those that reach `limit`. A document of a
-    /// dropped level gets too high a cost. `driver` is a criterion whose first level has every
-    /// document in a title of the given length.
-    pub fn score_batch(
-        &mut self,
-        batch: &mut Batch,
-        driver: Option<(usize, u8)>,
-        limit: Cost,
-        scratch: &mut Scratch,
-    ) {
-        let title_length = driver.map_or(0, |(_, length)| length);
-        let base_cost = self.sum_first_levels(title_length);
-        batch.costs.clear();
-        batch.costs.resize(batch.ordinals.len(), base_cost);
-        batch.title_lengths.clear();
-        batch
-            .title_lengths
-            .resize(batch.ordinals.len(), if title_length == 0 { NO_TITLE } else { title_length });
-        let mut order = std::mem::take(&mut batch.order);
-        order.clear();
-        order.extend(
-            (0..self.criteria.len())
-                .filter(|&index| driver.is_none_or(|(known, _)| known != index)),
-        );
-        order.sort_unstable_by_key(|&index| {
-            let criterion = &self.criteria[index];
-            (u64::from(criterion.passed_count) << 10) / u64::from(criterion.tested_count)
-        });
-        for &index in &order {
-            let tested_count = batch.ordinals.len() as u32;
-            if tested_count == 0 || base_cost >= limit {
-                break;
-            }
-            self.apply_criterion(
-                &self.criteria[index],
-                batch,
-                (base_cost, title_length),
-                limit,
-                scratch,
-            );
-            let criterion = &mut self.criteria[index];
-            criterion.tested_count = criterion.tested_count / 2 + tested_count;
-            criterion.passed_count = criterion.passed_count / 2 + batch.ordinals.len() as u32;
-        }
-        batch.order = order;
-        for (cost, &length) in batch.costs.iter_mut().zip(&batch.title_lengths) {
-            *cost = cost.saturating_add(length.into());
-        }
-        batch.retain_below(limit);
-    }
-
-    /// Adds to each cost what `criterion` costs beyond its first level.
-    fn apply_criterion(
-        &self,
-        criterion: &Criterion,
-        batch: &mut Batch,
-        (base_cost, title_length): (Cost, u8),
-        limit: Cost,
-        scratch: &mut Scratch,
-    ) {
-        let mut levels = self.iterate_levels(criterion, title_length).peekable();
-        let Some(first_cost) = levels.peek().map(|level| level.cost) else { return };
-        let Batch { ordinals, costs, title_lengths, pending_indexes, pending_ordinals, .. } = batch;
-        pending_indexes.clear();
-        pending_indexes.extend(0..ordinals.len() as u32);
-        pending_ordinals.clone_from(ordinals);
-        while let Some(level) = levels.next().filter(|_| !pending_indexes.is_empty()) {
-            let level_cost = base_cost + (level.cost - first_cost);
-            let members =
-                self.get_members(level).iter().filter(|member| match member.title_length {
-                    0 => true,
-                    length => {
-                        (title_length == 0 || length == title_length)
-                            && level_cost + Cost::from(length) < limit
-                    }
-                });
-            let get_mark = |member: &Member| {
-                if member.title_length == 0 { NO_TITLE } else { member.title_length }
-            };
-            self.set.mark_documents(
-                members.map(|member| (member.source, get_mark(member).into())),
-                pending_ordinals,
-                scratch,
-            );
-
-            // A document outside the level pays for the next one, and stays pending while it can.
-            let increment =
-                levels.peek().map_or(criterion.absence_cost, |next| next.cost) - level.cost;
-            let (is_last, mut length) = (levels.peek().is_none(), 0);
-            for position in 0..pending_indexes.len() {
-                let (index, mark) = (pending_indexes[position], scratch.marks[position] as u8);
-                let (cost, title_length) =
-                    (&mut costs[index as usize], &mut title_lengths[index as usize]);
-                *title_length = (*title_length - 1).min(mark.wrapping_sub(1)) + 1;
-                *cost = cost.saturating_add(if mark == 0 { increment } else { 0 });
-                (pending_indexes[length], pending_ordinals[length]) =
-                    (index, pending_ordinals[position]);
-                length += usize::from((mark == 0) & (*cost < limit));
-            }
-            pending_indexes.truncate(length);
-            pending_ordinals.truncate(length);
-            if is_last && criterion.is_term {
-                for &index in pending_indexes.iter() {
-                    let cost = &mut costs[index as usize];
-                    *cost = if criterion.absence_cost != NO_MATCH && self.is_match(*cost) {
-                        *cost
-                    } else {
-                        NO_MATCH
-                    };
-                }
-            }
-        }
-        batch.retain_below(limit);
-    }
-}
-
-impl Batch {
-    fn retain_below(&mut self, limit: Cost) {
-        let (mut length, count) = (0, self.ordinals.len());
-        let (ordinals, costs, title_lengths) =
-            (&mut self.ordinals[..], &mut self.costs[..count], &mut self.title_lengths[..count]);
-        for index in 0..count {
-            (ordinals[length], costs[length], title_lengths[length]) =
-                (ordinals[index], costs[index], title_lengths[index]);
-            length += usize::from(costs[index] < limit);
-        }
-        self.ordinals.truncate(length);
-        self.costs.truncate(length);
-        self.title_lengths.truncate(length);
-    }
-
-    /// Keeps the documents that `retain` keeps of a copy of the ordinals, and those that cost less
-    /// than `exempt_limit`.
-    pub fn retain_scored(&mut self, exempt_limit: Cost, retain: impl FnOnce(&mut Vec<u32>)) {
-        self.pending_ordinals.clone_from(&self.ordinals);
-        retain(&mut self.pending_ordinals);
-        if self.pending_ordinals.len() < self.ordinals.len() {
-            let mut kept = self.pending_ordinals.iter().peekable();
-            for (ordinal, cost) in self.ordinals.iter().zip(&mut self.costs) {
-                if kept.next_if_eq(&ordinal).is_none() && *cost >= exempt_limit {
-                    *cost = NO_MATCH;
-                }
-            }
-            self.retain_below(NO_MATCH);
-        }
+        self.sum_first_levels(titles).saturating_add(min_length.into())
     }
 }

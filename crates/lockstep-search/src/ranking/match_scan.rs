@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use lockstep_codec::bitsets::append_set_bits;
+use lockstep_codec::bitsets::{append_set_bits, count_clear_bits};
 use lockstep_codec::sorted_arrays::retain_values;
 
 use super::filter::{DocumentFilter, read_bitmap};
@@ -17,6 +17,9 @@ const MAX_BATCH_LENGTH: u64 = 2048;
 /// A driver with one in this many documents is dense.
 const DENSE_RATIO: u64 = 32;
 const MAX_DENSE_WINDOW: u32 = 1 << 16;
+
+/// The earlier pass rate of a term counts as much as this many tests.
+const PRIOR_TEST_COUNT: f32 = 32.0;
 
 /// Which terms a document must have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,6 +78,10 @@ pub(super) struct MatchScan<'s> {
     required: Vec<Union>,
     optional: Vec<Union>,
     negated: Union,
+    /// The index of each probed union of `required`, and the share of documents that it has let pass.
+    probes: Vec<(usize, f32)>,
+    /// The same for `optional`.
+    optional_probes: Vec<(usize, f32)>,
     /// The number of terms that the segment lacks.
     absent_count: u32,
     /// The number of `optional` terms that a document may lack.
@@ -113,7 +120,7 @@ impl<'s> MatchScan<'s> {
             first_ordinal,
             first_length,
         )
-        .exclude_union(set.select_union(|coverage| coverage.is_negated))
+        .exclude_negated()
     }
 
     /// Scans the documents of one union.
@@ -127,7 +134,7 @@ impl<'s> MatchScan<'s> {
     }
 
     /// Each of `terms` says whether it is required.
-    fn from_terms(
+    pub fn from_terms(
         set: &'s SourceSet<'s>,
         mut terms: Vec<(Union, bool)>,
         max_missing_count: u32,
@@ -165,9 +172,21 @@ impl<'s> MatchScan<'s> {
         {
             (driver, windows.max_width) = (Driver::Bitsets, MAX_DENSE_WINDOW.into());
         }
+        let list_probes = |unions: &[Union]| {
+            Vec::from_iter(
+                unions
+                    .iter()
+                    .map(|union| union.document_count as f32 / segment_length as f32)
+                    .enumerate(),
+            )
+        };
+        let (mut probes, optional_probes) = (list_probes(&required), list_probes(&optional));
+        probes.drain(..usize::from(matches!(driver, Driver::RequiredTerm)));
         Self {
             set,
             filter,
+            probes,
+            optional_probes,
             required,
             optional,
             negated: Union::default(),
@@ -182,8 +201,22 @@ impl<'s> MatchScan<'s> {
         }
     }
 
-    fn exclude_union(self, negated: Union) -> Self {
-        Self { negated, ..self }
+    pub fn exclude_negated(self) -> Self {
+        Self { negated: self.set.select_union(|coverage| coverage.is_negated), ..self }
+    }
+
+    /// The cost of the rest of the scan, in documents of a sparse driver.
+    pub fn estimate_work(&self) -> u64 {
+        let segment_length = u64::from(self.windows.end);
+        let work = match self.driver {
+            Driver::Bitsets => {
+                let sources =
+                    self.required.iter().chain(&self.optional).flat_map(|union| &union.sources);
+                sources.map(|&source| self.set.estimate_bitset_work(source)).sum()
+            }
+            _ => self.driver_count * (1 + self.optional.len() as u64 / 2),
+        };
+        work * (segment_length - u64::from(self.windows.next_ordinal)) / segment_length
     }
 
     /// Bytes that determine the matches before the filter, within the segment's text section.
@@ -199,7 +232,7 @@ impl<'s> MatchScan<'s> {
     pub fn advance(&mut self, scratch: &mut Scratch) -> bool {
         let Some(range) = self.windows.advance() else { return false };
         let (set, filter) = (self.set, self.filter);
-        let (mut required, mut is_selected) = (&self.required[..], false);
+        let mut is_selected = false;
         match &self.driver {
             Driver::Bitsets => {
                 self.combine_bitsets(range, scratch);
@@ -212,27 +245,36 @@ impl<'s> MatchScan<'s> {
                 is_selected = true;
             }
             Driver::RequiredTerm => {
-                set.read_union(&required[0].sources, range, &mut self.ordinals, scratch);
-                required = &required[1..];
+                set.read_union(&self.required[0].sources, range, &mut self.ordinals, scratch)
             }
             Driver::OptionalTerms(sources) => {
                 set.read_union(sources, range, &mut self.ordinals, scratch)
             }
         }
-        for union in required {
-            if !is_selected && filter.document_count < union.document_count {
+        let filter_density = filter.document_count as f32 / self.windows.end as f32;
+        for (index, pass_rate) in &mut self.probes {
+            if !is_selected && filter_density < *pass_rate {
                 filter.retain_selected(&mut self.ordinals);
                 is_selected = true;
             }
-            set.retain_members(union, true, &mut self.ordinals, scratch);
+            let tested_count = self.ordinals.len();
+            set.retain_members(&self.required[*index], true, &mut self.ordinals, scratch);
+            update_rate(pass_rate, self.ordinals.len(), tested_count);
         }
+        // The words of a name such as `fuel tank` are rare, but nearly always occur together.
+        self.probes.sort_unstable_by(|left, right| left.1.total_cmp(&right.1));
         self.retain_allowed(is_selected, scratch);
         let (ordinals, counts, max_count) =
             (&mut self.ordinals, &mut self.missing_counts, self.absent_count + self.slack);
         counts.clear();
         counts.resize(ordinals.len(), self.absent_count);
-        for union in &self.optional {
-            set.mark_documents(union.sources.iter().map(|&source| (source, 1)), ordinals, scratch);
+        for (index, hit_rate) in &mut self.optional_probes {
+            set.mark_documents(
+                self.optional[*index].sources.iter().map(|&source| (source, 1)),
+                ordinals,
+                scratch,
+            );
+            update_rate(hit_rate, scratch.marks.iter().sum::<u32>() as usize, ordinals.len());
             let mut length = 0;
             retain_values(ordinals, |index, _| {
                 counts[length] = counts[index] + 1 - scratch.marks[index];
@@ -242,6 +284,7 @@ impl<'s> MatchScan<'s> {
             });
             counts.truncate(length);
         }
+        self.optional_probes.sort_unstable_by(|left, right| left.1.total_cmp(&right.1));
         true
     }
 
@@ -262,7 +305,8 @@ impl<'s> MatchScan<'s> {
         let digit_count = (u32::BITS - self.slack.leading_zeros()) as usize;
         let start_value = (1 << digit_count) - 1 - self.slack;
         self.words.clear();
-        self.words.resize(word_count * 2, u64::MAX);
+        self.words.resize(word_count, u64::MAX);
+        self.words.resize(word_count * 2, 0);
         for digit in 0..digit_count {
             self.words.resize(
                 word_count * (digit + 3),
@@ -272,17 +316,9 @@ impl<'s> MatchScan<'s> {
         let (matches, rest) = self.words.split_at_mut(word_count);
         let (term, digits) = rest.split_at_mut(word_count);
         for (index, union) in self.required.iter().chain(&self.optional).enumerate() {
-            term.fill(0);
             self.set.add_to_bitset(&union.sources, range.start, term, scratch);
-            // From here on, a clear bit of `term` is a carry.
-            for digit in
-                digits.chunks_exact_mut(word_count).filter(|_| index >= self.required.len())
-            {
-                for (digit, term) in digit.iter_mut().zip(term.iter_mut()) {
-                    (*digit, *term) = (*digit ^ !*term, *term | !*digit);
-                }
-            }
-            matches.iter_mut().zip(term.iter()).for_each(|(word, term)| *word &= term);
+            let digits = if index < self.required.len() { &mut [][..] } else { &mut digits[..] };
+            count_clear_bits(term, digits, matches);
         }
         self.ordinals.clear();
         append_set_bits(matches, range.start, usize::MAX, &mut self.ordinals);
@@ -297,4 +333,9 @@ impl<'s> MatchScan<'s> {
             }
         }
     }
+}
+
+fn update_rate(rate: &mut f32, hit_count: usize, tested_count: usize) {
+    *rate =
+        (*rate * PRIOR_TEST_COUNT + hit_count as f32) / (PRIOR_TEST_COUNT + tested_count as f32);
 }

@@ -247,8 +247,11 @@ impl<'a> MatchSet<'a> {
         };
         if strategy == MatchingStrategy::Any && self.rule.max_missing_count > 0 {
             let loosest = self.rule.max_missing_count;
-            if !self.tighten_rule(0..=0, counter)? {
-                self.tighten_rule(1..=loosest, counter)?;
+            let is_found = self.tighten_rule(0..=0, counter)?
+                || (loosest > 1 && self.tighten_rule(1..=loosest - 1, counter)?);
+            if !is_found {
+                self.rule.max_missing_count = loosest;
+                self.known.fill(KnownMatches::default());
             }
         }
         Ok(())
@@ -275,9 +278,8 @@ impl<'a> MatchSet<'a> {
         Ok(rarest)
     }
 
-    /// Sets the rule to the first of `missing_counts` with [`MIN_MATCH_COUNT`] matches, or else to
-    /// the last. One scan finds it: the rule tightens whenever the matches so far allow that.
-    /// Returns whether the first has enough.
+    /// Sets the rule to the first of `missing_counts` with [`MIN_MATCH_COUNT`] matches, and
+    /// returns whether there is one. One scan finds it: the rule tightens whenever the matches so far allow that.
     fn tighten_rule(
         &mut self,
         missing_counts: std::ops::RangeInclusive<u32>,
@@ -298,7 +300,9 @@ impl<'a> MatchSet<'a> {
                         .zip(&scan.ordinals)
                         .map(|(&count, &ordinal)| (count, number, ordinal)),
                 );
-                if scan.ordinals.is_empty() || matches.len() < MIN_MATCH_COUNT {
+                let is_stricter =
+                    |&count: &u32| count < rule.max_missing_count || count == strictest;
+                if matches.len() < MIN_MATCH_COUNT || !scan.missing_counts.iter().any(is_stricter) {
                     continue;
                 }
                 let mut counts = Vec::from_iter(matches.iter().map(|(count, ..)| *count));
@@ -320,9 +324,10 @@ impl<'a> MatchSet<'a> {
                 break;
             }
         }
+        let is_found = matches.len() >= MIN_MATCH_COUNT;
         matches
             .into_iter()
             .for_each(|(_, number, ordinal)| self.known[number].ordinals.push(ordinal));
-        Ok(is_finished)
+        Ok(is_found)
     }
 }

@@ -17,6 +17,7 @@ mod match_scan;
 mod match_set;
 mod rules;
 mod scores;
+mod scoring;
 mod sources;
 mod text_search;
 mod top_k;

@@ -157,6 +157,11 @@ impl RuleSet {
         cost.unbounded_shr(self.get_unit(rule).trailing_zeros()) & ((1 << rule.get_bit_count()) - 1)
     }
 
+    /// The bits of a cost that hold the penalty under `rule`.
+    pub fn get_mask(&self, rule: TextRule) -> Cost {
+        self.get_unit(rule) * ((1 << rule.get_bit_count()) - 1)
+    }
+
     pub fn get_match_cost(&self, kind: MatchKind, zone: Zone, is_last_term: bool) -> Cost {
         let outside_points = OUTSIDE_TITLE_POINTS[usize::from(is_last_term)];
         let zone_points = if zone.title_length > 0 { 0 } else { outside_points };

@@ -279,6 +279,16 @@ impl<'a> SourceSet<'a> {
         }
     }
 
+    /// The cost of [`Self::add_to_bitset`] for the whole segment, in documents of a sparse scan.
+    pub fn estimate_bitset_work(&self, source: u32) -> u64 {
+        match &self.sources[source as usize] {
+            Source { postings: Postings::List(list), .. } if list.is_bitmap() => {
+                u64::from(self.view.document_count()) / 512
+            }
+            source => u64::from(source.document_count) / 2,
+        }
+    }
+
     /// Sets the bits of the documents of `sources`. The first bit stands for `first_ordinal`.
     pub fn add_to_bitset(
         &self,
@@ -339,6 +349,9 @@ impl<'a> SourceSet<'a> {
         ordinals: &mut Vec<u32>,
         scratch: &mut Scratch,
     ) {
+        if union.sources.is_empty() && !is_member {
+            return;
+        }
         self.mark_documents(union.sources.iter().map(|&source| (source, 1)), ordinals, scratch);
         retain_values(ordinals, |index, _| (scratch.marks[index] != 0) == is_member);
     }

@@ -278,27 +278,24 @@ impl<'a> TextSearch<'a> {
                 &mut workspace.scratch,
             )?;
             total += known.ordinals.len();
-            listed.push((
-                filter,
-                (known.scanned_end == set.view.document_count()).then_some(known.ordinals),
-            ));
+            listed.push((filter, known));
         }
         let mut searches = Vec::with_capacity(listed.len());
-        for (number, (set, (filter, matches))) in self.matches.sets.iter().zip(&listed).enumerate()
-        {
+        for (number, (set, (filter, known))) in self.matches.sets.iter().zip(&listed).enumerate() {
+            let has_no_match =
+                known.ordinals.is_empty() && known.scanned_end == set.view.document_count();
             if page.hit_count > 0
                 && filter.document_count > 0
                 && !set.sources.is_empty()
-                && matches.as_ref().is_none_or(|it| !it.is_empty())
+                && !has_no_match
             {
-                searches.push(SegmentSearch {
-                    segment: collector.open_segment(number, set.view),
-                    set,
-                    criteria: Criteria::new(&self.matches, set, rules),
-                    rule: self.matches.rule,
-                    filter: *filter,
-                    matches: matches.as_deref(),
-                });
+                let criteria = Criteria::new(&self.matches, set, rules);
+                searches.push(SegmentSearch::new(
+                    collector.open_segment(number, set.view),
+                    criteria,
+                    *filter,
+                    known,
+                ));
             }
         }
         collect_hits(&mut searches, collector, (&self.work, workspace))?;

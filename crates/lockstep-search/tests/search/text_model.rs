@@ -219,10 +219,11 @@ impl Search<'_> {
                 kinds.extend((1..=max_typos).contains(&count).then_some(Kind::Typos(count)));
             }
         }
-        let is_split = tokens
-            .iter()
-            .tuple_windows()
-            .any(|(left, right)| word.strip_prefix(left) == Some(right));
+        let is_word = |(left, right): (&str, &str)| word.strip_prefix(left) == Some(right);
+        let is_long = |(left, right): &(&str, &str)| left.len().max(right.len()) >= 3;
+        let is_split =
+            tokens.iter().map(String::as_str).tuple_windows().filter(is_long).any(is_word)
+                || self.iterate_pairs(field, tokens).filter(|pair| !is_long(pair)).any(is_word);
         kinds.extend((is_split && !self.is_part_number(field)).then_some(Kind::Typos(1)));
         kinds
     }

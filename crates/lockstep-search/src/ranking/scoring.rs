@@ -1,0 +1,190 @@
+//! Computes the costs of a batch of documents, one criterion at a time.
+
+use super::criteria::{Criteria, Level, Titles};
+use super::rules::{Cost, NO_MATCH, NO_TITLE};
+use super::sources::Scratch;
+
+/// During scoring, this bit of a cost says that a best match is in the title. It lies above all rules.
+const TITLE_FLAG: Cost = 1 << 63;
+
+/// Ascending ordinals with their costs, and memory for scoring them.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub ordinals: Vec<u32>,
+    pub costs: Vec<Cost>,
+    /// Twice the number of a level, counted from 1, plus one for a match in the title.
+    marks: Vec<u32>,
+    pending: Vec<u32>,
+    /// By the level of a mark, what it costs beyond the first. The first element is for absence.
+    increments: Vec<Cost>,
+    order: Vec<(f32, usize)>,
+}
+
+/// What holds for all documents of a batch.
+#[derive(Clone, Copy)]
+struct Bounds {
+    titles: Titles,
+
+    min_cost: Cost,
+    limit: Cost,
+}
+
+impl Batch {
+    /// Computes the costs of `self.ordinals`, and removes those that reach `limit`. A document of a
+    /// dropped level gets too high a cost. All have `title_length`. `driver` is a criterion whose first
+    /// level has them all in their titles.
+    pub fn score_documents(
+        &mut self,
+        criteria: &mut Criteria<'_>,
+        (title_length, driver): (u8, Option<usize>),
+        limit: Cost,
+        scratch: &mut Scratch,
+    ) {
+        let titles = Titles::Length(title_length);
+        let length_cost = Cost::from(if title_length == 0 { NO_TITLE } else { title_length });
+        let min_cost = criteria.sum_first_levels(titles).saturating_add(length_cost);
+        let mut bounds = Bounds { titles, min_cost, limit };
+        if min_cost >= limit {
+            self.ordinals.clear();
+        }
+        self.costs.clear();
+        self.costs.resize(self.ordinals.len(), min_cost);
+        // The criteria that are likely to use up most of the margin go first.
+        let mut order = std::mem::take(&mut self.order);
+        order.clear();
+        for index in (0..criteria.count_criteria()).filter(|&index| driver != Some(index)) {
+            let increment = criteria.get_next_increment(index).min(limit.saturating_sub(min_cost));
+            order.push(((1.0 - criteria.get_hit_rate(index)) * increment as f32, index));
+        }
+        order.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
+        for &(_, index) in &order {
+            let tested_count = self.ordinals.len();
+            if tested_count > 0 {
+                let hit_count = self.apply_criterion(criteria, index, &mut bounds, scratch);
+                criteria.record_hits(index, hit_count, tested_count);
+            }
+        }
+        self.order = order;
+        self.update_costs(limit, |_, cost| match cost & TITLE_FLAG != 0 || driver.is_some() {
+            true => cost & !TITLE_FLAG,
+            false => cost | Cost::from(NO_TITLE),
+        });
+    }
+
+    /// Adds to each cost what criterion `index` costs beyond its first level for the batch's title
+    /// length. Returns the number of documents in its first level for any length.
+    fn apply_criterion(
+        &mut self,
+        criteria: &Criteria<'_>,
+        index: usize,
+        bounds: &mut Bounds,
+        scratch: &mut Scratch,
+    ) -> usize {
+        let Bounds { titles, min_cost, limit, .. } = *bounds;
+        let mut levels = criteria.iterate_levels(index, titles);
+        let Some(first) = levels.next() else { return 0 };
+        let get_least_cost = |level: &Level| min_cost + (level.cost - first.cost);
+        let list_marks = |(number, level): (usize, &'_ Level)| {
+            let members = criteria
+                .get_members(level)
+                .iter()
+                .filter(move |it| titles.admit_length(it.title_length));
+            members.map(move |member| {
+                (member.source, 2 * number as u32 + u32::from(member.title_length > 0))
+            })
+        };
+        criteria.set.mark_documents(list_marks((1, first)), &self.ordinals, scratch);
+        std::mem::swap(&mut self.marks, &mut scratch.marks);
+        let hit_count = self.marks.iter().filter(|&&mark| mark != 0).count();
+        self.increments.clear();
+        self.increments.extend([criteria.get_absence_cost(index) - first.cost, 0]);
+        if hit_count < self.marks.len() {
+            let later_levels = levels.take_while(|level| get_least_cost(level) < limit);
+            let later_levels = Vec::from_iter(later_levels);
+            self.increments.extend(later_levels.iter().map(|level| level.cost - first.cost));
+            // A cheaper level overwrites the mark of a more expensive one.
+            let marks = later_levels
+                .iter()
+                .enumerate()
+                .rev()
+                .flat_map(|(number, level)| list_marks((number + 2, level)));
+            if !later_levels.is_empty() {
+                self.mark_remaining(criteria, marks, hit_count, scratch);
+            }
+        }
+        let (marks, increments) =
+            (std::mem::take(&mut self.marks), std::mem::take(&mut self.increments));
+        bounds.min_cost = self.update_costs(limit, |position, cost| {
+            let mark = marks[position];
+            let sum = (cost & !TITLE_FLAG).saturating_add(increments[mark as usize / 2]);
+            let flag = (cost | Cost::from(mark) << 63) & TITLE_FLAG;
+            std::hint::select_unpredictable(criteria.is_match(sum), sum | flag, NO_MATCH)
+        });
+        (self.marks, self.increments) = (marks, increments);
+        if criteria.get_first_level(index).is_some_and(|level| level.cost == first.cost) {
+            hit_count
+        } else {
+            0
+        }
+    }
+
+    /// Marks the documents other than the `marked_count` that have a mark already.
+    fn mark_remaining(
+        &mut self,
+        criteria: &Criteria<'_>,
+        marks: impl Iterator<Item = (u32, u32)>,
+        marked_count: usize,
+        scratch: &mut Scratch,
+    ) {
+        if marked_count == 0 {
+            criteria.set.mark_documents(marks, &self.ordinals, scratch);
+            return std::mem::swap(&mut self.marks, &mut scratch.marks);
+        }
+        self.pending.clone_from(&self.ordinals);
+        lockstep_codec::sorted_arrays::retain_values(&mut self.pending, |position, _| {
+            self.marks[position] == 0
+        });
+        criteria.set.mark_documents(marks, &self.pending, scratch);
+        scratch.marks.push(0);
+        let mut position = 0;
+        for mark in &mut self.marks {
+            let is_pending = *mark == 0;
+            *mark = std::hint::select_unpredictable(is_pending, scratch.marks[position], *mark);
+            position += usize::from(is_pending);
+        }
+    }
+
+    /// Replaces each cost by `update(position, cost)`, and removes the documents that reach `limit`.
+    /// Returns the least cost.
+    #[inline(always)]
+    fn update_costs(&mut self, limit: Cost, mut update: impl FnMut(usize, Cost) -> Cost) -> Cost {
+        let (mut length, mut min_cost, count) = (0, NO_MATCH, self.ordinals.len());
+        let (ordinals, costs) = (&mut self.ordinals[..], &mut self.costs[..count]);
+        for position in 0..count {
+            let cost = update(position, costs[position]);
+            (ordinals[length], costs[length]) = (ordinals[position], cost);
+            let is_kept = cost != NO_MATCH && cost & !TITLE_FLAG < limit;
+            length += usize::from(is_kept);
+            min_cost = min_cost.min(cost & !TITLE_FLAG);
+        }
+        self.ordinals.truncate(length);
+        self.costs.truncate(length);
+        min_cost
+    }
+
+    /// Keeps the documents that `retain` keeps of a copy of the ordinals, and those that cost less
+    /// than `exempt_limit`.
+    pub fn retain_scored(&mut self, exempt_limit: Cost, retain: impl FnOnce(&mut Vec<u32>)) {
+        self.pending.clone_from(&self.ordinals);
+        retain(&mut self.pending);
+        if self.pending.len() < self.ordinals.len() {
+            let mut kept = self.pending.iter().peekable();
+            for (ordinal, cost) in self.ordinals.iter().zip(&mut self.costs) {
+                if kept.next_if_eq(&ordinal).is_none() && *cost >= exempt_limit {
+                    *cost = NO_MATCH;
+                }
+            }
+            self.update_costs(NO_MATCH, |_, cost| cost);
+        }
+    }
+}
