@@ -9,6 +9,7 @@ use lockstep_index::analysis::{
 };
 use lockstep_index::text::TypoAutomaton;
 
+use super::prefilter::TokenStarts;
 use crate::query::{Alternative, Pattern, Query, TermMask};
 
 /// A longer value is tokenized in pieces of about this size, which bounds the memory.
@@ -37,8 +38,9 @@ pub struct Matcher<'a> {
     alternatives: Vec<(&'a Alternative, Option<TypoAutomaton>)>,
     /// The alternatives that match a whole value or its end.
     codes: Vec<&'a Alternative>,
-    /// By its first byte, whether a token can start a match other than through a variant.
-    first_bytes: [bool; 256],
+    starts: TokenStarts,
+    /// Whether `starts` applies to text that is not tokenized yet.
+    is_text_plain: bool,
     has_variants: bool,
     /// Documents repeat a few paths.
     attributes: Vec<Attribute>,
@@ -66,22 +68,16 @@ impl<'a> Matcher<'a> {
             };
             (precedence, Reverse(alternative.coverage.terms.count_ones()))
         });
-        let (mut first_bytes, mut has_variants) = ([false; 256], false);
-        let words = alternatives.iter().map(|alternative| match &alternative.pattern {
-            Pattern::Term { text, namespace, .. } => {
-                has_variants |= *namespace == Namespace::Variants;
-                Some(text)
-            }
-            Pattern::Phrase(phrase) => Some(&phrase.words[0].0),
-            Pattern::Split(word) => Some(word),
-            Pattern::Typos { word, typo_count, .. } => (*typo_count == 1).then_some(word),
-        });
-        for word in words.chain(query.minor_words.iter().map(Some)) {
-            match word.and_then(|word| word.bytes().next()) {
-                Some(byte) => first_bytes[usize::from(byte)] = true,
-                None => first_bytes.fill(true),
-            }
-        }
+        let mut starts = TokenStarts::new();
+        alternatives.iter().for_each(|alternative| starts.add_pattern(&alternative.pattern));
+        query.minor_words.iter().for_each(|word| starts.add_word(word, 2));
+        let has_variants = (alternatives.iter())
+            .any(|it| matches!(it.pattern, Pattern::Term { namespace: Namespace::Variants, .. }));
+        let settings = index.settings();
+        let is_text_plain = settings.localized_attributes.is_none()
+            && [&settings.separator_tokens, &settings.non_separator_tokens, &settings.dictionary]
+                .iter()
+                .all(|it| it.is_empty());
         let create_automaton = |alternative: &Alternative| match &alternative.pattern {
             Pattern::Typos { word, is_prefix, typo_count } => {
                 TypoAutomaton::new(word, *typo_count, *is_prefix)
@@ -93,7 +89,8 @@ impl<'a> Matcher<'a> {
             minor_words: &query.minor_words,
             alternatives: alternatives.into_iter().map(|it| (it, create_automaton(it))).collect(),
             codes,
-            first_bytes,
+            starts,
+            is_text_plain,
             has_variants,
             attributes: Vec::new(),
             tokens: TokenList::default(),
@@ -109,7 +106,11 @@ impl<'a> Matcher<'a> {
         text: &str,
         mut visit: impl FnMut(TextMatch) -> bool,
     ) {
-        if self.alternatives.is_empty() && self.codes.is_empty() {
+        let may_be_code = !self.codes.is_empty() && text.len() <= MAX_WORD_BYTES;
+        if !may_be_code
+            && (self.alternatives.is_empty()
+                || (self.is_text_plain && !self.starts.admit_text(text)))
+        {
             return;
         }
         let (mut start, mut matches) = (0, Vec::new());
@@ -156,7 +157,7 @@ impl<'a> Matcher<'a> {
         let tests_all = self.has_variants && !attribute.languages.is_empty();
         for (index, token) in self.tokens.iter().enumerate() {
             let may_match = tests_all
-                || self.first_bytes[usize::from(token.text.as_bytes()[0])]
+                || self.starts.admit_token(token.text)
                 || (self.has_variants && token.kind == TokenKind::Number && token.text.len() > 3);
             if !may_match || matches.last().is_some_and(|last| last.end > token.start) {
                 continue;
@@ -174,7 +175,11 @@ impl<'a> Matcher<'a> {
             });
             let minor =
                 || self.minor_words.iter().any(|word| word == token.text).then_some((token.end, 0));
-            let Some((end, query_positions)) = found.or_else(minor) else { continue };
+            let Some((end, query_positions)) =
+                found.or_else(minor).filter(|(end, _)| *end > token.start)
+            else {
+                continue;
+            };
             match matches.last_mut() {
                 Some(last) if last.end == token.start && token.text.is_ascii() => {
                     (last.end, last.query_positions) = (end, last.query_positions | query_positions)

@@ -3,6 +3,7 @@
 mod crop;
 mod formatter;
 mod matcher;
+mod prefilter;
 mod projection;
 
 use lockstep_index::IndexView;

@@ -4,7 +4,7 @@ use lockstep_index::analysis::Namespace;
 use lockstep_index::text::{TermLookup, TermRange, TypoAutomaton, find_all_terms};
 
 use super::sources::{Postings, SourceSet};
-use crate::query::{Alternative, Pattern};
+use crate::query::{Alternative, MIN_SPLIT_PART_BYTES, Pattern, Scope};
 
 /// Adds the sources of `alternatives` to each of `sets`. All dictionary lookups run together, so that
 /// their cache misses overlap.
@@ -26,8 +26,10 @@ pub(super) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
                     lookups.extend(phrase.words.iter().map(|(word, _)| create_lookup(word)))
                 }
                 Pattern::Split(word) => reader.visit_prefix_words(word, |first, length| {
-                    first_words.push(first);
-                    lookups.push(create_lookup(&word[length..]));
+                    if length.max(word.len() - length) >= MIN_SPLIT_PART_BYTES {
+                        first_words.push(first);
+                        lookups.push(create_lookup(&word[length..]));
+                    }
                 }),
                 Pattern::Typos { .. } => {}
             }
@@ -116,7 +118,7 @@ fn add_term<'a, 'q>(
     };
     let contained = added.iter().filter(|(word, ..)| {
         word.coverage == alternative.coverage
-            && (word.scope == alternative.scope || alternative.scope == crate::query::Scope::All)
+            && (word.scope == alternative.scope || alternative.scope == Scope::All)
             && matches!(&word.pattern, Pattern::Term { namespace: Namespace::Words, text, .. } if text.starts_with(prefix))
     });
     if contained

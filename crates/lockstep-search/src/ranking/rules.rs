@@ -1,5 +1,5 @@
 //! The ranking rules of one search, compiled into the layout of a [`Cost`], and what each kind of
-//! match costs. journal/ranking.md has the measurements behind the numbers.
+//! match costs. journal/relevance.md has the measurements behind the numbers.
 
 use lockstep_index::filter::Filter;
 use lockstep_index::{ProximityPrecision, RankingRule, Settings};

@@ -7,7 +7,8 @@ use lockstep_index::{RankingRule, Settings};
 use serde_json::{Map, Value, json};
 
 use super::rules::{
-    Cost, MISSING_POINTS, NO_TITLE, OUTSIDE_CATEGORY_POINTS, Rule, RuleSet, TextRule,
+    Cost, MISSING_POINTS, NO_TITLE, OUTSIDE_CATEGORY_POINTS, OUTSIDE_TITLE_POINTS, Rule, RuleSet,
+    TextRule,
 };
 use super::{RankedHit, is_displayed};
 use crate::query::{Query, TermMask, iterate_terms};
@@ -15,6 +16,9 @@ use crate::query::{Query, TermMask, iterate_terms};
 /// What a hit with any penalty loses for a query of one word. Longer queries say more about the
 /// part, so the loss falls with the square of their length.
 const IMPERFECTION_LOSS: f64 = 0.12;
+/// The least score of a hit that has every word outside its title: for one word, and for several.
+/// These keep thresholds that were chosen for Meilisearch meaningful.
+const COMPLETE_MATCH_SCORES: [f64; 2] = [0.6, 0.9];
 
 /// The value of a hit under consecutive text rules, or under one sort rule.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,16 +58,20 @@ pub(super) struct ScoreModel<'a> {
 }
 
 impl ScoreModel<'_> {
+    /// What a hit loses if each term loses `points`, and is outside its categories.
+    fn sum_points(&self, points: [u64; 2]) -> u64 {
+        let sum = |terms: TermMask, points: [u64; 2]| -> u64 {
+            iterate_terms(terms)
+                .map(|term| points[usize::from(term + 1 == self.query.term_count)])
+                .sum()
+        };
+        sum(self.query.get_all_terms(), points) + sum(self.category_terms, OUTSIDE_CATEGORY_POINTS)
+    }
+
     fn get_rank(&self, cost: Cost, rule: TextRule) -> Rank {
         let (query, term_count) = (&self.query, self.query.term_count as u64);
-        let sum_points = |terms: TermMask, points: [u64; 2]| -> u64 {
-            iterate_terms(terms).map(|term| points[usize::from(term + 1 == query.term_count)]).sum()
-        };
         let max_penalty = match rule {
-            TextRule::Points => {
-                sum_points(query.get_all_terms(), MISSING_POINTS)
-                    + sum_points(self.category_terms, OUTSIDE_CATEGORY_POINTS)
-            }
+            TextRule::Points => self.sum_points(MISSING_POINTS),
             TextRule::MissingWords => term_count - 1,
             // Joining or splitting counts as a typo even if a word is too short for any other.
             TextRule::Typo => {
@@ -95,7 +103,17 @@ impl ScoreModel<'_> {
                 max_penalty: NO_TITLE.into(),
             });
         }
-        rank.to_score() * (1.0 - IMPERFECTION_LOSS / self.query.term_count.pow(2) as f64)
+        // Two straight lines, which meet at the last hit that can have every word.
+        let (term_count, share) = (self.query.term_count, rank.to_score());
+        let best_score = 1.0 - IMPERFECTION_LOSS / term_count.pow(2) as f64;
+        let complete_score = COMPLETE_MATCH_SCORES[usize::from(term_count > 1)];
+        let [complete_points, max_points] =
+            [OUTSIDE_TITLE_POINTS, MISSING_POINTS].map(|it| self.sum_points(it) as f64);
+        let complete_share = (max_points - complete_points) / (max_points + 1.0);
+        match (share - complete_share) / (1.0 - complete_share) {
+            position @ 0.0.. => complete_score + (best_score - complete_score) * position,
+            _ => complete_score * share / complete_share,
+        }
     }
 
     /// Never increases with `cost`.

@@ -1,5 +1,6 @@
 //! Attribute selection, highlighting, cropping and match positions.
 
+use lockstep_bench::workload::Random;
 use serde_json::{Value, json};
 
 use crate::harness::TestEngine;
@@ -58,4 +59,74 @@ fn match_positions_are_byte_ranges_with_array_indices() {
     let expected = json!({"name": [{"start": 17, "length": 6}], "offers.shop": [{"start": 6, "length": 5, "indices": [0]}]});
     assert_eq!(hit["_matchesPosition"], expected);
     assert!(hit.get("_formatted").is_none());
+}
+
+fn highlight_name(settings: Value, name: &str, query: &str) -> Value {
+    let engine = TestEngine::with_index(settings, json!([{"id": 1, "name": name}]));
+    let request = json!({"q": query, "attributesToHighlight": ["name"], "highlightPreTag": "[", "highlightPostTag": "]"});
+    engine.run_search(request).unwrap()["hits"][0]["_formatted"]["name"].take()
+}
+
+#[test]
+fn every_kind_of_match_is_highlighted() {
+    for (query, expected) in [
+        ("battery for camry", "[Batteries] [for] [Camry]"),
+        ("bolt m8x3", "[Bolt] [M8x3]0"),
+        ("f150", "Ford [F-150]"),
+        ("2.5 l", "Oil [2,5] [L]"),
+        ("1/2 in", "Clamp [2-1/2] [in]"),
+        ("2254517", "Tire [225/45 R17]"),
+        ("carseat ac", "[Car seat] [A/C]"),
+        ("head light", "[Headlight]"),
+        ("altenator ", "[Alternator] belt"),
+        ("rotor", "Front [brake disc]"),
+        ("ceramic p", "<p>[Ceramic] [p]ad</p>"),
+    ] {
+        let settings = json!({"synonyms": {"rotor": ["brake disc"]}});
+        assert_eq!(highlight_name(settings, &expected.replace(['[', ']'], ""), query), expected);
+    }
+}
+
+#[test]
+fn a_long_value_is_highlighted_and_cropped_throughout() {
+    let name = format!("{}pad {}pad", "kit ".repeat(40_000), "é ".repeat(40_000));
+    assert_eq!(highlight_name(json!({}), &name, "pad"), name.replace("pad", "[pad]"));
+    let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "name": name}]));
+    let response = engine.run_search(json!({"q": "pad", "attributesToCrop": ["name:3"]})).unwrap();
+    assert_eq!(response["hits"][0]["_formatted"]["name"], "…kit pad é…");
+}
+
+#[test]
+fn match_positions_of_any_text_are_ordered_and_disjoint() {
+    const PIECES: [&str; 20] = [
+        "a", "ab", "brake", "of", " ", " ", "-", "\"", ". ", "0", "127", "/", "é", "\u{301}", "ǆ",
+        "½", "车", "\0", "İ", "×",
+    ];
+    let random = &mut Random::from_key(&[1]);
+    let mut generate_text =
+        || String::from_iter((0..random.sample_below(16)).map(|_| random.choose_item(&PIECES)));
+    let documents =
+        (0..200).map(|id| json!({"id": id, "sku": generate_text(), "name": generate_text()}));
+    let settings = json!({"partNumberAttributes": ["sku"], "stopWords": ["of"], "synonyms": {"a": ["ab brake"]}});
+    let (engine, mut match_count) = (TestEngine::with_index(settings, documents.collect()), 0);
+    for _ in 0..1500 {
+        let request = json!({"q": generate_text(), "showMatchesPosition": true, "attributesToHighlight": ["*"], "attributesToCrop": ["name:2"]});
+        let response = engine.run_search(request.clone()).unwrap();
+        for (hit, path) in
+            itertools::iproduct!(response["hits"].as_array().unwrap(), ["sku", "name"])
+        {
+            let mut previous_end = 0;
+            for found in hit["_matchesPosition"][path].as_array().into_iter().flatten() {
+                let [start, length] =
+                    ["start", "length"].map(|key| found[key].as_u64().unwrap() as usize);
+                let matched = hit[path].as_str().unwrap().get(start..start + length);
+                assert!(
+                    start >= previous_end && matched.is_some_and(|it| !it.is_empty()),
+                    "{request} in {hit}"
+                );
+                (previous_end, match_count) = (start + length, match_count + 1);
+            }
+        }
+    }
+    assert!(match_count > 1000);
 }
