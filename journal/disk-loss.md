@@ -17,10 +17,9 @@ need no operator and no change of flags.
 The id is a record in the log's file. Losing the log and losing the id are then one event, and no
 crash can separate them.
 
-The new id replaces the old one as soon as its log is current, without waiting for the index. A dead
-id contributes nothing, and a full-scale index takes minutes to copy. I9 still requires a majority of
-the new voters to hold the data, so wiping node after node cannot outrun the transfers. A node that
-enlarges the cluster does wait for its index.
+At first the new id replaced the old one as soon as its log was current, because a dead id contributes
+nothing and a full-scale index takes minutes to copy. It then counted as a voter without holding any
+document. It now waits until it is fresh, and meanwhile its machine answers for the old id.
 
 Corrupt files are renamed, not deleted, and a node that finds any remains of a cluster never confirms
 that it is empty. Otherwise one flipped bit would turn a one-node cluster into a new, empty one.
@@ -35,7 +34,9 @@ A delayed reply from the founder's previous life could draw a peer into the old 
 peer has confirmed to the wiped founder that it is empty. A peer therefore discards the replies to any
 request that it sent before such a confirmation.
 
-## Old disk (I12)
+## Old disk
+
+This section describes the first release. [disk-trust.md](disk-trust.md) says why it was replaced.
 
 An old image passes every checksum, so each start asks the peers for their term and their last entry.
 

@@ -40,7 +40,13 @@ which also detects a missing record.
 
 One bit is not covered. From reading redb's source: the bit that selects the current commit slot has
 no checksum, so flipping it after a crash selects the previous commit. That is a rollback by one
-commit, which the vote floor handles like any other ([disk loss](disk-loss.md)).
+commit, which the quorum rule handles like any other. For that reason the log no longer uses the
+second phase ([disk-trust.md](disk-trust.md)).
+
+The scrub opens the file on disk a second time, through a backend that keeps redb's repair writes in
+memory, and compares its checksum sum with the open database's. Reading through the open database
+would see its cache and a deleted file. Closing and reopening it writes to a damaged file, on which
+redb can abort.
 
 ## Snapshots
 

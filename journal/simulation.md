@@ -33,11 +33,11 @@ process-wide task ids, and their destructors woke other hosts and drew random nu
 
 ### Limits of the fault model
 
-- At most a minority has lost data at once, and a rolled-back node never reaches the timeout after
-  which it would trust its disk (I12). A host that ever lost data is excused from the durability
+- At most a minority has lost data at once. A host that ever lost data is excused from the durability
   checks for the rest of its run.
-- Any minority may be rolled back at once. For a while only one node was, because seed 4896 lost
-  entries with two rollbacks and a third node down. That restriction hid a real gap (see the table).
+- In half of the runs any minority may be rolled back at once, and a majority plus one is never a
+  quorum. In the others it is one after 1 s, and one disk is rolled back at a time
+  ([disk-trust.md](disk-trust.md)).
 - No file is corrupted before the cluster forms. Such a founder refuses to confirm that it is empty,
   and waits for an operator (seed 1887).
 - After a restart, the staleness of a task from before the restart comes from the wall clock until
