@@ -170,7 +170,10 @@ impl QuorumTracker {
         else {
             return;
         };
-        contact.matched = contact.matched.max((term, matched));
+        // A candidate may win a term after it has asked for pre-votes in the next one.
+        if round == Round::Leadership {
+            contact.matched = contact.matched.max((term, matched));
+        }
         if process.is_verified || contact.reply != Reply::Verified {
             let grant = contact.grants.entry(round).or_default();
             *grant = (term, sent.sequence).max(*grant);
