@@ -17,7 +17,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::backup::{lock_for_reading, open_catalog};
+use super::backup::{COPY_UID_PREFIX, lock_for_reading, open_catalog};
 use super::tasks::{TaskRequest, TaskSubmitter};
 use super::{Client, ConnectionOptions, ResponseError, create_progress_bar};
 
@@ -97,7 +97,7 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
     let restore = IndexRestore {
         submitter: TaskSubmitter::new(&client, RETRY_TIMEOUT),
         options: &options,
-        copy_uid: format!("restore-{pin_id:016x}"),
+        copy_uid: format!("{COPY_UID_PREFIX}{pin_id:016x}"),
         pin_id,
     };
     let first_retained_uid = restore.set_pin(Some(0)).await?;

@@ -140,8 +140,12 @@ async fn emptied_index_is_restored_under_load_with_every_later_price() -> Result
             .into_iter()
             .eq((0..DOCUMENT_COUNT).map(|id| (id, id)))
     );
-    let error = cluster.run_command(&restore).await.unwrap_err();
-    assert!(error.to_string().contains("swaps or renames `catalog`"), "{error}");
+    let result =
+        cluster.run_command(&[&restore[..], &["--skip-task", &skipped_uid]].concat()).await;
+    assert!(result.unwrap_err().to_string().contains("swaps or renames `catalog`"));
+    let restore_again = async || cluster.run_command(&restore).await;
+    wait_until("a generation follows the swap", restore_again).await?;
+    assert!(read_prices(&client, "catalog").await? == *expected.borrow());
     Ok(())
 }
 

@@ -7,13 +7,13 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use lockstep_cluster::backup::{ArchivePage, ArchiveWriter, ArchivedTask, BackupError};
-use lockstep_types::BatchUid;
+use lockstep_types::{BatchUid, IndexOperation};
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::remote::RemoteCluster;
-use super::{BackupWriter, is_transient};
+use super::{BackupWriter, COPY_UID_PREFIX, is_transient};
 use crate::client::Client;
 use crate::signal::listen_for_termination;
 
@@ -27,8 +27,8 @@ pub(super) async fn follow_cluster(
     generation_interval: Duration,
 ) -> Result<()> {
     let termination = listen_for_termination()?;
-    // `None` until the pin exists, and then the first batch of the archive's last gapless range if
-    // that range begins in this run.
+    // `None` until the pin exists, and then the first batch after the last gap or restored index
+    // that this run has seen.
     let (range_start, range_starts) = watch::channel(None);
     let archive = writer.catalog.open_archive()?;
     let mut follower =
@@ -59,7 +59,7 @@ async fn run_generations(
         {
             continue;
         }
-        match writer.create_generation(&cluster).await {
+        match writer.create_generation(&cluster, range_start).await {
             Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
             // The node's clock may be behind this machine's by more than `interval`.
             Ok(()) => drop(timeout(interval, range_starts.changed()).await),
@@ -120,7 +120,7 @@ impl Follower<'_> {
                 "coveredUntil": covered_until.filter(|_| is_restorable),
             });
             let retained_uid = cluster.update_backups(update).await?["firstBatchUid"].as_u64();
-            self.record_range_start(retained_uid.filter(|uid| *uid > next_uid).unwrap_or(0));
+            self.record_gap(retained_uid.filter(|uid| *uid > next_uid).unwrap_or(0));
             (self.pin_id, self.renewed_at) = (Some(pin_id), Instant::now());
         }
         Ok(has_more)
@@ -156,19 +156,37 @@ impl Follower<'_> {
         }
         let first_uid = page.batches.first().map(|batch| batch.uid);
         if let Some(uid) = first_uid.filter(|uid| *uid > self.get_next_batch_uid()) {
-            self.record_range_start(uid);
+            self.record_gap(uid);
+        }
+        // A replay cannot pass the swap of a restored index, so the next undo needs a later generation.
+        for batch in &page.batches {
+            let mut operations = batch.tasks.iter().flat_map(|task| &task.replay.operation);
+            if operations.any(is_restoring_swap) {
+                self.record_range_start(batch.uid + 1);
+            }
         }
         self.archive.append_batches(page.batches)?;
         Ok(pin_id)
     }
 
     /// Records that the cluster has released batches before `batch_uid` that the archive lacks.
-    fn record_range_start(&self, batch_uid: BatchUid) {
-        if self.range_start.borrow().is_some_and(|start| start >= batch_uid) {
-            return;
-        } else if batch_uid > 0 && self.archive.get_end().is_some() {
+    fn record_gap(&self, batch_uid: BatchUid) {
+        if self.record_range_start(batch_uid) && batch_uid > 0 && self.archive.get_end().is_some() {
             eprintln!("The archive has a gap before batch {batch_uid}; a new generation follows.");
         }
-        self.range_start.send_replace(Some(batch_uid));
     }
+
+    /// Returns whether `batch_uid` is later than the previous start.
+    fn record_range_start(&self, batch_uid: BatchUid) -> bool {
+        self.range_start.send_if_modified(|start| {
+            let previous = *start;
+            *start = previous.max(Some(batch_uid));
+            *start != previous
+        })
+    }
+}
+
+fn is_restoring_swap(operation: &IndexOperation) -> bool {
+    matches!(operation, IndexOperation::SwapIndexes { .. })
+        && operation.list_index_uids().iter().any(|uid| uid.starts_with(COPY_UID_PREFIX))
 }

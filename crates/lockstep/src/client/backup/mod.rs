@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use lockstep_cluster::backup::{
     BackupCatalog, BackupDirectory, BackupError, BackupManifest, Generation,
 };
@@ -21,6 +21,8 @@ use tokio::sync::Mutex;
 
 use super::{Client, ConnectionOptions, ResponseError, create_progress_bar};
 
+/// Begins the temporary uid of an index that `restore-index` uploads.
+pub const COPY_UID_PREFIX: &str = "lockstep-restore-";
 /// Each attempt may reach another node, and reuses the files of the earlier ones.
 const MIN_ATTEMPT_COUNT: usize = 3;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -85,10 +87,21 @@ struct BackupWriter {
 }
 
 impl BackupWriter {
-    async fn create_generation(&self, cluster: &RemoteCluster<'_>) -> Result<()> {
+    /// Fails unless the checkpoint holds the first `min_batch_count` batches.
+    async fn create_generation(
+        &self,
+        cluster: &RemoteCluster<'_>,
+        min_batch_count: u64,
+    ) -> Result<()> {
         let manifest = cluster.open_backup().await?;
         let location = manifest.location.clone();
-        let result = self.copy_generation(cluster, manifest).await;
+        let batch_count = manifest.checkpoint.as_ref().map_or(0, |c| c.position.batch_uid + 1);
+        let result = match batch_count >= min_batch_count {
+            true => self.copy_generation(cluster, manifest).await,
+            false => {
+                Err(anyhow!("the node has no checkpoint of batch {} yet", min_batch_count - 1))
+            }
+        };
         cluster.close_backup(&location).await;
         result?;
         let _guard = self.files_lock.lock().await;
@@ -164,10 +177,10 @@ pub async fn create_backup(options: BackupOptions) -> Result<()> {
     }
     let mut cluster = RemoteCluster::new(&client);
     for _ in 1..attempt_count {
-        match writer.create_generation(&cluster).await {
+        match writer.create_generation(&cluster, 0).await {
             Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
             result => return result,
         }
     }
-    writer.create_generation(&cluster).await
+    writer.create_generation(&cluster, 0).await
 }
