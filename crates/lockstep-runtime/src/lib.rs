@@ -4,7 +4,6 @@
 //! Code that uses only a [`Runtime`], `tokio::spawn`, `tokio::time` and `tokio::sync` runs
 //! unchanged in the seeded simulator.
 
-mod allocator;
 mod disk;
 mod endpoint;
 mod network;
@@ -14,7 +13,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use allocator::CachingAllocator;
 pub use disk::{Disk, DiskFile, DiskSpace, MutableBytes, OpenMode};
 pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
 use lockstep_types::TimestampMicros;

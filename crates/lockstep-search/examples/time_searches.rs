@@ -19,7 +19,7 @@ use lockstep_types::{ApiError, IndexEngine, IndexOperation, WorkContext, WriteMe
 use serde_json::{Value, json};
 
 #[global_allocator]
-static ALLOCATOR: lockstep_runtime::CachingAllocator = lockstep_runtime::CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const WORST_CASE_COUNT: u64 = 21;
 
