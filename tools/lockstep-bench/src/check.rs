@@ -131,15 +131,16 @@ pub fn may_match_any_word(catalog: &Catalog, part: &Part, words: &[&str]) -> boo
     };
     let text = text.to_ascii_lowercase().replace('é', "e");
     let joined: String = split_words(&text).collect();
-    // Part numbers match without their leading zeros.
+    // Numbers match without the leading zeros of the query or of the document.
     let spellings = words.iter().flat_map(|word| [word, word.trim_start_matches('0')]);
     spellings.map(str::to_ascii_lowercase).any(|word| {
         let mut remainder = joined.as_str();
         split_words(&text).any(|candidate| {
             let start = remainder;
             remainder = &remainder[candidate.len()..];
-            (word.len().saturating_sub(2)..=start.len().min(word.len() + 2))
-                .any(|length| strsim::osa_distance(&word, &start[..length]) <= 2)
+            start.trim_start_matches('0').starts_with(&word)
+                || (word.len().saturating_sub(2)..=start.len().min(word.len() + 2))
+                    .any(|length| strsim::osa_distance(&word, &start[..length]) <= 2)
         })
     })
 }
