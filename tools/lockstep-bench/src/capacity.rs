@@ -15,9 +15,12 @@ pub const P99_LIMIT_MS: f64 = 20.0;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct CapacityOptions {
-    /// Searches per second per core in the first step. Later steps double or halve it, then bisect.
+    /// Searches per second per core in the first step. Later steps raise or lower it, then bisect.
     #[arg(long, default_value_t = 2000.0)]
     pub initial_rate_per_core: f64,
+    /// The factor between the rates of two steps, until one step has passed and one has failed.
+    #[arg(long, default_value_t = 2.0)]
+    pub step_factor: f64,
     #[arg(long, default_value_t = 6)]
     pub steps: u32,
     /// Length of each step. Every step contains one bulk task of documents.
@@ -67,8 +70,8 @@ pub async fn measure_capacity(
         }
         rate = match (&best, failed_rate) {
             (Some((passed_rate, _)), Some(failed_rate)) => (passed_rate + failed_rate) / 2.0,
-            (Some(_), None) => rate * 2.0,
-            (None, _) => rate / 2.0,
+            (Some(_), None) => rate * options.step_factor,
+            (None, _) => rate / options.step_factor,
         };
     }
     let report = best.map(|(_, report)| report).unwrap_or_default();

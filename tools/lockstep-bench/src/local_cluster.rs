@@ -8,6 +8,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::target::{Target, TargetOptions};
 
+const START_TIMEOUT: Duration = Duration::from_secs(900);
 const MASTER_KEY: &str = "lockstep-bench-master-key";
 
 #[derive(Clone, Debug, clap::Args)]
@@ -22,12 +23,16 @@ pub struct LocalClusterOptions {
     /// HTTP ports start here, and peer ports 100 higher.
     #[arg(long, default_value_t = 19700)]
     pub base_port: usize,
+    /// Keeps the nodes' data here, so that a later run need not load it [default: a temporary directory].
+    #[arg(long)]
+    pub data_dir: Option<PathBuf>,
 }
 
 pub struct LocalCluster {
     pub target_options: TargetOptions,
     processes: Vec<std::process::Child>,
-    data_directory: tempfile::TempDir,
+    pub data_directory: PathBuf,
+    _temporary_directory: tempfile::TempDir,
 }
 
 /// Restricts the calling thread, and the threads and processes that it starts afterward.
@@ -55,8 +60,10 @@ impl LocalCluster {
         let urls = (0..nodes).map(|node| format!("http://{}", format_address(node))).collect();
         let target_options =
             TargetOptions { urls, master_key: Some(MASTER_KEY.into()), ..TargetOptions::default() };
+        let _temporary_directory = tempfile::tempdir()?;
+        let data_directory = options.data_dir.clone().unwrap_or(_temporary_directory.path().into());
         let mut cluster =
-            Self { target_options, processes: Vec::new(), data_directory: tempfile::tempdir()? };
+            Self { target_options, processes: Vec::new(), data_directory, _temporary_directory };
         for node in 0..nodes {
             pin_to_cores(&cores[node * cores_per_node..][..cores_per_node])?;
             let name = format!("n{node}");
@@ -77,7 +84,7 @@ impl LocalCluster {
                     &format_address(100 + node),
                 ])
                 .arg("--data-dir")
-                .arg(cluster.data_directory.path().join(&name))
+                .arg(cluster.data_directory.join(&name))
                 .env("LOCKSTEP_LOG_LEVEL", "error")
                 .spawn();
             cluster
@@ -93,14 +100,36 @@ impl LocalCluster {
     /// Waits until every node is fresh.
     pub async fn connect(&self) -> Result<Target> {
         let target = Target::new(self.target_options.clone());
-        let deadline = Instant::now() + Duration::from_secs(60);
+        let deadline = Instant::now() + START_TIMEOUT;
         for node in 0..self.processes.len() {
             while !target.check_health(node).await {
-                ensure!(Instant::now() < deadline, "node n{node} was not fresh within 60 s");
+                ensure!(
+                    Instant::now() < deadline,
+                    "node n{node} was not fresh within {START_TIMEOUT:?}"
+                );
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         }
         Ok(target)
+    }
+
+    /// Waits until the nodes use under half a core together, as they do once their merges have ended.
+    pub async fn wait_until_idle(&self) -> Result<()> {
+        const INTERVAL: Duration = Duration::from_secs(4);
+        let read_cpu_ticks = |process: &std::process::Child| {
+            let status = std::fs::read_to_string(format!("/proc/{}/stat", process.id()))?;
+            let user_and_system_ticks = status.split(' ').skip(13).take(2).map(str::parse::<u64>);
+            anyhow::Ok(user_and_system_ticks.sum::<Result<u64, _>>()?)
+        };
+        let read_total = || self.processes.iter().map(read_cpu_ticks).sum::<Result<u64>>();
+        loop {
+            let start_ticks = read_total()?;
+            tokio::time::sleep(INTERVAL).await;
+            // A tick is 10 ms.
+            if Duration::from_millis(10 * (read_total()? - start_ticks)) < INTERVAL / 2 {
+                return Ok(());
+            }
+        }
     }
 }
 

@@ -135,12 +135,17 @@ fn main() -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     match Command::parse() {
-        Command::MainJob { catalog, cluster, driver, capacity } => {
+        Command::MainJob { catalog, cluster, mut driver, capacity } => {
             let core_count = cluster.nodes * cluster.cores_per_node;
             let cluster = LocalCluster::start(&cluster)?;
             block_on(async {
                 let target = cluster.connect().await?;
-                load_catalog(&target, catalog).await?;
+                let model_file =
+                    driver.model_file.get_or_insert(cluster.data_directory.join("model.json"));
+                if !model_file.exists() {
+                    load_catalog(&target, catalog).await?;
+                }
+                cluster.wait_until_idle().await?;
                 measure_capacity(
                     &Driver::new(target, catalog, driver).await?,
                     &capacity,
