@@ -23,7 +23,7 @@ mod text_search;
 mod top_k;
 
 use itertools::Itertools;
-use lockstep_index::columns::{SortDirection, SortKey};
+use lockstep_index::columns::SortKey;
 use lockstep_index::{Settings, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, ErrorCode};
 use rules::Cost;
@@ -32,30 +32,7 @@ use scores::ScoreModel;
 pub use text_search::{PageRequest, TextRequest, TextSearch};
 
 use crate::query::Query;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum MatchingStrategy {
-    /// Any words may be missing while few documents match.
-    #[default]
-    Any,
-    /// Only the first word is required.
-    Last,
-    All,
-    /// Only the words that match the fewest documents are required.
-    Frequency,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SortCriterion {
-    pub field: String,
-    pub descending: bool,
-}
-
-impl SortCriterion {
-    pub fn get_direction(&self) -> SortDirection {
-        if self.descending { SortDirection::Descending } else { SortDirection::Ascending }
-    }
-}
+pub(crate) use crate::request::{MatchingStrategy, SortCriterion};
 
 /// Ordered by rank within one search: smaller is earlier.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

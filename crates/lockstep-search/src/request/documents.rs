@@ -7,9 +7,8 @@ use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
 use serde_json::{Value, json};
 
-use super::values::{check_names, parse_filter, parse_sort};
+use super::values::{SortCriterion, check_names, parse_filter, parse_sort};
 use super::{ExcludedAttributes, Freshness, Pagination};
-use crate::ranking::SortCriterion;
 
 /// A read of one document.
 #[derive(Clone, Debug, Default)]

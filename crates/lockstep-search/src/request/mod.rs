@@ -15,7 +15,8 @@ pub(crate) use multi_search::Federation;
 pub use multi_search::{IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest};
 pub use restrictions::{ExcludedAttributes, Restrictions};
 pub use search::SearchRequest;
-pub(crate) use search::{HitOptions, Pagination};
+pub(crate) use search::{HitOptions, MatchingStrategy, Pagination};
+pub(crate) use values::SortCriterion;
 pub use values::FilterJson;
 
 /// The default of `limit` and `hitsPerPage`.

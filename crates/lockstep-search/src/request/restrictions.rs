@@ -7,7 +7,7 @@ use lockstep_index::{Settings, matches_attribute_pattern};
 use lockstep_types::{ApiError, ErrorCode};
 use serde_json::Value;
 
-use crate::ranking::SortCriterion;
+use super::values::SortCriterion;
 
 /// No answer may depend on a document outside `filter`, or on the value of an excluded attribute.
 /// The default is unrestricted.

@@ -9,9 +9,8 @@ use lockstep_parameters::{Fields, Parameters, Rejection, parse_body, parse_query
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
 
-use super::values::{check_names, parse_filter, parse_sort};
+use super::values::{SortCriterion, check_names, parse_filter, parse_sort};
 use super::{DEFAULT_LIMIT, ExcludedAttributes, Freshness, Restrictions};
-use crate::ranking::{MatchingStrategy, SortCriterion};
 
 /// Longest `q`.
 const MAX_QUERY_BYTES: usize = 16 << 10;
@@ -37,6 +36,18 @@ pub struct SearchRequest {
     pub(crate) locales: Vec<Locale>,
     pub(crate) score_threshold: Option<f64>,
     pub(crate) hit_options: HitOptions,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum MatchingStrategy {
+    /// Any words may be missing while few documents match.
+    #[default]
+    Any,
+    /// Only the first word is required.
+    Last,
+    All,
+    /// Only the words that match the fewest documents are required.
+    Frequency,
 }
 
 /// How each hit is rendered.

@@ -1,16 +1,27 @@
 //! The values that several kinds of requests share: filters, sort criteria and attribute lists.
 
+use lockstep_index::columns::SortDirection;
 use lockstep_index::filter::Filter;
 use lockstep_parameters::{FromParameter, Parameter, Rejection};
 use lockstep_types::{ApiError, ErrorCode};
 use serde_json::{Value, json};
 
-use crate::ranking::SortCriterion;
-
 /// Most elements in a list of attributes.
 const MAX_ATTRIBUTE_COUNT: usize = 1000;
 /// Most criteria in `sort`.
 const MAX_SORT_CRITERION_COUNT: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SortCriterion {
+    pub field: String,
+    pub descending: bool,
+}
+
+impl SortCriterion {
+    pub fn get_direction(&self) -> SortDirection {
+        if self.descending { SortDirection::Descending } else { SortDirection::Ascending }
+    }
+}
 
 /// A filter as JSON: an expression, or an array of expressions and arrays of them.
 #[derive(Clone, Debug, Default)]

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod cluster_secret;
+mod config;
 mod disk_trust;
 mod options;
 pub mod recovery;
@@ -18,7 +19,7 @@ use lockstep_http::{Api, Executor, Server};
 use lockstep_index::Engine;
 use tokio::signal::unix::SignalKind;
 
-use options::NodeConfig;
+use config::NodeConfig;
 pub use options::{PEER_PORT_OFFSET, ServeOptions};
 
 use crate::data_directory::{INDEX_DIRECTORY_NAME, lock_data_directory};

@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lockstep_cluster::ClusterConfig;
 use lockstep_http::{HttpConfig, TlsFiles};
-use lockstep_index::EngineOptions;
 use lockstep_types::MemoryBudget;
 
 use super::cluster_secret::ClusterSecretOptions;
+use super::config::NodeConfig;
 use super::system_limits::get_default_memory_budget_bytes;
 use super::tunables::Tunables;
 use crate::logging::LogOptions;
@@ -75,34 +74,6 @@ pub struct ServeOptions {
     pub(super) log: LogOptions,
     #[command(flatten)]
     tunables: Tunables,
-}
-
-pub(super) struct NodeConfig {
-    pub http_address: SocketAddr,
-    pub peer_address: SocketAddr,
-    pub cluster_secret: ClusterSecretOptions,
-    pub http: HttpConfig,
-    pub cluster: ClusterConfig,
-    pub engine: EngineOptions,
-    pub memory_budget_bytes: Option<u64>,
-    pub shutdown_delay_ms: Option<u64>,
-    pub drain_timeout: Duration,
-}
-
-impl Default for NodeConfig {
-    fn default() -> Self {
-        Self {
-            http_address: (Ipv4Addr::LOCALHOST, 0).into(),
-            peer_address: (Ipv4Addr::LOCALHOST, 0).into(),
-            cluster_secret: ClusterSecretOptions::default(),
-            http: HttpConfig::default(),
-            cluster: ClusterConfig::new(String::new(), PathBuf::new(), BTreeMap::new()),
-            engine: EngineOptions::default(),
-            memory_budget_bytes: None,
-            shutdown_delay_ms: None,
-            drain_timeout: Duration::from_secs(60),
-        }
-    }
 }
 
 fn parse_name(name: &str) -> Result<String> {

@@ -11,7 +11,7 @@ use lockstep_index::Engine;
 use lockstep_runtime::system::create_runtime;
 
 use super::ServeOptions;
-use super::options::NodeConfig;
+use super::config::NodeConfig;
 use crate::client::backup::{lock_for_reading, open_catalog};
 use crate::client::create_progress_bar;
 use crate::data_directory::{

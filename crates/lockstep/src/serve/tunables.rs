@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::options::NodeConfig;
+use super::config::NodeConfig;
 
 /// A configuration field that an integer flag sets. Durations are in milliseconds.
 trait FlagValue {
