@@ -1,6 +1,7 @@
 //! Compresses responses as `Accept-Encoding` asks, at the fastest level of each format.
 //!
-//! Small responses are compressed too, because the Go SDK decodes every response.
+//! A client that names one encoding always gets it, because the Go SDK decodes every response. For
+//! the others, a busy node saves the CPU (see `journal/http-search-path.md`).
 
 use std::cell::RefCell;
 
@@ -30,14 +31,22 @@ pub(crate) enum Encoding {
 }
 
 impl Encoding {
-    pub(crate) fn negotiate(headers: &HeaderMap) -> Self {
+    pub(crate) fn negotiate(headers: &HeaderMap, is_busy: impl FnOnce() -> bool) -> Self {
         let parse_entry = |entry: &str| {
             let (name, weight) = entry.split_once(';').unwrap_or((entry, "q=1"));
             let weight: f32 = weight.split_once('=')?.1.trim().parse().ok()?;
             (weight > 0.0).then_some(((weight * 1000.0) as u32, name.trim().parse().ok()?))
         };
-        let values = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|it| it.to_str().ok());
-        let best = values.flat_map(|value| value.split(',')).filter_map(parse_entry).max();
+        let value = headers.get(ACCEPT_ENCODING).and_then(|value| value.to_str().ok());
+        let entries = value.unwrap_or_default().split(',');
+        // Only a weight can forbid an uncompressed response.
+        if entries.clone().count() > 1
+            && entries.clone().all(|entry| !entry.contains(';'))
+            && is_busy()
+        {
+            return Self::Identity;
+        }
+        let best = entries.filter_map(parse_entry).max();
         best.map_or(Self::Identity, |(_, encoding)| encoding)
     }
 
@@ -115,7 +124,9 @@ mod tests {
         ] {
             let headers =
                 HeaderMap::from_iter([(ACCEPT_ENCODING, HeaderValue::from_static(value))]);
-            assert_eq!(Encoding::negotiate(&headers), expected, "{value}");
+            assert_eq!(Encoding::negotiate(&headers, || false), expected, "{value}");
+            let expected = if value.contains("br, ") { Encoding::Identity } else { expected };
+            assert_eq!(Encoding::negotiate(&headers, || true), expected, "{value}");
         }
     }
 }

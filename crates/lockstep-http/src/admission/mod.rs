@@ -4,6 +4,7 @@
 //!   first two have fewer permits, so other clients always find one soon.
 //! - A queue that stays above its limit refuses new searches at once.
 //! - Refusals shrink that limit, because a long queue adds only latency, and idle cores restore it.
+//! - Each admission allows a few immediate refusals, so retries cannot take the CPU from searches.
 
 mod disconnects;
 mod queue;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lockstep_types::{ErrorCode, MemoryBudget, MemoryReservation, WorkContext};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use self::disconnects::{DisconnectMonitor, MonitoredSearch};
 use self::queue::{WaitGuard, WaitQueue};
@@ -30,6 +31,10 @@ use crate::response::{ApiResult, api_error};
 
 /// How long a search may wait for a permit.
 const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
+/// Twice the capacity, with one retry of each refusal, takes about 2.4.
+const REFUSALS_PER_ADMISSION: usize = 3;
+const MAX_REFUSAL_BURST: usize = 4096;
+const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(100);
 /// One delay per step leaves an upload about 10 MB/s on an overloaded node.
 const UPLOAD_STEP_BYTES: usize = 128 << 10;
 const UPLOAD_STEP_DELAY: Duration = Duration::from_millis(10);
@@ -75,6 +80,7 @@ pub(crate) struct SearchAdmission {
     permit_count: usize,
     token_usages: Box<[Usage]>,
     queue: WaitQueue,
+    refusal_permits: Semaphore,
     disconnects: DisconnectMonitor,
     memory_budget: MemoryBudget,
 }
@@ -86,6 +92,7 @@ impl SearchAdmission {
             permit_count: config.max_concurrent_searches,
             token_usages: (0..TOKEN_BUCKET_COUNT).map(|_| Usage::default()).collect(),
             queue: WaitQueue::new(config.max_waiting_searches),
+            refusal_permits: Semaphore::new(MAX_REFUSAL_BURST),
             disconnects: DisconnectMonitor::start()?,
             memory_budget: config.memory_budget.clone(),
         })
@@ -116,6 +123,9 @@ impl SearchAdmission {
             }
         }
         drop(wait_guard);
+        if self.refusal_permits.available_permits() < MAX_REFUSAL_BURST {
+            self.refusal_permits.add_permits(REFUSALS_PER_ADMISSION);
+        }
         yield_to_io().await;
         Ok(SearchPermit {
             _permits: permits,
@@ -158,6 +168,13 @@ impl SearchAdmission {
                 self.queue.max_length()
             )
         })
+    }
+
+    /// Waits until the refusal of a search may be sent to its client.
+    pub(crate) async fn pace_refusal(&self) {
+        if let Ok(Ok(permit)) = timeout(MAX_REFUSAL_DELAY, self.refusal_permits.acquire()).await {
+            permit.forget();
+        }
     }
 
     pub(crate) fn count_waiting_searches(&self) -> usize {

@@ -95,6 +95,26 @@ async fn one_sender_takes_neither_every_permit_nor_the_whole_queue() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn immediate_retries_cause_a_bounded_number_of_refusals() {
+    let admission = start_admission(1, 8);
+    let counts = std::cell::RefCell::new([0, 0]);
+    let run_client = async |_| loop {
+        let is_refused = count_served(&admission, Sender::default(), false, 1).await == 0;
+        counts.borrow_mut()[usize::from(is_refused)] += 1;
+        if is_refused {
+            admission.pace_refusal().await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let _: Result<Vec<()>, _> =
+        timeout(Duration::from_secs(10), join_all((0..100).map(run_client))).await;
+    let [admission_count, refusal_count] = counts.into_inner();
+    assert!(admission_count >= 9990, "admission_count is {admission_count}");
+    // Without pacing, there are almost 100 refusals per admission.
+    assert!(refusal_count <= 4 * admission_count, "refusal_count is {refusal_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn uploads_are_paced_only_while_searches_are_backlogged() {
     let admission = start_admission(4, 128);
     let start_time = Instant::now();

@@ -41,7 +41,8 @@ pub(crate) async fn handle_request(
     let (mut head, body) = request.into_parts();
     let body = BodyReader::from_connection(api.clone(), &head.headers, body);
     let mut is_body_finished = body.is_finished();
-    let encoding = Encoding::negotiate(&head.headers);
+    let encoding =
+        Encoding::negotiate(&head.headers, || api.search_admission.count_waiting_searches() > 0);
     // HAProxy checks health with `OPTIONS` by default.
     if head.method == Method::OPTIONS
         && is_health_path(head.uri.path())
@@ -58,6 +59,10 @@ pub(crate) async fn handle_request(
                 request.connection = Some(connection.clone());
                 let response = serve_and_record(api, &mut request).await;
                 is_body_finished = request.body.is_finished();
+                let error = response.extensions().get::<ApiError>();
+                if error.is_some_and(|error| error.code == ErrorCode::TooManySearchRequests) {
+                    api.search_admission.pace_refusal().await;
+                }
                 compress_response(api, encoding, response).await
             }
             Err(status) => build_empty_response(status),

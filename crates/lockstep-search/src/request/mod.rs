@@ -16,8 +16,8 @@ pub use multi_search::{IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest};
 pub use restrictions::{ExcludedAttributes, Restrictions};
 pub use search::SearchRequest;
 pub(crate) use search::{HitOptions, MatchingStrategy, Pagination};
-pub(crate) use values::SortCriterion;
 pub use values::FilterJson;
+pub(crate) use values::SortCriterion;
 
 /// The default of `limit` and `hitsPerPage`.
 const DEFAULT_LIMIT: usize = 20;

@@ -38,4 +38,3 @@ impl Default for NodeConfig {
         }
     }
 }
-
