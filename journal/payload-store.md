@@ -89,3 +89,38 @@ is found at startup therefore does not count as held until it has been hashed an
   received the body now answers as the origin.
 - Growing appends kept up to 1.5 MiB in memory while a client paused. A fault test that pauses halfway
   then sometimes never saw a third of the body staged. Buffered bytes are now written after 50 ms.
+
+## Many members, and long round trips
+
+A 150 MB task took 4.8 s on 5 replicas, 37 s on 100, and 13.8 s between regions. A transfer had six
+chunks in flight, and a chunk is in flight for as long as it takes to pass the chain ahead of the
+member, or for two round trips. The origin also sent the first six chunks to every member itself.
+
+`tests/distribution.rs` models 107 MB/s links and a client that sends 150 MB in 2.5 s, on a paused
+clock. It models no CPU time. Seconds until every healthy member has the payload:
+
+| Variant | 5 members | 30 | 100 | 5, round trip of 50 ms | 30, one non-voter at 1/40 of the rate |
+| --- | --- | --- | --- | --- | --- |
+| One chain, window of 6 | 2.54 | 2.64 | 3.84 | 10.01 | 2.63 |
+| Non-voters in a binary tree below the first voter that asks; the window grows with depth and round trip | 2.53 | 2.86 | 2.79 | 2.69 | 3.93 |
+| The same with relay timeouts that grow by a quarter for each level, not by a whole | 2.54 | 2.87 | 2.83 | 2.68 | 3.06 |
+| The tree below the last voter (current) | 2.54 | 2.58 | 2.60 | 2.69 | 3.11 |
+
+The first tree was slower than the chain at 30 members, because the head of the voters' chain sent two
+copies. The tree remains worse than the chain when a slow member is an inner node for the first chunks.
+
+The example `benchmark`, with real sockets and TLS in one process, confirms the window: 100 MB at a round
+trip of 50 ms took 8.2 s, and 2.0 s afterward. At 30 and 100 members it favored the chain over the first
+tree (2.2 against 2.4 s, and 3.6 s against no completion in a minute). The machine had four times as
+many runnable threads as cores, so relays missed their timeouts.
+
+Small payloads went from the leader to every member. Now the leader sends them to the voters, which
+share the non-voters. A member that lacks one probes the voters first, not every member.
+
+## Reusing files
+
+Deleting a large file on a disk that is mounted with `discard` put 4.5% of searches over 20 ms for 15 s.
+The file of an applied payload therefore moves to `payloads.spare/`, and the next upload of a similar
+declared size overwrites it. A file is reused only if no map, link or writer refers to it, because a
+prepared task reads its payload through a map. Orphans are freed at once. The gain on such a disk is
+not measured.

@@ -57,3 +57,16 @@ indexing (15 s against 1.5 s), so a client's timeout must allow for that.
 Every deletion by filter is prepared, because its cost does not show in its payload size. That adds
 a round trip to a small one. Deleting 878,946 documents took 0.6 s, of which the batch took 3 ms.
 A client that times out and retries with the same idempotency key is applied once, but may be prepared twice.
+
+## One slow replica, and writes that cannot be prepared
+
+Waiting four times the majority's time, and up to 10 s, let one follower with a slow disk turn a task of
+1.5 s into 10.7 s. That wait protected small tasks from the slow replica's applier. Tasks now finish
+without such a replica ([read-leases.md](read-leases.md)), so the minority gets a quarter of the
+majority's time plus 20 ms, and a replica without a lease gets none.
+
+A failed preparation used to be ignored, so a settings change that fit on no disk was acknowledged and
+blocked the deletion that would have freed the space. It is now refused unless a majority has prepared
+it or is too far behind to try. Crashes are counted by payload hash: an import that exceeded a memory
+limit killed each node 8 times, and now twice before it gets 413. One crash is not enough, because an
+operator's kill looks the same.

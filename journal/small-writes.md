@@ -41,7 +41,7 @@ message count. Going below 3r changes the protocol:
 | --- | --- | --- |
 | Send the payload with the log entry; a voter acknowledges the entry once it has synced both | r | It gives up I6. A voter with a full disk could no longer acknowledge the log, which freeing space needs, and an uncommitted entry whose only payload copy is corrupt would block a new leader |
 | The receiving node sends the payload, and holders acknowledge to the leader | r / 2 | Ids must be issued in advance, and closed when their node crashes (I7) |
-| A one-phase commit in redb | f | It can lose a commit silently ([log-store.md](log-store.md)) |
+| A one-phase commit in redb | f | It can lose a commit silently ([log-store.md](log-store.md)). Adopted once quorums tolerated a rolled-back disk |
 
 ## Fewer messages
 

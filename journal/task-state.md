@@ -27,3 +27,31 @@ These were chosen by reasoning from those figures. The alternatives were not bui
   leader with a clock a day ahead would expire the key of a write that is being retried.
 - Payloads below the floor have no replay record, so "already registered" cannot be answered from
   replay records. Every attempted id is closed instead, in a range set that a new term clears.
+
+## A million tasks
+
+As rows, a full history took 0.8-2 GB of heap and added 3-5 s to a start. Reading old tasks from redb
+would have given the state machine I/O errors, since `DELETE /tasks` and idempotency keys need them
+while an entry applies. Instead, 256 finished tasks form one compressed chunk that is the same in
+memory and on disk. Batches are derived from their tasks. A deletion clears offsets and compresses
+nothing; sparse chunks are rewritten one for each later `FinishBatch`.
+
+| Change | Counted heap for a task and its key | Resident above an empty node, about 950,000 tasks: after a kill under full load; after a second restart |
+| --- | --- | --- |
+| zstd over tagged tasks, and over key records | 72 B | 155; 80 MiB |
+| Uids and times as deltas outside the tasks, 96-bit keys, and redb caches of 4 MiB instead of 16 | 54 B | 76-104; 37 MiB |
+
+We expected the chunks to be what remained. Most of the first figure is not live: replaying the log's
+tail allocates over 100 MB, and a chunk that is created meanwhile keeps a whole huge page
+([heap.md](heap.md)). Without huge pages the 76 MiB were 47.
+
+Loading a million tasks takes 235 ms, and deleting them holds the lock for 14 ms instead of 1.3 s
+(`time_listings`, before the second change). A listing by time now decompresses a dozen chunks, and
+takes 1 ms instead of 0.1. The total of an unfiltered batch listing is counted, in 7 ms outside the lock.
+
+An idempotency key's expiry is evaluated when it is looked up. Replicas migrate from format 1 at
+different log positions, so their chunks have different boundaries, and dropping whole chunks alone
+would have let them disagree about a key.
+
+The tagged encoding has one null, so it would have turned "clear this key's name", `Some(None)`, into
+"keep it". Such fields are encoded as lists.

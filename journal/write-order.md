@@ -1,0 +1,70 @@
+# The write queue
+
+## Problem
+
+A large write is prepared before it gets a uid ([preparation.md](preparation.md)), so a price change
+that was sent a second after a feed's upload had ended got the lower uid, and the feed reverted it.
+A write that had timed out on a paused node did the same when the node resumed: 8 of 8 times behind
+HAProxy.
+
+## Order
+
+| Option | Result |
+| --- | --- |
+| Let the later write pass, and have the feed skip its fields | Nothing waits, but the state is no longer a replay in uid order. Not built |
+| Each waiting write carries its predecessors' ids | A model showed a deadlock after a leader change, which a timeout then resolves in the wrong order. Not built |
+| A queue in the log (chosen) | One more entry for a prepared or waiting write, appended while its payload is stored |
+
+One task on the leader owns the queue and appends every entry of every write, so the log has them in
+the order of its decisions and none waits for another's commit. The same task groups tasks into
+batches. Three choices inside it:
+
+- **Small writes to one index are not compared.** They wait for each other's payload fsync, which
+  overlaps their own. Listing each write that meets a listed one would sustain itself above about 500
+  writes a second, because every listed write lives for a Raft round.
+- **Ids are read lazily**, on the leader, once a second write meets a slow one. Reading them for every
+  feed would move the same wait to an earlier moment and cost a parse of each feed.
+- **Waiters are released together.** Registering each only after its predecessor is applied would
+  limit a busy id to one write for each Raft round, and the queue would never drain above that rate.
+  So a `RegisterTask` names the last queued write in flight, and is fenced while that is still queued.
+
+Wrong guesses about that fence. The first version compared membership epochs, and missed an entry
+that Raft refuses while accepting the next. The second was broken by the exhaustive model in 18 steps:
+a closed write is submitted again and proposed behind its own `QueueWrite`; both entries are
+rejected, so it is not in the queue, and the write that names it passes a fenced predecessor. A
+write is now proposed only once its `QueueWrite` is applied. The model has 2,870 states, and each of
+its five rules has a counterexample.
+
+The submitter polls every 250 ms instead of holding one long call. That one mechanism is the
+resubmission after a leader change, the proof that the submitter lives, and the reason why waiting
+does not count against the write timeout.
+
+## Abandoned writes
+
+| Signal | Covers |
+| --- | --- |
+| A timer gap over 2 s, against the request's arrival time from `TCP_INFO` | A paused process, including its accept backlog |
+| The same, with 100 ms added | A paused machine, whose packets arrive after it resumes |
+| The socket's TCP state, and hyper dropping the request | A client that closed |
+| A stamp on the leader's boot clock, from the clock samples | A paused leader, and a message that the network held |
+
+Refusing every write for a second or two after a pause was the first design. It needs no system call,
+but refuses writes that were sent after the pause, and any fixed time is too short for a large backlog.
+
+A node cannot know that no earlier request with the client's key is in a log that it cannot reach.
+Looking in its own log would answer the common case and be wrong on a third node, so a keyed write
+never gets `no_quorum`.
+
+## Timestamps
+
+The state machine only raises timestamps, so one write under a clock that was a day fast moved all
+later ones. Bounding each step would have been wrong after a real idle day. The leader now uses its own
+clock while it is within a second of the voters' median, and the median otherwise.
+
+## Bursts
+
+9,000 tiny tasks on 3,000 indexes delayed a price change by 30-50 s. The interval between batches now
+grows by 1 ms for each unfinished batch, and acknowledgements wait up to 50 ms while the leader has over
+128 tasks to apply. With the engine's cheaper batches, the delay was 103 ms on a loaded machine; the
+share of each change was not measured. A 429 was rejected, because the burst cannot be told from the
+price change.
