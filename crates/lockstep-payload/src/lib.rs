@@ -12,17 +12,15 @@
 //! verification.
 
 mod fetch;
-mod file_lock;
-mod journal;
 mod local;
 mod messages;
 mod quorum;
 mod relay;
-mod spares;
-mod staging;
+mod services;
 mod tracker;
 mod upload;
 
+use crate::fetch::confirm_or_fetch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
@@ -30,9 +28,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-pub use journal::decode_journal;
+pub use local::journal::decode_journal;
 use lockstep_runtime::{Endpoint, Runtime};
-use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId};
+use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef, VerifiedPayload};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 pub use upload::{Upload, UploadDescriptor};
@@ -180,7 +178,7 @@ impl PayloadStore {
             sent_bytes: AtomicU64::new(0),
         };
         let store = Self { state: Arc::new(state) };
-        store.register_services();
+        services::register_services(&store);
         Ok(store)
     }
 
@@ -215,6 +213,47 @@ impl PayloadStore {
     /// which the leader refuses do not occupy its link.
     pub fn set_announcements_ignored(&self, are_ignored: bool) {
         self.state.are_announcements_ignored.store(are_ignored, Ordering::Relaxed);
+    }
+
+    /// Returns verified content. A missing or corrupt copy is first fetched, trying each peer once.
+    pub async fn read_payload(&self, payload: PayloadRef) -> Result<VerifiedPayload, PayloadError> {
+        let files = &self.state.files;
+        if let Some(content) = files.read_verified(payload).await {
+            return Ok(content);
+        }
+        // The holder of the lock may be storing this payload.
+        let lock = files.lock_file(payload.id).await;
+        if let Some(content) = files.read_verified(payload).await {
+            return Ok(content);
+        }
+        confirm_or_fetch(self, lock, payload).await?;
+        files.read_verified(payload).await.ok_or(PayloadError::Unavailable)
+    }
+
+    /// Fetches `payload` unless this node holds it durably. Does no I/O if it is known to.
+    pub async fn repair_payload(&self, payload: PayloadRef) -> Result<(), PayloadError> {
+        let is_durable = || self.state.files.get_durable_hash(payload.id) == Some(payload.hash);
+        if is_durable() {
+            return Ok(());
+        }
+        let lock = self.state.files.lock_file(payload.id).await;
+        if is_durable() { Ok(()) } else { confirm_or_fetch(self, lock, payload).await }
+    }
+
+    /// Verifies the copy on disk, and fetches the payload if that is missing or corrupt.
+    pub async fn scrub_payload(&self, payload: PayloadRef) -> Result<(), PayloadError> {
+        confirm_or_fetch(self, self.state.files.lock_file(payload.id).await, payload).await
+    }
+
+    /// Durably stores `content` as `id` on this node only, to restore a backup.
+    pub async fn import_payload(
+        &self,
+        id: PayloadId,
+        content: VerifiedPayload,
+    ) -> Result<(), PayloadError> {
+        let lock = self.state.files.lock_file(id).await;
+        lock.delete_file().await?;
+        lock.write_file(content, 0).await
     }
 
     /// Whether this node holds `id` durably. A file from before a restart counts only once

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lockstep_runtime::{Lane, Request};
+use lockstep_runtime::Request;
 use lockstep_types::{NodeId, PayloadId, PayloadRef};
 use serde::{Deserialize, Serialize};
 
@@ -94,51 +94,20 @@ pub(crate) enum StoreStatus {
     InProgress,
 }
 
-macro_rules! define_services {
-    ($($request:ty => $response:ty, $service:literal, $lane:ident, $handler:ident;)*) => {
-        $(impl Request for $request {
-            type Response = Result<$response, PayloadError>;
-            const SERVICE: &'static str = $service;
-            const LANE: Lane = Lane::$lane;
-        })*
-
-        impl PayloadStore {
-            pub(crate) fn register_services(&self) {
-                $(let store = self.clone();
-                self.state.endpoint.register_service(move |request: $request| {
-                    let store = store.clone();
-                    async move { store.$handler(request).await }
-                });)*
-            }
-        }
-    };
-}
-
-define_services! {
-    AnnounceUpload => (), "payload.announce", Payload, handle_announce;
-    LocateChunk => Option<ChunkLocation>, "payload.locate", Payload, handle_locate;
-    ReportUpload => (), "payload.report", Payload, handle_report;
-    ReadChunk => Bytes, "payload.read", Bulk, handle_read;
-    ProbePayload => Bytes, "payload.probe", Payload, handle_probe;
-    StorePayload => StoreStatus, "payload.store", Payload, handle_store;
-}
-
-impl PayloadStore {
-    /// Repeats a call whose request or response was lost. An unreachable peer fails it at once.
-    pub(crate) async fn call_peer<T, R: Request<Response = Result<T, PayloadError>>>(
-        &self,
-        address: &str,
-        request: &R,
-        timeout: Duration,
-    ) -> Result<T, PayloadError> {
-        let mut attempt_count = 0;
-        loop {
-            attempt_count += 1;
-            match self.state.endpoint.call(address, request, timeout).await {
-                Ok(response) => return response,
-                Err(error) if error.may_have_executed() && attempt_count < MAX_CALL_ATTEMPTS => {}
-                Err(error) => return Err(PayloadError::Transfer(format!("{address}: {error}"))),
-            }
+/// Repeats a call whose request or response was lost. An unreachable peer fails it at once.
+pub(crate) async fn call_peer<T, R: Request<Response = Result<T, PayloadError>>>(
+    store: &PayloadStore,
+    address: &str,
+    request: &R,
+    timeout: Duration,
+) -> Result<T, PayloadError> {
+    let mut attempt_count = 0;
+    loop {
+        attempt_count += 1;
+        match store.state.endpoint.call(address, request, timeout).await {
+            Ok(response) => return response,
+            Err(error) if error.may_have_executed() && attempt_count < MAX_CALL_ATTEMPTS => {}
+            Err(error) => return Err(PayloadError::Transfer(format!("{address}: {error}"))),
         }
     }
 }

@@ -9,7 +9,9 @@ use lockstep_types::{NodeId, PayloadId, PayloadRef, VerifiedPayload};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use crate::messages::call_peer;
 use crate::messages::{StorePayload, StoreStatus, UploadContent};
+use crate::relay::join_upload;
 use crate::{PayloadError, PayloadStore, UploadDescriptor, compute_hash};
 
 impl PayloadStore {
@@ -86,7 +88,7 @@ impl PayloadStore {
         let address =
             members.peer_addresses.get(&request.member_id).ok_or(PayloadError::Unavailable)?;
         let mut request = request.clone();
-        while self.call_peer(address, &request, call_timeout).await? == StoreStatus::InProgress {
+        while call_peer(self, address, &request, call_timeout).await? == StoreStatus::InProgress {
             request.relay_target_ids.clear();
             self.check_not_obsolete(request.payload.id)?;
         }
@@ -140,7 +142,7 @@ impl PayloadStore {
                 lock.write_small_payload(content, reserve_bytes).await
             }
             UploadContent::Staged(announcement) => {
-                let file = self.join_upload(announcement);
+                let file = join_upload(self, announcement);
                 tokio::select! {
                     biased;
                     result = file.wait_until_durable(payload) => result?,

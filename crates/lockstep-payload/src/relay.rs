@@ -15,10 +15,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::local::staging::{StagedFile, StagedWriter};
+use crate::messages::call_peer;
 use crate::messages::{
-    AnnounceUpload, ChunkSource, LocateChunk, ReadChunk, ReportUpload, UploadId,
+    AnnounceUpload, ChunkSource, LocateChunk, ProbePayload, ReadChunk, ReportUpload, UploadId,
 };
-use crate::staging::{StagedFile, StagedWriter};
 use crate::tracker::Tracker;
 use crate::{PayloadError, PayloadStore};
 
@@ -77,56 +78,67 @@ impl StagedUpload {
     }
 }
 
-impl PayloadStore {
-    pub(crate) fn get_upload(&self, id: UploadId) -> Result<Arc<StagedUpload>, PayloadError> {
-        self.state.uploads.lock().get(&id).cloned().ok_or(PayloadError::Unavailable)
-    }
+pub(crate) fn get_upload(
+    store: &PayloadStore,
+    id: UploadId,
+) -> Result<Arc<StagedUpload>, PayloadError> {
+    store.state.uploads.lock().get(&id).cloned().ok_or(PayloadError::Unavailable)
+}
 
-    /// Returns the local copy of an upload, and starts copying if there is none.
-    pub(crate) fn join_upload(&self, announcement: AnnounceUpload) -> Arc<StagedFile> {
-        let mut uploads = self.state.uploads.lock();
-        let upload = uploads.entry(announcement.upload_id).or_insert_with(|| {
-            let writer = StagedWriter::new(
-                self.state.files.clone(),
-                announcement.expected_bytes,
-                self.state.config.disk_reserve_bytes,
-            );
-            let upload = StagedUpload::new(&writer, None);
-            let copy = Arc::new(UploadCopy {
-                store: self.clone(),
-                upload: upload.clone(),
-                announcement,
-                origin_read_time: Mutex::default(),
-                window: Window::default(),
-            });
-            tokio::spawn(async move {
-                let Err(error) = copy.copy_and_hold(writer).await;
-                tracing::debug!(%error, "releasing a staged upload");
-                copy.store.state.uploads.lock().remove(&copy.announcement.upload_id);
-            });
-            upload
+/// Returns the local copy of an upload, and starts copying if there is none.
+pub(crate) fn join_upload(store: &PayloadStore, announcement: AnnounceUpload) -> Arc<StagedFile> {
+    let mut uploads = store.state.uploads.lock();
+    let upload = uploads.entry(announcement.upload_id).or_insert_with(|| {
+        let writer = StagedWriter::new(
+            store.state.files.clone(),
+            announcement.expected_bytes,
+            store.state.config.disk_reserve_bytes,
+        );
+        let upload = StagedUpload::new(&writer, None);
+        let copy = Arc::new(UploadCopy {
+            store: store.clone(),
+            upload: upload.clone(),
+            announcement,
+            origin_read_time: Mutex::default(),
+            window: Window::default(),
         });
-        upload.file.clone()
-    }
+        tokio::spawn(async move {
+            let Err(error) = copy.copy_and_hold(writer).await;
+            tracing::debug!(%error, "releasing a staged upload");
+            copy.store.state.uploads.lock().remove(&copy.announcement.upload_id);
+        });
+        upload
+    });
+    upload.file.clone()
+}
 
-    pub(crate) async fn handle_announce(
-        &self,
-        request: AnnounceUpload,
-    ) -> Result<(), PayloadError> {
-        if self.state.are_announcements_ignored.load(Ordering::Relaxed) {
-            return Ok(());
-        }
-        self.join_upload(request);
-        Ok(())
+pub(crate) async fn handle_announce(
+    store: &PayloadStore,
+    request: AnnounceUpload,
+) -> Result<(), PayloadError> {
+    if store.state.are_announcements_ignored.load(Ordering::Relaxed) {
+        return Ok(());
     }
+    join_upload(store, request);
+    Ok(())
+}
 
-    pub(crate) async fn handle_read(&self, request: ReadChunk) -> Result<Bytes, PayloadError> {
-        let ReadChunk { source, offset, length } = request;
-        self.state.sent_bytes.fetch_add(length.into(), Ordering::Relaxed);
-        match source {
-            ChunkSource::Upload(id) => self.get_upload(id)?.read_chunk(offset, length).await,
-            ChunkSource::Payload(id) => Ok(self.state.files.read_range(id, offset, length).await?),
-        }
+pub(crate) async fn handle_probe(
+    store: &PayloadStore,
+    request: ProbePayload,
+) -> Result<Bytes, PayloadError> {
+    handle_read(store, request.0).await
+}
+
+pub(crate) async fn handle_read(
+    store: &PayloadStore,
+    request: ReadChunk,
+) -> Result<Bytes, PayloadError> {
+    let ReadChunk { source, offset, length } = request;
+    store.state.sent_bytes.fetch_add(length.into(), Ordering::Relaxed);
+    match source {
+        ChunkSource::Upload(id) => get_upload(store, id)?.read_chunk(offset, length).await,
+        ChunkSource::Payload(id) => Ok(store.state.files.read_range(id, offset, length).await?),
     }
 }
 
@@ -157,7 +169,7 @@ impl UploadCopy {
         let config = &self.store.state.config;
         let report = ReportUpload { upload_id: *upload_id };
         loop {
-            self.store.call_peer(origin_address, &report, config.call_timeout).await?;
+            call_peer(&self.store, origin_address, &report, config.call_timeout).await?;
             tokio::time::sleep(config.get_poll_interval()).await;
         }
     }
@@ -172,7 +184,7 @@ impl UploadCopy {
             LocateChunk { upload_id, offset, relay_address, is_voter, is_retry: false };
         let read = loop {
             let started_at = Instant::now();
-            let Some(location) = store.call_peer(origin, &locate, config.call_timeout).await?
+            let Some(location) = call_peer(store, origin, &locate, config.call_timeout).await?
             else {
                 continue;
             };
@@ -199,7 +211,7 @@ impl UploadCopy {
             }
         };
         let started_at = Instant::now();
-        let chunk = store.call_peer(origin, &read, config.get_chunk_timeout()).await?;
+        let chunk = call_peer(store, origin, &read, config.get_chunk_timeout()).await?;
         *self.origin_read_time.lock() = started_at.elapsed();
         Ok(chunk)
     }

@@ -11,9 +11,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::local::staging::StagedWriter;
+use crate::messages::call_peer;
 use crate::messages::{AnnounceUpload, ChunkLocation, LocateChunk, ReportUpload, UploadContent};
+use crate::relay::get_upload;
 use crate::relay::{StagedUpload, WINDOW_CHUNK_COUNT};
-use crate::staging::StagedWriter;
 use crate::tracker::Tracker;
 use crate::{PayloadError, PayloadStore, compute_hash};
 
@@ -117,7 +119,7 @@ impl PayloadStore {
         for address in self.get_members().peer_addresses.values() {
             let (store, address, request) = (self.clone(), address.clone(), announcement.clone());
             // A member that misses this message starts copying when it is asked to store.
-            tokio::spawn(async move { store.call_peer(&address, &request, call_timeout).await });
+            tokio::spawn(async move { call_peer(&store, &address, &request, call_timeout).await });
         }
         let (release, released) = oneshot::channel();
         let store = self.clone();
@@ -139,7 +141,7 @@ impl PayloadStore {
         request: LocateChunk,
     ) -> Result<Option<ChunkLocation>, PayloadError> {
         let config = &self.state.config;
-        let upload = self.get_upload(request.upload_id)?;
+        let upload = get_upload(self, request.upload_id)?;
         let tracker = upload.get_tracker()?;
         let range = upload.file.wait_for_range(request.offset, config.chunk_bytes as u32);
         let Ok(length) = timeout(config.get_poll_interval(), range).await else { return Ok(None) };
@@ -167,7 +169,7 @@ impl PayloadStore {
     }
 
     pub(crate) async fn handle_report(&self, request: ReportUpload) -> Result<(), PayloadError> {
-        self.get_upload(request.upload_id)?.get_tracker().map(drop)
+        get_upload(self, request.upload_id)?.get_tracker().map(drop)
     }
 
     fn get_window_bytes(&self) -> u64 {

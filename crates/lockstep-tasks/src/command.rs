@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApiKey, ApiKeyChange, IdempotencyKey, MemberRetention, QueuedWrite, RequestId, TaskFilter,
-    TaskSummary, UpdateBackups,
+    TaskSummary, TaskType, UpdateBackups,
 };
 
 /// Exclusive limit on the encoded size of a task record (I1).
@@ -77,6 +77,26 @@ pub enum TaskOperation {
     Index(IndexOperation),
     CancelTasks(Box<TaskFilter>),
     DeleteTasks(Box<TaskFilter>),
+}
+
+impl TaskOperation {
+    pub fn task_type(&self) -> TaskType {
+        match self {
+            Self::CancelTasks(_) => TaskType::TaskCancelation,
+            Self::DeleteTasks(_) => TaskType::TaskDeletion,
+            Self::Index(operation) => match operation {
+                IndexOperation::CreateIndex { .. } => TaskType::IndexCreation,
+                IndexOperation::UpdateIndex { .. } => TaskType::IndexUpdate,
+                IndexOperation::DeleteIndex { .. } => TaskType::IndexDeletion,
+                IndexOperation::SwapIndexes { .. } => TaskType::IndexSwap,
+                IndexOperation::WriteDocuments { .. } => TaskType::DocumentAdditionOrUpdate,
+                IndexOperation::DeleteDocumentsById { .. }
+                | IndexOperation::DeleteDocumentsByFilter { .. }
+                | IndexOperation::DeleteAllDocuments { .. } => TaskType::DocumentDeletion,
+                IndexOperation::UpdateSettings { .. } => TaskType::SettingsUpdate,
+            },
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

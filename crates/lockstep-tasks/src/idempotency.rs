@@ -7,8 +7,8 @@ use bytes::Bytes;
 use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use serde::{Deserialize, Serialize};
 
+use crate::TaskSummary;
 use crate::table::{Table, compress_value, decompress_value};
-use crate::{TaskState, TaskSummary};
 
 const CHUNK_RECORD_COUNT: usize = 256;
 const HOUR_MICROS: u64 = 3_600_000_000;
@@ -178,23 +178,8 @@ impl IdempotencyTable {
         self.generated_keys.rebuild_index();
     }
 
-    fn find_record(&self, key: &IdempotencyKey) -> Option<KeyRecord> {
-        let last_tasks = [self.client_keys.get_last_task(), self.generated_keys.get_last_task()];
-        let newest_task = last_tasks.into_iter().flatten().max_by_key(|task| task.uid)?;
-        match key.is_generated {
-            true => self.generated_keys.find_record(truncate_bytes(key.key), newest_task),
-            false => self.client_keys.find_record(truncate_bytes(key.key), newest_task),
-        }
-    }
-}
-
-impl TaskState {
-    /// Returns the task that `key` registered, or an error if the key belongs to another request.
-    pub fn find_idempotent_task(
-        &self,
-        key: &IdempotencyKey,
-    ) -> Result<Option<TaskSummary>, ApiError> {
-        let Some(record) = self.idempotency.find_record(key) else { return Ok(None) };
+    pub fn find_task(&self, key: &IdempotencyKey) -> Result<Option<TaskSummary>, ApiError> {
+        let Some(record) = self.find_record(key) else { return Ok(None) };
         if record
             .request_hash
             .is_none_or(|hash| hash.to_le_bytes() == truncate_bytes(key.request_hash))
@@ -206,5 +191,14 @@ impl TaskState {
             record.task.uid
         );
         Err(ApiError::new(ErrorCode::IdempotencyKeyReused, message))
+    }
+
+    fn find_record(&self, key: &IdempotencyKey) -> Option<KeyRecord> {
+        let last_tasks = [self.client_keys.get_last_task(), self.generated_keys.get_last_task()];
+        let newest_task = last_tasks.into_iter().flatten().max_by_key(|task| task.uid)?;
+        match key.is_generated {
+            true => self.generated_keys.find_record(truncate_bytes(key.key), newest_task),
+            false => self.client_keys.find_record(truncate_bytes(key.key), newest_task),
+        }
     }
 }

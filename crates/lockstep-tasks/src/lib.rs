@@ -1,18 +1,16 @@
 //! The task state machine: a pure function of the Raft log.
 //!
 //! [`TaskState`] holds tasks, batches, replay records, idempotency keys, API keys, the write queue
-//! and retention in memory. It performs no I/O and reads no clock. The caller persists the records that
-//! [`TaskState::take_changes`] returns, and restores the state with [`TaskState::from_records`].
+//! and retention in memory. It performs no I/O and reads no clock. The caller persists the records
+//! that [`TaskState::take_changes`] returns, and restores the state with [`TaskState::from_records`].
 
 mod api_keys;
 mod backups;
-mod batching;
 mod command;
 mod history;
 mod idempotency;
 pub mod migration;
-mod recovery;
-mod registration;
+mod replay;
 mod retention;
 mod state;
 mod table;
@@ -20,13 +18,13 @@ mod write_queue;
 
 pub use api_keys::{ApiKey, ApiKeyChange};
 pub use backups::{BackupPin, Backups, UpdateBackups};
-pub use batching::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};
 pub use command::*;
 pub use history::{
     Batch, BatchListing, Page, PageRequest, Task, TaskFilter, TaskStatus, TaskSummary, TaskType,
     TimeRange, matches_index_pattern,
 };
 pub use idempotency::IdempotencyKey;
+pub use replay::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};
 pub use retention::{MemberRetention, PayloadStatus, Retention};
 pub use state::TaskState;
 pub use table::{DecodeError, RecordChange};

@@ -6,8 +6,8 @@
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
+use crate::TaskType;
 use crate::table::Table;
-use crate::{Reply, TaskState, TaskType};
 
 pub const MAX_QUEUED_WRITE_COUNT: usize = 1024;
 
@@ -44,7 +44,7 @@ pub fn build_closed_write_error() -> ApiError {
 }
 
 impl WriteQueue {
-    fn find_log_index(&self, id: RequestId) -> Option<u64> {
+    pub fn find_log_index(&self, id: RequestId) -> Option<u64> {
         self.entries.iter().find(|(_, write)| write.request_id == id).map(|(index, _)| *index)
     }
 
@@ -54,12 +54,12 @@ impl WriteQueue {
     }
 
     /// A repeated entry keeps the write's first position.
-    pub fn insert_write(&mut self, log_index: u64, write: QueuedWrite) -> Result<Reply, ApiError> {
+    pub fn insert_write(&mut self, log_index: u64, write: QueuedWrite) -> Result<(), ApiError> {
         self.check_not_closed(write.request_id)?;
         if self.find_log_index(write.request_id).is_none() {
             self.entries.insert(log_index, write);
         }
-        Ok(Reply::Applied)
+        Ok(())
     }
 
     /// Fails if the write is closed. A write need not have been queued.
@@ -70,7 +70,7 @@ impl WriteQueue {
         self.check_not_closed(id)
     }
 
-    pub fn close_writes(&mut self, ids: &[RequestId]) -> Reply {
+    pub fn close_writes(&mut self, ids: &[RequestId]) {
         for &id in ids {
             let Some(log_index) = self.find_log_index(id) else { continue };
             self.entries.remove(&log_index);
@@ -80,17 +80,5 @@ impl WriteQueue {
                 self.closed_ids.pop_first();
             }
         }
-        Reply::Applied
-    }
-}
-
-impl TaskState {
-    pub fn is_write_queued(&self, id: RequestId) -> bool {
-        self.write_queue.find_log_index(id).is_some()
-    }
-
-    /// The queue, oldest first.
-    pub fn queued_writes(&self) -> impl ExactSizeIterator<Item = &QueuedWrite> {
-        self.write_queue.entries.values()
     }
 }

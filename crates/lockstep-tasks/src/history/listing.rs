@@ -6,9 +6,8 @@ use croaring::Bitmap64;
 use lockstep_types::{BatchUid, TaskUid};
 
 use super::filter::TaskFilter;
-use super::table::{TaskReader, find_nearest_uid};
+use super::table::{TaskReader, TaskTable, find_nearest_uid};
 use super::task::{Batch, Task};
-use crate::TaskState;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PageRequest {
@@ -58,18 +57,14 @@ fn build_page<T>(
     Page { results, total, next: rows.next().map(get_uid) }
 }
 
-impl TaskState {
-    pub fn get_task(&self, uid: TaskUid) -> Option<Task> {
-        self.tasks.get_task(uid)
-    }
-
+impl TaskTable {
     /// A batch exists as long as one of its tasks does.
     pub fn get_batch(&self, uid: BatchUid) -> Option<Batch> {
-        self.read_batch(uid, &mut self.tasks.create_reader())
+        self.read_batch(uid, &mut self.create_reader())
     }
 
     fn read_batch(&self, uid: BatchUid, reader: &mut TaskReader) -> Option<Batch> {
-        let mut task_uids = self.tasks.find_batch_range(uid);
+        let mut task_uids = self.find_batch_range(uid);
         let (first_task_uid, last_task_uid) = (task_uids.start, task_uids.next_back()?);
         let Task { started_at, finished_at, .. } = reader.read_task(first_task_uid);
         Some(Batch { uid, first_task_uid, last_task_uid, started_at: started_at?, finished_at })
@@ -77,38 +72,42 @@ impl TaskState {
 
     /// The tasks of `batch` that were neither deleted nor pruned.
     pub fn get_batch_tasks(&self, batch: &Batch) -> impl Iterator<Item = Task> {
-        let mut reader = self.tasks.create_reader();
+        let mut reader = self.create_reader();
         let uids = batch.first_task_uid..=batch.last_task_uid;
-        uids.filter(|uid| self.tasks.uids().contains(*uid)).map(move |uid| reader.read_task(uid))
+        uids.filter(|uid| self.uids().contains(*uid)).map(move |uid| reader.read_task(uid))
     }
 
     pub fn list_tasks(&self, filter: &TaskFilter, request: PageRequest) -> Page<Task> {
         let PageRequest { from, limit, reverse } = request;
-        let uids = self.tasks.find_uids(filter);
+        let uids = self.find_uids(filter);
         let find_uid = |uid| find_nearest_uid(&uids, uid, reverse);
         let first_uid = find_uid(from.unwrap_or(if reverse { 0 } else { u64::MAX }));
         let page_uids = successors(first_uid, |uid| {
             find_uid(if reverse { uid + 1 } else { uid.checked_sub(1)? })
         });
-        let mut reader = self.tasks.create_reader();
+        let mut reader = self.create_reader();
         let tasks = page_uids.map(|uid| reader.read_task(uid));
         build_page(tasks, uids.cardinality(), limit, |task| task.uid)
     }
 
     /// Lists the batches that contain a matching task.
-    pub fn list_batches(&self, filter: &TaskFilter, request: PageRequest) -> BatchListing {
+    pub fn list_batches(
+        &self,
+        filter: &TaskFilter,
+        request: PageRequest,
+        first_unbatched_uid: TaskUid,
+    ) -> BatchListing {
         let PageRequest { from, limit, reverse } = request;
-        let mut task_uids = self.tasks.find_uids(filter);
-        task_uids.remove_range(self.header.next_unbatched_task_uid..);
-        let mut reader = self.tasks.create_reader();
+        let mut task_uids = self.find_uids(filter);
+        task_uids.remove_range(first_unbatched_uid..);
+        let mut reader = self.create_reader();
         let mut find_batch = |task_uid| {
-            let batch_uid =
-                self.tasks.get_batch_uid(find_nearest_uid(&task_uids, task_uid, reverse)?)?;
+            let batch_uid = self.get_batch_uid(find_nearest_uid(&task_uids, task_uid, reverse)?)?;
             self.read_batch(batch_uid, &mut reader)
         };
         let first_task_uid = match reverse {
-            true => Some(self.tasks.find_batch_range(from.unwrap_or(0)).start),
-            false => self.tasks.find_batch_range(from.unwrap_or(u64::MAX)).end.checked_sub(1),
+            true => Some(self.find_batch_range(from.unwrap_or(0)).start),
+            false => self.find_batch_range(from.unwrap_or(u64::MAX)).end.checked_sub(1),
         };
         let batches = successors(first_task_uid.and_then(&mut find_batch), |batch| {
             find_batch(match reverse {
@@ -117,6 +116,6 @@ impl TaskState {
             })
         });
         let page = build_page(batches, 0, limit, |batch| batch.uid);
-        BatchListing { page, task_uids, batch_starts: self.tasks.batch_starts().clone() }
+        BatchListing { page, task_uids, batch_starts: self.batch_starts().clone() }
     }
 }

@@ -1,10 +1,8 @@
 //! Task and batch objects as clients see them.
 
-use lockstep_types::{ApiError, BatchUid, IndexOperation, TaskUid, TimestampMicros};
+use lockstep_types::{ApiError, BatchUid, TaskUid, TimestampMicros};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-
-use crate::TaskOperation;
 
 #[derive(
     Clone,
@@ -31,26 +29,6 @@ pub enum TaskType {
     IndexSwap,
     TaskCancelation,
     TaskDeletion,
-}
-
-impl TaskOperation {
-    pub fn task_type(&self) -> TaskType {
-        match self {
-            Self::CancelTasks(_) => TaskType::TaskCancelation,
-            Self::DeleteTasks(_) => TaskType::TaskDeletion,
-            Self::Index(operation) => match operation {
-                IndexOperation::CreateIndex { .. } => TaskType::IndexCreation,
-                IndexOperation::UpdateIndex { .. } => TaskType::IndexUpdate,
-                IndexOperation::DeleteIndex { .. } => TaskType::IndexDeletion,
-                IndexOperation::SwapIndexes { .. } => TaskType::IndexSwap,
-                IndexOperation::WriteDocuments { .. } => TaskType::DocumentAdditionOrUpdate,
-                IndexOperation::DeleteDocumentsById { .. }
-                | IndexOperation::DeleteDocumentsByFilter { .. }
-                | IndexOperation::DeleteAllDocuments { .. } => TaskType::DocumentDeletion,
-                IndexOperation::UpdateSettings { .. } => TaskType::SettingsUpdate,
-            },
-        }
-    }
 }
 
 #[derive(

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use super::{FileUse, PayloadFiles, check_space, read_file_range, select_priority};
 use crate::PayloadError;
-use crate::local::{FileUse, PayloadFiles, check_space, read_file_range, select_priority};
 
 const WRITEBACK_RANGE_BYTES: u64 = 1 << 20;
 

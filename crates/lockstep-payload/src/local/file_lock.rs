@@ -8,9 +8,9 @@ use lockstep_runtime::{Disk, OpenMode, Priority};
 use lockstep_types::{Digest, PayloadId, PayloadRef, VerifiedPayload};
 use tokio::sync::OwnedMutexGuard;
 
+use super::staging::StagedFile;
+use super::{Entry, PayloadFiles, check_space, read_and_verify, select_priority};
 use crate::PayloadError;
-use crate::local::{Entry, PayloadFiles, check_space, read_and_verify, select_priority};
-use crate::staging::StagedFile;
 
 /// The exclusive right to create or delete the file of one id. Each blocking job holds a
 /// reference, so canceling its caller does not release the lock early.

@@ -1,5 +1,12 @@
 //! The state container: entry dispatch, and conversion to and from storage records.
 
+mod api_keys;
+mod batching;
+mod queries;
+mod recovery;
+mod registration;
+mod retention;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
@@ -10,6 +17,10 @@ use lockstep_types::{
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
+use self::api_keys::update_api_key_once;
+use self::batching::{fail_task, finish_batches, start_batch};
+use self::registration::register_task;
+use self::retention::{set_voters, update_retention};
 use crate::history::TaskTable;
 use crate::idempotency::IdempotencyTable;
 use crate::table::{StoredTable, Table};
@@ -21,8 +32,6 @@ use crate::{
 
 /// The first byte of a record key names its table.
 const HEADER_TAG: u8 = 0;
-/// The version of a new cluster, and of one that was migrated from format version 1.
-const FIRST_CLUSTER_VERSION: u32 = 2;
 
 /// Lists the tables of a [`TaskState`] with their tags, by shared or mutable reference.
 macro_rules! list_tables {
@@ -94,19 +103,19 @@ impl TaskState {
     pub fn apply(&mut self, position: LogPosition, command: Command) -> Reply {
         self.apply_blank(position);
         let result = match command {
-            Command::RegisterTask(record) => self.register_task(*record),
+            Command::RegisterTask(record) => register_task(self, *record),
             Command::StartBatch { timestamp, engine_version } => {
-                Ok(self.start_batch(position.index, timestamp, engine_version))
+                Ok(start_batch(self, position.index, timestamp, engine_version))
             }
-            Command::FinishBatch(entry) => self.finish_batches(entry),
-            Command::UpdateRetention(update) => Ok(self.update_retention(update)),
+            Command::FinishBatch(entry) => finish_batches(self, entry),
+            Command::UpdateRetention(update) => Ok(update_retention(self, update)),
             Command::PrepareMembership { voters } => {
-                self.set_voters(self.header.voter_sets.clone(), voters);
+                set_voters(self, self.header.voter_sets.clone(), voters);
                 Ok(Reply::Applied)
             }
-            Command::FailTask { task_uid } => self.fail_task(task_uid),
+            Command::FailTask { task_uid } => fail_task(self, task_uid),
             Command::UpdateApiKey { request_id, timestamp, change, authorizing_key_uid } => {
-                Ok(self.update_api_key_once(request_id, timestamp, change, authorizing_key_uid))
+                Ok(update_api_key_once(self, request_id, timestamp, change, authorizing_key_uid))
             }
             Command::UpdateBackups(update) => {
                 self.header.backups.apply_update(update, &self.header.retention);
@@ -120,10 +129,27 @@ impl TaskState {
                 self.header.lease_duration_millis = Some(millis);
                 Ok(Reply::Applied)
             }
-            Command::QueueWrite(write) => self.write_queue.insert_write(position.index, *write),
-            Command::CloseWrites { request_ids } => Ok(self.write_queue.close_writes(&request_ids)),
+            Command::QueueWrite(write) => {
+                self.write_queue.insert_write(position.index, *write).map(|()| Reply::Applied)
+            }
+            Command::CloseWrites { request_ids } => {
+                self.write_queue.close_writes(&request_ids);
+                Ok(Reply::Applied)
+            }
         };
         result.unwrap_or_else(Reply::Rejected)
+    }
+
+    /// Applies a Raft membership entry; a joint configuration has two `voter_sets`. Reaching the
+    /// intended voters ends a prepared change.
+    pub fn apply_membership(&mut self, position: LogPosition, voter_sets: Vec<BTreeSet<NodeId>>) {
+        self.apply_blank(position);
+        let intended_voters = self
+            .header
+            .intended_voters
+            .clone()
+            .filter(|intended| voter_sets != std::slice::from_ref(intended));
+        set_voters(self, voter_sets, intended_voters);
     }
 
     /// Applies an entry without a command. A new term closes every earlier term's payload ids (I7).
@@ -134,42 +160,12 @@ impl TaskState {
         }
     }
 
-    /// The uid of the last registered task.
-    pub fn last_task_uid(&self) -> Option<TaskUid> {
-        let next_uid = self.header.next_task_uid;
-        let gap = self.header.skipped_task_uids.last().filter(|gap| gap.end == next_uid);
-        gap.map_or(next_uid, |gap| gap.start).checked_sub(1)
-    }
-
     pub fn backups(&self) -> &Backups {
         &self.header.backups
     }
 
-    /// Gates log entries, settings and indexing behavior. New batches have it as their engine version.
-    pub fn cluster_version(&self) -> u32 {
-        self.header.cluster_version.max(FIRST_CLUSTER_VERSION)
-    }
-
-    /// `None` until a leader has logged one.
-    pub fn lease_duration_millis(&self) -> Option<u64> {
-        self.header.lease_duration_millis
-    }
-
-    /// The newest timestamp in any applied entry.
-    pub fn last_timestamp(&self) -> TimestampMicros {
-        self.header.last_timestamp
-    }
-
-    /// The highest term and log index that the state refers to. The log of a cluster that is
-    /// founded from this state must start after them.
-    pub fn get_last_referenced_position(&self) -> LogPosition {
-        let batch_log_index = self.replay_batches.values().next_back().map(|batch| batch.log_index);
-        let index = batch_log_index.max(self.header.retention.floor_log_index).unwrap_or(0);
-        LogPosition { term: self.header.term, index }
-    }
-
     /// Clamps an entry's timestamp so that timestamps strictly increase (I2).
-    pub(crate) fn advance_timestamp(&mut self, timestamp: TimestampMicros) -> TimestampMicros {
+    pub(super) fn advance_timestamp(&mut self, timestamp: TimestampMicros) -> TimestampMicros {
         self.header.last_timestamp = timestamp.max(self.header.last_timestamp + 1);
         self.header.last_timestamp
     }
@@ -211,7 +207,7 @@ impl TaskState {
         }
         state.tasks.rebuild_postings();
         state.idempotency.rebuild_index();
-        state.rebuild_retained_payloads();
+        retention::rebuild_retained_payloads(&mut state);
         Ok(state)
     }
 }

@@ -5,6 +5,11 @@
 //! commit of a rename. A file that is found at startup may therefore be incomplete or unsynced,
 //! and counts as durable only after [`FileLock::confirm_file`].
 
+pub mod file_lock;
+pub mod journal;
+mod spares;
+pub mod staging;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -18,9 +23,9 @@ use lockstep_types::{Digest, PayloadId, PayloadRef, SharedBytes, VerifiedPayload
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::file_lock::FileLock;
-use crate::journal::Journal;
-use crate::spares::{SpareFiles, create_empty_directory};
+use self::file_lock::FileLock;
+use self::journal::Journal;
+use self::spares::{SpareFiles, create_empty_directory};
 use crate::{PayloadConfig, compute_hash};
 
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(1);

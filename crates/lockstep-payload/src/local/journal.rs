@@ -18,8 +18,8 @@ use lockstep_types::versions::PAYLOAD_STORE;
 use lockstep_types::{PayloadId, VerifiedPayload};
 use parking_lot::Mutex;
 
+use super::check_space;
 use crate::compute_hash;
-use crate::local::check_space;
 
 /// A multiple of the page size, so that a torn write damages no other slot.
 const SLOT_BYTES: usize = 16 << 10;

@@ -7,6 +7,8 @@ use std::ops::Range;
 use croaring::Bitmap64;
 use lockstep_types::{AppliedPosition, BatchUid, TaskUid, TimestampMicros};
 
+use super::batching::start_batch;
+use super::retention::{release_batches, release_payload, retain_payload, set_voters};
 use crate::{ApiKey, ReplayBatch, ReplayTask, Task, TaskState, TaskStatus};
 
 impl TaskState {
@@ -26,8 +28,8 @@ impl TaskState {
         self.header.backups = Default::default();
         let request_ids = Vec::from_iter(self.queued_writes().map(|write| write.request_id));
         self.write_queue.close_writes(&request_ids);
-        self.set_voters(Vec::new(), None);
-        self.release_batches(checkpoint);
+        set_voters(self, Vec::new(), None);
+        release_batches(self, checkpoint);
     }
 
     /// Batches every remaining task, then continues the numbering at `next_task_uid`.
@@ -39,7 +41,7 @@ impl TaskState {
     ) {
         let log_index = self.get_last_referenced_position().index;
         while self.has_unbatched_tasks() {
-            self.start_batch(log_index, timestamp, engine_version);
+            start_batch(self, log_index, timestamp, engine_version);
         }
         let header = &mut self.header;
         assert!(next_task_uid > header.next_task_uid, "task uids never decrease");
@@ -58,7 +60,7 @@ impl TaskState {
             let task = self.replay_tasks.get_mut(uid).expect("`uids` are retained");
             task.is_failed_by_operator |= task.operation.take().is_some();
             if let Some(payload) = task.payload.take() {
-                self.release_payload(payload);
+                release_payload(self, payload);
             }
         }
         while let Some(position) = self.header.last_finished_position
@@ -93,7 +95,7 @@ impl TaskState {
         }
         if let Some(payload) = replay.payload {
             self.header.term = payload.id.term.max(self.header.term);
-            self.retain_payload(payload);
+            retain_payload(self, payload);
         }
         self.replay_tasks.insert(replay.uid, replay);
     }
@@ -158,7 +160,7 @@ impl TaskState {
         {
             let (uid, payload) = (*uid, task.payload);
             self.replay_tasks.remove(&uid);
-            payload.into_iter().for_each(|payload| self.release_payload(payload));
+            payload.into_iter().for_each(|payload| release_payload(self, payload));
             if uids.contains(&uid) && self.get_task(uid).is_some() {
                 recorded_uids.add(uid);
             }

@@ -1,0 +1,236 @@
+//! Everything that callers read from the state.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_types::{
+    ApiError, AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, TaskUid, TimestampMicros,
+};
+
+use crate::{
+    ApiKey, Batch, BatchListing, IdempotencyKey, LogPosition, MemberRetention, Page, PageRequest,
+    PayloadStatus, QueuedWrite, ReplayBatch, ReplayTask, RequestId, Retention, Task, TaskFilter,
+    TaskState, TaskSummary,
+};
+
+/// The version of a new cluster, and of one that was migrated from format version 1.
+const FIRST_CLUSTER_VERSION: u32 = 2;
+
+impl TaskState {
+    pub fn get_task(&self, uid: TaskUid) -> Option<Task> {
+        self.tasks.get_task(uid)
+    }
+
+    /// A batch exists as long as one of its tasks does.
+    pub fn get_batch(&self, uid: BatchUid) -> Option<Batch> {
+        self.tasks.get_batch(uid)
+    }
+
+    /// The tasks of `batch` that were neither deleted nor pruned.
+    pub fn get_batch_tasks(&self, batch: &Batch) -> impl Iterator<Item = Task> {
+        self.tasks.get_batch_tasks(batch)
+    }
+
+    pub fn list_tasks(&self, filter: &TaskFilter, request: PageRequest) -> Page<Task> {
+        self.tasks.list_tasks(filter, request)
+    }
+
+    /// Lists the batches that contain a matching task.
+    pub fn list_batches(&self, filter: &TaskFilter, request: PageRequest) -> BatchListing {
+        self.tasks.list_batches(filter, request, self.header.next_unbatched_task_uid)
+    }
+
+    /// The highest term and log index that the state refers to. The log of a cluster that is
+    /// founded from this state must start after them.
+    pub fn get_last_referenced_position(&self) -> LogPosition {
+        let batch_log_index = self.replay_batches.values().next_back().map(|batch| batch.log_index);
+        let index = batch_log_index.max(self.header.retention.floor_log_index).unwrap_or(0);
+        LogPosition { term: self.header.term, index }
+    }
+
+    /// The newest timestamp in any applied entry.
+    pub fn last_timestamp(&self) -> TimestampMicros {
+        self.header.last_timestamp
+    }
+
+    /// `None` until a leader has logged one.
+    pub fn lease_duration_millis(&self) -> Option<u64> {
+        self.header.lease_duration_millis
+    }
+
+    /// Gates log entries, settings and indexing behavior. New batches have it as their engine version.
+    pub fn cluster_version(&self) -> u32 {
+        self.header.cluster_version.max(FIRST_CLUSTER_VERSION)
+    }
+
+    /// The uid of the last registered task.
+    pub fn last_task_uid(&self) -> Option<TaskUid> {
+        let next_uid = self.header.next_task_uid;
+        let gap = self.header.skipped_task_uids.last().filter(|gap| gap.end == next_uid);
+        gap.map_or(next_uid, |gap| gap.start).checked_sub(1)
+    }
+
+    pub fn has_unbatched_tasks(&self) -> bool {
+        self.header.next_unbatched_task_uid < self.header.next_task_uid
+    }
+
+    pub fn count_unbatched_tasks(&self) -> u64 {
+        self.header.next_task_uid - self.header.next_unbatched_task_uid
+    }
+
+    pub fn count_unfinished_batches(&self) -> u64 {
+        self.header.next_batch_uid - self.next_unfinished_batch_uid()
+    }
+
+    pub fn last_started_batch_uid(&self) -> Option<BatchUid> {
+        self.header.next_batch_uid.checked_sub(1)
+    }
+
+    pub fn last_finished_position(&self) -> Option<AppliedPosition> {
+        self.header.last_finished_position
+    }
+
+    pub fn next_unfinished_batch_uid(&self) -> BatchUid {
+        self.header.last_finished_position.map_or(0, |position| position.batch_uid + 1)
+    }
+
+    /// The uids of all `FailTask` entries that took effect, in log order.
+    pub fn operator_failed_task_uids(&self) -> &[TaskUid] {
+        &self.header.operator_failed_task_uids
+    }
+
+    /// Changes when a `FailTask` entry alters the input of an unfinished batch.
+    pub fn replay_revision(&self) -> u64 {
+        self.header.operator_failed_task_uids.len() as u64
+    }
+
+    /// Returns `None` for a batch that is not started, or is at or below the retention floor.
+    pub fn get_replay_batch(&self, uid: BatchUid) -> Option<&ReplayBatch> {
+        self.replay_batches.get(&uid)
+    }
+
+    pub fn get_replay_tasks(&self, batch: &ReplayBatch) -> impl Iterator<Item = &ReplayTask> {
+        self.replay_tasks.range(batch.first_task_uid..=batch.last_task_uid).map(|(_, task)| task)
+    }
+
+    /// Retained replay records from `first_uid` on, batched or not.
+    pub fn get_replay_tasks_from(&self, first_uid: TaskUid) -> impl Iterator<Item = &ReplayTask> {
+        self.replay_tasks.range(first_uid..).map(|(_, task)| task)
+    }
+
+    /// A time at or before which task `uid` was enqueued, even if it has left the history.
+    pub fn get_enqueued_at_lower_bound(&self, uid: TaskUid) -> TimestampMicros {
+        let header = &self.header;
+        let retained =
+            self.replay_tasks.range(..=uid).next_back().map(|(_, task)| task.enqueued_at);
+        let floor = header.retention.floor.filter(|floor| floor.task_uid <= uid);
+        retained
+            .or(floor.map(|_| header.floor_enqueued_at).filter(|time| *time > 0))
+            .or_else(|| Some(self.tasks.get_task_at_or_before(uid)?.enqueued_at))
+            .unwrap_or(header.first_enqueued_at)
+    }
+
+    pub fn retention(&self) -> &Retention {
+        &self.header.retention
+    }
+
+    pub fn retained_payloads(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = &PayloadRef> + ExactSizeIterator {
+        self.retained_payloads.values()
+    }
+
+    pub fn retained_payload_bytes(&self) -> u64 {
+        self.retained_payload_bytes
+    }
+
+    pub fn get_payload_status(&self, id: PayloadId) -> PayloadStatus {
+        let term = self.header.term;
+        match self.retained_payloads.get(&id) {
+            Some(payload) => PayloadStatus::Retained(*payload),
+            None if id.term > term
+                || (id.term == term && !self.header.closed_sequences.contains(&id.sequence)) =>
+            {
+                PayloadStatus::Pending
+            }
+            None => PayloadStatus::Unreferenced,
+        }
+    }
+
+    /// Changes whenever `get_required_voter_sets` does.
+    pub fn membership_epoch(&self) -> u64 {
+        self.header.membership_epoch
+    }
+
+    pub fn intended_voters(&self) -> Option<&BTreeSet<NodeId>> {
+        self.header.intended_voters.as_ref()
+    }
+
+    /// The sets of which I6 and I8 each need a majority: the applied Raft configurations and the
+    /// intended voters of a prepared change.
+    pub fn get_required_voter_sets(&self) -> BTreeSet<BTreeSet<NodeId>> {
+        self.header.voter_sets.iter().chain(&self.header.intended_voters).cloned().collect()
+    }
+
+    /// The highest floor that I8 allows if the members' records are `members`.
+    pub fn compute_max_floor(
+        &self,
+        members: &BTreeMap<NodeId, MemberRetention>,
+    ) -> Option<BatchUid> {
+        let mut floor = self.header.last_finished_position?.batch_uid;
+        for voters in self.get_required_voter_sets() {
+            let mut checkpoints: Vec<_> = voters
+                .iter()
+                .map(|id| members.get(id).and_then(|member| member.checkpoint))
+                .collect();
+            checkpoints.sort_unstable_by(|left, right| right.cmp(left));
+            floor = floor.min((*checkpoints.get(voters.len() / 2)?)?);
+        }
+        let member_pins = members.values().filter_map(|member| member.pin);
+        for pin in member_pins.chain(self.header.backups.find_lowest_pin()) {
+            floor = floor.min(pin.checked_sub(1)?);
+        }
+        Some(floor)
+    }
+
+    /// All keys, ordered by uid.
+    pub fn api_keys(&self) -> impl Iterator<Item = &ApiKey> {
+        self.api_keys.values()
+    }
+
+    pub fn get_api_key(&self, uid: &str) -> Option<&ApiKey> {
+        self.api_keys.get(uid)
+    }
+
+    /// The uids of the keys that may have changed after `revision`. `None` if that is too old.
+    pub fn list_changed_api_key_uids(&self, revision: u64) -> Option<impl Iterator<Item = &str>> {
+        let change_count = self.header.api_key_revision.checked_sub(revision)? as usize;
+        let uids = &self.changed_api_key_uids;
+        Some(uids.range(uids.len().checked_sub(change_count)?..).map(String::as_str))
+    }
+
+    /// Increases with every key entry, for invalidating caches.
+    pub fn api_key_revision(&self) -> u64 {
+        self.header.api_key_revision
+    }
+
+    pub fn has_created_default_keys(&self) -> bool {
+        self.header.has_created_default_keys
+    }
+
+    /// Returns the task that `key` registered, or an error if the key belongs to another request.
+    pub fn find_idempotent_task(
+        &self,
+        key: &IdempotencyKey,
+    ) -> Result<Option<TaskSummary>, ApiError> {
+        self.idempotency.find_task(key)
+    }
+
+    pub fn is_write_queued(&self, id: RequestId) -> bool {
+        self.write_queue.find_log_index(id).is_some()
+    }
+
+    /// The queue, oldest first.
+    pub fn queued_writes(&self) -> impl ExactSizeIterator<Item = &QueuedWrite> {
+        self.write_queue.entries.values()
+    }
+}

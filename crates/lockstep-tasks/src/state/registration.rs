@@ -1,0 +1,120 @@
+//! Task registration (I2, I6), including cancelation and task deletion at their log position.
+
+use lockstep_types::{ApiError, TaskUid};
+use serde_json::json;
+
+use super::api_keys::check_authorizing_key;
+use super::retention::{close_payload_id, retain_payload};
+use crate::{
+    PayloadStatus, RegisterTask, ReplayTask, Reply, Task, TaskFilter, TaskOperation, TaskState,
+    TaskStatus, TaskSummary,
+};
+
+pub(super) fn register_task(
+    state: &mut TaskState,
+    record: RegisterTask,
+) -> Result<Reply, ApiError> {
+    let is_fenced = record.payload.is_some_and(|payload| {
+        payload.id.term != state.header.term
+            || state.get_payload_status(payload.id) != PayloadStatus::Pending
+            || record.membership_epoch != state.header.membership_epoch
+    });
+    // An id gets one attempt, so the payload of a duplicate or refused record is an orphan.
+    if let Some(payload) = record.payload {
+        close_payload_id(state, payload.id);
+    }
+    let original = state.find_idempotent_task(&record.idempotency_key);
+    let is_out_of_order = record.preceding_request_id.is_some_and(|id| state.is_write_queued(id));
+    if is_out_of_order || (is_fenced && original == Ok(None)) {
+        return Ok(Reply::PayloadFenced);
+    }
+    let dequeued = record.request_id.map_or(Ok(()), |id| state.write_queue.remove_write(id));
+    if let Some(original) = original? {
+        return Ok(Reply::Task(original));
+    }
+    dequeued?;
+    check_authorizing_key(state, record.authorizing_key_uid.as_deref())?;
+
+    let uid = state.header.next_task_uid;
+    state.header.next_task_uid += 1;
+    let enqueued_at = state.advance_timestamp(record.timestamp);
+    if uid == 0 {
+        state.header.first_enqueued_at = enqueued_at;
+    }
+    let task_type = record.operation.task_type();
+    let (operation, details_patch) = match record.operation {
+        TaskOperation::Index(operation) => (Some(operation), None),
+        TaskOperation::CancelTasks(filter) => (None, Some(cancel_tasks(state, &filter, uid))),
+        TaskOperation::DeleteTasks(filter) => (None, Some(delete_tasks(state, &filter))),
+    };
+    let index_uid = operation.as_ref().and_then(|operation| operation.index_uid());
+    let summary = TaskSummary { uid, index_uid: index_uid.map(Into::into), task_type, enqueued_at };
+    let mut task = Task {
+        uid,
+        batch_uid: None,
+        index_uid: index_uid.map(Into::into),
+        task_type,
+        status: TaskStatus::Enqueued,
+        canceled_by: None,
+        is_deletion_pending: false,
+        details_json: record.details_json.as_deref().map(Into::into),
+        error: None,
+        custom_metadata: record.custom_metadata.map(Into::into),
+        enqueued_at,
+        started_at: None,
+        finished_at: None,
+    };
+    if let Some(patch) = details_patch {
+        task.merge_details(&patch);
+    }
+    state.tasks.insert(task);
+    if let Some(payload) = record.payload {
+        retain_payload(state, payload);
+    }
+    state.replay_tasks.insert(
+        uid,
+        ReplayTask {
+            uid,
+            enqueued_at,
+            operation,
+            payload: record.payload,
+            is_failed_by_operator: false,
+            engine_version: record.engine_version,
+            original_enqueued_at: record.original_enqueued_at,
+        },
+    );
+    state.idempotency.insert(record.idempotency_key, summary.clone());
+    Ok(Reply::Task(summary))
+}
+
+/// Cancels the matching index tasks that are in no batch yet. Returns a details patch.
+fn cancel_tasks(state: &mut TaskState, filter: &TaskFilter, canceled_by: TaskUid) -> String {
+    let mut uids = state.tasks.find_uids(filter);
+    let matched_count = uids.cardinality();
+    uids.remove_range(..state.header.next_unbatched_task_uid);
+    let mut canceled_count = 0;
+    for uid in uids.iter() {
+        if state.replay_tasks.get_mut(&uid).and_then(|replay| replay.operation.take()).is_some() {
+            state.tasks.update(uid, |task| task.canceled_by = Some(canceled_by));
+            canceled_count += 1;
+        }
+    }
+    json!({"matchedTasks": matched_count, "canceledTasks": canceled_count}).to_string()
+}
+
+/// Deletes the matching tasks, except those that are in no batch yet. Returns a details patch.
+fn delete_tasks(state: &mut TaskState, filter: &TaskFilter) -> String {
+    let mut uids = state.tasks.find_uids(filter);
+    let matched_count = uids.cardinality();
+    uids.remove_range(state.header.next_unbatched_task_uid..);
+    let deleted_count = uids.cardinality();
+    let first_unfinished_uid = state.last_finished_position().map_or(0, |last| last.task_uid + 1);
+    let mut processing_uids = uids.clone();
+    processing_uids.remove_range(..first_unfinished_uid);
+    for uid in processing_uids.iter() {
+        state.tasks.update(uid, |task| task.is_deletion_pending = true);
+    }
+    uids.remove_range(first_unfinished_uid..);
+    state.tasks.remove_tasks(&uids);
+    json!({"matchedTasks": matched_count, "deletedTasks": deleted_count}).to_string()
+}
