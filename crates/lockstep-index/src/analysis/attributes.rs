@@ -57,6 +57,22 @@ const CATEGORY_NAMES: [&str; 11] = [
     "categoria",
 ];
 
+const CODE_NAMES: [&str; 13] = [
+    "sku",
+    "skus",
+    "mpn",
+    "oem",
+    "ean",
+    "upc",
+    "gtin",
+    "number",
+    "numbers",
+    "partnumber",
+    "reference",
+    "references",
+    "artikelnummer",
+];
+
 /// Later searchable attributes share this rank.
 const MAX_ATTRIBUTE_RANK: usize = 14;
 
@@ -163,6 +179,8 @@ pub struct AttributeRole {
     pub title_length: u8,
     pub is_category: bool,
     pub is_part_number: bool,
+    /// It is one of `partNumberAttributes`, or there are none and its name says that it could be.
+    pub names_parts: bool,
     pub is_localized: bool,
     pub allows_typos: bool,
 }
@@ -182,6 +200,9 @@ impl AttributeRole {
             title_length,
             is_category: title_length == 0 && is_category_attribute(path),
             is_part_number,
+            names_parts: is_part_number
+                || (settings.part_number_attributes.is_empty()
+                    && split_path_words(path).iter().any(|word| CODE_NAMES.contains(&&**word))),
             is_localized: !settings.get_locales(path).is_empty(),
             allows_typos: !is_part_number && !exact_attributes.any(|it| is_path_within(path, it)),
         }

@@ -3,7 +3,7 @@
 use lockstep_codec::postings::PostingList;
 use lockstep_codec::sorted_arrays::retain_values;
 
-use super::{ANY_FIELD, Occurrence, TermRange, TextReader};
+use super::{ANY_FIELD, Occurrence, TermRange, TextReader, radix_sort_by_key};
 
 /// In ordinals of the rarest word.
 const BATCH_LENGTH: u32 = 2048;
@@ -39,7 +39,8 @@ pub(super) fn find_phrase(reader: &TextReader, words: &[(TermRange, u32)]) -> Ve
     let read_inline = |&(terms, _): &(TermRange, u32)| {
         let mut occurrences = Vec::new();
         reader.read_inline_positions(terms, &mut occurrences);
-        occurrences.sort_unstable_by_key(|it| (it.field, it.ordinal, it.position));
+        // Within a field, they are in order already.
+        radix_sort_by_key(&mut occurrences, |occurrence| occurrence.field);
         occurrences
     };
     let inline = Vec::from_iter(words.iter().map(read_inline));

@@ -87,7 +87,8 @@ impl<'a> Span<'a> {
 
 pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
     let terms = &text.terms;
-    if text.options.settings.part_number_attributes.is_empty()
+    let has_part_numbers = !text.options.settings.part_number_attributes.is_empty();
+    if (!has_part_numbers && text.options.has_strategy)
         || !terms.iter().any(Term::is_numeric)
         || terms.iter().any(|term| term.kind == TermKind::Phrase)
         || !text.negations.is_empty()
@@ -96,10 +97,15 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
         return None;
     }
     let mut span = Span::new(text, 0, terms.len() - 1);
+    let is_code = span.key.len() >= MIN_CODE_KEY_BYTES
+        && text.tokens.iter().all(|token| is_code_token(token) && is_plain(token.text));
+    if !has_part_numbers && !is_code {
+        return None;
+    }
     span.coverage = Coverage { is_whole_query: true, ..Coverage::from_span(0, 0) };
     let mut query = Query { term_count: 1, ..Query::default() };
-    span.add_whole_keys(Scope::PartNumbers, true, &mut query);
-    span.add_partial_keys(Scope::PartNumbers, true, &mut query);
+    span.add_whole_keys(Scope::PartNumbers, has_part_numbers, &mut query);
+    span.add_partial_keys(Scope::PartNumbers, has_part_numbers, &mut query);
     let (coverage, class) = (Coverage::from_span(0, 0), (Mention, Scope::ExceptPartNumbers));
     query.add_phrase(coverage, class, Phrase::from_tokens(text.tokens.iter()));
     if span.key.len() >= MIN_CODE_KEY_BYTES {
@@ -171,13 +177,9 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
             let is_isolated = !is_attached(before, MAX_LEADING_LETTERS)
                 && !is_attached(after, MAX_TRAILING_LETTERS);
             let span = Span::new(text, first, end - 1);
-            // Outside part numbers, `1/2` and `1.2` must not match `12`.
-            let is_plain = |token: usize| {
-                text.get_word(token).bytes().all(|byte| byte.is_ascii_alphanumeric())
-            };
             let is_code = is_run
                 && span.key.len() >= MIN_CODE_KEY_BYTES
-                && inner.iter().all(|term| is_plain(term.last_token));
+                && inner.iter().all(|term| is_plain(text.get_word(term.last_token)));
             let scope = match (is_code, has_part_numbers) {
                 (true, _) => Scope::All,
                 (false, true) => Scope::PartNumbers,
@@ -193,4 +195,9 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
             }
         }
     }
+}
+
+/// Outside `partNumberAttributes`, `1/2` and `1.2` must not match `12`.
+fn is_plain(token: &str) -> bool {
+    token.bytes().all(|byte| byte.is_ascii_alphanumeric())
 }

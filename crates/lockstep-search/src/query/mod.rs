@@ -80,6 +80,7 @@ pub enum MatchKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     All,
+    /// See [`AttributeRole::names_parts`].
     PartNumbers,
     ExceptPartNumbers,
     TypoTolerant,
@@ -91,7 +92,7 @@ impl Scope {
     pub fn contains(self, role: AttributeRole) -> bool {
         match self {
             Self::All => true,
-            Self::PartNumbers => role.is_part_number,
+            Self::PartNumbers => role.names_parts,
             Self::ExceptPartNumbers => !role.is_part_number,
             Self::TypoTolerant => role.allows_typos,
             Self::Localized => role.is_localized && !role.is_part_number,
@@ -176,8 +177,8 @@ pub struct QueryOptions<'a> {
     pub tokenizer: &'a Tokenizer,
     pub synonyms: &'a SynonymMap,
     pub languages: &'a [Language],
-    /// Whether words such as `for` are terms.
-    pub keeps_minor_words: bool,
+    /// The request has a `matchingStrategy`, so words such as `for` are terms too.
+    pub has_strategy: bool,
     /// Limits the words in phrases, negations and synonyms.
     pub word_budget: usize,
 }

@@ -44,7 +44,7 @@ pub(super) fn parse_text<'a>(full_text: &'a str, options: QueryOptions<'a>) -> Q
         },
         group: None,
         gap: Gap::Hard,
-        skips_minor_words: has_other_word && !options.keeps_minor_words,
+        skips_minor_words: has_other_word && !options.has_strategy,
     };
     let mut previous_end = 0;
     for (index, token) in tokens.iter().enumerate() {

@@ -16,7 +16,7 @@ fn render_query(text: &str, word_budget: usize) -> String {
         tokenizer: &tokenizer,
         synonyms: &SynonymMap::default(),
         languages: &[],
-        keeps_minor_words: false,
+        has_strategy: false,
         word_budget,
     };
     let parsed = QueryText::parse(text, options);

@@ -227,7 +227,7 @@ impl<'s> Criteria<'s> {
         criterion: Option<usize>,
         limit: Cost,
         filter: DocumentFilter<'s>,
-        first_ordinal: u32,
+        (first_ordinal, first_length): (u32, usize),
     ) -> MatchScan<'s> {
         let base_cost = self.sum_first_levels(Titles::Unknown);
         let unite_levels = |levels: &[Level]| {
@@ -260,7 +260,7 @@ impl<'s> Criteria<'s> {
             self.max_missing_count,
             filter,
             first_ordinal,
-            usize::MAX,
+            first_length,
         )
         .exclude_negated()
     }

@@ -10,8 +10,6 @@ use crate::query::{Alternative, MIN_SPLIT_PART_BYTES, Pattern, Scope};
 /// their cache misses overlap.
 pub(super) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
     let mut lookups = Vec::with_capacity(alternatives.len() * sets.len() * 2);
-    // The first word of each split, in the order of the lookups of the second words.
-    let mut first_words = Vec::new();
     let mut lookup_counts = Vec::with_capacity(alternatives.len() * sets.len());
     for reader in sets.iter().map(|set| set.view.text()) {
         let create_lookup =
@@ -25,18 +23,13 @@ pub(super) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
                 Pattern::Phrase(phrase) => {
                     lookups.extend(phrase.words.iter().map(|(word, _)| create_lookup(word)))
                 }
-                Pattern::Split(word) => reader.visit_prefix_words(word, |first, length| {
-                    if length.max(word.len() - length) >= MIN_SPLIT_PART_BYTES {
-                        first_words.push(first);
-                        lookups.push(create_lookup(&word[length..]));
-                    }
-                }),
-                Pattern::Typos { .. } => {}
+                Pattern::Split(_) | Pattern::Typos { .. } => {}
             }
             lookup_counts.push(lookups.len() - start);
         }
     }
     let results = find_all_terms(&lookups);
+    let mut splits = find_splits(alternatives, sets).into_iter().peekable();
 
     let create_automaton = |alternative: &Alternative| match &alternative.pattern {
         Pattern::Typos { word, is_prefix, typo_count } => {
@@ -45,14 +38,13 @@ pub(super) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
         _ => None,
     };
     let automata = Vec::from_iter(alternatives.iter().map(create_automaton));
-    let (mut results, mut first_words, mut lookup_counts) =
-        (&results[..], first_words.into_iter(), lookup_counts.into_iter());
+    let (mut results, mut lookup_counts) = (&results[..], lookup_counts.into_iter());
     let (mut occurrences, mut lists, mut added) = (Vec::new(), Vec::new(), Vec::new());
-    for set in sets {
+    for (number, set) in sets.iter_mut().enumerate() {
         let reader = set.view.text();
         added.clear();
-        for ((alternative, automaton), count) in
-            alternatives.iter().zip(&automata).zip(&mut lookup_counts)
+        for (index, ((alternative, automaton), count)) in
+            alternatives.iter().zip(&automata).zip(&mut lookup_counts).enumerate()
         {
             let found = results.split_off(..count).expect("each lookup has a result");
             set.add_scalars(alternative);
@@ -73,13 +65,10 @@ pub(super) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
                     }
                 }
                 (Pattern::Split(_), _) => {
-                    for (second, first) in found.iter().zip(&mut first_words) {
-                        second.inspect(|&second| {
-                            reader.append_phrase_occurrences(
-                                &[(first, 0), (second, 1)],
-                                &mut occurrences,
-                            )
-                        });
+                    while let Some((_, words)) =
+                        splits.next_if(|(owner, _)| *owner == (number, index))
+                    {
+                        reader.append_phrase_occurrences(&words, &mut occurrences);
                     }
                 }
                 (Pattern::Typos { typo_count, .. }, Some(automaton)) => {
@@ -96,6 +85,32 @@ pub(super) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
             set.add_occurrences(alternative, &mut occurrences);
         }
     }
+}
+
+/// The index of a segment and of an alternative, and two words of that segment that form its word.
+type Split = ((usize, usize), [(TermRange, u32); 2]);
+
+/// Each walk of a dictionary follows the path that the lookup of the whole word has loaded.
+fn find_splits(alternatives: &[Alternative], sets: &[SourceSet<'_>]) -> Vec<Split> {
+    let (mut first_words, mut lookups) = (Vec::new(), Vec::new());
+    for (number, reader) in sets.iter().map(|set| set.view.text()).enumerate() {
+        for (index, alternative) in alternatives.iter().enumerate() {
+            let Pattern::Split(word) = &alternative.pattern else { continue };
+            reader.visit_prefix_words(word, |first, length| {
+                if length.max(word.len() - length) >= MIN_SPLIT_PART_BYTES {
+                    first_words.push(((number, index), first));
+                    lookups.push(TermLookup {
+                        reader,
+                        namespace: Namespace::Words,
+                        text: &word[length..],
+                        is_prefix: false,
+                    });
+                }
+            });
+        }
+    }
+    let pairs = first_words.into_iter().zip(find_all_terms(&lookups));
+    pairs.filter_map(|((owner, first), second)| Some((owner, [(first, 0), (second?, 1)]))).collect()
 }
 
 /// An alternative that is one term, its postings, and the sources that they became.

@@ -14,8 +14,8 @@ use crate::query::TermMask;
 
 /// In documents of the driver. A batch and what it is compared with fit in the level 1 cache.
 const MAX_BATCH_LENGTH: u64 = 2048;
-/// A driver with one in this many documents is dense.
-const DENSE_RATIO: u64 = 32;
+/// Bitsets are considered for a driver with one in this many documents.
+const DENSE_RATIO: u64 = 128;
 const MAX_DENSE_WINDOW: u32 = 1 << 16;
 
 /// The earlier pass rate of a term counts as much as this many tests.
@@ -89,6 +89,8 @@ pub(super) struct MatchScan<'s> {
     driver: Driver,
     /// An upper bound on the number of documents that the scan tests.
     pub driver_count: u64,
+    /// See [`Self::estimate_work`]. It is for the whole segment.
+    work: u64,
     pub windows: Windows,
     /// The current batch, and the number of terms that each of its documents lacks.
     pub ordinals: Vec<u32>,
@@ -168,8 +170,14 @@ impl<'s> MatchScan<'s> {
             .unwrap_or((0, Driver::Filter));
         let first_ordinal = if driver_count == 0 { segment_length } else { first_ordinal };
         let mut windows = Windows::new(first_ordinal..segment_length, driver_count, first_length);
-        if !matches!(driver, Driver::Filter) && driver_count * DENSE_RATIO >= segment_length.into()
+        let sources = required.iter().chain(&optional).flat_map(|union| &union.sources);
+        let bitset_work: u64 = sources.map(|&source| set.estimate_bitset_work(source)).sum();
+        let mut work = driver_count * (1 + optional.len() as u64 / 2);
+        if !matches!(driver, Driver::Filter)
+            && driver_count * DENSE_RATIO >= segment_length.into()
+            && bitset_work < work * 2
         {
+            work = bitset_work;
             (driver, windows.max_width) = (Driver::Bitsets, MAX_DENSE_WINDOW.into());
         }
         let list_probes = |unions: &[Union]| {
@@ -194,6 +202,7 @@ impl<'s> MatchScan<'s> {
             slack,
             driver,
             driver_count,
+            work,
             windows,
             ordinals: Vec::new(),
             missing_counts: Vec::new(),
@@ -208,15 +217,7 @@ impl<'s> MatchScan<'s> {
     /// The cost of the rest of the scan, in documents of a sparse driver.
     pub fn estimate_work(&self) -> u64 {
         let segment_length = u64::from(self.windows.end);
-        let work = match self.driver {
-            Driver::Bitsets => {
-                let sources =
-                    self.required.iter().chain(&self.optional).flat_map(|union| &union.sources);
-                sources.map(|&source| self.set.estimate_bitset_work(source)).sum()
-            }
-            _ => self.driver_count * (1 + self.optional.len() as u64 / 2),
-        };
-        work * (segment_length - u64::from(self.windows.next_ordinal)) / segment_length
+        self.work * (segment_length - u64::from(self.windows.next_ordinal)) / segment_length
     }
 
     /// Bytes that determine the matches before the filter, within the segment's text section.

@@ -31,7 +31,7 @@ pub(super) const OUTSIDE_CATEGORY_POINTS: [u64; 2] = [1, 2];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum TextRule {
-    /// The first part of `words`.
+    /// The first part of `words`, or of `attributeRank` if a sort order precedes that.
     Points,
     MissingWords,
     Typo,
@@ -101,14 +101,26 @@ impl RuleSet {
             units: [0; TextRule::COUNT],
             next_shift: Cost::BITS - 2,
         };
-        // Matching needs the count of missing words, so `words` follows if nothing else implies it.
-        for rule in settings.ranking_rules.iter().chain([&RankingRule::Words]) {
+        // Whoever sorts before `attributeRank` wants the order to span all attributes.
+        let is_sort = |rule: &RankingRule| {
+            rule.attribute()
+                .map_or(*rule == RankingRule::Sort && !sort.is_empty(), |it| !excluded.contains(it))
+        };
+        let is_attribute = |rule: &&RankingRule| {
+            matches!(rule, RankingRule::Attribute | RankingRule::AttributeRank)
+        };
+        let defers_points =
+            settings.ranking_rules.iter().take_while(|rule| !is_attribute(rule)).any(is_sort);
+        let word_rules = &[TextRule::Points, TextRule::MissingWords][usize::from(defers_points)..];
+        for rule in &settings.ranking_rules {
             let text_rules: &[TextRule] = match rule {
                 RankingRule::Words => &[],
                 RankingRule::Typo => &[TextRule::Typo],
                 RankingRule::Proximity => &[TextRule::Proximity],
-                RankingRule::Attribute => &[TextRule::AttributeRank, TextRule::WordPosition],
-                RankingRule::AttributeRank => &[TextRule::AttributeRank],
+                RankingRule::Attribute => {
+                    &[TextRule::Points, TextRule::AttributeRank, TextRule::WordPosition]
+                }
+                RankingRule::AttributeRank => &[TextRule::Points, TextRule::AttributeRank],
                 RankingRule::WordPosition => &[TextRule::WordPosition],
                 RankingRule::Exactness => &[TextRule::Equality, TextRule::InexactWords],
                 RankingRule::Sort => {
@@ -125,16 +137,25 @@ impl RuleSet {
                 }
             };
             // `words` implicitly precedes every other text rule.
-            for &rule in [TextRule::Points, TextRule::MissingWords].iter().chain(text_rules) {
-                let is_enabled = rule != TextRule::WordPosition || settings.word_position.enabled;
-                if has_terms && is_enabled && set.get_unit(rule) == 0 {
-                    set.next_shift -= rule.get_bit_count();
-                    set.units[rule as usize] = 1 << set.next_shift;
-                    set.rules.push(Rule::Text(rule));
+            for &rule in word_rules.iter().chain(text_rules).filter(|_| has_terms) {
+                if rule != TextRule::WordPosition || settings.word_position.enabled {
+                    set.add_text_rule(rule);
                 }
             }
         }
+        // Matching needs the count of missing words, so `words` follows if nothing has implied it.
+        if has_terms {
+            word_rules.iter().chain([&TextRule::Points]).for_each(|&rule| set.add_text_rule(rule));
+        }
         set
+    }
+
+    fn add_text_rule(&mut self, rule: TextRule) {
+        if self.get_unit(rule) == 0 {
+            self.next_shift -= rule.get_bit_count();
+            self.units[rule as usize] = 1 << self.next_shift;
+            self.rules.push(Rule::Text(rule));
+        }
     }
 
     fn add_sort_rule(&mut self, field: &str, descending: bool) {

@@ -177,13 +177,13 @@ impl ScoreModel<'_> {
         let score = rank.to_score();
         let has_attribute_rule = self.settings.ranking_rules.contains(&RankingRule::Attribute);
         Some(match rule {
-            TextRule::Points => {
+            TextRule::MissingWords => {
                 let word_count = self.query.term_count as u64;
-                let matching_count =
-                    word_count - self.rules.get_penalty(cost, TextRule::MissingWords);
+                let matching_count = word_count - rank.penalty;
+                let points = self.rules.get_penalty(cost, TextRule::Points);
                 (
                     "words",
-                    json!({"order": order, "matchingWords": matching_count, "maxMatchingWords": word_count, "score": score}),
+                    json!({"order": order, "matchingWords": matching_count, "maxMatchingWords": word_count, "lostPoints": points, "score": score}),
                 )
             }
             TextRule::Typo => (
@@ -212,7 +212,7 @@ impl ScoreModel<'_> {
                     json!({"order": order, "matchType": match_type, "score": rank.combine_with(words).to_score()}),
                 )
             }
-            TextRule::WordPosition | TextRule::MissingWords | TextRule::InexactWords => {
+            TextRule::WordPosition | TextRule::Points | TextRule::InexactWords => {
                 return None;
             }
         })

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lockstep_codec::bitsets::set_bits;
 use lockstep_codec::postings::PostingList;
 use lockstep_codec::sorted_arrays::{mark_members, merge_sorted, retain_values};
 use lockstep_index::SegmentView;
 use lockstep_index::analysis::{AttributeRole, Namespace};
 use lockstep_index::scalars::ScalarMatch;
-use lockstep_index::text::{ANY_FIELD, Occurrence, TermRange, radix_sort_by_key, sort_by_ordinal};
+use lockstep_index::text::{ANY_FIELD, Occurrence, TermRange, radix_sort_by_key};
 
 use crate::query::{Alternative, Coverage, MatchKind, Pattern, Scope};
 
@@ -27,6 +28,7 @@ pub(super) struct Zone {
 
 impl Zone {
     const COUNT: usize = 48;
+    const INDEX_BITS: u32 = 6;
 
     fn new(role: AttributeRole) -> Self {
         Self { rank: role.rank, title_length: role.title_length, is_category: role.is_category }
@@ -173,44 +175,44 @@ impl<'a> SourceSet<'a> {
         if occurrences.is_empty() {
             return;
         }
-        // The position of each occurrence becomes the index of its zone.
+        assert!(
+            self.view.document_count() <= 1 << (u32::BITS - Zone::INDEX_BITS),
+            "a segment has at most 2^26 documents"
+        );
+        // Each key is an ordinal, and below it the index of its zone.
         let (mut counts, mut zones) = ([0; Zone::COUNT], [Zone::default(); Zone::COUNT]);
-        occurrences.retain_mut(|occurrence| {
-            let Some(zone) = self.find_zone(occurrence.field, alternative.scope) else {
-                return false;
-            };
-            occurrence.position = zone.get_index();
-            zones[occurrence.position as usize] = zone;
-            counts[occurrence.position as usize] += 1;
-            true
-        });
-        sort_by_ordinal(occurrences);
-        let is_one_zone = counts.contains(&occurrences.len());
-        let mut ranges = counts.map(|count| {
-            let start = self.ordinals.len();
-            self.ordinals.extend(std::iter::repeat_n(u32::MAX, count));
-            start..start
-        });
+        let mut keys = Vec::with_capacity(occurrences.len());
         for occurrence in occurrences.iter() {
-            let range = &mut ranges[occurrence.position as usize];
-            if range.start == range.end || self.ordinals[range.end - 1] != occurrence.ordinal {
-                self.ordinals[range.end] = occurrence.ordinal;
-                range.end += 1;
+            if let Some(zone) = self.find_zone(occurrence.field, alternative.scope) {
+                let index = zone.get_index();
+                zones[index as usize] = zone;
+                counts[index as usize] += 1;
+                keys.push(occurrence.ordinal << Zone::INDEX_BITS | index);
+            }
+        }
+        radix_sort_by_key(&mut keys, |key| key >> Zone::INDEX_BITS);
+        let is_one_zone = counts.contains(&keys.len());
+        let mut end = self.ordinals.len();
+        let mut ranges = counts.map(|count| {
+            end += count;
+            end - count..end - count
+        });
+        self.ordinals.resize(end, 0);
+        let mut last_ordinals = [u32::MAX; Zone::COUNT];
+        for key in &keys {
+            let (ordinal, index) =
+                (key >> Zone::INDEX_BITS, *key as usize % (1 << Zone::INDEX_BITS));
+            if std::mem::replace(&mut last_ordinals[index], ordinal) != ordinal {
+                self.ordinals[ranges[index].end] = ordinal;
+                ranges[index].end += 1;
             }
         }
         for (range, zone) in ranges.into_iter().zip(zones).filter(|(range, _)| !range.is_empty()) {
             self.push_source(alternative, Postings::Decoded(range), Some(zone), is_one_zone);
         }
         if !is_one_zone && (alternative.coverage.terms != 0 || alternative.coverage.is_negated) {
-            let start = self.ordinals.len();
-            occurrences.dedup_by_key(|occurrence| occurrence.ordinal);
-            self.ordinals.extend(occurrences.iter().map(|occurrence| occurrence.ordinal));
-            self.push_source(
-                alternative,
-                Postings::Decoded(start..self.ordinals.len()),
-                None,
-                true,
-            );
+            self.ordinals.extend(keys.iter().map(|key| key >> Zone::INDEX_BITS).dedup());
+            self.push_source(alternative, Postings::Decoded(end..self.ordinals.len()), None, true);
         }
         occurrences.clear();
     }

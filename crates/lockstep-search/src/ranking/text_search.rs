@@ -98,7 +98,7 @@ impl<'a> TextSearch<'a> {
             tokenizer: index.tokenizer(),
             synonyms: index.synonyms(),
             languages: &Vec::from_iter(locales.copied().filter_map(Language::from_locale)),
-            keeps_minor_words: request.matching_strategy != MatchingStrategy::Any,
+            has_strategy: request.matching_strategy != MatchingStrategy::Any,
             word_budget: (work_budget / index.document_count().max(1))
                 .clamp(MIN_WORD_BUDGET, MAX_WORD_BUDGET) as usize,
         };

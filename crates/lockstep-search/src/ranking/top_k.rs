@@ -34,8 +34,8 @@ const SCORING_COST: u64 = 6;
 const MIN_TRIAL_LENGTH: u64 = 192;
 const TRIAL_RATIO: u64 = 64;
 
-/// The matches of an intersection are collected until there are this many.
-const MIN_SCORED_LENGTH: usize = 256;
+/// The matches of an intersection are collected until there are up to this many.
+const MAX_JOINED_LENGTH: usize = 1024;
 
 /// Memory that the searches of one thread reuse.
 #[derive(Default)]
@@ -146,6 +146,13 @@ impl<'s> Step<'_, '_, 's, '_> {
         else {
             return Ok(None);
         };
+        // Without titles to order it by, a level is better tested for matches before it is scored.
+        let is_unordered = self
+            .search
+            .criteria
+            .get_first_level(criterion)
+            .is_some_and(|level| !level.is_in_titles())
+            && level_count > MIN_TRIAL_LENGTH;
         let is_listed = known.scanned_end == self.search.segment.view.document_count();
         let (mut outcome, mut dropped) = match filter.selected {
             _ if is_listed
@@ -161,6 +168,7 @@ impl<'s> Step<'_, '_, 's, '_> {
                     None,
                 )
             }
+            _ if is_unordered => self.scan_intersection(criterion)?,
             _ => (self.scan_level(criterion, level_count)?, Some(criterion)),
         };
         if let Outcome::Abandoned(criterion) = outcome {
@@ -260,12 +268,13 @@ impl<'s> Step<'_, '_, 's, '_> {
     ) -> Result<(Outcome, Option<usize>), WorkError> {
         let SegmentSearch { criteria, filter, known, spent_work, .. } = &*self.search;
         let (limit, segment_length) = (self.get_cost_limit(), criteria.set.view.document_count());
-        let rest = criteria.create_scan(None, limit, *filter, known.scanned_end);
+        let first_length = self.get_first_length() * 8;
+        let rest = criteria.create_scan(None, limit, *filter, (known.scanned_end, usize::MAX));
         let match_count = match known.scanned_end {
             0 => rest.driver_count / 4,
             end => known.ordinals.len() as u64 * u64::from(segment_length) / u64::from(end),
         };
-        let level = criteria.create_scan(Some(criterion), limit, *filter, 0);
+        let level = criteria.create_scan(Some(criterion), limit, *filter, (0, first_length));
         if rest.estimate_work() + match_count.min(rest.driver_count) * SCORING_COST
             <= level.estimate_work() * 2 + spent_work
         {
@@ -324,6 +333,7 @@ impl<'s> Step<'_, '_, 's, '_> {
             scan.count,
             if is_listed { usize::MAX } else { first_length },
         );
+        let mut min_scored_length = first_length;
         let is_selective = filter.document_count * 2 < set.view.document_count().into();
         while windows.next_ordinal < ordinals.end {
             self.work.check_cancellation()?;
@@ -352,7 +362,12 @@ impl<'s> Step<'_, '_, 's, '_> {
                 && let Candidates::Level(driver, ..) = scan.candidates
                 && let Some(criterion) = criteria.find_rare_level(driver, is_at_bound)
             {
-                return Ok(Outcome::Abandoned(criterion));
+                let work =
+                    criteria.create_scan(Some(criterion), limit, *filter, (0, 0)).estimate_work();
+                if work < remaining_count * SCORING_COST * 2 {
+                    return Ok(Outcome::Abandoned(criterion));
+                }
+                scan.trial_end = *spent_work + work / 4;
             }
             let range = windows.advance().unwrap_or_default();
             let (mut driver, mut is_selected, mut is_allowed) = (None, true, false);
@@ -375,10 +390,11 @@ impl<'s> Step<'_, '_, 's, '_> {
                 Candidates::Scan(scan) => {
                     // Scoring has a cost for each batch, and an intersection is often sparse.
                     window.clear();
-                    while window.len() < MIN_SCORED_LENGTH && scan.advance(scratch) {
+                    while window.len() < min_scored_length && scan.advance(scratch) {
                         self.work.check_cancellation()?;
                         window.extend_from_slice(&scan.ordinals);
                     }
+                    min_scored_length = (min_scored_length * 4).min(MAX_JOINED_LENGTH);
                     (windows.next_ordinal, is_allowed) = (scan.windows.next_ordinal, true);
                 }
             }

@@ -90,12 +90,12 @@ fn titles_outrank_descriptions_and_categories_break_their_ties() {
 #[test]
 fn a_code_that_equals_the_query_ranks_first_wherever_it_stands() {
     let documents = json!([
-        {"id": 0, "name": "Clip for K80026", "codes": []},
-        {"id": 1, "name": "Ball joint", "codes": ["K800261"]},
-        {"id": 2, "name": "Ball joint", "codes": ["ZZ-100", "K80026"]},
+        {"id": 0, "name": "Clip for K80026", "oemNumbers": []},
+        {"id": 1, "name": "Ball joint", "oemNumbers": ["K800261"]},
+        {"id": 2, "name": "Ball joint", "oemNumbers": ["ZZ-100", "K80026"]},
     ]);
     for (settings, expected) in
-        [(json!({}), [2, 0, 1]), (json!({"partNumberAttributes": ["codes"]}), [2, 1, 0])]
+        [(json!({}), [2, 1, 0]), (json!({"partNumberAttributes": ["oemNumbers"]}), [2, 1, 0])]
     {
         assert_eq!(
             TestEngine::with_index(settings, documents.clone()).search_ids(json!({"q": "K80026"})),
@@ -237,4 +237,18 @@ fn the_last_of_many_words_decides_the_first_hit() {
         }));
     let [left, right] = ["left", "right"].map(|side| format!("{} {side}", words.join(" ")));
     assert_first_hits(json!({}), &[(&right, &right, &left)]);
+}
+
+#[test]
+fn a_sort_before_the_attribute_rule_spans_all_attributes() {
+    let documents = json!([
+        {"id": 0, "name": "Pad", "price": 9},
+        {"id": 1, "name": "Kit", "description": "With a pad", "price": 1},
+    ]);
+    let early_sort = json!(["words", "typo", "sort", "proximity", "attribute", "exactness"]);
+    for (rules, expected) in [(Value::Null, [0, 1]), (early_sort, [1, 0])] {
+        let settings = json!({"rankingRules": rules, "sortableAttributes": ["price"]});
+        let engine = TestEngine::with_index(settings, documents.clone());
+        assert_eq!(engine.search_ids(json!({"q": "pad", "sort": ["price:asc"]})), expected);
+    }
 }

@@ -149,7 +149,7 @@ fn score_threshold_limits_hits_total_and_facets() {
     let details = &response["hits"][3]["_rankingScoreDetails"];
     assert_eq!(
         details["words"],
-        json!({"order": 0, "matchingWords": 1, "maxMatchingWords": 2, "score": 0.5})
+        json!({"order": 0, "matchingWords": 1, "maxMatchingWords": 2, "lostPoints": 6, "score": 0.5})
     );
 
     let response = engine.run_search(json!({"q": "brake pad", "rankingScoreThreshold": scores[1], "limit": 1, "facets": ["id"]})).unwrap();

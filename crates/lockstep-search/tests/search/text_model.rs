@@ -382,9 +382,11 @@ impl Search<'_> {
                 self.query.ends_with_prefix,
             );
             if field != SKU {
-                kinds.extend(self.match_phrase(field, tokens, &phrase, Kind::Verbatim));
                 kinds.fill(Kind::CodePart(4, 0));
             }
+            let has_phrase = !self.is_part_number(field)
+                && !self.match_phrase(field, tokens, &phrase, Kind::Verbatim).is_empty();
+            kinds.extend(has_phrase.then_some(Kind::CodePart(4, 0)));
             kinds.into_iter().map(move |kind| Found { terms: 0..1, kind, field })
         });
         values.collect()
@@ -408,17 +410,20 @@ impl Search<'_> {
 
     /// The values that the ranking rules compare, in their order.
     fn build_key(&self, penalties: Penalties, document: &Document) -> Vec<u64> {
+        let is_sort = |rule: &&str| rule.contains(':') || (*rule == "sort" && self.query.is_sorted);
+        let defers_points =
+            self.settings.rules.iter().take_while(|&&rule| rule != "attributeRank").any(is_sort);
         let values = self.settings.rules.iter().flat_map(|&rule| match rule {
-            "words" => penalties[..2].to_vec(),
+            "words" => penalties[usize::from(defers_points)..2].to_vec(),
             "typo" => vec![penalties[2]],
             "proximity" => vec![penalties[3]],
-            "attributeRank" => vec![penalties[4]],
+            "attributeRank" => vec![penalties[0], penalties[4]],
             "wordPosition" => vec![penalties[5]],
             "exactness" => penalties[6..].to_vec(),
             "sort" => vec![document.price * u64::from(self.query.is_sorted)],
             _ => vec![u64::MAX - document.group],
         });
-        values.collect()
+        values.chain([penalties[0]]).collect()
     }
 
     fn compute_rank(
@@ -583,7 +588,15 @@ pub fn search_documents<'d>(
         })
     };
     let visible = documents.iter().filter(|document| document.group <= query.max_group);
-    let may_be_part_number = settings.has_part_numbers
+    let key = strip_leading_zeros(&query.terms.iter().map(|term| &term.text).join(""));
+    let is_code = query.strategy.is_none()
+        && key.len() >= 5
+        && query
+            .terms
+            .iter()
+            .flat_map(|term| split_tokens(&term.text))
+            .all(|it| is_code_token(&it));
+    let may_be_part_number = (settings.has_part_numbers || is_code)
         && query.negation.is_none()
         && (0..search.terms.len()).any(|term| search.is_numeric(term))
         && query.terms.iter().all(|term| !term.is_phrase);
