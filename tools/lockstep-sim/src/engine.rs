@@ -60,6 +60,7 @@ pub enum ReadFault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexFault {
     PanickingBatches,
+    CorruptBatches,
     UnreadableFiles,
     NewerFormat,
     WrongScrubDigest,
@@ -276,6 +277,9 @@ impl IndexEngine for ModelEngine {
     fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
         if self.state.lock().is_stalled {
             return Err(io::Error::other("the engine is stalled").into());
+        }
+        if self.has_index_fault(IndexFault::CorruptBatches) {
+            return Err(EngineError::Corrupt("model".into()));
         }
         if self.has_index_fault(IndexFault::PanickingBatches) {
             self.state.lock().panic_count += 1;

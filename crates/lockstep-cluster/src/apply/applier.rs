@@ -19,7 +19,7 @@ use super::step::{Step, select_step};
 use crate::lease::LeaseHolder;
 use crate::read::PeerMonitor;
 use crate::replica::{
-    ApplierPhase, BatchReport, PendingBatch, ReplicaContext, ReplicaState, count_batches,
+    ApplierPhase, BatchReport, PendingBatch, ReplicaContext, ReplicaState, Restore, count_batches,
     count_tasks,
 };
 use crate::snapshot::{Backlog, SnapshotClient, TransferError};
@@ -272,7 +272,7 @@ impl Applier {
         }
         if let Err(error @ EngineError::Corrupt(_)) = &result {
             self.state.record_corruption(error);
-            self.state.restore_after_fault(batch.uid);
+            self.state.restore_after_fault(batch.uid, Restore::ByRepair);
         }
         let report = BatchReport { revision: batch.revision, result: result? };
         self.state.update_progress(|progress| {

@@ -30,7 +30,7 @@ impl AttemptCounter {
         self.attempts.lock().filter(|attempts| attempts.0 == batch).map_or(0, |attempts| attempts.1)
     }
 
-    /// Runs `apply`, and counts a failure if it panics or the process dies in it. Blocks.
+    /// Runs `apply`, and counts a failure if it panics, meets corruption or ends the process. Blocks.
     pub fn run_attempt<T>(
         &self,
         batch: PendingBatch,
@@ -45,7 +45,7 @@ impl AttemptCounter {
         let result = apply();
         match &result {
             Ok(_) => self.store_attempts(None),
-            Err(EngineError::Bug(_)) => {}
+            Err(EngineError::Bug(_) | EngineError::Corrupt(_)) => {}
             Err(_) => self.store_attempts(previous),
         }
         // A power loss can keep the first record and lose the second. Without this fsync, repeated
@@ -123,7 +123,7 @@ mod tests {
     }
 
     #[test]
-    fn only_panics_count_and_replay_keeps_the_count() {
+    fn io_errors_do_not_count_and_replay_keeps_the_count() {
         let counter = AttemptCounter { file: None, attempts: Mutex::new(None) };
         let run = |batch, result: Result<(), EngineError>| {
             counter.run_attempt(batch, || result).ok();

@@ -7,7 +7,9 @@ use lockstep_runtime::Priority;
 use lockstep_types::{AppliedPosition, EngineError};
 use parking_lot::Mutex;
 
-use crate::replica::{DigestCheck, ReplicaContext, ReplicaState, count_batches, verify_position};
+use crate::replica::{
+    DigestCheck, ReplicaContext, ReplicaState, Restore, count_batches, verify_position,
+};
 
 pub(crate) struct Checkpointer {
     context: Arc<ReplicaContext>,
@@ -32,7 +34,7 @@ impl Checkpointer {
             if let Err(error @ EngineError::Corrupt(_)) = &result {
                 self.state.record_corruption(error);
                 let checkpoint = self.state.get_progress().checkpoint;
-                self.state.restore_after_fault(count_batches(checkpoint));
+                self.state.restore_after_fault(count_batches(checkpoint), Restore::ByRepair);
             }
             let message = result.err().map(|error| format!("cannot take a checkpoint: {error}"));
             let mut last_error = self.error.lock();

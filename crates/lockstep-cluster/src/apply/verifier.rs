@@ -68,7 +68,7 @@ impl DigestVerifier {
                 Err(Invalidation::DivergentBatch(batch_uid)) => {
                     tracing::error!(batch_uid, "the digest differs from the log; restoring");
                     self.state.update_counters(|counters| counters.divergence_count += 1);
-                    self.state.restore_after_fault(batch_uid);
+                    self.state.restore_after_fault(batch_uid, Restore::FromSnapshot);
                 }
             }
             tokio::select! {

@@ -203,11 +203,11 @@ impl ReplicaState {
     }
 
     /// Recomputes from the local checkpoint, which cures a transient fault in seconds. A second
-    /// fault at the same batch shows that the checkpoint or this node is at fault.
-    pub fn restore_after_fault(&self, batch_uid: BatchUid) {
+    /// fault at the same batch shows that the checkpoint or this node is at fault, and needs `escalation`.
+    pub fn restore_after_fault(&self, batch_uid: BatchUid, escalation: Restore) {
         let previous_batch = self.activity.lock().last_fault_batch.replace(batch_uid);
         self.end_session(match previous_batch == Some(batch_uid) {
-            true => Restore::FromSnapshot,
+            true => escalation,
             false => Restore::FromLocalCheckpoint,
         });
     }

@@ -193,3 +193,18 @@ fn retry_needs_the_permit_of_a_leader() {
         assert_eq!(count_panics(simulation), 3);
     });
 }
+
+#[test]
+fn corruption_in_the_same_batch_on_all_replicas_leaves_them_serving() {
+    run_cluster(3, |simulation, leader, _| {
+        simulation.wait_for_truncation();
+        (0..3)
+            .for_each(|index| simulation.set_index_fault(index, Some(IndexFault::CorruptBatches)));
+        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        simulation.run_for_millis(5000);
+        simulation.assert_fresh_searches(leader, 10_000);
+        assert!(simulation.get_counters(leader).corruption_count < 10);
+        (0..3).for_each(|index| simulation.set_index_fault(index, None));
+        simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+    });
+}
