@@ -50,6 +50,10 @@ the search path has no new check.
 - A node counted as fresh only once its lease had been usable. A replacement on a slow link, always
   0.5 s behind, got leases whose holds it never caught up with, so it never became a voter. A lease
   that is being renewed now counts.
+- Once registration no longer waited for a slow replica, uploads arrived faster than its link carried
+  them. The leader's replies then timed out, so the node measured its backlog against an old count and
+  never turned to a snapshot. It now falls back to its own log, and ignores new uploads while it
+  catches up.
 - The first model of holds kept requests and replies in transit, and had 62.6 million states. A
   request that may arrive at any time covers the same interleavings.
 

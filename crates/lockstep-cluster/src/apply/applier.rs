@@ -324,7 +324,15 @@ impl Applier {
     /// leader's: against a local log that is catching up too, the backlog would seem to grow.
     fn measure_backlog(&self) -> Backlog {
         let position = self.state.get_position();
-        let finished_batch_count = self.leases.get_notice().finished_batch_count;
+        let notice = self.leases.get_notice();
+        let mut finished_batch_count = notice.finished_batch_count;
+        // On a saturated link the leader's replies time out, and its last count would hide the backlog.
+        if !notice.is_younger_than(self.context.config.lease_duration * 2, self.context.get_time())
+        {
+            let local_count =
+                self.context.consensus.read_state(TaskState::next_unfinished_batch_uid);
+            finished_batch_count = finished_batch_count.max(local_count);
+        }
         let payload_bytes = self.context.consensus.read_state(|state| {
             let last_batch = state.get_replay_batch(finished_batch_count.checked_sub(1)?)?;
             let tasks = state.get_replay_tasks_from(count_tasks(position));

@@ -324,9 +324,12 @@ impl LeaseHolder {
         let requested_at = self.context.get_time();
         let retention = self.retention.build_report();
         let catch_up_stage = self.snapshots.get_catch_up_stage();
+        // New uploads would take the link from the older payloads and snapshots that come first.
+        let view = self.context.consensus.get_view();
+        let is_joining = !view.is_voter(view.node_id) && !self.is_fresh();
         self.context
             .payloads
-            .set_announcements_ignored(catch_up_stage == CatchUpStage::BulkWritesThrottled);
+            .set_announcements_ignored(is_joining || catch_up_stage != CatchUpStage::Unassisted);
         let request = {
             let progress = self.state.get_progress();
             let can_use_lease = progress.has_verified_base() && !progress.is_shutting_down;

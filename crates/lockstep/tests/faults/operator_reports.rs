@@ -145,8 +145,9 @@ async fn disk_filled_by_rebuilds_recovers_without_wipe() -> Result<()> {
 }
 
 async fn search_with_scores(client: &Client, index_uid: &str) -> Result<Value> {
-    let path =
-        format!("/indexes/{index_uid}/search?q=brake+pad+front&showRankingScore=true&limit=99");
+    let path = format!(
+        "/indexes/{index_uid}/search?q=brake+pad+front&matchingStrategy=last&showRankingScore=true&limit=99"
+    );
     let request = client.build_request(Method::GET, &path).header("Lockstep-Read", "local");
     Ok(Response::receive(request).await?.into_success()?["hits"].take())
 }
