@@ -1,9 +1,10 @@
 //! Opens data directories that format version 1 wrote. The fixtures are never regenerated.
 //!
-//! Both hold the same 34 tasks. In `killed`, the checkpoint ends at task 6, with compressed documents,
+//! All hold the same 34 tasks. In `killed`, the checkpoint ends at task 6, with compressed documents,
 //! patches and deletions. The log alone holds the other tasks, most of which have another result
-//! under later rules. In `stopped`, the checkpoint covers every task.
+//! under later rules. In `stopped`, the checkpoint covers every task, as it does in `backup`.
 
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -16,15 +17,20 @@ use crate::support::*;
 /// Stored in each archive: the responses of the node that wrote it, by path.
 const ANSWERS_FILE_NAME: &str = "answers.json";
 
-/// Returns a node that has not started yet, and the expected responses.
-async fn unpack_fixture(name: &str) -> Result<(Cluster, Value)> {
-    let cluster = Cluster::create(create_options(1, &[])).await?;
-    let directory = cluster.get_data_directory(0);
+fn unpack_archive(name: &str, directory: &Path) -> Result<()> {
     std::fs::create_dir_all(directory)?;
     let archive = format!("{}/tests/fixtures/format-1-{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut command = Command::new("tar");
     command.args(["--extract", "--gzip", "--no-same-owner", "--file", &archive]);
     ensure!(command.current_dir(directory).status()?.success(), "cannot unpack {archive}");
+    Ok(())
+}
+
+/// Returns a node that has not started yet, and the expected responses.
+async fn unpack_fixture(name: &str) -> Result<(Cluster, Value)> {
+    let cluster = Cluster::create(create_options(1, &[])).await?;
+    let directory = cluster.get_data_directory(0);
+    unpack_archive(name, directory)?;
     let answers = serde_json::from_slice(&std::fs::read(directory.join(ANSWERS_FILE_NAME))?)?;
     Ok((cluster, answers))
 }
@@ -97,5 +103,17 @@ async fn a_migration_that_is_killed_repeatedly_completes() -> Result<()> {
         tokio::time::sleep(Duration::from_millis(step * step)).await;
         cluster.kill_node(0);
     }
+    check_migrated_node(&mut cluster, &answers).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_backup_restores_whole() -> Result<()> {
+    let (mut cluster, answers) = unpack_fixture("stopped").await?;
+    let backup = cluster.get_scratch_directory().join("backup");
+    unpack_archive("backup", &backup)?;
+    let directory = cluster.get_data_directory(0).to_str().unwrap().to_owned();
+    std::fs::remove_dir_all(&directory)?;
+    let arguments = ["restore", backup.to_str().unwrap(), "--name", "n0", "--data-dir", &directory];
+    cluster.run_command(&arguments).await?;
     check_migrated_node(&mut cluster, &answers).await.map(drop)
 }
