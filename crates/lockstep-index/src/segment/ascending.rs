@@ -43,20 +43,35 @@ pub(super) struct AscendingArray {
 }
 
 impl AscendingArray {
-    pub fn write(writer: &mut SectionWriter, values: &[u64]) -> io::Result<Self> {
-        let blocks = values.chunks(BLOCK_LENGTH);
-        let max_distance = blocks.clone().map(|block| block[block.len() - 1] - block[0]).max();
-        let distance_bytes = max_distance.unwrap_or(0).max(1).ilog2() as usize / 8 + 1;
-        let mut bytes: Vec<u8> = blocks.clone().flat_map(|block| block[0].to_le_bytes()).collect();
+    /// Reads `values` twice, and holds only the encoded array in memory.
+    pub fn write(
+        writer: &mut SectionWriter,
+        values: impl Iterator<Item = u64> + Clone,
+    ) -> io::Result<Self> {
+        let (mut bases, mut previous, mut max_distance) = (Vec::new(), 0, 1);
+        for (index, value) in values.clone().enumerate() {
+            assert!(std::mem::replace(&mut previous, value) <= value, "element {index} descends");
+            bases.extend(index.is_multiple_of(BLOCK_LENGTH).then_some(value));
+            max_distance = max_distance.max(value - bases[index / BLOCK_LENGTH]);
+        }
+        let distance_bytes = max_distance.ilog2() as usize / 8 + 1;
+        let mut bytes = Vec::from_iter(bases.iter().flat_map(|base| base.to_le_bytes()));
         let bases_offset = writer.append_bytes(&bytes)?;
         bytes.clear();
-        for block in blocks {
-            for value in block {
-                bytes.extend_from_slice(&(value - block[0]).to_le_bytes());
-                bytes.truncate(bytes.len() - 8 + distance_bytes);
-            }
+        for (index, value) in values.enumerate() {
+            bytes.extend_from_slice(&(value - bases[index / BLOCK_LENGTH]).to_le_bytes());
+            bytes.truncate(bytes.len() - 8 + distance_bytes);
         }
         Ok(Self { bases_offset, distances_offset: writer.append_bytes(&bytes)?, distance_bytes })
+    }
+
+    /// Writes the offsets of consecutive records of `lengths` from offset 0, and their end.
+    pub fn write_offsets(writer: &mut SectionWriter, lengths: Vec<u32>) -> io::Result<Self> {
+        let ends = lengths.iter().scan(0, |end, &length| {
+            *end += u64::from(length);
+            Some(*end)
+        });
+        Self::write(writer, std::iter::once(0).chain(ends))
     }
 
     #[inline]

@@ -41,19 +41,20 @@ impl Layer {
         entries: impl Iterator<Item = (&'a str, &'a [u8])>,
     ) -> io::Result<Self> {
         let mut writer = SectionWriter::new(files, &|| false);
-        let (mut offsets, mut keys, mut record) = (vec![0], Vec::new(), Vec::new());
+        let (mut lengths, mut keys, mut record) = (Vec::new(), Vec::new(), Vec::new());
         for ((id, floor), index) in entries.zip(0..) {
             record.clear();
             append_record(&mut record, index, floor, |output| {
                 output.extend_from_slice(id.as_bytes())
             });
-            offsets.push((writer.append_bytes(&record)? + record.len()) as u64);
+            writer.append_bytes(&record)?;
+            lengths.push(record.len() as u32);
             keys.push(KeyEntry::new(hash_document_id(id), index));
         }
         keys.sort_unstable();
         let layout = Layout {
             length: keys.len() as u32,
-            offsets: AscendingArray::write(&mut writer, &offsets)?,
+            offsets: AscendingArray::write_offsets(&mut writer, lengths)?,
             keys: KeyTable::write(&mut writer, &keys)?,
         };
         writer.append_footer(&layout)?;

@@ -56,7 +56,8 @@ pub(crate) type Generation = u32;
 #[derive(Clone, Serialize, Deserialize)]
 struct Layout {
     offsets: AscendingArray,
-    generations_offset: usize,
+    /// `None` if every entry has `newest_generation`.
+    generations_offset: Option<usize>,
     newest_generation: Generation,
     ordinals_offset: usize,
     length: usize,
@@ -80,23 +81,30 @@ impl Layer {
         entries: impl Iterator<Item = (Patch<'a>, Generation)>,
         max_length: usize,
     ) -> io::Result<Self> {
-        let mut offsets = Vec::with_capacity(max_length + 1);
-        offsets.push(0);
-        let [mut generations, mut ordinals] = [(); 2].map(|()| Vec::with_capacity(max_length));
+        let [mut lengths, mut ordinals] = [(); 2].map(|()| Vec::with_capacity(max_length));
+        // Most large layers have one generation, and need no array of them.
+        let (mut generations, mut first_generation) = (Vec::new(), None);
         let mut record = Vec::new();
         for (Patch { ordinal, json, versions }, generation) in entries {
             record.clear();
             append_record(&mut record, ordinal, versions, |output| {
                 output.extend_from_slice(json.as_bytes())
             });
-            offsets.push((writer.append_bytes(&record)? + record.len()) as u64);
-            generations.push(generation);
+            writer.append_bytes(&record)?;
+            lengths.push(record.len() as u32);
+            let first_generation = *first_generation.get_or_insert(generation);
+            if generation != first_generation || !generations.is_empty() {
+                generations.resize(ordinals.len(), first_generation);
+                generations.push(generation);
+            }
             ordinals.push(ordinal);
         }
         let layout = Layout {
-            offsets: AscendingArray::write(&mut writer, &offsets)?,
-            newest_generation: generations.iter().copied().max().unwrap_or(0),
-            generations_offset: append_u32_array(&mut writer, &generations)?,
+            offsets: AscendingArray::write_offsets(&mut writer, lengths)?,
+            newest_generation: generations.iter().copied().max().or(first_generation).unwrap_or(0),
+            generations_offset: (!generations.is_empty())
+                .then(|| append_u32_array(&mut writer, &generations))
+                .transpose()?,
             ordinals_offset: append_u32_array(&mut writer, &ordinals)?,
             length: ordinals.len(),
         };
@@ -130,11 +138,13 @@ impl Layer {
         generation: Generation,
     ) -> impl Iterator<Item = (usize, Generation)> {
         let length = if self.generation > generation { self.layout.length } else { 0 };
-        let stored =
-            self.section.bytes[self.layout.generations_offset..].as_chunks().0[..length].iter();
-        let renumber =
-            |stored| if stored >= self.first_renumbered { self.generation } else { stored };
-        let generations = stored.map(move |&bytes| renumber(u32::from_le_bytes(bytes)));
+        let generations = (0..length).map(move |index| {
+            let stored = self
+                .layout
+                .generations_offset
+                .map(|offset| load_u32_element(&self.section.bytes, offset, index));
+            stored.filter(|&stored| stored < self.first_renumbered).unwrap_or(self.generation)
+        });
         generations.enumerate().filter(move |&(_, entry_generation)| entry_generation > generation)
     }
 

@@ -292,9 +292,10 @@ fn large_patch_layers_merge_outside_batches_and_the_newest_wins() {
     for (ids, price) in [(0..66_000, 1), (60_000..126_000, 2), (0..10, 3)] {
         engine.apply_task(create_price_list(ids, price));
     }
-    let (old_bytes, expected) =
-        (engine.get_index().get_stats().index_bytes, list_documents(&engine.get_index()));
+    let count_large_files =
+        || engine.commit_checkpoint().files.iter().filter(|file| file.size_bytes > 1 << 20).count();
+    let (old_count, expected) = (count_large_files(), list_documents(&engine.get_index()));
     engine.engine.run_pending_merges(|| {}).unwrap();
-    assert!(engine.get_index().get_stats().index_bytes < old_bytes, "6,000 patches are superseded");
+    assert_eq!(count_large_files(), old_count - 1);
     assert!(list_documents(&engine.get_index()) == expected);
 }

@@ -211,21 +211,19 @@ impl<'a> RecordChunk<'a> {
 /// Writes a document section: first its chunks, in order, and then its tables.
 pub(in crate::segment) struct DocumentWriter<'a, 'store> {
     writer: &'a mut SectionWriter<'store>,
-    offsets: Vec<u64>,
+    lengths: Vec<u32>,
 }
 
 impl<'a, 'store> DocumentWriter<'a, 'store> {
     pub fn new(writer: &'a mut SectionWriter<'store>, document_count: u32) -> Self {
-        let mut offsets = Vec::with_capacity(document_count as usize + 1);
-        offsets.push(0);
-        Self { writer, offsets }
+        Self { writer, lengths: Vec::with_capacity(document_count as usize) }
     }
 
     pub fn append_chunk(&mut self, chunk: &RecordChunk) -> io::Result<()> {
         assert!(chunk.deferred.is_empty(), "the chunk is incomplete");
-        let start = self.writer.append_bytes(&chunk.bytes)?;
-        self.offsets.extend(chunk.ends.iter().map(|end| (start + end) as u64));
-        Ok(())
+        let starts = std::iter::once(&0).chain(&chunk.ends);
+        self.lengths.extend(starts.zip(&chunk.ends).map(|(start, end)| (end - start) as u32));
+        self.writer.append_bytes(&chunk.bytes).map(drop)
     }
 
     /// `list_keys` returns sorted entries. It runs once the other tables are freed.
@@ -235,14 +233,10 @@ impl<'a, 'store> DocumentWriter<'a, 'store> {
         get_sequence: impl Fn(u32) -> u64,
         list_keys: impl FnOnce() -> Vec<KeyEntry>,
     ) -> io::Result<()> {
-        let Self { writer, offsets: mut values } = self;
-        let document_count = values.len() as u32 - 1;
-        let offsets = AscendingArray::write(writer, &values)?;
-        values.clear();
-        values.extend((0..document_count).map(get_sequence));
-        assert!(values.is_sorted(), "the sequences of a segment must ascend");
-        let sequences = AscendingArray::write(writer, &values)?;
-        drop(values);
+        let Self { writer, lengths } = self;
+        let document_count = lengths.len() as u32;
+        let offsets = AscendingArray::write_offsets(writer, lengths)?;
+        let sequences = AscendingArray::write(writer, (0..document_count).map(&get_sequence))?;
         let keys = KeyTable::write(writer, &list_keys())?;
         let append_dictionary = |dictionary: &Arc<Dictionary>| {
             let bytes = dictionary.serialize();
