@@ -13,7 +13,6 @@ use crate::clock::ClusterClock;
 use crate::consensus::Consensus;
 use crate::inspection::Inspector;
 use crate::lease::{BatchFinisher, LeaseHolder};
-use crate::merge_coordination::MergeCoordinator;
 use crate::read::{PeerMonitor, ReadCoordinator};
 use crate::replica::{ReplicaContext, ReplicaState};
 use crate::retention::{PayloadKeeper, RetentionPlanner};
@@ -102,7 +101,6 @@ impl ReplicaComponents {
         let tasks = BackgroundTasks::default();
         tasks.spawn_task(context.clock.clone().run_sampler());
         tasks.spawn_task(applier.clone().run());
-        tasks.spawn_task(MergeCoordinator::new(context.clone()).run());
         tasks.spawn_task(verifier.run());
         tasks.spawn_task(peers.run());
         tasks.spawn_task(leases.clone().run_reporter());

@@ -14,7 +14,6 @@ mod inspection;
 mod leader_call;
 pub mod lease;
 mod membership;
-mod merge_coordination;
 mod node;
 pub mod read;
 mod read_barrier;

@@ -2,20 +2,8 @@
 
 use std::time::Duration;
 
-/// How replicas divide the largest merges.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MergeStrategy {
-    /// Each replica merges as soon as it can.
-    Independent,
-    /// Two voters merge at a time.
-    Staggered,
-    /// Two voters merge, and the others copy the files on which those agree.
-    Copied,
-}
-
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
-    pub merge_strategy: MergeStrategy,
     /// Duration of the read leases that this node grants while it leads. It should be longer than
     /// an election.
     pub lease_duration: Duration,
@@ -66,7 +54,6 @@ pub struct ReplicaConfig {
 impl Default for ReplicaConfig {
     fn default() -> Self {
         Self {
-            merge_strategy: MergeStrategy::Independent,
             lease_duration: Duration::from_secs(2),
             lease_renewal_interval: Duration::from_millis(200),
             hold_delay: Duration::from_millis(20),

@@ -83,8 +83,6 @@ pub(crate) struct IndexMetadata {
 /// A planned merge of the segments of one group.
 #[derive(Clone)]
 pub(crate) struct PendingMerge {
-    /// Equal on every replica. `None` if the inputs depend on this replica's progress.
-    pub id: Option<Digest>,
     /// For a large merge, the segments as they were when it was planned. A small merge reads
     /// their latest state instead, and its result stays useful if its group grows meanwhile.
     pub pinned_inputs: Option<Vec<SegmentView>>,
@@ -109,7 +107,6 @@ impl<'a> SegmentBuilder<'a> {
             schema: &index.schema,
             primary_key: index.primary_key().unwrap_or_default(),
             dictionary: &index.dictionary,
-            copied_files: None,
             is_cancelled: &|| false,
         }
     }

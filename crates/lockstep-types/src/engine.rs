@@ -66,17 +66,6 @@ pub struct Checkpoint {
     pub manifest: Vec<u8>,
 }
 
-/// The file of each kind of section that a merge has written.
-pub type MergeFiles = std::collections::BTreeMap<String, IndexFile>;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MergeProgress {
-    Held,
-    Running,
-    /// Has no files if the merge failed or was cancelled.
-    Ended(MergeFiles),
-}
-
 /// A node-local failure. Never a task outcome: the replica retries or restores.
 #[derive(Debug, thiserror::Error)]
 pub enum EngineError {
@@ -182,21 +171,6 @@ pub trait IndexEngine: Send + Sync + 'static {
 
     /// Like `verify_files`, and also recomputes the state digest from the stored documents.
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError>;
-
-    /// Holds the merges of at least `min_input_bytes` from now on, until `release_merge` or a
-    /// timeout. Returns the ids of the held ones, which are equal on every replica.
-    fn list_held_merges(&self, _min_input_bytes: u64) -> Vec<Digest> {
-        Vec::new()
-    }
-
-    fn release_merge(&self, _merge_id: Digest) {}
-
-    fn get_merge_progress(&self, _merge_id: Digest) -> Option<MergeProgress> {
-        None
-    }
-
-    /// Makes a held merge use `files`, which the caller downloads, in place of building them.
-    fn set_copied_merge_files(&self, _merge_id: Digest, _files: MergeFiles) {}
 
     /// Postpones large merges, so that a transfer from this replica converges.
     fn set_large_merges_deferred(&self, deferred: bool);

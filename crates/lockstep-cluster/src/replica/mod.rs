@@ -10,7 +10,7 @@ mod position;
 mod state;
 mod status;
 
-pub use crate::replica_config::{MergeStrategy, ReplicaConfig};
+pub use crate::replica_config::ReplicaConfig;
 pub(crate) use context::{ReplicaContext, join_member_names};
 pub(crate) use position::*;
 pub(crate) use state::{Progress, ReplicaState, Restore};

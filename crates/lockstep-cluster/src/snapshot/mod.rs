@@ -6,4 +6,4 @@ mod server;
 
 pub(crate) use catch_up::Backlog;
 pub(crate) use client::{SnapshotClient, TransferError};
-pub(crate) use server::{MAX_CHUNK_BYTES, ReadChunk, SnapshotServer};
+pub(crate) use server::SnapshotServer;

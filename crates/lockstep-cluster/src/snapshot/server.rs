@@ -14,7 +14,7 @@ use crate::replica::{ReplicaContext, ReplicaState};
 
 /// A hold outlasts a restart of its receiver, which then resumes the same snapshot.
 pub(super) const HOLD_TIMEOUT: Duration = Duration::from_secs(120);
-pub(crate) const MAX_CHUNK_BYTES: u64 = 2 << 20;
+pub(super) const MAX_CHUNK_BYTES: u64 = 2 << 20;
 
 /// Opens a snapshot, or renews the receiver's hold if that has at least `min_batch_count` batches.
 #[derive(Serialize, Deserialize)]
@@ -36,7 +36,7 @@ impl Request for OpenSnapshot {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReadChunk {
+pub(super) struct ReadChunk {
     pub file: IndexFile,
     pub offset: u64,
     pub length: u64,

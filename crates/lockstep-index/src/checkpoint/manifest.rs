@@ -236,7 +236,6 @@ impl RecordDecoder<'_> {
             |records| map_in_parallel(records, |record| self.open_segment(&record, &schema));
         let open_merge = |record: MergeRecord| {
             let merge = PendingMerge {
-                id: None,
                 pinned_inputs: record.pinned_inputs.map(open_segments).transpose()?,
                 dictionary: self.open_dictionary(record.dictionary),
                 is_fold: record.is_fold,

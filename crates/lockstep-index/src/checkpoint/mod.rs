@@ -34,7 +34,6 @@ struct Retention {
     /// Checkpoints that a restart may load: one that failed to load, and those whose commit failed.
     unconfirmed: Vec<Arc<Checkpoint>>,
     transfer_target: Option<Checkpoint>,
-    copied_merge_files: Vec<IndexFile>,
     /// `false` until a checkpoint is loaded or committed, or a transfer has a target and the files
     /// of the stored checkpoint are known. Until then any file may be needed.
     may_delete_files: bool,
@@ -73,10 +72,6 @@ impl Checkpointer {
         self.retention.lock().committed.clone()
     }
 
-    pub fn retain_copied_merge_files(&self, files: Vec<IndexFile>) {
-        self.retention.lock().copied_merge_files = files;
-    }
-
     pub fn delete_unused_files(&self) {
         let mut retention = self.retention.lock();
         retention.issued.retain(|checkpoint| checkpoint.strong_count() > 0);
@@ -87,9 +82,8 @@ impl Checkpointer {
         let checkpoints = issued.iter().chain(&retention.unconfirmed).map(Arc::as_ref);
         let retained =
             checkpoints.chain(&retention.transfer_target).flat_map(|checkpoint| &checkpoint.files);
-        let release_space = self.files.detach_unused_files(
-            &retained.chain(&retention.copied_merge_files).map(|file| file.hash).collect(),
-        );
+        let release_space =
+            self.files.detach_unused_files(&retained.map(|file| file.hash).collect());
         drop(retention);
         release_space();
     }

@@ -36,9 +36,6 @@ impl BackgroundThreads {
                 components.checkpointer.refresh_checkpoint()?;
                 maintenance::map_packed_sections(&components.publisher)
             });
-            components
-                .checkpointer
-                .retain_copied_merge_files(components.merges.gate.list_copied_files());
             components.checkpointer.delete_unused_files();
             result.map(|()| false)
         })?;

@@ -72,7 +72,6 @@ impl MergeWorker {
                 merge.is_large()
                     && input_bytes.contains(&size_bytes)
                     && !scheduler.is_merge_deferred(size_bytes)
-                    && merge.id.is_none_or(|id| scheduler.gate.is_open(id, size_bytes))
             }
         };
         let Some(mut job) = scheduler.claim_merge(accepts).map(MergeJob::start) else {

@@ -338,24 +338,6 @@ impl IndexEngine for Engine {
         catch_failures(|| self.scrub_version(true))
     }
 
-    fn list_held_merges(&self, min_input_bytes: u64) -> Vec<Digest> {
-        self.components.merges.gate.list_held_merges(min_input_bytes)
-    }
-
-    fn release_merge(&self, merge_id: Digest) {
-        self.components.merges.gate.set_progress(merge_id, lockstep_types::MergeProgress::Running);
-    }
-
-    fn get_merge_progress(&self, merge_id: Digest) -> Option<lockstep_types::MergeProgress> {
-        self.components.merges.gate.get_progress(merge_id)
-    }
-
-    fn set_copied_merge_files(&self, merge_id: Digest, files: lockstep_types::MergeFiles) {
-        let Components { merges, checkpointer, .. } = &*self.components;
-        merges.gate.set_copied_files(merge_id, files);
-        checkpointer.retain_copied_merge_files(merges.gate.list_copied_files());
-    }
-
     fn set_large_merges_deferred(&self, deferred: bool) {
         self.components.merges.set_large_merges_deferred(deferred);
     }

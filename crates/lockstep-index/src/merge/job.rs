@@ -4,14 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lockstep_types::MergeProgress;
-
 use super::output::{MergedSegment, partition_inputs};
 use super::policy::{MAX_SUPERSEDED_COUNT, pin_merge_inputs};
 use super::scheduler::MergeClaim;
 use crate::publisher::release_after_readers;
 use crate::segment::{GroupId, SegmentBuilder, estimate_merge_heap};
-use crate::storage::{CancellationCheck, create_corruption_error};
+use crate::storage::CancellationCheck;
 use crate::version::PendingMerge;
 use crate::{IndexView, SegmentView, Version};
 
@@ -84,22 +82,19 @@ impl<'a> MergeJob<'a> {
         let MergeClaim { scheduler, merge, input, .. } = &self.claim;
         let files = &scheduler.files;
         // The output would give corrupt input a valid checksum.
-        let copied_files =
-            merge.id.map(|id| scheduler.gate.get_copied_files(id)).unwrap_or_default();
         let read_files = input.segments.iter().flat_map(|segment| {
             let kept_file = segment.text.get_own_file().filter(|_| merge.is_fold);
             segment.iterate_mapped_files().filter(move |file| Some(file.id) != kept_file)
         });
-        files.verify_mapped_files(read_files.filter(|_| copied_files.len() < 4))?;
-        if input.segments.iter().any(|segment| segment.overlay().is_corrupt()) {
-            return Err(create_corruption_error("an overlay file does not match its checksum"));
+        files.verify_mapped_files(read_files)?;
+        // The scrub rebuilds only the overlays of the published segments, and not of pinned ones.
+        let mut inputs = input.segments.clone();
+        for segment in inputs.iter_mut().filter(|segment| segment.overlay().is_corrupt()) {
+            segment.rebuild_overlay(files, input.settings());
         }
         let is_cancelled = || is_abandoned() || self.is_cancelled();
-        let builder = SegmentBuilder {
-            is_cancelled: &is_cancelled,
-            copied_files: Some(&copied_files),
-            ..SegmentBuilder::new(files, input)
-        };
+        let builder =
+            SegmentBuilder { is_cancelled: &is_cancelled, ..SegmentBuilder::new(files, input) };
         let build_output = |inputs| {
             let merged = MergedSegment::build(builder, inputs, merge.is_fold)?;
             // Otherwise the next checkpoint would wait for these files.
@@ -118,12 +113,8 @@ impl<'a> MergeJob<'a> {
                     <= max_document_count
                 && estimate_merge_heap(inputs, false) <= files.limits.max_merge_heap_bytes
         };
-        let runs = partition_inputs(&input.segments, fits_one_segment);
-        let outputs: Vec<MergedSegment> = runs.map(build_output).collect::<io::Result<_>>()?;
-        if let (Some(id), [merged]) = (merge.id, &outputs[..]) {
-            scheduler.gate.set_progress(id, MergeProgress::Ended(merged.output.list_own_files()));
-        }
-        Ok(MergeOutputs(outputs))
+        let outputs = partition_inputs(&inputs, fits_one_segment).map(build_output);
+        outputs.collect::<io::Result<_>>().map(MergeOutputs)
     }
 
     /// Publishes `outputs`, unless the merge has become obsolete.
@@ -200,12 +191,6 @@ impl<'a> MergeJob<'a> {
 
 impl Drop for MergeJob<'_> {
     fn drop(&mut self) {
-        let gate = &self.claim.scheduler.gate;
-        if let Some(id) =
-            self.claim.merge.id.filter(|&id| gate.get_progress(id) == Some(MergeProgress::Running))
-        {
-            gate.set_progress(id, MergeProgress::Ended(Default::default()));
-        }
         if self.claim.merge.is_large() {
             self.claim.scheduler.crashes.record_end(self.is_installed);
         }

@@ -6,7 +6,6 @@
 //! on every replica however late it runs.
 
 mod crash_counter;
-mod gate;
 mod job;
 mod output;
 mod policy;

@@ -8,9 +8,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_types::Digest;
-use lockstep_types::encoding::encode_tagged;
-
 use crate::segment::GroupId;
 use crate::version::PendingMerge;
 use crate::{IndexView, SegmentView, StorageLimits};
@@ -168,11 +165,7 @@ fn replace_pending_merges(
     let superseded = index.pending_merges.extract_if(.., |group, _| groups.contains(group));
     let superseded_counts =
         superseded.map(|(_, merge)| merge.superseded_count + u32::from(merge.is_large()));
-    let metadata = &index.metadata;
-    let identity =
-        (metadata.epoch, metadata.updated_at, metadata.totals.hash_sum, groups[0], is_fold);
     let merge = PendingMerge {
-        id: Some(Digest(blake3::hash(&encode_tagged(&identity)).into())),
         superseded_count: superseded_counts.max().unwrap_or(0),
         pinned_inputs: is_large.then(|| index.get_group_segments(groups[0])),
         dictionary: index.dictionary.clone(),
@@ -186,12 +179,8 @@ pub(crate) fn pin_merge_inputs(index: &mut IndexView, group: GroupId) {
     index.queued_folds.remove(&group);
     if let Some(merge) = index.pending_merges.remove(&group) {
         let pinned_inputs = merge.pinned_inputs.as_ref().map(|_| index.get_group_segments(group));
-        let merge = PendingMerge {
-            id: None,
-            pinned_inputs,
-            superseded_count: 0,
-            ..PendingMerge::clone(&merge)
-        };
+        let merge =
+            PendingMerge { pinned_inputs, superseded_count: 0, ..PendingMerge::clone(&merge) };
         index.pending_merges.insert(group, Arc::new(merge));
     }
 }

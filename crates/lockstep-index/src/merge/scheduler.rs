@@ -8,7 +8,6 @@ use lockstep_types::{MemoryBudget, MemoryReservation};
 use parking_lot::Mutex;
 
 use super::crash_counter::CrashCounter;
-use super::gate::MergeGate;
 use crate::publisher::VersionPublisher;
 use crate::segment::{GroupId, estimate_merge_heap};
 use crate::storage::FileStore;
@@ -33,7 +32,6 @@ struct RunningMerge {
 pub(crate) struct MergeScheduler {
     pub(super) files: FileStore,
     pub(super) publisher: Arc<VersionPublisher>,
-    pub gate: MergeGate,
     pub(super) crashes: CrashCounter,
     /// Held by a caller that waits for all merges, which then do not wait for preparations.
     pub drain_lock: Mutex<()>,
@@ -64,7 +62,6 @@ impl MergeScheduler {
         Self {
             files: files.with_headroom(),
             publisher,
-            gate: MergeGate::default(),
             crashes: CrashCounter::open(files.clone()),
             drain_lock: Mutex::default(),
             memory_budget,

@@ -291,17 +291,6 @@ impl SegmentView {
         self.iterate_sections().filter_map(|section| section.mapped_file.clone())
     }
 
-    /// The sections that are files of their own.
-    pub(crate) fn list_own_files(&self) -> lockstep_types::MergeFiles {
-        let files = [
-            (DocumentStore::KIND, self.documents.get_own_file()),
-            (TextReader::KIND, self.text.get_own_file()),
-            (Columns::KIND, self.columns.get_own_file()),
-            (ScalarTable::KIND, self.scalars.get_own_file()),
-        ];
-        files.into_iter().filter_map(|(kind, file)| Some((kind.to_owned(), file?))).collect()
-    }
-
     pub(crate) fn get_size_bytes(&self) -> u64 {
         self.iterate_sections().map(|section| section.bytes.len() as u64).sum()
     }

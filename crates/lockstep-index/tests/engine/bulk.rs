@@ -168,3 +168,13 @@ fn the_scrub_rebuilds_a_corrupt_overlay_also_after_its_compaction() {
         assert_eq!(count_price(&engine, 7), 1);
     }
 }
+
+#[test]
+fn a_merge_rebuilds_the_corrupt_overlay_of_its_input() {
+    let engine = create_engine(200_000);
+    let rows = (0..100_000).map(|id| json!({ "id": id, "price": id + 1 }));
+    engine.apply_task(Task::update_documents(serde_json::Value::from_iter(rows)));
+    corrupt_overlay_files(&engine);
+    engine.engine.run_pending_merges(|| {}).unwrap();
+    assert_eq!((get_layer_count(&engine), count_price(&engine, 7)), (0, 1));
+}

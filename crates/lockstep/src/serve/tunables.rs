@@ -30,16 +30,6 @@ impl FlagValue for Option<u64> {
     }
 }
 
-impl FlagValue for lockstep_cluster::replica::MergeStrategy {
-    fn set_from_flag(&mut self, value: u64) {
-        *self = [Self::Independent, Self::Staggered, Self::Copied][value.min(2) as usize];
-    }
-
-    fn format_as_flag(&self) -> String {
-        (*self as u8).to_string()
-    }
-}
-
 macro_rules! implement_for_integers {
     ($($integer:ty),*) => {$(
         impl FlagValue for $integer {
@@ -148,8 +138,6 @@ define_tunables! {
         "Rate at which this node serves snapshot files";
     replay_progress_timeout_ms(1) => cluster.replica.replay_progress_timeout:
         "A replica whose backlog does not shrink for this long copies a newer checkpoint";
-    merge_strategy(0) => cluster.replica.merge_strategy:
-        "0 merges on every replica at once, 1 on two at a time, and 2 on two that the others copy";
     scrub_interval_ms(1) => cluster.replica.scrub_interval:
         "Period of the background verification of all stored files";
 }

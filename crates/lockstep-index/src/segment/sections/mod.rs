@@ -19,7 +19,7 @@ use crate::Blob;
 use crate::columns::Columns;
 use crate::parallel::run_both;
 use crate::schema::Schema;
-use crate::storage::{CancellationCheck, FileStore, Section, SectionLocation, SectionWriter};
+use crate::storage::{CancellationCheck, FileStore, Section, SectionWriter};
 use crate::text::TextReader;
 
 /// A typical ratio, from which a build selects the unused file to overwrite.
@@ -90,8 +90,6 @@ pub(crate) struct SegmentBuilder<'a> {
     pub schema: &'a Schema,
     pub primary_key: &'a str,
     pub dictionary: &'a IndexDictionary,
-    /// Sections of the merge that other replicas have built.
-    pub copied_files: Option<&'a lockstep_types::MergeFiles>,
     pub is_cancelled: CancellationCheck<'a>,
 }
 
@@ -149,13 +147,6 @@ impl<'a> SegmentBuilder<'a> {
         self,
         source: &MergeSource,
     ) -> io::Result<Arc<OpenSection<Reader>>> {
-        if let Some(&id) = self.copied_files.and_then(|files| files.get(Reader::KIND))
-            && let Some(file) = self.files.find_intact_file(id)
-            && let Some(section) =
-                Section::from_location(SectionLocation { file, range: 0..id.size_bytes as usize })
-        {
-            return OpenSection::open(section, Reader::FORMAT.current);
-        }
         let estimate_bytes = |input: &SegmentView| {
             Reader::get_section(input).section.bytes.len() as u64 * u64::from(input.live_count())
                 / u64::from(input.document_count().max(1))
