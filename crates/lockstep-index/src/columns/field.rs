@@ -110,6 +110,10 @@ impl<'a> FieldView<'a> {
         self.iterate_runs().next().is_some()
     }
 
+    pub(crate) fn is_multi_valued(&self) -> bool {
+        self.iterate_runs().any(|(_, column)| column.layout().forward.is_multi_valued())
+    }
+
     pub(crate) fn resolve_codes(&self, resolve: impl Fn(&Column<'a>) -> Arc<CodeSet>) -> RunCodes {
         let runs = 0..=self.layers.len();
         runs.map(|run| self.get_column(run).map(&resolve).unwrap_or_default()).collect()
@@ -168,7 +172,7 @@ impl<'a> FieldView<'a> {
             return None;
         }
         let mut matches = selections.iter().rev().map(|selection| {
-            selection.as_ref().map_or_else(Bitmap::new, |plan| plan.find_documents().and(universe))
+            selection.as_ref().map_or_else(Bitmap::new, |plan| plan.select_documents(universe))
         });
         let mut documents = matches.next()?;
         for ((layer, _), matches) in self.layers.iter().rev().zip(matches) {

@@ -63,7 +63,7 @@ pub(crate) fn compact_ordinals(
 
 enum Method {
     ReadCache(Arc<Bitmap>),
-    /// The codes have a few bitmaps and no list.
+    /// The codes have few bitmaps, which hold most of their postings.
     UniteBitmaps,
     UnitePostings,
     CombineQuantiles,
@@ -84,16 +84,33 @@ impl Selection<'_> {
         self.cost.saturating_sub(self.codes.add_spent_cost(0)) / self.column.get_probe_cost()
     }
 
+    /// Iterates over the bitmaps of the codes, and then over one of all their lists.
+    fn iterate_parts(&self) -> impl Iterator<Item = Arc<Bitmap>> {
+        let postings = self.codes.iterate_ranges().map(|range| self.column.find_postings(range));
+        let mut ordinals = Vec::from_iter(postings.clone().flat_map(|it| self.column.iterate_lists(it.lists)));
+        ordinals.sort();
+        let bitmaps = postings.flat_map(|it| it.bitmaps).map(|index| self.column.get_bitmap(index));
+        bitmaps.chain((!ordinals.is_empty()).then(|| Arc::new(Bitmap::of(&ordinals))))
+    }
+
+    /// Returns the selected documents of `universe`.
+    pub fn select_documents(&self, universe: &Bitmap) -> Bitmap {
+        match self.method {
+            Method::UniteBitmaps if self.codes.key.is_none() => {
+                let parts = self.iterate_parts().map(|part| part.and(universe));
+                parts.reduce(|left, right| left.or(&right)).unwrap_or_default()
+            }
+            _ => self.find_documents().and(universe),
+        }
+    }
+
     /// Returns the selected documents, deleted ones included.
     pub fn find_documents(&self) -> Arc<Bitmap> {
         let Self { column, codes, .. } = *self;
         let documents = match &self.method {
             Method::ReadCache(documents) => return documents.clone(),
             Method::UniteBitmaps => {
-                let indexes =
-                    codes.iterate_ranges().flat_map(|it| column.find_postings(it).bitmaps);
-                let bitmaps = indexes.map(|index| column.get_bitmap(index));
-                bitmaps.reduce(|left, right| Arc::new(left.or(&right))).unwrap_or_default()
+                self.iterate_parts().reduce(|left, right| Arc::new(left.or(&right))).unwrap_or_default()
             }
             Method::UnitePostings => {
                 let document_count = column.layout().document_count;
@@ -173,8 +190,8 @@ impl Column<'_> {
             let (list_length, bitmap_count) = postings.fold((0, 0), |sums, postings| {
                 (sums.0 + postings.lists.len(), sums.1 + postings.bitmaps.len())
             });
-            if list_length == 0 && bitmap_count <= MAX_UNITED_BITMAP_COUNT {
-                let cost = bitmap_count.saturating_sub(1) * bitset_cost.min(posting_count) / 8;
+            if list_length <= posting_count / 4 && bitmap_count <= MAX_UNITED_BITMAP_COUNT {
+                let cost = bitmap_count.saturating_sub(1) * bitset_cost.min(posting_count) / 8 + list_length * 2;
                 return create_plan(cost, Method::UniteBitmaps);
             }
         }

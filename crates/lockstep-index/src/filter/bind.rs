@@ -52,10 +52,26 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                 Operation::Or(operands)
             }
             Expression::Not(operand) => Operation::Not(Box::new(self.bind_expression(operand))),
-            Expression::And(operands) => Operation::from_conjunction(bind_all(operands)),
+            Expression::And(operands) => {
+                self.bind_interval_pair(operands).unwrap_or_else(|| Operation::from_conjunction(bind_all(operands)))
+            }
             Expression::Or(operands) => Operation::Or(bind_all(operands)),
         };
         Node::new(expression, operation)
+    }
+
+    /// Returns one interval for two on an attribute, unless different values may satisfy them.
+    fn bind_interval_pair(self, operands: &'w [Expression]) -> Option<Operation<'w>> {
+        let [first, second] = operands else { return None };
+        let ((path, first), (other_path, second)) = (first.as_interval()?, second.as_interval()?);
+        let field = (path == other_path).then(|| self.scope.open_field(ColumnKind::Values, path));
+        let field = field.filter(|field| !field.is_multi_valued())?;
+        let codes = field.resolve_codes(|column| {
+            let [first, second] = [first, second].map(|it| it.resolve_codes(column).get_bounds());
+            let start = first.start.max(second.start);
+            Arc::new(CodeSet::from_interval(column, start..first.end.min(second.end).max(start)))
+        });
+        Some(self.create_leaf(field, codes, Some(first)))
     }
 
     fn create_leaf(

@@ -13,6 +13,7 @@ mod parser;
 mod plan;
 
 use croaring::Bitmap;
+use itertools::Itertools;
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::Value;
 
@@ -212,7 +213,20 @@ fn parse_json(
 }
 
 impl Expression {
-    fn join_with_and(mut operands: Vec<Self>) -> Self {
+    /// Returns the path and the condition of a range that compares only numbers.
+    fn as_interval(&self) -> Option<(&str, &Condition)> {
+        let Self::Condition { path, condition } = self else { return None };
+        condition.is_interval().then_some((path, condition))
+    }
+
+    /// Also nests adjacent intervals on one attribute, such as the two bounds of a range slider, in
+    /// a conjunction of their own.
+    fn join_with_and(operands: Vec<Self>) -> Self {
+        let operands = operands.into_iter().coalesce(|left, right| match (left.as_interval(), right.as_interval()) {
+            (Some((path, _)), Some((other, _))) if path == other => Ok(Self::And(vec![left, right])),
+            _ => Err((left, right)),
+        });
+        let mut operands = Vec::from_iter(operands);
         if operands.len() == 1 { operands.remove(0) } else { Self::And(operands) }
     }
 

@@ -32,7 +32,7 @@ pub(super) enum Operation<'a> {
 pub(super) struct Leaf<'a> {
     pub field: FieldView<'a>,
     pub codes: RunCodes,
-    /// `None` for a part of an element condition.
+    /// `None` for a part of an element condition, and the first of two intervals that are one leaf.
     pub condition: Option<&'a Condition>,
     pub lane_test: OnceLock<Option<LaneTest>>,
     /// A leaf of a canceled request matches nothing.
@@ -127,11 +127,13 @@ impl<'a> Node<'a> {
 
     /// Returns the range that holds the code of every match, if `sort_path` is single-valued in `run`.
     pub fn get_code_bounds(&self, sort_path: &str, run: usize) -> Range<u32> {
-        let get_bounds = |node: &Self| match (node.expression, &node.operation) {
-            (Expression::Condition { path, .. }, Operation::Leaf(leaf)) if path == sort_path => {
-                leaf.codes[run].get_bounds()
+        let get_bounds = |node: &Self| {
+            let mut is_sort_path = true;
+            node.expression.visit_paths(&mut |path| is_sort_path &= path == sort_path);
+            match &node.operation {
+                Operation::Leaf(leaf) if is_sort_path && leaf.condition.is_some() => leaf.codes[run].get_bounds(),
+                _ => 0..u32::MAX,
             }
-            _ => 0..u32::MAX,
         };
         let bounds = self.list_conjuncts().iter().map(get_bounds);
         bounds.fold(0..u32::MAX, |left, right| left.start.max(right.start)..left.end.min(right.end))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use croaring::Bitmap;
 
 use super::node::{Node, Operation};
-use super::{Condition, SegmentFilter};
+use super::{Condition, Expression, SegmentFilter};
 use crate::SegmentView;
 use crate::columns::rows::{CachedRows, RowMatches};
 use crate::columns::{Anchor, CacheKey, MatchOutputs, MatchSet};
@@ -21,9 +21,11 @@ const MAX_ROW_COUNT_OF_SMALL_SEGMENT: f64 = 2048.0;
 /// A condition without a lane is a driver up to this selectivity.
 const MAX_DRIVER_SELECTIVITY: f64 = 0.25;
 /// A condition with a lane is a driver if it has this many times fewer documents than there would
-/// be rows without it. The postings of a range cost more, and its bounds rarely repeat.
-const EQUALITY_DRIVER_RATIO: f64 = 4.0;
-const RANGE_DRIVER_RATIO: f64 = 16.0;
+/// be rows without it. Equalities are tried first, because lists and ranges rarely repeat.
+const FIRST_DRIVER_RATIO: f64 = 4.0;
+const DRIVER_RATIO: f64 = 16.0;
+/// The rows of one equality with this many documents are cached at its first use.
+const MIN_POPULAR_ROW_COUNT: f64 = 16_384.0;
 /// Gathering a row costs as much as intersecting this many postings.
 const POSTINGS_PER_GATHERED_ROW: f64 = 6.0;
 /// Drivers with fewer documents in all are not worth a cache entry.
@@ -59,7 +61,7 @@ pub fn select_matches<'a>(
     }
     let list_ordinals = || Some(plan.list_ordinals()).filter(|_| !filter.is_canceled());
     let cached = (plan.posting_count >= MIN_CACHED_POSTING_COUNT)
-        .then(|| CachedRows::find(segment, plan.compute_key(), words, list_ordinals));
+        .then(|| CachedRows::find(segment, (plan.compute_key(), plan.is_popular()), words, list_ordinals));
     let source = cached.flatten().unwrap_or_else(|| {
         plan.add_drivers(|plan, node| {
             !is_range(node)
@@ -92,6 +94,10 @@ fn is_range(node: &Node) -> bool {
     node.has_leaf(&|leaf| matches!(leaf.condition, Some(Condition::Range(..))))
 }
 
+fn is_equality(node: &Node) -> bool {
+    matches!(node.expression, Expression::Condition { condition: Condition::In(values), .. } if values.len() == 1)
+}
+
 impl<'p, 'f> RowPlan<'p, 'f> {
     fn new(segment: &'p SegmentView, root: &'p Node<'f>, text: Option<&'p TermDocuments>) -> Self {
         let document_count = f64::from(segment.document_count());
@@ -115,12 +121,17 @@ impl<'p, 'f> RowPlan<'p, 'f> {
                     || is_stable())
         });
         plan.add_drivers(|plan, node| {
-            !is_range(node) && plan.count_postings(node) * EQUALITY_DRIVER_RATIO <= plan.row_count
+            let ratio = if plan.drivers.is_empty() && text.is_none() { FIRST_DRIVER_RATIO } else { DRIVER_RATIO };
+            is_equality(node) && plan.count_postings(node) * ratio <= plan.row_count
         });
         plan.add_drivers(|plan, node| {
-            plan.count_postings(node) * RANGE_DRIVER_RATIO <= plan.row_count
+            plan.count_postings(node) * DRIVER_RATIO <= plan.row_count
         });
         plan
+    }
+
+    fn is_popular(&self) -> bool {
+        self.text.is_none() && self.row_count >= MIN_POPULAR_ROW_COUNT && matches!(self.drivers[..], [node] if is_equality(node))
     }
 
     fn count_postings(&self, node: &Node) -> f64 {

@@ -6,10 +6,11 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use lockstep_codec::row_kernels::tally_field;
 use parking_lot::Mutex;
 
 use super::pages::gather_rows;
-use super::{PAGE_LENGTH, RowSet, WordSet};
+use super::{Lane, PAGE_LENGTH, RowSet, WordSet};
 use crate::SegmentView;
 use crate::cache::SectionCache;
 use crate::columns::CacheKey;
@@ -26,7 +27,7 @@ const ROWS_PER_LOGGED_DELETE: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct RowSetCache {
-    entries: SectionCache<(CacheKey, WordSet), Mutex<Arc<CachedRows>>, ROW_SET_BYTES>,
+    entries: SectionCache<CacheKey, Mutex<Arc<CachedRows>>, ROW_SET_BYTES>,
     /// Fingerprints of the keys that were recently not found.
     misses: OnceLock<Box<[AtomicU32]>>,
 }
@@ -36,8 +37,17 @@ pub(crate) struct RowSetCache {
 pub(crate) struct CachedRows {
     pub(super) rows: RowSet,
     pub(super) live_mask: Vec<u64>,
+    /// The tallies of all rows, by the path of a lane. Clones share them.
+    totals: Arc<Mutex<Vec<LaneTotals>>>,
     stamp: UpdateStamp,
     live_set_id: LiveSetId,
+}
+
+struct LaneTotals {
+    path: String,
+    /// That of the lane's field.
+    stamp: UpdateStamp,
+    counts: Arc<[u32]>,
 }
 
 impl CachedRows {
@@ -46,21 +56,22 @@ impl CachedRows {
         Self {
             live_mask: compute_live_mask(segment, &ordinals),
             rows: RowSet::gather(segment, ordinals, words),
+            totals: Arc::default(),
             stamp: segment.overlay().rows.get_stamp(),
             live_set_id: segment.live.log.id,
         }
     }
 
-    /// Returns the current rows of the set `key`. If they are not cached but were recently asked
-    /// for, `list_ordinals` supplies the set. It returns `None` if it was canceled.
+    /// Returns the current rows of the set `key`. If they are not cached, but were recently asked
+    /// for or `is_popular`, `list_ordinals` supplies the set. It returns `None` if it was canceled.
     pub fn find(
         segment: &SegmentView,
-        key: CacheKey,
+        (key, is_popular): (CacheKey, bool),
         words: WordSet,
         list_ordinals: impl FnOnce() -> Option<Vec<u32>>,
     ) -> Option<Arc<Self>> {
         let cache = &segment.columns().caches.row_sets;
-        if let Some(entry) = cache.entries.get(&(key, words)) {
+        if let Some(entry) = cache.entries.get(&key) {
             let mut rows = entry.lock();
             let (stamp, live_set_id) = (segment.overlay().rows.get_stamp(), segment.live.log.id);
             if rows.stamp > stamp {
@@ -69,6 +80,10 @@ impl CachedRows {
             } else if (rows.stamp, rows.live_set_id) != (stamp, live_set_id) {
                 Arc::make_mut(&mut rows).refresh(segment);
             }
+            if !rows.rows.has_words(words) {
+                Arc::make_mut(&mut rows).rows.add_words(segment, words);
+                cache.entries.insert(segment.document_count(), key, &entry, rows.rows.count_bytes());
+            }
             return Some(rows.clone());
         }
         let misses = cache.misses.get_or_init(|| {
@@ -76,13 +91,30 @@ impl CachedRows {
             (0..count.max(MIN_REMEMBERED_MISS_COUNT)).map(|_| AtomicU32::new(0)).collect()
         });
         let (slot, fingerprint) = (key.0[0] as usize % misses.len(), key.0[1] as u32);
-        if misses[slot].swap(fingerprint, Relaxed) != fingerprint {
+        if misses[slot].swap(fingerprint, Relaxed) != fingerprint && !is_popular {
             return None;
         }
         let rows = Arc::new(Self::new(segment, list_ordinals()?, words));
         let (entry, byte_count) = (Arc::new(Mutex::new(rows.clone())), rows.rows.count_bytes());
-        cache.entries.insert(segment.document_count(), (key, words), &entry, byte_count);
+        cache.entries.insert(segment.document_count(), key, &entry, byte_count);
         Some(rows)
+    }
+
+    /// Returns the number of rows with each code of `lane`, deleted ones included.
+    pub(super) fn get_totals(&self, segment: &SegmentView, lane: Lane<'_>) -> Arc<[u32]> {
+        let path = &lane.layout.path;
+        let (stamp, mut totals) = (segment.overlay().get_stamp(path), self.totals.lock());
+        if let Some(found) = totals.iter().find(|it| it.stamp == stamp && it.path == *path) {
+            return found.counts.clone();
+        }
+        let mut counters = vec![[0; 2]; 1 << lane.layout.get_bit_width()];
+        for block in self.rows.iterate_blocks() {
+            tally_field(block.get_rows(lane.get_word()), lane.layout.shift, &mut counters);
+        }
+        let counts = Arc::<[_]>::from_iter(counters.iter().map(|[first, second]| first + second));
+        totals.retain(|it| it.path != *path);
+        totals.push(LaneTotals { path: path.clone(), stamp, counts: counts.clone() });
+        counts
     }
 
     fn refresh(&mut self, segment: &SegmentView) {

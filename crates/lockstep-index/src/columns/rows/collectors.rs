@@ -31,7 +31,14 @@ impl<'a> Tally<'a> {
         Self { lane, counters: vec![[0; 2]; 1 << lane.layout.get_bit_width()], inexact: Vec::new() }
     }
 
-    /// `selected` has the lane's word of the rows of `mask`.
+    /// Turns the counts of the rows outside the mask into those of the rows in it.
+    pub fn complement_counts(&mut self, totals: &[u32]) {
+        for (counter, total) in self.counters.iter_mut().zip(totals) {
+            *counter = [total - counter[0] - counter[1], 0];
+        }
+    }
+
+    /// `selected` has the lane's word of the rows of `mask`, or of the other rows in every call.
     pub fn add_block(&mut self, block: &RowBlock<'_>, mask: &[u64], selected: &[u64]) {
         let lane = self.lane;
         tally_field(selected, lane.layout.shift, &mut self.counters);

@@ -11,7 +11,7 @@ use super::{Lane, RowBlock};
 use crate::columns::CodeSet;
 
 /// More ranges are slower than one lookup for each row.
-const MAX_RANGE_COUNT: usize = 4;
+const MAX_RANGE_COUNT: usize = 8;
 
 pub(crate) struct LaneTest {
     word: usize,

@@ -17,6 +17,9 @@ use crate::columns::SortDirection;
 pub(in crate::columns) const ROWS_PER_FIRST_VALUE: usize = 3;
 const ROWS_PER_EXTRA_ROW: usize = 256;
 
+/// Where most rows of a cached set this large match, facets subtract the others from its totals.
+const MIN_COMPLEMENTED_ROW_COUNT: usize = 4 * RowBlock::LENGTH;
+
 /// What a search will ask of its matches.
 #[derive(Clone, Copy, Default)]
 pub struct MatchOutputs<'a> {
@@ -41,19 +44,26 @@ struct Collectors<'a> {
     tops: Vec<TopRows<'a>>,
     /// For each word, that of the matching rows of the current block.
     selected: [Vec<u64>; MAX_WORD_COUNT],
+    /// Whether `tallies` and `selected` take the rows that do not match.
+    is_complement: bool,
 }
 
 impl Collectors<'_> {
     fn add_block(&mut self, block: &RowBlock<'_>, mask: &[u64]) {
-        if mask.iter().all(|&word| word == 0) {
+        let complement = &mut [0; RowBlock::MASK_LENGTH][..mask.len()];
+        if self.is_complement {
+            complement.iter_mut().zip(mask).for_each(|(word, matches)| *word = !matches);
+            complement[mask.len() - 1] &= u64::MAX >> (block.positions.len().wrapping_neg() % 64);
+        } else if mask.iter().all(|&word| word == 0) {
             return;
         }
+        let tallied = if self.is_complement { complement } else { mask };
         self.tops.iter_mut().for_each(|top| top.add_block(block, mask));
         self.selected.iter_mut().for_each(Vec::clear);
         for tally in &mut self.tallies {
             let word = tally.lane.get_word();
             if self.selected[word].is_empty() {
-                append_selected(block.get_rows(word), mask, &mut self.selected[word]);
+                append_selected(block.get_rows(word), tallied, &mut self.selected[word]);
             }
             tally.add_block(block, mask, &self.selected[word]);
         }
@@ -76,6 +86,7 @@ impl<'a> RowMatches<'a> {
     ) -> Self {
         let find_lane = |path| Lane::find(segment.columns(), segment.overlay(), path);
         let (mut mask, mut collected) = (source.live_mask.clone(), Collectors::default());
+        let is_large_and_cached = mask.len() * 64 >= MIN_COMPLEMENTED_ROW_COUNT && Arc::strong_count(&source) > 1;
         let mut add_top =
             |lane, direction, count| collected.tops.extend(TopRows::new(lane, direction, count));
         for lane in outputs.facet_paths.iter().filter_map(|path| find_lane(path)) {
@@ -98,7 +109,14 @@ impl<'a> RowMatches<'a> {
             source.rows.iterate_blocks().zip(mask.chunks_mut(RowBlock::MASK_LENGTH))
         {
             retain(&block, mask);
+            if block.positions.start == 0 && is_large_and_cached {
+                let match_count: u32 = mask.iter().map(|word| word.count_ones()).sum();
+                collected.is_complement = match_count as usize > RowBlock::LENGTH / 2;
+            }
             collected.add_block(&block, mask);
+        }
+        for tally in collected.tallies.iter_mut().filter(|_| collected.is_complement) {
+            tally.complement_counts(&source.get_totals(segment, tally.lane));
         }
         Self { source, mask, collected }
     }

@@ -50,15 +50,26 @@ impl<'a> RowBlock<'a> {
 
 impl RowSet {
     pub fn gather(segment: &SegmentView, ordinals: Vec<u32>, words: WordSet) -> Self {
-        let words = std::array::from_fn(|word| {
-            let mut rows = Vec::new();
-            if words.0 >> word & 1 == 1 {
-                rows.reserve_exact(ordinals.len());
-                gather_rows(segment, word, &ordinals, &mut rows);
+        let mut set = Self { ordinals, words: Default::default() };
+        set.add_words(segment, words);
+        set
+    }
+
+    fn lacks_word(&self, words: WordSet, word: usize) -> bool {
+        words.0 >> word & 1 == 1 && self.words[word].len() < self.ordinals.len()
+    }
+
+    pub(super) fn has_words(&self, words: WordSet) -> bool {
+        !(0..MAX_WORD_COUNT).any(|word| self.lacks_word(words, word))
+    }
+
+    pub(super) fn add_words(&mut self, segment: &SegmentView, words: WordSet) {
+        for word in 0..MAX_WORD_COUNT {
+            if self.lacks_word(words, word) {
+                self.words[word].reserve_exact(self.ordinals.len());
+                gather_rows(segment, word, &self.ordinals, &mut self.words[word]);
             }
-            rows
-        });
-        Self { ordinals, words }
+        }
     }
 
     pub(super) fn count_bytes(&self) -> usize {
