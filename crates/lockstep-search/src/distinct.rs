@@ -17,6 +17,9 @@ const ROUND_GROWTH: usize = 2;
 /// The values of this many documents load at once.
 const PREFETCH_BATCH_LENGTH: usize = 128;
 
+/// The documents of this many values leave the candidates at once.
+const EXCLUSION_BATCH_LENGTH: usize = 1 << 16;
+
 /// Ranks in rounds of growing size. After each, the hits and their duplicates leave the candidates.
 pub(crate) fn rank_distinct<'a>(
     plan: &QueryPlan<'a, '_>,
@@ -76,7 +79,7 @@ struct Groups<'a> {
     index: &'a IndexView,
     /// The attribute in each segment.
     fields: Vec<FieldView<'a>>,
-    seen_values: HashSet<ColumnValue<'a>>,
+    seen_values: HashSet<u128>,
 }
 
 impl<'a> Groups<'a> {
@@ -87,7 +90,7 @@ impl<'a> Groups<'a> {
 
     /// Returns `false` if the document shares a value with one that was admitted earlier.
     fn admit_document(&mut self, segment: usize, ordinal: u32) -> bool {
-        let values = self.fields[segment].iterate_values(ordinal).map(ColumnValue::get_identity);
+        let values = self.fields[segment].iterate_values(ordinal).map(ColumnValue::hash_identity);
         let values: smallvec::SmallVec<[_; 2]> = values.collect();
         let is_new = !values.iter().any(|value| self.seen_values.contains(value));
         if is_new {
@@ -107,9 +110,11 @@ impl<'a> Groups<'a> {
     fn exclude_duplicates(&self, hits: &[RankedHit<'a>], candidates: &mut [Bitmap]) {
         let values =
             hits.iter().flat_map(|hit| self.fields[hit.segment].iterate_values(hit.ordinal));
-        let values = Vec::from_iter(values);
-        for (field, candidates) in self.fields.iter().zip(&mut *candidates) {
-            *candidates = candidates.andnot(&field.find_documents(&values, candidates));
+        for values in &values.chunks(EXCLUSION_BATCH_LENGTH) {
+            let values = Vec::from_iter(values);
+            for (field, candidates) in self.fields.iter().zip(&mut *candidates) {
+                *candidates = candidates.andnot(&field.find_documents(&values, candidates));
+            }
         }
         hits.iter().for_each(|hit| candidates[hit.segment].remove(hit.ordinal));
     }

@@ -10,12 +10,14 @@ use lockstep_index::columns::{
 };
 use lockstep_index::filter::Filter;
 use lockstep_index::{FacetOrder, IndexView};
-use lockstep_types::{ApiError, ErrorCode, WorkContext};
+use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
 
 use crate::json::{write_key, write_member};
 
-/// The charge for reading one attribute of one match under `distinct`.
-const GROUPED_MATCH_UNITS: u64 = 25;
+/// The charge for each value that a facet holds at once, which bounds its memory.
+const RETAINED_VALUE_UNITS: u64 = 500;
+/// A facet in count order drops its rarest values when it has this many more than twice its limit.
+const MIN_DROPPED_VALUE_COUNT: usize = 1024;
 /// The group of a document without a value of the distinct attribute.
 const NO_GROUP: u32 = u32::MAX;
 
@@ -30,6 +32,9 @@ pub(crate) struct Facet<'a> {
     bounds: Option<(Number, Number)>,
 }
 
+/// The ordinals of a segment's matches, and their groups.
+type SegmentGroups = (Vec<u32>, Vec<u32>);
+
 /// Counts values among the matches of a query.
 pub(crate) struct FacetCounter<'a, 'm> {
     index: &'a IndexView,
@@ -39,8 +44,7 @@ pub(crate) struct FacetCounter<'a, 'm> {
     filter: Option<&'m Filter>,
     distinct: Option<&'m str>,
     work: &'m WorkContext,
-    /// For each segment, the ordinals of the matches and their groups.
-    groups: OnceCell<Vec<(Vec<u32>, Vec<u32>)>>,
+    groups: OnceCell<Vec<SegmentGroups>>,
 }
 
 impl<'a, 'm> FacetCounter<'a, 'm> {
@@ -72,7 +76,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
             counts.retain(|entry| accept.is_none_or(|accept| accept(entry.value.normalized)));
             return Ok(Facet {
                 order,
-                values: select_values(counts.into_iter(), order, limit),
+                values: select_values(counts.into_iter(), (order, limit), Some(self.work))?,
                 bounds,
             });
         }
@@ -84,43 +88,42 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
                 matches.count_facet(&field, value_limit, &mut counts);
             }
         }
-        let values = select_values(counts.iterate_values(accept), order, limit);
+        let values = select_values(counts.iterate_values(accept), (order, limit), Some(self.work))?;
         Ok(Facet { order, values, bounds: counts.get_numeric_bounds() })
+    }
+
+    fn list_groups(&self, distinct: &str) -> Result<Vec<SegmentGroups>, WorkError> {
+        let mut interner = ValueInterner::new(self.work, false);
+        let list_segment = |(segment, matches): (&'a _, &MatchSet)| {
+            let (ordinals, field) =
+                (matches.get_documents().to_vec(), FieldView::new(segment, distinct));
+            let mut groups = vec![NO_GROUP; ordinals.len()];
+            interner.visit_ids(&field, (&ordinals, 1), |position, id| groups[position] = id)?;
+            Ok((ordinals, groups))
+        };
+        self.index.segments().iter().zip(self.matches).map(list_segment).collect()
     }
 
     /// Returns every value in ascending order, with the number of groups that have it. A document's
     /// group is its smallest value at `distinct`, and one without a value is a group by itself.
     fn count_groups(&self, path: &str, distinct: &str) -> Result<Vec<ValueCount<'a>>, ApiError> {
-        let match_count: u64 = self.matches.iter().map(MatchSet::count_documents).sum();
-        self.work.charge_units(match_count * GROUPED_MATCH_UNITS)?;
-        let groups = self.groups.get_or_init(|| {
-            let (mut interner, segments) = (ValueInterner::default(), self.index.segments().iter());
-            Vec::from_iter(segments.zip(self.matches).map(|(segment, matches)| {
-                let ordinals = matches.get_documents().to_vec();
-                let mut groups = vec![NO_GROUP; ordinals.len()];
-                interner.visit_ids(
-                    &FieldView::new(segment, distinct),
-                    &ordinals,
-                    |position, id| {
-                        groups[position] =
-                            if groups[position] == NO_GROUP { id } else { groups[position] }
-                    },
-                );
-                (ordinals, groups)
-            }))
-        });
+        if self.groups.get().is_none() {
+            let groups = self.list_groups(distinct)?;
+            self.groups.get_or_init(|| groups);
+        }
         // For each value, its groups. Ids from the top down stand for documents without a value.
         let (mut interner, mut members) =
-            (ValueInterner::with_spellings(), Vec::<croaring::Bitmap>::new());
+            (ValueInterner::new(self.work, true), Vec::<croaring::Bitmap>::new());
         let mut first_lone_group = NO_GROUP;
-        for (segment, (ordinals, groups)) in self.index.segments().iter().zip(groups) {
-            self.work.check_cancellation()?;
+        for (segment, (ordinals, groups)) in
+            self.index.segments().iter().zip(self.groups.get().into_iter().flatten())
+        {
             first_lone_group -= ordinals.len() as u32;
             let field = Filter::open_field(self.filter, segment, path);
-            interner.visit_ids(&field, ordinals, |position, id| {
+            interner.visit_ids(&field, (ordinals, usize::MAX), |position, id| {
                 members.resize_with(members.len().max(id as usize + 1), Default::default);
                 members[id as usize].add(groups[position].min(first_lone_group + position as u32));
-            });
+            })?;
         }
         let counts = interner.into_spellings().into_iter().zip(members);
         let counts =
@@ -133,10 +136,16 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
 /// `order`. The smallest spelling of a value represents it.
 fn select_values<'a>(
     counts: impl Iterator<Item = ValueCount<'a>>,
-    order: FacetOrder,
-    limit: usize,
-) -> Vec<ValueCount<'a>> {
-    let mut values: Vec<ValueCount<'a>> = Vec::new();
+    (order, limit): (FacetOrder, usize),
+    work: Option<&WorkContext>,
+) -> Result<Vec<ValueCount<'a>>, WorkError> {
+    let (mut values, mut charged_count) = (Vec::<ValueCount<'a>>::new(), MIN_DROPPED_VALUE_COUNT);
+    let keep_first = |values: &mut Vec<ValueCount>| {
+        if order != FacetOrder::Alpha {
+            values.sort_by_key(|entry| Reverse(entry.count));
+        }
+        values.truncate(limit);
+    };
     for next in counts {
         let mut equal_keys = values
             .iter_mut()
@@ -158,14 +167,20 @@ fn select_values<'a>(
         } else if is_new_key && order == FacetOrder::Alpha && values.len() >= limit {
             break;
         } else {
+            if is_new_key
+                && values.len() >= limit.saturating_mul(2).saturating_add(MIN_DROPPED_VALUE_COUNT)
+            {
+                keep_first(&mut values);
+            }
             values.push(next);
         }
+        if let Some(work) = work.filter(|_| values.len() > charged_count) {
+            work.charge_units(MIN_DROPPED_VALUE_COUNT as u64 * RETAINED_VALUE_UNITS)?;
+            charged_count += MIN_DROPPED_VALUE_COUNT;
+        }
     }
-    if order != FacetOrder::Alpha {
-        values.sort_by_key(|entry| Reverse(entry.count));
-    }
-    values.truncate(limit);
-    values
+    keep_first(&mut values);
+    Ok(values)
 }
 
 fn unite_bounds(bounds: impl Iterator<Item = (Number, Number)>) -> Option<(Number, Number)> {
@@ -215,7 +230,7 @@ impl<'a> Facets<'a> {
         }
         for facet in merged.0.values_mut() {
             facet.values.sort_by_key(|entry| entry.value);
-            facet.values = select_values(facet.values.iter().copied(), facet.order, limit);
+            facet.values = select_values(facet.values.iter().copied(), (facet.order, limit), None)?;
         }
         Ok(merged)
     }

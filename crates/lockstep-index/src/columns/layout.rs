@@ -29,6 +29,10 @@ pub(crate) const BLANK_ELEMENT_CODE: u32 = 6;
 /// Codes from this one on denote values in ascending order. The smaller ones are *markers*.
 pub(crate) const FIRST_VALUE_CODE: u32 = 7;
 
+/// The documents' table, and those of the elements directly in them, also have the values of all
+/// elements further in. A deeper table has only its own, so that no value is stored more than thrice.
+pub(crate) const FLATTENED_TABLE_DEPTH: usize = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ColumnKind {
     /// The scalars at a path.

@@ -87,7 +87,8 @@ impl Selection<'_> {
     /// Iterates over the bitmaps of the codes, and then over one of all their lists.
     fn iterate_parts(&self) -> impl Iterator<Item = Arc<Bitmap>> {
         let postings = self.codes.iterate_ranges().map(|range| self.column.find_postings(range));
-        let mut ordinals = Vec::from_iter(postings.clone().flat_map(|it| self.column.iterate_lists(it.lists)));
+        let mut ordinals =
+            Vec::from_iter(postings.clone().flat_map(|it| self.column.iterate_lists(it.lists)));
         ordinals.sort();
         let bitmaps = postings.flat_map(|it| it.bitmaps).map(|index| self.column.get_bitmap(index));
         bitmaps.chain((!ordinals.is_empty()).then(|| Arc::new(Bitmap::of(&ordinals))))
@@ -109,9 +110,10 @@ impl Selection<'_> {
         let Self { column, codes, .. } = *self;
         let documents = match &self.method {
             Method::ReadCache(documents) => return documents.clone(),
-            Method::UniteBitmaps => {
-                self.iterate_parts().reduce(|left, right| Arc::new(left.or(&right))).unwrap_or_default()
-            }
+            Method::UniteBitmaps => self
+                .iterate_parts()
+                .reduce(|left, right| Arc::new(left.or(&right)))
+                .unwrap_or_default(),
             Method::UnitePostings => {
                 let document_count = column.layout().document_count;
                 let mut builder =
@@ -191,7 +193,8 @@ impl Column<'_> {
                 (sums.0 + postings.lists.len(), sums.1 + postings.bitmaps.len())
             });
             if list_length <= posting_count / 4 && bitmap_count <= MAX_UNITED_BITMAP_COUNT {
-                let cost = bitmap_count.saturating_sub(1) * bitset_cost.min(posting_count) / 8 + list_length * 2;
+                let cost = bitmap_count.saturating_sub(1) * bitset_cost.min(posting_count) / 8
+                    + list_length * 2;
                 return create_plan(cost, Method::UniteBitmaps);
             }
         }

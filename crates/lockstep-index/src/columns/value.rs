@@ -121,6 +121,16 @@ impl<'a> ColumnValue<'a> {
         text.len() == TIMESTAMP_LENGTH && [text[10], text[19], text[29]] == *b"t.z"
     }
 
+    /// Equal for values with one identity, and in a fraction of its memory.
+    pub fn hash_identity(self) -> u128 {
+        match self.key {
+            ValueKey::Number(number) if self.normalized.is_empty() => {
+                u128::from(number.ordered_bits) << 16 | u128::from(number.residual as u16)
+            }
+            _ => twox_hash::XxHash3_128::oneshot(self.normalized.as_bytes()),
+        }
+    }
+
     /// Drops the spelling. Facets and distinct treat values with one identity as the same value.
     pub fn get_identity(self) -> Self {
         Self { original: EMPTY_TEXT, ..self }

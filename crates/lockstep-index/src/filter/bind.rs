@@ -8,20 +8,26 @@ use lockstep_types::WorkContext;
 
 use super::node::{Leaf, Node, Operation};
 use super::{Condition, Expression};
-use crate::columns::layout::{FIRST_VALUE_CODE, OBJECT_CODE};
+use crate::columns::layout::{FIRST_VALUE_CODE, FLATTENED_TABLE_DEPTH, OBJECT_CODE};
 use crate::columns::*;
-use crate::{iterate_parent_paths, strip_parent_path};
+use crate::{SegmentView, iterate_parent_paths, strip_parent_path};
 
 /// `'a` is the lifetime of the segment, and `'w` that of the request.
 #[derive(Clone, Copy)]
 pub(super) struct Binder<'a, 'w> {
-    pub scope: Scope<'a>,
+    scope: Scope<'a>,
+    /// The number of arrays that the scope lies in.
+    depth: usize,
     /// Once it is canceled, results are incomplete and are not cached.
-    pub work: Option<&'w WorkContext>,
+    work: Option<&'w WorkContext>,
 }
 
 impl<'a: 'w, 'w> Binder<'a, 'w> {
-    pub fn is_canceled(self) -> bool {
+    pub fn new(segment: &'a SegmentView, work: Option<&'w WorkContext>) -> Self {
+        Self { scope: Scope::from_segment(segment), depth: 0, work }
+    }
+
+    fn is_canceled(self) -> bool {
         self.work.is_some_and(|work| work.check_cancellation().is_err())
     }
 
@@ -38,7 +44,17 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                     }),
                     false => Arc::new(condition.resolve_codes(column)),
                 });
-                self.create_leaf(field, codes, Some(condition))
+                let leaf = self.create_leaf(field, codes, Some(condition));
+                if self.depth < FLATTENED_TABLE_DEPTH {
+                    leaf
+                } else {
+                    let arrays = self.bind_arrays(expression).into_iter();
+                    let nested =
+                        arrays.map(|(_, field, codes)| self.create_leaf(field, codes, None));
+                    Operation::Or(
+                        nested.chain([leaf]).map(|it| Node::new(expression, it)).collect(),
+                    )
+                }
             }
             Expression::Elements { path, inner } => {
                 let arrays = self.bind_arrays(expression).into_iter();
@@ -52,9 +68,9 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                 Operation::Or(operands)
             }
             Expression::Not(operand) => Operation::Not(Box::new(self.bind_expression(operand))),
-            Expression::And(operands) => {
-                self.bind_interval_pair(operands).unwrap_or_else(|| Operation::from_conjunction(bind_all(operands)))
-            }
+            Expression::And(operands) => self
+                .bind_interval_pair(operands)
+                .unwrap_or_else(|| Operation::from_conjunction(bind_all(operands))),
             Expression::Or(operands) => Operation::Or(bind_all(operands)),
         };
         Node::new(expression, operation)
@@ -62,7 +78,9 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
 
     /// Returns one interval for two on an attribute, unless different values may satisfy them.
     fn bind_interval_pair(self, operands: &'w [Expression]) -> Option<Operation<'w>> {
-        let [first, second] = operands else { return None };
+        let ([first, second], ..FLATTENED_TABLE_DEPTH) = (operands, self.depth) else {
+            return None;
+        };
         let ((path, first), (other_path, second)) = (first.as_interval()?, second.as_interval()?);
         let field = (path == other_path).then(|| self.scope.open_field(ColumnKind::Values, path));
         let field = field.filter(|field| !field.is_multi_valued())?;
@@ -84,27 +102,30 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
         Operation::Leaf(Box::new(Leaf { field, codes, condition, lane_test, work }))
     }
 
-    /// Returns the arrays whose elements can satisfy an element condition, with their paths and
+    /// Returns the arrays whose elements can satisfy a condition, with their paths and
     /// the codes of the elements that do. Those are the array at its path, and any that it lies in.
     fn bind_arrays(self, expression: &'w Expression) -> Vec<(&'w str, FieldView<'a>, RunCodes)> {
-        let Expression::Elements { path, inner } = expression else { return Vec::new() };
+        let (path, own_array) = match expression {
+            Expression::Elements { path, inner } => (path, Some((path.as_str(), &**inner))),
+            Expression::Condition { path, .. } => (path, None),
+            _ => return Vec::new(),
+        };
         let outer_arrays = iterate_parent_paths(path).map(|parent| (parent, expression));
-        let arrays =
-            outer_arrays.chain([(path.as_str(), &**inner)]).filter_map(|(path, expression)| {
-                let field = Some(self.scope.open_field(ColumnKind::Elements, path));
-                let (field, key) =
-                    (field.filter(FieldView::has_column)?, CacheKey::new(expression));
-                let codes = field.resolve_codes(|column| {
-                    column.get_cached_codes(key, || self.find_elements(column, expression))
-                });
-                Some((path, field, codes))
+        let arrays = outer_arrays.chain(own_array).filter_map(|(path, expression)| {
+            let field = Some(self.scope.open_field(ColumnKind::Elements, path));
+            let (field, key) = (field.filter(FieldView::has_column)?, CacheKey::new(expression));
+            let codes = field.resolve_codes(|column| {
+                column.get_cached_codes(key, || self.find_elements(column, expression))
             });
+            Some((path, field, codes))
+        });
         arrays.collect()
     }
 
     /// Returns `None` if the request was canceled.
     fn find_elements(self, column: &Column<'a>, expression: &'w Expression) -> Option<CodeSet> {
-        let root = Self { scope: Scope::from_elements(column), ..self }.bind_expression(expression);
+        let root = Self { scope: Scope::from_elements(column), depth: self.depth + 1, ..self }
+            .bind_expression(expression);
         let elements =
             root.select_documents(&Bitmap::from_range(FIRST_VALUE_CODE..column.get_code_count()));
         let ranges = elements.iter().map(|code| code..code + 1);

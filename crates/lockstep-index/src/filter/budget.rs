@@ -27,9 +27,15 @@ impl WorkScale {
         Self { document_count, document_bytes: document_count * mean_bytes }
     }
 
+    /// The number of documents, or that of the values if each has `value_bytes` of JSON. Few
+    /// documents may have long arrays.
+    fn estimate_value_count(self, value_bytes: u64) -> u64 {
+        (self.document_bytes / value_bytes).clamp(self.document_count, MAX_CHARGED_DOCUMENT_COUNT)
+    }
+
     /// One facet or one sort criterion.
     pub fn get_field_units(self) -> u64 {
-        10 * LOOKUP_UNITS + self.document_count / 2
+        10 * LOOKUP_UNITS + self.estimate_value_count(128) / 2
     }
 
     /// Matching one text, whose own budget shortens it instead of refusing it.
@@ -52,7 +58,7 @@ impl WorkScale {
     }
 
     fn sum_units(self, expression: &Expression) -> u64 {
-        let count = self.document_count;
+        let (count, value_count) = (self.document_count, self.estimate_value_count(32));
         match expression {
             Expression::Condition { condition: Condition::In(literals), .. } => {
                 let literal_count = literals.len() as u64;
@@ -61,11 +67,11 @@ impl WorkScale {
             // It reads the attribute's distinct values, which the size of the documents bounds.
             Expression::Condition { condition: Condition::Contains(substrings), .. } => {
                 let pattern_bytes: usize = substrings.patterns.iter().map(String::len).sum();
-                let scan_units = (self.document_bytes / 32).max(10 * count);
+                let scan_units = (self.document_bytes / 32).max(10 * value_count);
                 100 * pattern_bytes as u64 + scan_units * substrings.patterns.len().min(2) as u64
             }
-            Expression::Condition { .. } => LOOKUP_UNITS + count / 4,
-            Expression::Elements { inner, .. } => count / 4 + self.sum_units(inner),
+            Expression::Condition { .. } => LOOKUP_UNITS + value_count / 8,
+            Expression::Elements { inner, .. } => value_count / 4 + self.sum_units(inner),
             Expression::Not(operand) => count / 64 + self.sum_units(operand),
             Expression::And(operands) | Expression::Or(operands) => {
                 operands.iter().map(|operand| self.sum_units(operand)).sum()

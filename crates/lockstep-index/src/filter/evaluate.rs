@@ -11,7 +11,7 @@ use super::bind::Binder;
 use super::node::{Node, Operation};
 use crate::SegmentView;
 use crate::columns::rows::{RowSet, WordSet};
-use crate::columns::{Anchor, BATCH_SIZE, FieldView, Scope, TopSelection, compact_ordinals};
+use crate::columns::{Anchor, BATCH_SIZE, FieldView, TopSelection, compact_ordinals};
 use lockstep_types::WorkContext;
 
 /// Conditions are deferred only while they accept at least this fraction of the documents.
@@ -52,7 +52,7 @@ impl<'a> SegmentFilter<'a> {
         segment: &'a SegmentView,
         work: Option<&'a WorkContext>,
     ) -> Self {
-        let root = Binder { scope: Scope::from_segment(segment), work }.bind_expression(expression);
+        let root = Binder::new(segment, work).bind_expression(expression);
         Self { segment, root, work, lane_words: OnceLock::new() }
     }
 

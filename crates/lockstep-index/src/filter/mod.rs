@@ -13,7 +13,6 @@ mod parser;
 mod plan;
 
 use croaring::Bitmap;
-use itertools::Itertools;
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::Value;
 
@@ -23,7 +22,7 @@ use self::condition::Condition;
 pub use self::deletion::{check_deletion_filter, evaluate_deletion_filter, parse_deletion_filter};
 pub use self::evaluate::{SegmentFilter, SplitFilter};
 pub use self::plan::select_matches;
-use crate::columns::{FieldView, Scope};
+use crate::columns::FieldView;
 use crate::{FilterableFeatures, IndexView, SegmentView, Settings};
 
 /// Deepest nesting of parentheses, braces and `NOT`.
@@ -159,8 +158,7 @@ impl Filter {
         path: &str,
     ) -> FieldView<'a> {
         match filter.filter(|_| path.contains('.')) {
-            Some(filter) => Binder { scope: Scope::from_segment(segment), work: None }
-                .open_restricted_field(&filter.0, path),
+            Some(filter) => Binder::new(segment, None).open_restricted_field(&filter.0, path),
             None => FieldView::new(segment, path),
         }
     }
@@ -222,12 +220,17 @@ impl Expression {
     /// Also nests adjacent intervals on one attribute, such as the two bounds of a range slider, in
     /// a conjunction of their own.
     fn join_with_and(operands: Vec<Self>) -> Self {
-        let operands = operands.into_iter().coalesce(|left, right| match (left.as_interval(), right.as_interval()) {
-            (Some((path, _)), Some((other, _))) if path == other => Ok(Self::And(vec![left, right])),
-            _ => Err((left, right)),
-        });
-        let mut operands = Vec::from_iter(operands);
-        if operands.len() == 1 { operands.remove(0) } else { Self::And(operands) }
+        let mut joined = Vec::<Self>::with_capacity(operands.len());
+        for operand in operands {
+            let get_path = |it: &Self| it.as_interval().map(|(path, _)| path.to_owned());
+            let previous = joined
+                .pop_if(|last| get_path(last).is_some() && get_path(last) == get_path(&operand));
+            joined.push(match previous {
+                Some(previous) => Self::And(vec![previous, operand]),
+                None => operand,
+            });
+        }
+        if joined.len() == 1 { joined.remove(0) } else { Self::And(joined) }
     }
 
     /// Also merges the equalities on one attribute into one `IN` list, and its `CONTAINS`

@@ -131,7 +131,9 @@ impl<'a> Node<'a> {
             let mut is_sort_path = true;
             node.expression.visit_paths(&mut |path| is_sort_path &= path == sort_path);
             match &node.operation {
-                Operation::Leaf(leaf) if is_sort_path && leaf.condition.is_some() => leaf.codes[run].get_bounds(),
+                Operation::Leaf(leaf) if is_sort_path && leaf.condition.is_some() => {
+                    leaf.codes[run].get_bounds()
+                }
                 _ => 0..u32::MAX,
             }
         };

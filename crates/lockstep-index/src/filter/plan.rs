@@ -60,8 +60,9 @@ pub fn select_matches<'a>(
         return MatchSet::from_documents(segment, documents, outputs).with_anchors(anchors);
     }
     let list_ordinals = || Some(plan.list_ordinals()).filter(|_| !filter.is_canceled());
-    let cached = (plan.posting_count >= MIN_CACHED_POSTING_COUNT)
-        .then(|| CachedRows::find(segment, (plan.compute_key(), plan.is_popular()), words, list_ordinals));
+    let cached = (plan.posting_count >= MIN_CACHED_POSTING_COUNT).then(|| {
+        CachedRows::find(segment, (plan.compute_key(), plan.is_popular()), words, list_ordinals)
+    });
     let source = cached.flatten().unwrap_or_else(|| {
         plan.add_drivers(|plan, node| {
             !is_range(node)
@@ -121,17 +122,21 @@ impl<'p, 'f> RowPlan<'p, 'f> {
                     || is_stable())
         });
         plan.add_drivers(|plan, node| {
-            let ratio = if plan.drivers.is_empty() && text.is_none() { FIRST_DRIVER_RATIO } else { DRIVER_RATIO };
+            let ratio = if plan.drivers.is_empty() && text.is_none() {
+                FIRST_DRIVER_RATIO
+            } else {
+                DRIVER_RATIO
+            };
             is_equality(node) && plan.count_postings(node) * ratio <= plan.row_count
         });
-        plan.add_drivers(|plan, node| {
-            plan.count_postings(node) * DRIVER_RATIO <= plan.row_count
-        });
+        plan.add_drivers(|plan, node| plan.count_postings(node) * DRIVER_RATIO <= plan.row_count);
         plan
     }
 
     fn is_popular(&self) -> bool {
-        self.text.is_none() && self.row_count >= MIN_POPULAR_ROW_COUNT && matches!(self.drivers[..], [node] if is_equality(node))
+        self.text.is_none()
+            && self.row_count >= MIN_POPULAR_ROW_COUNT
+            && matches!(self.drivers[..], [node] if is_equality(node))
     }
 
     fn count_postings(&self, node: &Node) -> f64 {

@@ -106,6 +106,57 @@ fn element_conditions_work_under_any_name_and_setting() {
 }
 
 #[test]
+fn element_conditions_reach_any_depth_and_store_a_value_at_most_thrice() {
+    let nest = |depth, inner: Value| (0..depth).fold(inner, |inner, _| json!([{"a": inner}]));
+    let pairs =
+        |second| json!([{"x": 1, "y": {"z": [{"w": 1}]}}, {"x": 2, "y": {"z": [{"w": second}]}}]);
+    let engine = index_values(json!([nest(4, pairs(2)), nest(4, pairs(1))]));
+    let cases: [(_, &[u64]); 5] = [
+        ("value.a.a.a.a.{x = 2 AND y.z.w = 1}", &[1]),
+        ("value.{a.{a.{a.a.x = 2 AND a.a.y.z.w = 2}}}", &[0]),
+        ("value.a.a.{a.a.x > 1 AND a.a.x < 2}", &[0, 1]),
+        ("value.a.a.a.a.{y.{z.{w = 2}} AND y.z EXISTS}", &[0]),
+        ("value.a.a.{NOT a.a.y.z.w = 2}", &[1]),
+    ];
+    assert_filters(&engine, &cases);
+    let measure_index = |depth| {
+        let tags = json!([{"tags": Vec::from_iter(0..20_000)}]);
+        let version = index_values(json!([nest(depth, tags)])).get_version();
+        version.get_index(INDEX_UID).unwrap().get_stats().index_bytes
+    };
+    assert!(measure_index(28) < measure_index(2) * 5 / 4);
+}
+
+#[test]
+fn facets_on_many_values_are_refused_or_bounded() {
+    let engine = index_values(Value::from_iter((0..3).map(|id| Vec::from_iter(id..6000))));
+    let search_within = |body: Value, units| {
+        let request = SearchRequest::from_json(body.to_string().as_bytes()).unwrap();
+        execute_search(
+            &engine.get_version(),
+            INDEX_UID,
+            &request,
+            &WorkContext::new(units),
+            &mut Vec::new(),
+        )
+        .is_ok()
+    };
+    engine.update_settings(
+        INDEX_UID,
+        &json!({"faceting": {"maxValuesPerFacet": 2, "sortFacetValuesBy": {"*": "count"}}}),
+    );
+    let body = json!({"facets": ["value"]});
+    assert_eq!(
+        engine.run_search(body.clone()).unwrap()["facetDistribution"]["value"],
+        json!({"2": 3, "3": 3})
+    );
+    assert!(search_within(body.clone(), 1_000_000));
+    assert!(!search_within(json!({"facets": ["value"], "distinct": "value"}), 1_000_000));
+    engine.update_settings(INDEX_UID, &json!({"faceting": {"maxValuesPerFacet": 1 << 30}}));
+    assert!(!search_within(body, 1_000_000));
+}
+
+#[test]
 fn a_deletion_refuses_empty_groups_and_negations_of_absent_attributes() {
     let engine = index_values(json!([{"run": 56}, {"run": 57}]));
     let version = engine.get_version();

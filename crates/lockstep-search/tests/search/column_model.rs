@@ -234,8 +234,12 @@ fn generate_expression(
         let path = random.choose_item(&["price", "stock"]);
         let [low, high] = [0; 2].map(|_| i128::from(random.sample_zipf(3000)));
         let has_low = test_scalars(path, move |value| value.hundredths >= Some(low * 100));
-        let has_high = test_scalars(path, move |value| value.hundredths.is_some_and(|it| it < high * 100));
-        return (format!("({path} >= {low} AND {path} < {high})"), Rc::new(move |it| has_low(it) && has_high(it)));
+        let has_high =
+            test_scalars(path, move |value| value.hundredths.is_some_and(|it| it < high * 100));
+        return (
+            format!("({path} >= {low} AND {path} < {high})"),
+            Rc::new(move |it| has_low(it) && has_high(it)),
+        );
     }
     let (left_text, left) = generate_expression(random, paths, depth - 1);
     let (right_text, right) = generate_expression(random, paths, depth - 1);

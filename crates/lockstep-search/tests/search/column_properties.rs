@@ -308,14 +308,21 @@ fn large_indexes_match_the_model() {
 fn repeated_category_pages_match_the_model() {
     let mut scenario = Scenario::new(3, 50_000);
     for _ in 0..8 {
-        for (category, path) in ["f1", "f2"].into_iter().cartesian_product(["brand", "price", "stock"]) {
+        for (category, path) in
+            ["f1", "f2"].into_iter().cartesian_product(["brand", "price", "stock"])
+        {
             let minimum = i128::from(scenario.random.sample_zipf(3000));
             let (condition, has_category) = generate_equality("family", category);
             let mut matches = scenario.documents.iter().filter(|it| has_category(it)).collect_vec();
-            matches.retain(|it| find_scalars(it, "price").iter().any(|price| price.hundredths >= Some(minimum * 100)));
+            matches.retain(|it| {
+                find_scalars(it, "price")
+                    .iter()
+                    .any(|price| price.hundredths >= Some(minimum * 100))
+            });
             matches.sort_by_cached_key(|document| compute_sort_key(document, "price", "desc"));
             let filter = format!("{condition} AND price >= {minimum}");
-            let body = json!({"filter": filter, "facets": [path], "sort": ["price:desc"], "offset": 20});
+            let body =
+                json!({"filter": filter, "facets": [path], "sort": ["price:desc"], "offset": 20});
             let response = scenario.engine.run_search(body.clone()).unwrap();
             check_facet(&response, &matches, (path, None), &body);
             let expected = json!(matches.iter().skip(20).take(20).collect_vec());

@@ -82,7 +82,12 @@ impl CachedRows {
             }
             if !rows.rows.has_words(words) {
                 Arc::make_mut(&mut rows).rows.add_words(segment, words);
-                cache.entries.insert(segment.document_count(), key, &entry, rows.rows.count_bytes());
+                cache.entries.insert(
+                    segment.document_count(),
+                    key,
+                    &entry,
+                    rows.rows.count_bytes(),
+                );
             }
             return Some(rows.clone());
         }

@@ -86,7 +86,8 @@ impl<'a> RowMatches<'a> {
     ) -> Self {
         let find_lane = |path| Lane::find(segment.columns(), segment.overlay(), path);
         let (mut mask, mut collected) = (source.live_mask.clone(), Collectors::default());
-        let is_large_and_cached = mask.len() * 64 >= MIN_COMPLEMENTED_ROW_COUNT && Arc::strong_count(&source) > 1;
+        let is_large_and_cached =
+            mask.len() * 64 >= MIN_COMPLEMENTED_ROW_COUNT && Arc::strong_count(&source) > 1;
         let mut add_top =
             |lane, direction, count| collected.tops.extend(TopRows::new(lane, direction, count));
         for lane in outputs.facet_paths.iter().filter_map(|path| find_lane(path)) {

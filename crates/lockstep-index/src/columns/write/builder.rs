@@ -1,31 +1,25 @@
 //! Builds a column section from documents that fit in memory.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use compact_str::CompactString;
 use foldhash::HashMap;
-use twox_hash::{XxHash3_64, XxHash3_128};
+use twox_hash::XxHash3_128;
 
 use super::Output;
 use super::dictionary::ValueSource;
 use super::encode::encode_column;
 use super::entries::EntrySource;
+use super::scope::{Part, Scope};
 use crate::columns::layout::*;
 use crate::columns::rows::RowTableBuilder;
 use crate::columns::{ColumnValue, Number, ValueKey, normalize_facet_text, normalize_timestamp};
-use crate::{FlatDocument, FlatElement, FlatValue, Flattener, Settings, iterate_parent_paths};
+use crate::{FlatDocument, FlatField, FlatValue, Flattener, Settings, iterate_parent_paths};
 
 /// The approximate heap bytes of each part of a builder, including those of encoding it.
 const PATH_BYTES: usize = 500;
 const VALUE_BYTES: usize = 160;
 const ENTRY_BYTES: usize = 24;
-
-/// The bytes of an element's key that each of its first values decides. Similar elements then get
-/// adjacent codes, and the postings that a condition selects are contiguous.
-const CLUSTERING_BYTES: [usize; 5] = [2, 2, 1, 1, 1];
-/// The rest of the key is a hash of all values, with 7 bits in each byte.
-const HASH_BYTES: usize = 15;
 
 /// Accumulates the values of filterable, sortable and distinct fields.
 pub(crate) struct ColumnsBuilder<'a> {
@@ -72,21 +66,10 @@ struct ColumnBuilder {
 struct ElementColumnBuilder {
     /// Its strings are the keys of the elements.
     column: ColumnBuilder,
-    /// By the hash of an element's JSON. `None` if it has no value that has a column.
-    known_codes: HashMap<u128, Option<u32>>,
+    /// By the hash of an element's JSON.
+    known_codes: HashMap<u128, u32>,
     /// Its ordinals are the provisional codes of `column`.
     table: TableBuilder,
-}
-
-/// A document, or one element of it.
-#[derive(Clone)]
-struct Scope<'a> {
-    document: FlatDocument<'a>,
-    /// The length of the element's path plus one, or 0 for the document.
-    prefix_length: usize,
-    fields: Range<usize>,
-    /// The index of the first element that may lie inside.
-    first_element: u32,
 }
 
 impl<'a> ColumnsBuilder<'a> {
@@ -104,9 +87,7 @@ impl<'a> ColumnsBuilder<'a> {
         assert!(ordinal >= self.document_count, "ordinal {ordinal} is not ascending");
         self.document_count = ordinal + 1;
         let document = self.flattener.flatten(json);
-        let fields = 0..document.iter().len();
-        let scope = Scope { document, prefix_length: 0, fields, first_element: 0 };
-        self.table.add_scope(&mut self.context, ordinal, scope);
+        self.table.add_scope(&mut self.context, ordinal, Scope::from_document(document));
         document
     }
 
@@ -127,89 +108,59 @@ impl<'a> ColumnsBuilder<'a> {
     }
 }
 
-impl<'a> Scope<'a> {
-    /// Iterates over the objects in arrays that lie in no other array of the scope.
-    fn iterate_array_elements(&self) -> impl Iterator<Item = (u32, FlatElement<'a>)> + use<'a> {
-        let (document, Range { mut start, end }) = (self.document, self.fields.clone());
-        (self.first_element..document.elements().len() as u32)
-            .map(move |index| (index, document.get_element(index)))
-            .take_while(move |(_, element)| element.fields.start < end)
-            .filter(move |(_, element)| {
-                let is_outermost = element.in_array && element.fields.start >= start;
-                start = if is_outermost { element.fields.end } else { start };
-                is_outermost
-            })
-    }
-
-    /// Returns a text that identifies the values that have columns, or `None` if there are none.
-    fn compute_key(&self, settings: &Settings) -> Option<CompactString> {
-        let (mut key, mut content, mut value_count) = (CompactString::default(), Vec::new(), 0);
-        let append_hash = |key: &mut CompactString, hash: u128, byte_count: usize| {
-            key.extend((0..byte_count).map(|index| char::from((hash >> (7 * index)) as u8 & 0x7f)));
-        };
-        for field in self.document.iterate_fields(self.fields.clone()) {
-            let mut paths = iterate_parent_paths(field.path).chain([field.path]).rev();
-            if !paths.any(|path| settings.has_column(path)) {
-                continue;
-            }
-            let (tag, text) = match field.value {
-                FlatValue::String(text) => (0_u8, text),
-                FlatValue::Number(digits) => (1, digits),
-                FlatValue::Bool(value) => (2 + u8::from(value), ""),
-                FlatValue::Null => (4, ""),
-                FlatValue::EmptyArray | FlatValue::EmptyObject => (5, ""),
-            };
-            let mut element = field.element.filter(|&index| index >= self.first_element);
-            while let Some(index) = element {
-                let nested = self.document.get_element(index);
-                let position = (index - self.first_element, nested.path.len(), nested.in_array);
-                content = postcard::to_extend(&Some(position), content).ok()?;
-                element = nested.parent.filter(|&index| index >= self.first_element);
-            }
-            let value = (None::<()>, field.path, field.in_array, tag, text);
-            content = postcard::to_extend(&value, content).ok()?;
-            let byte_count = CLUSTERING_BYTES.get(value_count).copied().unwrap_or(0);
-            append_hash(&mut key, XxHash3_64::oneshot(text.as_bytes()).into(), byte_count);
-            value_count += 1;
-        }
-        append_hash(&mut key, XxHash3_128::oneshot(&content), HASH_BYTES);
-        (value_count > 0).then_some(key)
-    }
-}
-
 impl TableBuilder {
     fn add_scope(&mut self, context: &mut BuildContext, ordinal: u32, scope: Scope<'_>) {
-        let Scope { document, fields: Range { mut start, end }, .. } = scope;
-        for (index, element) in scope.iterate_array_elements() {
-            self.add_values(context, ordinal, &scope, start..element.fields.start, usize::MAX);
-            start = element.fields.end;
-            let (path, fields) = (element.path, element.fields);
-            if self.add_values(context, ordinal, &scope, fields.clone(), path.len()) {
-                let (prefix_length, first_element) = (path.len() + 1, index + 1);
-                let scope = Scope { document, prefix_length, fields, first_element };
-                if !self.element_columns.contains_key(path) {
-                    context.heap_bytes += 2 * PATH_BYTES + path.len();
-                    self.element_columns.insert(path.to_owned(), Default::default());
+        for part in scope.iterate_parts() {
+            let (element, inner) = match part {
+                Part::Values(fields) => {
+                    self.add_values(
+                        context,
+                        ordinal,
+                        &scope,
+                        scope.iterate_fields(fields),
+                        usize::MAX,
+                    );
+                    continue;
                 }
-                let column = self.element_columns.get_mut(path).expect("the column exists");
-                column.add_element(context, ordinal, element.json, scope);
+                Part::Element(element, inner) => (element, inner),
+            };
+            let (path, path_id) = (element.path, element.path_id);
+            if scope.is_flattened() {
+                let fields = scope.iterate_fields(element.fields);
+                if !self.add_values(context, ordinal, &scope, fields, path.len()) {
+                    continue;
+                }
+            } else {
+                let presence = FlatField {
+                    path,
+                    path_id,
+                    in_array: true,
+                    element: None,
+                    value: FlatValue::Null,
+                };
+                self.add_values(context, ordinal, &scope, [presence].into_iter(), path.len());
             }
+            if !self.element_columns.contains_key(path) {
+                context.heap_bytes += 2 * PATH_BYTES + path.len();
+                self.element_columns.insert(path.to_owned(), Default::default());
+            }
+            let column = self.element_columns.get_mut(path).expect("the column exists");
+            column.add_element(context, ordinal, element.json, inner);
         }
-        self.add_values(context, ordinal, &scope, start..end, usize::MAX);
     }
 
-    /// Adds the values at `positions`, which lie in an array whose path has `array_path_length`
-    /// bytes, or in none. Returns whether one has a column.
-    fn add_values(
+    /// Adds `fields`, which lie in an array whose path has `array_path_length` bytes, or in none.
+    /// Returns whether one has a column.
+    fn add_values<'f>(
         &mut self,
         context: &mut BuildContext,
         ordinal: u32,
         scope: &Scope<'_>,
-        positions: Range<usize>,
+        fields: impl Iterator<Item = FlatField<'f>>,
         array_path_length: usize,
     ) -> bool {
         let mut has_column = false;
-        for field in scope.document.iterate_fields(positions) {
+        for field in fields {
             let targets = if scope.prefix_length == 0 {
                 let length = self.dense_targets.len().max(field.path_id as usize + 1);
                 self.dense_targets.resize_with(length, || None);
@@ -218,9 +169,11 @@ impl TableBuilder {
                 self.sparse_targets.entry(field.path_id).or_default()
             };
             let targets = targets.get_or_insert_with(|| {
-                context.heap_bytes += PATH_BYTES + 3 * field.path.len();
-                let (settings, has_column) =
-                    (context.settings, context.settings.has_column(field.path));
+                context.heap_bytes += PATH_BYTES + 10 * field.path.len();
+                let (settings, has_column) = (
+                    context.settings,
+                    !scope.is_flattened() || context.settings.has_column(field.path),
+                );
                 let mut find_column = |path: &str| {
                     self.column_indexes.get(path).copied().unwrap_or_else(|| {
                         context.heap_bytes += PATH_BYTES + path.len();
@@ -299,13 +252,13 @@ impl ElementColumnBuilder {
         let code = *self.known_codes.entry(hash).or_insert_with(|| {
             context.heap_bytes += VALUE_BYTES;
             let next_code = self.column.get_code_count();
-            let code = self.column.intern_text(context, &scope.compute_key(context.settings)?);
+            let code = self.column.intern_text(context, &scope.compute_key(context.settings));
             if code == next_code {
                 self.table.add_scope(context, code, scope);
             }
-            Some(code)
+            code
         });
-        code.inspect(|&code| self.column.add_entry(context, ordinal, code));
+        self.column.add_entry(context, ordinal, code);
     }
 }
 

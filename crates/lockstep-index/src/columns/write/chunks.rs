@@ -12,7 +12,6 @@ use crate::{FlatDocument, Settings};
 
 /// The documents are divided into about this many tasks, within the bounds on a task's length.
 const TASK_COUNT: u32 = 16;
-const MIN_TASK_LENGTH: u32 = 1 << 14;
 const MAX_TASK_LENGTH: u32 = 1 << 19;
 /// A thread ends its chunk when its builder takes this much memory.
 const MAX_BUILDER_BYTES: usize = 48 << 20;
@@ -70,11 +69,13 @@ impl ChunkWriter<'_> {
         (files, settings): (&FileStore, &Settings),
         is_segment: bool,
         (input_count, get_ordinal): (u32, impl Fn(u32) -> u32 + Sync),
+        min_task_length: u32,
         add_documents: impl Fn(&mut ChunkWriter, std::ops::Range<u32>) -> io::Result<T> + Sync,
     ) -> io::Result<Vec<T>> {
         let heap_chunk_bytes = AtomicUsize::new(0);
         let heap_chunk_bytes = is_segment.then_some(&heap_chunk_bytes);
-        let task_length = input_count.div_ceil(TASK_COUNT).clamp(MIN_TASK_LENGTH, MAX_TASK_LENGTH);
+        let task_length =
+            input_count.div_ceil(TASK_COUNT).max(min_task_length).min(MAX_TASK_LENGTH);
         let run_task = |positions: std::ops::Range<u32>| {
             let is_only_task = positions.len() == input_count as usize;
             let mut writer = ChunkWriter {

@@ -11,6 +11,7 @@ mod encode;
 mod entries;
 mod merge;
 mod output;
+mod scope;
 
 pub(crate) use builder::ColumnsBuilder;
 pub(crate) use chunks::ChunkWriter;

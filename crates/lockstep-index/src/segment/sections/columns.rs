@@ -20,6 +20,8 @@ use crate::{Blob, Settings, get_top_level_name};
 const MAX_SCRATCH_HEAP_BYTES: u64 = 6 * (64 << 20);
 /// The lane codes of the row table, which are collected before it is written.
 const LANE_BYTES_PER_DOCUMENT: u64 = 16;
+/// Less JSON is not worth a thread and a merge.
+const MIN_TASK_BYTES: usize = 4 << 20;
 /// A build checks for cancellation after this many documents.
 const DOCUMENTS_PER_CANCELLATION_CHECK: u32 = 1 << 14;
 
@@ -43,8 +45,10 @@ impl SectionFormat for Columns {
             Ok(())
         };
         let context = (builder.files, &builder.schema.settings);
+        let min_task_length = source.estimate_document_count(MIN_TASK_BYTES);
         let documents = (source.document_count(), std::convert::identity);
-        ChunkWriter::write_section(writer, context, true, documents, add_documents).map(drop)
+        ChunkWriter::write_section(writer, context, true, documents, min_task_length, add_documents)
+            .map(drop)
     }
 
     fn merge(
@@ -106,9 +110,18 @@ pub(in crate::segment) fn extend_overlay(
         Ok(fields)
     };
     let (mut section, mut ordinals) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let total_bytes: usize = patches.iter().map(|patch| patch.json.len()).sum();
+    let min_task_length =
+        (patches.len() * MIN_TASK_BYTES / total_bytes.max(1)).clamp(1, 1 << 30) as u32;
     let documents = (patches.len() as u32, |position| patches[position as usize].ordinal);
-    let chunks =
-        ChunkWriter::write_section(&mut section, (files, settings), false, documents, add_patches);
+    let chunks = ChunkWriter::write_section(
+        &mut section,
+        (files, settings),
+        false,
+        documents,
+        min_task_length,
+        add_patches,
+    );
     for (name, list) in
         chunks.expect("the section of a layer is built in memory").into_iter().flatten()
     {
