@@ -88,9 +88,7 @@ fn match_attribute(
         "the column `{column}` could be any of {names:?}; choose one with --map"
     );
     if let Some(name) = names.first() {
-        eprintln!(
-            "The column `{column}` is stored as `{name}`. To keep it apart, pass --map '{column}={column}'."
-        );
+        eprintln!("The column `{column}` is stored as `{name}`.");
         return Ok((*name).clone());
     }
     if is_update {
