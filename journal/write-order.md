@@ -39,6 +39,11 @@ The submitter polls every 250 ms instead of holding one long call. That one mech
 resubmission after a leader change, the proof that the submitter lives, and the reason why waiting
 does not count against the write timeout.
 
+A fault run on an overloaded machine never recovered. Clients timed out and retried, each retry took
+another entry, and each new leader stored all 1,024 payloads at once, so that all timed out: 15,000
+orphan files for 747 tasks. A pass over the queue was also quadratic. A retry now joins the entry of
+its key, and listed writes are stored 32 at a time, oldest first.
+
 ## Abandoned writes
 
 | Signal | Covers |

@@ -72,8 +72,8 @@ pub(super) struct Work {
     /// With the membership epoch in which its majority was counted.
     pub payload: Option<(PayloadRef, u64)>,
     pub arrived_at: Duration,
-    /// Until when storing the payload is retried.
-    pub store_deadline: Instant,
+    /// Until when storing the payload is retried. For a listed write it is set by the first attempt.
+    pub store_deadline: Option<Instant>,
     /// When a listed write is closed, unless its submitter repeats it.
     pub close_at: Instant,
     /// How often a settings change has invalidated the preparation, or this one has yielded.
@@ -94,7 +94,7 @@ impl Entry {
             stage: Stage::Ready,
             payload: None,
             arrived_at: Duration::ZERO,
-            store_deadline: close_at,
+            store_deadline: None,
             close_at,
             restart_count: 0,
             refusal: None,
@@ -136,26 +136,26 @@ impl Entry {
             if upload.is_some() {
                 work.stage = Stage::Unstored(Instant::now());
             }
+            work.store_deadline = (!self.position.is_slow).then_some(deadline);
             (work.cost, work.arrived_at) = (cost, arrived_at);
             work.submission = Some(Arc::new(submission));
-            work.set_store_deadline(deadline);
         }
     }
 }
 
 impl Work {
-    /// Extends `deadline` by the time that copying the payload may take.
-    pub fn set_store_deadline(&mut self, deadline: Instant) {
+    /// Returns the store deadline, which starts with the first call, so that it counts no waiting.
+    pub fn start_store_deadline(&mut self, write_timeout: Duration) -> Instant {
         let size_bytes = self.submission.as_ref().map_or(0, |write| write.get_payload_bytes());
-        self.store_deadline =
-            deadline + Duration::from_secs_f64(size_bytes as f64 / MIN_STORE_BYTES_PER_SECOND);
+        let copy_duration = Duration::from_secs_f64(size_bytes as f64 / MIN_STORE_BYTES_PER_SECOND);
+        *self.store_deadline.get_or_insert(Instant::now() + write_timeout + copy_duration)
     }
 
     /// Gives up the payload's id, which also makes the replicas discard its preparation.
-    pub fn restart_storing(&mut self, deadline: Instant) {
+    pub fn restart_storing(&mut self) {
         if self.payload.take().is_some() {
             self.stage = Stage::Unstored(Instant::now());
-            self.set_store_deadline(deadline);
+            self.store_deadline = None;
         }
     }
 
@@ -164,6 +164,22 @@ impl Work {
             Stage::Storing(id, _) => Some(id),
             _ => self.payload.map(|(payload, _)| payload.id),
         }
+    }
+
+    /// Whether this write is queued, needs its submitter's staged body no longer, and is what a
+    /// client retries with `submission`.
+    pub fn is_repeated_by(&self, submission: &Submission) -> bool {
+        self.submission.as_ref().is_some_and(|own| {
+            own.record.idempotency_key == submission.record.idempotency_key
+                && own.record.authorizing_key_uid == submission.record.authorizing_key_uid
+                && (self.listing, self.intent, submission.intent)
+                    == (Listing::Listed, Intent::Register, Intent::Register)
+                && (self.payload.is_some()
+                    || own
+                        .upload
+                        .as_ref()
+                        .is_none_or(|upload| upload.get_inline_content().is_some()))
+        })
     }
 
     pub fn has_preparation(&self) -> bool {

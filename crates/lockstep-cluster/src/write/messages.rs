@@ -61,6 +61,8 @@ pub(super) enum WriteStatus {
     Queued,
     /// Answers a heartbeat: the write is queued, but this leader has not received its payload.
     Incomplete,
+    /// The request repeats a queued one with the same idempotency key, and continues under its id.
+    Duplicate(RequestId),
     /// A held write that no earlier write blocks, with the last registered task.
     Held(Option<TaskUid>),
 }

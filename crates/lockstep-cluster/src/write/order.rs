@@ -4,7 +4,7 @@
 //! write passes one unless they conflict. The others take one fsync, so the writes behind them on
 //! the same index wait for that instead of reading ids.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lockstep_tasks::{RequestId, TaskType};
 use lockstep_types::WriteSet;
@@ -98,15 +98,19 @@ pub(super) fn decide_writes(
     for offset in 0..positions.len() {
         let (earlier, [position, ..]) = positions.split_at_mut(offset) else { unreachable!() };
         let mut decision = Decision::default();
-        let mut compared_offsets = BTreeSet::<usize>::new();
-        for predecessors in position.index_uids.iter().filter_map(|uid| indexes.get(uid)) {
+        let predecessors_by_index =
+            Vec::from_iter(position.index_uids.iter().filter_map(|uid| indexes.get(uid)));
+        for predecessors in &predecessors_by_index {
             decision.is_deferred |= predecessors.has_fast_write;
             decision.follows_proposal |= predecessors.has_proposal;
             follows_index_change[offset] |= predecessors.has_index_change;
-            compared_offsets
-                .extend(predecessors.slow_offsets.iter().filter(|_| !position.is_proposed));
         }
-        for earlier_offset in compared_offsets {
+        let compared = predecessors_by_index.into_iter().take(if position.is_proposed {
+            0
+        } else {
+            usize::MAX
+        });
+        for &earlier_offset in compared.flat_map(|predecessors| &predecessors.slow_offsets) {
             let conflict = find_conflict(earlier[earlier_offset], position);
             if conflict.is_none() {
                 decision.needs_write_set = true;

@@ -146,6 +146,10 @@ impl SubmitTask {
             request.submission.upload.take_if(|_| is_heartbeat);
             match node.call_leader(request, node.config.write_timeout).await {
                 Ok(WriteStatus::Queued) => (self.submission.is_queued, is_heartbeat) = (true, true),
+                Ok(WriteStatus::Duplicate(request_id)) => {
+                    self.submission.request_id = request_id;
+                    (self.submission.is_queued, is_heartbeat) = (true, true);
+                }
                 Ok(WriteStatus::Incomplete) => is_heartbeat = false,
                 Ok(WriteStatus::Rejected(error)) => return Err(error),
                 Ok(status) => {

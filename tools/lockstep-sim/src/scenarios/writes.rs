@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use lockstep_cluster::{HeldTask, TaskRequest};
 use lockstep_runtime::Clock;
@@ -43,7 +44,12 @@ impl Simulation {
             let request = TaskRequest { custom_metadata: Some(write_id.to_string()), ..request };
             Write::new(request, Some(body.into()))
         });
-        let ((request, body), response) = (writes.begin_attempt(write_id), Response::default());
+        let (request, body) = writes.begin_attempt(write_id);
+        self.submit_request(index, request, body)
+    }
+
+    fn submit_request(&self, index: usize, request: TaskRequest, body: Option<Bytes>) -> Response {
+        let response = Response::default();
         let slot = response.clone();
         self.hosts[index].spawn_operation(|node| async move {
             let body = futures::stream::iter(body.map(Ok)).boxed();
@@ -334,5 +340,54 @@ fn settings_change_yields_to_a_large_write_that_has_a_waiter() {
         let waiter = simulation.send_request(host, create_request(), 0, SMALL_BYTES);
         let uids = [feed, waiter, settings].map(|write| simulation.wait_for_uid(&write));
         assert_eq!(uids, [Ok(2), Ok(3), Ok(4)]);
+    });
+}
+
+#[test]
+fn retry_of_a_queued_write_shares_its_entry_and_outlives_its_submitter() {
+    run_scenario(|simulation, leader, followers| {
+        let held = simulation.hold_deletion(leader);
+        let request = TaskRequest { idempotency_key: Some("key".into()), ..create_request() };
+        simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+        simulation.wait_for_queue_length(leader, 2);
+        let (request, body) = simulation.checker.lock().writes.begin_attempt(2);
+        let retry = simulation.submit_request(followers[1], request, body);
+        let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        simulation.run_steps(WRITE_DURATION, |_| {});
+        assert_eq!(simulation.wait_for_queue_length(leader, 3), Duration::ZERO);
+        simulation.crash_host(followers[0]);
+        simulation.assert_task_count_stays(1);
+        drop(held);
+        assert_eq!([retry, later].map(|write| simulation.wait_for_uid(&write)), [Ok(1), Ok(2)]);
+    });
+}
+
+#[test]
+fn new_leader_stores_the_payloads_of_a_long_queue_a_few_at_a_time() {
+    run_cluster(3, |simulation, leader, followers| {
+        let held = simulation.hold_deletion(followers[0]);
+        let writes = Vec::from_iter(
+            (0..150)
+                .map(|_| simulation.send_request(followers[1], create_request(), 1, SMALL_BYTES)),
+        );
+        simulation.wait_for_queue_length(leader, 151);
+        simulation.run_steps(LEASE_DURATION, |_| {});
+        simulation.crash_host(leader);
+        let term = simulation.get_node(followers[0]).consensus().get_view().term;
+        let count_stores = |simulation: &Simulation| {
+            let payloads = simulation.get_node(followers[0]).payloads().list_payloads();
+            payloads.iter().filter(|(id, _)| id.term > term).count()
+        };
+        let mut previous_count = 0;
+        simulation.run_steps(2 * LEASE_DURATION, |simulation| {
+            let count = count_stores(simulation);
+            assert!(
+                count <= std::mem::replace(&mut previous_count, count) + 32,
+                "{count} payloads"
+            );
+        });
+        assert_eq!(previous_count, 150);
+        drop(held);
+        writes.iter().for_each(|write| assert!(simulation.wait_for_uid(write).is_ok()));
     });
 }

@@ -166,6 +166,12 @@ impl<'a> Session<'a> {
             let error = refusal.map_or_else(build_closed_write_error, |(_, error)| error.clone());
             return Some(Ok(WriteStatus::Rejected(error)));
         }
+        // Otherwise the retries of clients that time out would fill the queue.
+        if let Some(original) =
+            self.entries.iter().find(|entry| entry.work.is_repeated_by(submission))
+        {
+            return Some(Ok(WriteStatus::Duplicate(original.position.id)));
+        }
         let error = if submission.is_abandoned {
             build_abandoned_error()
         } else {
@@ -201,7 +207,7 @@ impl<'a> Session<'a> {
             (Proposal::Register(_), _) => {
                 // The voters changed since the payload's majority, or a predecessor's, was counted.
                 position.is_proposed = false;
-                return work.restart_storing(Instant::now() + self.registrar.config.write_timeout);
+                return work.restart_storing();
             }
             _ => {
                 if work.listing == Listing::Proposed {
@@ -231,7 +237,7 @@ impl<'a> Session<'a> {
             JobResult::Stored(Err(error)) => {
                 let retry_at = Instant::now() + self.registrar.config.raft.heartbeat_interval;
                 work.stage = Stage::Unstored(retry_at);
-                if error == PayloadError::NoSpace || retry_at >= work.store_deadline {
+                if error == PayloadError::NoSpace || Some(retry_at) >= work.store_deadline {
                     self.refuse_write(offset, error.into());
                 }
             }

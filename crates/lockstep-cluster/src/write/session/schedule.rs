@@ -23,6 +23,33 @@ const PACING_INTERVAL: Duration = Duration::from_millis(2);
 /// After this many repeated preparations a write keeps its stale one, so that it cannot starve.
 const MAX_RESTART_COUNT: u32 = 3;
 
+/// The jobs of listed writes that run at once, oldest write first. A new leader would otherwise
+/// store a thousand payloads together, all of which would time out.
+const MAX_LISTED_STORE_COUNT: usize = 32;
+const MAX_WRITE_SET_READ_COUNT: usize = 16;
+
+/// How many more jobs of each kind may start in this pass.
+struct JobAllowance {
+    store_count: usize,
+    read_count: usize,
+}
+
+impl JobAllowance {
+    fn new(entries: &[Entry]) -> Self {
+        let count_entries =
+            |predicate: fn(&Entry) -> bool| entries.iter().filter(|entry| predicate(entry)).count();
+        let store_count = count_entries(|Entry { work, .. }| {
+            work.listing != Listing::Unlisted && matches!(work.stage, Stage::Storing(..))
+        });
+        let read_count =
+            count_entries(|entry| matches!(entry.position.write_set, WriteSetState::Reading));
+        Self {
+            store_count: MAX_LISTED_STORE_COUNT.saturating_sub(store_count),
+            read_count: MAX_WRITE_SET_READ_COUNT.saturating_sub(read_count),
+        }
+    }
+}
+
 impl<'a> Session<'a> {
     /// Returns the time after which the next pass is due, even if nothing happens.
     pub(super) fn schedule_writes(&mut self) -> Duration {
@@ -31,6 +58,7 @@ impl<'a> Session<'a> {
         self.refuse_expired_writes();
         let is_throttled = self.pacer.is_throttled(self.registrar.preparer.count_unapplied_tasks());
         let decisions = self.propose_ready_writes(timestamp, is_throttled);
+        let mut allowance = JobAllowance::new(&self.entries);
         let mut refused_offsets = Vec::new();
         let mut listed_count =
             self.entries.iter().filter(|entry| entry.work.listing != Listing::Unlisted).count();
@@ -49,10 +77,11 @@ impl<'a> Session<'a> {
                 }
                 let write = work.build_queued_write(timestamp).expect("it arrived in this session");
                 (work.listing, listed_count) = (Listing::Proposed, listed_count + 1);
+                work.store_deadline.take_if(|_| matches!(work.stage, Stage::Unstored(_)));
                 self.commands
                     .push((Command::QueueWrite(write.into()), Proposal::Queue(position.id)));
             }
-            self.advance_write(offset, decision);
+            self.advance_write(offset, decision, &mut allowance);
         }
         for offset in refused_offsets.into_iter().rev() {
             self.refuse_write(offset, build_queue_full_error());
@@ -123,13 +152,18 @@ impl<'a> Session<'a> {
     }
 
     /// Starts the next job of a write that is neither proposed nor being closed.
-    fn advance_write(&mut self, offset: usize, decision: Decision) {
+    fn advance_write(&mut self, offset: usize, decision: Decision, allowance: &mut JobAllowance) {
         let is_first = !(decision.is_deferred || decision.is_blocked || decision.follows_proposal);
-        if decision.needs_write_set {
-            self.start_reading_write_set(offset);
+        if decision.needs_write_set && allowance.read_count > 0 {
+            allowance.read_count -= usize::from(self.start_reading_write_set(offset));
         }
+        let is_listed = self.entries[offset].work.listing != Listing::Unlisted;
         match self.entries[offset].work.stage {
-            Stage::Unstored(start_at) if start_at <= Instant::now() => self.start_storing(offset),
+            Stage::Unstored(_) if is_listed && allowance.store_count == 0 => {}
+            Stage::Unstored(start_at) if start_at <= Instant::now() => {
+                allowance.store_count -= usize::from(is_listed);
+                self.start_storing(offset);
+            }
             Stage::Unprepared if is_first => self.start_preparing(offset, decision.has_waiters),
             _ => {}
         }
@@ -163,7 +197,7 @@ impl<'a> Session<'a> {
             && owner.work.restart_count == 0;
         if must_yield {
             owner.work.restart_count += 1;
-            owner.work.restart_storing(Instant::now() + self.registrar.config.write_timeout);
+            owner.work.restart_storing();
         }
         must_yield
     }
@@ -180,9 +214,10 @@ impl<'a> Session<'a> {
     }
 
     fn start_storing(&mut self, offset: usize) {
-        let (context, work) = (&self.registrar.context, &self.entries[offset].work);
+        let (context, work) = (&self.registrar.context, &mut self.entries[offset].work);
         let submission = work.submission.clone().expect("a payload comes with its submission");
-        let (id, deadline) = (self.payload_ids.issue_id(self.term), work.store_deadline);
+        let id = self.payload_ids.issue_id(self.term);
+        let deadline = work.start_store_deadline(self.registrar.config.write_timeout);
         let store = async move {
             let (epoch, voter_sets) = context.consensus.read_state(|state| {
                 (state.membership_epoch(), Vec::from_iter(state.get_required_voter_sets()))
@@ -214,16 +249,16 @@ impl<'a> Session<'a> {
             Stage::Preparing(JobHandle(self.start_job(offset, prepare)));
     }
 
-    /// Does nothing while a large payload is still being stored.
-    fn start_reading_write_set(&mut self, offset: usize) {
+    /// Returns `false` while a large payload is still being stored.
+    fn start_reading_write_set(&mut self, offset: usize) -> bool {
         let (preparer, Entry { position, work }) =
             (&self.registrar.preparer, &mut self.entries[offset]);
-        let Some(submission) = work.submission.clone() else { return };
+        let Some(submission) = work.submission.clone() else { return false };
         let inline_content =
             submission.upload.as_ref().and_then(|upload| upload.get_inline_content());
         let payload = work.payload.map(|(payload, _)| payload);
         if inline_content.is_none() && payload.is_none() {
-            return;
+            return false;
         }
         position.write_set = WriteSetState::Reading;
         let read = async move {
@@ -241,6 +276,7 @@ impl<'a> Session<'a> {
             })
         };
         self.start_job(offset, read_when_current);
+        true
     }
 
     /// Batches the tasks whose `StartBatch` was lost with an earlier leader, and closes payload ids
