@@ -29,6 +29,14 @@ impl BackgroundTasks {
         });
     }
 
+    /// Spawns the task that `build_task` builds from a clone of `owner`.
+    pub fn spawn_with<T, F>(&self, owner: &Arc<T>, build_task: impl FnOnce(Arc<T>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.spawn_task(build_task(owner.clone()));
+    }
+
     /// Returns the message of the first task that panics.
     pub async fn wait_for_panic(&self) -> &str {
         self.first_panic_message.wait().await

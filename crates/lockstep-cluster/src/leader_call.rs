@@ -7,14 +7,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_runtime::{Lane, Request};
+use lockstep_runtime::{Endpoint, Lane, Request, Runtime};
 use lockstep_types::{ApiError, ErrorCode};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use crate::Node;
-use crate::consensus::{ClusterView, ConsensusError};
+use crate::ClusterConfig;
+use crate::consensus::{ClusterView, Consensus, ConsensusError};
 
 /// How often a leader change after a long attempt may extend the deadline of one request.
 const MAX_DEADLINE_EXTENSIONS: u32 = 3;
@@ -61,17 +62,19 @@ fn build_no_quorum_error(cause: impl std::fmt::Display) -> ApiError {
 pub(crate) trait LeaderRequest:
     Clone + Serialize + DeserializeOwned + Send + Sync + 'static
 {
+    /// The component that sends and executes the request.
+    type Handler: Send + Sync + 'static;
     type Output: Serialize + DeserializeOwned + Send + 'static;
     const SERVICE: &'static str;
     const LANE: Lane = Lane::Control;
 
     /// Runs on the caller before each attempt.
-    fn begin_attempt(&mut self, _node: &Node, _view: &ClusterView) {}
+    fn begin_attempt(&mut self, _handler: &Self::Handler, _view: &ClusterView) {}
 
     /// Runs on the leader of `term`, to completion even if the caller has gone.
     fn execute_request(
         self,
-        node: &Node,
+        handler: &Self::Handler,
         term: u64,
         deadline: Instant,
     ) -> impl Future<Output = Result<Self::Output, AttemptError>> + Send;
@@ -93,7 +96,7 @@ impl<R: LeaderRequest> Request for Attempt<R> {
 
 /// The ids of recent attempts. The answer "no effect" must also hold for a duplicated message.
 #[derive(Default)]
-pub(crate) struct RecentAttempts {
+struct RecentAttempts {
     current: BTreeSet<u64>,
     previous: BTreeSet<u64>,
 }
@@ -108,14 +111,35 @@ impl RecentAttempts {
     }
 }
 
-impl Node {
-    pub(crate) fn register_leader_service<R: LeaderRequest>(self: &Arc<Self>) {
-        let node = self.clone();
-        self.endpoint.register_service(move |attempt| node.clone().execute_attempt::<R>(attempt));
+#[derive(Clone)]
+pub(crate) struct LeaderCalls {
+    config: Arc<ClusterConfig>,
+    runtime: Runtime,
+    endpoint: Endpoint,
+    consensus: Consensus,
+    recent_attempts: Arc<Mutex<RecentAttempts>>,
+}
+
+impl LeaderCalls {
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        runtime: Runtime,
+        endpoint: Endpoint,
+        consensus: Consensus,
+    ) -> Self {
+        Self { config, runtime, endpoint, consensus, recent_attempts: Arc::default() }
+    }
+
+    pub fn register_service<R: LeaderRequest>(&self, handler: &Arc<R::Handler>) {
+        let (calls, handler) = (self.clone(), handler.clone());
+        self.endpoint.register_service(move |attempt| {
+            calls.clone().execute_attempt::<R>(handler.clone(), attempt)
+        });
     }
 
     async fn execute_attempt<R: LeaderRequest>(
-        self: Arc<Self>,
+        self,
+        handler: Arc<R::Handler>,
         attempt: Attempt<R>,
     ) -> Result<R::Output, AttemptError> {
         let Attempt { attempt_id, term, remaining_duration, request } = attempt;
@@ -125,12 +149,14 @@ impl Node {
         if !self.consensus.get_view().is_active_leader(term) {
             return Err(ConsensusError::NotLeader.into());
         }
-        request.execute_request(&self, term, Instant::now() + remaining_duration).await
+        // Unboxed, the nested futures come close to the compiler's recursion limit.
+        Box::pin(request.execute_request(&handler, term, Instant::now() + remaining_duration)).await
     }
 
     /// Has the leader execute `request`, retrying for `retry_timeout`.
-    pub(crate) async fn call_leader<R: LeaderRequest>(
+    pub async fn call_leader<R: LeaderRequest>(
         &self,
+        handler: &Arc<R::Handler>,
         request: R,
         retry_timeout: Duration,
     ) -> Result<R::Output, ApiError> {
@@ -142,7 +168,7 @@ impl Node {
             let view = self.consensus.wait_for_view(|view| view.get_leader().is_some());
             let Ok(view) = timeout_at(deadline, view).await else { break };
             let started_at = Instant::now();
-            let result = self.send_attempt(request.clone(), &view, deadline).await;
+            let result = self.send_attempt(handler, request.clone(), &view, deadline).await;
             let was_interrupted =
                 matches!(result, Err(AttemptError::NotLeader | AttemptError::OutcomeUnknown));
             match result {
@@ -184,18 +210,19 @@ impl Node {
 
     async fn send_attempt<R: LeaderRequest>(
         &self,
+        handler: &Arc<R::Handler>,
         mut request: R,
         view: &ClusterView,
         deadline: Instant,
     ) -> Result<R::Output, AttemptError> {
-        request.begin_attempt(self, view);
+        request.begin_attempt(handler, view);
         let remaining_duration = deadline.saturating_duration_since(Instant::now());
         let response_margin = self.config.raft.election_timeout;
         let call_timeout = remaining_duration + response_margin;
         let attempt_id = self.runtime.random.generate_u64();
         let attempt = Attempt { attempt_id, term: view.term, remaining_duration, request };
         if view.leader_id == Some(view.node_id) {
-            let execution = tokio::spawn(self.to_arc().execute_attempt(attempt));
+            let execution = tokio::spawn(self.clone().execute_attempt(handler.clone(), attempt));
             let result = timeout(call_timeout, execution).await;
             return result.ok().and_then(Result::ok).unwrap_or(Err(AttemptError::OutcomeUnknown));
         }

@@ -15,6 +15,7 @@ mod leader_call;
 pub mod lease;
 mod membership;
 mod node;
+mod node_context;
 pub mod read;
 mod read_barrier;
 pub mod replica;
@@ -27,6 +28,7 @@ mod write;
 
 pub use components::ReplicaComponents;
 pub use config::{ClusterConfig, RaftConfig};
-pub use node::{Node, StartError};
+pub use consensus::StartError;
+pub use node::Node;
 pub use status::{ClusterStatus, MemberStatus, NodeStatus, PayloadStoreStatus, QueuedWriteStatus};
 pub use write::{ClientState, HeldTask, TaskRequest};

@@ -1,49 +1,33 @@
 //! One cluster node: its startup, its background tasks and its shutdown.
 
-use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use lockstep_payload::{PayloadError, PayloadStore};
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use lockstep_payload::PayloadStore;
 use lockstep_runtime::{Endpoint, Runtime};
-use lockstep_tasks::{PayloadStatus, TaskState};
-use lockstep_types::IndexEngine;
-use parking_lot::Mutex;
+use lockstep_tasks::{ApiKey, ApiKeyChange, PayloadStatus, TaskState, TaskSummary};
+use lockstep_types::{ApiError, IndexEngine, TaskUid};
 use tokio::time::Instant;
 
 use crate::ClusterConfig;
 use crate::background_tasks::BackgroundTasks;
-use crate::backup::{BackupSource, ChangeBackups, run_pin_expiry};
+use crate::backup::BackupSource;
 use crate::components::ReplicaComponents;
-use crate::consensus::{ClusterView, Consensus, StoreError};
-use crate::leader_call::RecentAttempts;
-use crate::membership::run_version_changes;
+use crate::consensus::{ClusterView, Consensus, StartError};
+use crate::leader_call::LeaderCalls;
+use crate::membership::Membership;
+use crate::node_context::NodeContext;
+use crate::read_barrier::{pass_read_barrier, register_read_barrier_service};
 use crate::replica::ApplierPhase;
-use crate::write::{Registrar, register_write_services};
-
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error("invalid configuration: {0}")]
-    Config(String),
-    #[error("cannot open {}", path.display())]
-    Store { path: PathBuf, source: StoreError },
-    #[error("cannot open the payload store")]
-    Payloads(#[from] PayloadError),
-}
+use crate::write::{self, HeldTask, TaskRequest, Writer};
 
 pub struct Node {
-    pub(crate) config: Arc<ClusterConfig>,
-    pub(crate) runtime: Runtime,
-    pub(crate) endpoint: Endpoint,
-    pub(crate) consensus: Consensus,
-    pub(crate) payloads: PayloadStore,
-    pub(crate) replica: ReplicaComponents,
-    pub(crate) registrar: Registrar,
-    pub(crate) recent_attempts: Mutex<RecentAttempts>,
-    /// Held by the leader throughout each membership change.
-    pub(crate) membership_lock: tokio::sync::Mutex<()>,
-    backups: BackupSource,
+    context: Arc<NodeContext>,
+    writer: Arc<Writer>,
+    membership: Membership,
+    backups: Arc<BackupSource>,
     background_tasks: BackgroundTasks,
-    weak_self: Weak<Self>,
 }
 
 impl Node {
@@ -86,53 +70,41 @@ impl Node {
             payloads.clone(),
             engine,
         );
-        let registrar = Registrar::new(config.clone(), &replica);
-        let node = Arc::new_cyclic(|weak_self| Self {
+        let leader_calls =
+            LeaderCalls::new(config.clone(), runtime.clone(), endpoint.clone(), consensus.clone());
+        let context = Arc::new(NodeContext {
             config,
             runtime,
             endpoint,
             consensus,
             payloads,
             replica,
-            registrar,
-            recent_attempts: Mutex::default(),
-            membership_lock: Default::default(),
-            backups: BackupSource::default(),
-            background_tasks: BackgroundTasks::default(),
-            weak_self: weak_self.clone(),
+            leader_calls,
         });
-        register_write_services(&node);
-        node.register_read_barrier_service();
-        node.register_membership_services();
-        node.register_leader_service::<ChangeBackups>();
-        BackupSource::register_service(&node);
-        node.spawn_task(|node| node.consensus.clone().run());
-        node.spawn_task(async |node| node.follow_membership().await);
-        node.spawn_task(async |node| node.registrar.run().await);
-        node.spawn_task(async |node| node.run_admission_requests().await);
-        node.spawn_task(async |node| node.run_member_probes().await);
-        node.spawn_task(async |node| node.run_voter_changes().await);
-        node.spawn_task(async |node| run_version_changes(&node.config, &node.consensus).await);
-        node.spawn_task(async |node| node.run_leader_watchdog().await);
-        node.spawn_task(async |node| node.backups.run_expiry(&node).await);
-        node.spawn_task(async |node| run_pin_expiry(&node).await);
-        Ok(node)
+        let background_tasks = BackgroundTasks::default();
+        register_read_barrier_service(&context);
+        let writer = write::start_writer(&context, &background_tasks);
+        let membership = Membership::start(&context, &background_tasks);
+        let backups = BackupSource::start(&writer, &background_tasks);
+        background_tasks.spawn_task(context.consensus.clone().run());
+        background_tasks.spawn_with(&context, async |node| follow_membership(&node).await);
+        Ok(Arc::new(Self { context, writer, membership, backups, background_tasks }))
     }
 
     pub fn config(&self) -> &ClusterConfig {
-        &self.config
+        &self.context.config
     }
 
     pub fn consensus(&self) -> &Consensus {
-        &self.consensus
+        &self.context.consensus
     }
 
     pub fn endpoint(&self) -> &Endpoint {
-        &self.endpoint
+        &self.context.endpoint
     }
 
     pub fn runtime(&self) -> &Runtime {
-        &self.runtime
+        &self.context.runtime
     }
 
     pub fn backups(&self) -> &BackupSource {
@@ -140,32 +112,90 @@ impl Node {
     }
 
     pub fn payloads(&self) -> &PayloadStore {
-        &self.payloads
+        &self.context.payloads
     }
 
     pub fn replica(&self) -> &ReplicaComponents {
-        &self.replica
+        &self.context.replica
     }
 
     /// Reads the local task state. Raft applies no entry while `reader` runs.
     pub fn read_state<T>(&self, reader: impl FnOnce(&TaskState) -> T) -> T {
-        self.consensus.read_state(reader)
+        self.context.consensus.read_state(reader)
     }
 
     /// Returns `TaskState::api_key_revision` without taking a lock.
     pub fn get_api_key_revision(&self) -> u64 {
-        self.consensus.get_api_key_revision()
+        self.context.consensus.get_api_key_revision()
+    }
+
+    /// Registers a task through the leader, exactly once. `body` becomes its payload; an error of
+    /// that stream aborts the write. `build_details` runs after the end of `body` and returns the
+    /// task's initial `details` JSON object. Dropping the future is safe.
+    pub fn submit_task(
+        &self,
+        request: TaskRequest,
+        body: Option<BoxStream<'_, Result<Bytes, ApiError>>>,
+        build_details: impl FnOnce() -> Option<String> + Send,
+    ) -> impl Future<Output = Result<TaskSummary, ApiError>> {
+        self.writer.submit_task(request, body, build_details)
+    }
+
+    /// Queues a task without a payload on `index_uids`, and returns once every earlier write to them
+    /// is registered. Later writes to them wait for the result.
+    pub fn hold_task(
+        &self,
+        request: TaskRequest,
+        index_uids: Vec<String>,
+        details_json: Option<String>,
+    ) -> impl Future<Output = Result<HeldTask, ApiError>> {
+        self.writer.hold_task(request, index_uids, details_json)
+    }
+
+    /// Commits `change` and waits until every lease holder has applied it. Returns the key that
+    /// was created or updated.
+    pub async fn update_api_key(
+        &self,
+        change: ApiKeyChange,
+        authorizing_key_uid: Option<String>,
+    ) -> Result<Option<ApiKey>, ApiError> {
+        write::update_api_key(&self.context, change, authorizing_key_uid).await
+    }
+
+    /// Fails an unfinished task on every replica.
+    pub async fn fail_task(&self, task_uid: TaskUid) -> Result<(), ApiError> {
+        write::fail_task(&self.context, task_uid).await
+    }
+
+    /// Waits until the local task state includes every entry committed before the call (I5).
+    /// Returns `false` if no leader confirms that in time, so that the state may be stale. It waits
+    /// out an election, but fails at once on a node that has long been without a leader.
+    pub async fn pass_read_barrier(&self) -> bool {
+        pass_read_barrier(&self.context).await
+    }
+
+    /// Removes the member `name` from the cluster (I9).
+    pub fn remove_member(&self, name: &str) -> impl Future<Output = Result<(), ApiError>> {
+        self.membership.remove_member(name)
+    }
+
+    /// Moves leadership to `target`, or to the most up-to-date voter. Returns the leader's name.
+    pub fn transfer_leadership(
+        &self,
+        target: Option<&str>,
+    ) -> impl Future<Output = Result<String, ApiError>> {
+        self.membership.transfer_leadership(target)
     }
 
     /// Waits a short time for the index to load or for a lease holder to forward to, so that the
     /// first requests after a restart are delayed instead of refused.
     pub async fn wait_for_startup(&self) {
-        let deadline = Instant::now() + self.config.raft.election_timeout * 2;
+        let deadline = Instant::now() + self.context.config.raft.election_timeout * 2;
         while Instant::now() < deadline
-            && (self.replica.inspector.get_status().phase == ApplierPhase::Loading
-                || self.replica.reads.check_health().is_err())
+            && (self.context.replica.inspector.get_status().phase == ApplierPhase::Loading
+                || self.context.replica.reads.check_health().is_err())
         {
-            tokio::time::sleep(self.config.raft.heartbeat_interval / 2).await;
+            tokio::time::sleep(self.context.config.raft.heartbeat_interval / 2).await;
         }
     }
 
@@ -174,50 +204,42 @@ impl Node {
     pub async fn wait_for_panic(&self) -> &str {
         tokio::select! {
             message = self.background_tasks.wait_for_panic() => message,
-            message = self.replica.background_tasks.wait_for_panic() => message,
+            message = self.context.replica.background_tasks.wait_for_panic() => message,
         }
     }
 
     /// First step of a graceful shutdown: hands over leadership and releases the read lease. The
     /// node still serves every request, so the caller drains its connections afterward.
     pub async fn begin_shutdown(&self) {
-        self.resign_leadership().await;
-        self.replica.leases.release_lease().await;
+        self.membership.resign_leadership().await;
+        self.context.replica.leases.release_lease().await;
     }
 
     /// Commits a last checkpoint, stops all background tasks and closes the stores.
     pub async fn shut_down(&self) {
-        self.replica.shut_down().await;
+        self.context.replica.shut_down().await;
         // The sync only shortens the next start, so a failing disk must not block the shutdown.
-        let sync = tokio::time::timeout(self.config.raft.call_timeout, self.consensus.sync_state());
+        let sync = tokio::time::timeout(
+            self.context.config.raft.call_timeout,
+            self.context.consensus.sync_state(),
+        );
         if sync.await.is_err() {
             tracing::warn!("the task state was not synced; the next start replays the log");
         }
-        self.endpoint.close();
+        self.context.endpoint.close();
         self.background_tasks.stop_tasks().await;
-        self.consensus.close().await;
+        self.context.consensus.close().await;
     }
+}
 
-    pub(crate) fn to_arc(&self) -> Arc<Self> {
-        self.weak_self.upgrade().expect("a node exists only inside its `Arc`")
-    }
-
-    fn spawn_task<F>(&self, build_task: impl FnOnce(Arc<Self>) -> F)
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        self.background_tasks.spawn_task(build_task(self.to_arc()));
-    }
-
-    async fn follow_membership(&self) {
-        let mut views = self.consensus.watch_view();
-        views.mark_changed();
-        while views.changed().await.is_ok() {
-            let view = self.consensus.get_view();
-            set_payload_members(&self.payloads, &view);
-            let members = view.members.values().map(|m| (m.name.as_str(), m.address.as_str()));
-            self.endpoint.set_members(&self.config.name, members);
-        }
+async fn follow_membership(node: &NodeContext) {
+    let mut views = node.consensus.watch_view();
+    views.mark_changed();
+    while views.changed().await.is_ok() {
+        let view = node.consensus.get_view();
+        set_payload_members(&node.payloads, &view);
+        let members = view.members.values().map(|m| (m.name.as_str(), m.address.as_str()));
+        node.endpoint.set_members(&node.config.name, members);
     }
 }
 

@@ -97,18 +97,18 @@ pub struct ClusterStatus {
 impl Node {
     /// Describes this node without network access.
     pub fn get_node_status(&self) -> NodeStatus {
-        self.build_node_status(&self.consensus.get_view())
+        self.build_node_status(&self.consensus().get_view())
     }
 
     /// Describes this node and asks every member for its status, with a short timeout.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
-        let view = self.consensus.get_view();
+        let view = self.consensus().get_view();
         let peers = join_all(view.members.iter().map(|(id, member)| async {
-            let peer = self.consensus.describe_peer(&member.address).await;
+            let peer = self.consensus().describe_peer(&member.address).await;
             peer.ok().filter(|peer| peer.view.node_id == *id)
         }));
         let (mut replication, peers) =
-            join(self.replica.inspector.get_replication_status(), peers).await;
+            join(self.replica().inspector.get_replication_status(), peers).await;
         let members = view.members.iter().zip(peers).map(|((id, member), peer)| MemberStatus {
             is_verified: peer.as_ref().map(|peer| peer.is_verified),
             storage_error: peer.and_then(|peer| peer.storage_error),
@@ -129,7 +129,7 @@ impl Node {
     }
 
     fn list_queued_writes(&self) -> Vec<QueuedWriteStatus> {
-        let now = self.replica.context.clock.get_time_micros();
+        let now = self.replica().context.clock.get_time_micros();
         let build_status = |write: &lockstep_tasks::QueuedWrite| QueuedWriteStatus {
             request_id: format!("{:032x}", write.request_id),
             index_uids: write.index_uids.clone(),
@@ -143,24 +143,24 @@ impl Node {
     }
 
     fn build_node_status(&self, view: &ClusterView) -> NodeStatus {
-        let replica = self.replica.inspector.get_status();
+        let replica = self.replica().inspector.get_status();
         NodeStatus {
-            name: self.config.name.clone(),
+            name: self.config().name.clone(),
             id: format!("{:016x}", view.node_id),
-            cluster_id: self.endpoint.get_cluster_id().map(|id| format!("{id:032x}")),
+            cluster_id: self.endpoint().get_cluster_id().map(|id| format!("{id:032x}")),
             role: view.role,
             leader: view.get_leader().map(|leader| leader.name.clone()),
             term: view.term,
             cluster_version: self.read_state(TaskState::cluster_version),
             last_applied_task_uid: replica.last_applied_task_uid,
             last_registered_task_uid: self.read_state(TaskState::last_task_uid),
-            log: self.consensus.get_log_status(),
-            membership_blocker: self.consensus.get_membership_blocker(),
-            storage_error: self.consensus.get_storage_error(),
-            quorum: self.consensus.get_quorum_status(),
-            forked_history: self.consensus.get_forked_history(),
+            log: self.consensus().get_log_status(),
+            membership_blocker: self.consensus().get_membership_blocker(),
+            storage_error: self.consensus().get_storage_error(),
+            quorum: self.consensus().get_quorum_status(),
+            forked_history: self.consensus().get_forked_history(),
             backup_age_seconds: self.read_state(|state| state.backups().covered_until).map(
-                |time| self.runtime.clock.get_wall_time_micros().saturating_sub(time) / 1_000_000,
+                |time| self.runtime().clock.get_wall_time_micros().saturating_sub(time) / 1_000_000,
             ),
             payload_store: self.get_payload_store_status(),
             replica,
@@ -168,8 +168,8 @@ impl Node {
     }
 
     fn get_payload_store_status(&self) -> PayloadStoreStatus {
-        let usage = self.payloads.get_usage();
-        let mut unreferenced = self.payloads.list_payloads();
+        let usage = self.payloads().get_usage();
+        let mut unreferenced = self.payloads().list_payloads();
         self.read_state(|state| {
             unreferenced.retain(|(id, _)| {
                 !matches!(state.get_payload_status(*id), PayloadStatus::Retained(_))

@@ -26,7 +26,7 @@ enum Command {
     /// Copy a backup of a running cluster to a directory
     Backup(client::backup::BackupOptions),
     /// Found a new cluster from a backup, in an empty data directory
-    Restore(Box<serve::recovery::RestoreOptions>),
+    Restore(Box<client::recovery::RestoreOptions>),
     /// Rebuild one index from a backup, and put it into the running cluster
     RestoreIndex(client::restore_index::RestoreIndexOptions),
     /// Inspect and administer a cluster
@@ -52,7 +52,7 @@ fn main() -> ExitCode {
     let result = match Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()) {
         Command::Serve(options) => serve::run_node(*options),
         Command::Backup(options) => client::backup::create_backup(options),
-        Command::Restore(options) => serve::recovery::restore_backup(*options),
+        Command::Restore(options) => client::recovery::restore_backup(*options),
         Command::RestoreIndex(options) => client::restore_index::restore_index(options),
         Command::Dev(options) => dev::run_cluster(options),
         Command::Cluster(command) => client::cluster::run_cluster_command(command),

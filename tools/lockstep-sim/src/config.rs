@@ -26,10 +26,6 @@ pub fn format_host_name(host_index: usize) -> String {
     format!("n{host_index}")
 }
 
-pub fn parse_host_index(name: &str) -> usize {
-    name[1..].parse().expect("every address comes from `format_host_name`")
-}
-
 pub fn create_peers(host_indexes: impl IntoIterator<Item = usize>) -> BTreeMap<String, String> {
     host_indexes.into_iter().map(format_host_name).map(|name| (name.clone(), name)).collect()
 }

@@ -25,6 +25,8 @@ use crate::environment::{DiskImage, SimulatedDisk};
 pub const PANICKING_INDEX: &str = "panicking";
 /// A task for this index fails with an error that its input causes.
 pub const INVALID_INDEX: &str = "invalid";
+/// Every request body contains this text.
+pub const PAYLOAD_MARKER: &str = "<document>";
 const RECORDS_PER_FILE: usize = 16;
 const MANIFEST_PATH: &str = "/data/indexes/manifest";
 
@@ -77,7 +79,7 @@ pub enum PreparationFault {
 
 /// A body writes one of three documents, selected by the number behind its first marker.
 pub fn parse_document_id(body: &[u8]) -> Option<u64> {
-    let rest = body.strip_prefix(crate::checker::PAYLOAD_MARKER.as_bytes())?;
+    let rest = body.strip_prefix(PAYLOAD_MARKER.as_bytes())?;
     let digits = rest.iter().take_while(|byte| byte.is_ascii_digit());
     Some(digits.map(|digit| u64::from(digit - b'0')).sum::<u64>() % 3)
 }

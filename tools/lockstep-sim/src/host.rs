@@ -194,7 +194,7 @@ impl Host {
         process.tokio.spawn(async move {
             match start.await {
                 Ok(started) => {
-                    crate::searches::register_read_handler(&started, engine);
+                    crate::model_search::register_read_handler(&started, engine);
                     drop(node.set(started));
                 }
                 Err(error) => {

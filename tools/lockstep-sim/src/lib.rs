@@ -16,6 +16,8 @@ mod faults;
 mod host;
 #[cfg(test)]
 mod index_storage;
+mod model_search;
+mod run;
 #[cfg(test)]
 mod scenarios;
 mod searches;
@@ -48,7 +50,7 @@ thread_local! {
 
 /// Runs one simulation. The error describes the first violated invariant or panic.
 pub fn run_seed(seed: u64) -> Result<RunSummary, String> {
-    run_isolated(seed, move || simulation::Simulation::new(seed).run_to_end())
+    run_isolated(seed, move || run::run_simulation(seed))
 }
 
 fn run_isolated<T: Send + 'static>(

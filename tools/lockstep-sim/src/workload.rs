@@ -11,8 +11,8 @@ use lockstep_cluster::TaskRequest;
 use lockstep_tasks::{ApiKey, ApiKeyChange, TaskFilter, TaskOperation};
 use lockstep_types::{ApiError, DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
 
-use crate::checker::{PAYLOAD_MARKER, Write};
-use crate::engine::{INVALID_INDEX, PANICKING_INDEX};
+use crate::checker::Write;
+use crate::engine::{INVALID_INDEX, PANICKING_INDEX, PAYLOAD_MARKER};
 use crate::environment::SeededRandom;
 use crate::host::{Host, Outage, STEP_DURATION};
 use crate::searches::start_random_search;

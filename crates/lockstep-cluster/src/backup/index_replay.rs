@@ -1,6 +1,7 @@
 //! The last step of `lockstep restore-index`: brings a rebuilt copy of an index up to date with the
 //! tasks that arrived meanwhile, and swaps it in without losing a write.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,9 @@ use serde_json::json;
 use tokio::time::{Instant, timeout};
 
 use super::timeline::{describe_move, moves_index};
-use crate::{Node, TaskRequest};
+use crate::node_context::NodeContext;
+use crate::read_barrier::pass_read_barrier;
+use crate::write::{TaskRequest, Writer};
 
 /// A call returns its progress after replaying for this long.
 const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(2);
@@ -45,14 +48,13 @@ pub struct ReplayProgress {
     pub swap_task_uid: Option<TaskUid>,
 }
 
-/// Registers a copy of each later task of the index for the copy of the index.
-pub async fn replay_index_tasks(
-    node: &Node,
+pub(super) async fn replay_index_tasks(
+    writer: &Arc<Writer>,
     request: ReplayRequest,
 ) -> Result<ReplayProgress, ApiError> {
     let progress = ReplayProgress { next_task_uid: request.next_task_uid, ..Default::default() };
-    let mut replay = IndexReplay { node, request, progress };
-    if !node.pass_read_barrier().await {
+    let mut replay = IndexReplay { node: &writer.node, writer, request, progress };
+    if !pass_read_barrier(&writer.node).await {
         return Err(ApiError::new(ErrorCode::NoQuorum, "This node reaches no leader."));
     }
     let started_at = Instant::now();
@@ -67,7 +69,8 @@ pub async fn replay_index_tasks(
 }
 
 struct IndexReplay<'a> {
-    node: &'a Node,
+    node: &'a NodeContext,
+    writer: &'a Arc<Writer>,
     request: ReplayRequest,
     progress: ReplayProgress,
 }
@@ -80,7 +83,7 @@ impl IndexReplay<'_> {
         let held_uids = vec![indexes.0.clone()];
         let swaps = vec![IndexSwap { indexes, rename: false }];
         let request = self.build_request(IndexOperation::SwapIndexes { swaps }, "swap");
-        let held = match self.node.hold_task(request, held_uids, Some(details)).await {
+        let held = match self.writer.hold_task(request, held_uids, Some(details)).await {
             // An earlier request has registered the swap, and the next one finds it finished.
             Err(error) if error.code == ErrorCode::IdempotencyKeyReused => return Ok(()),
             result => result?,
@@ -153,7 +156,7 @@ impl IndexReplay<'_> {
         });
         let request = self.build_request(operation, &task.uid.to_string());
         let request = TaskRequest { original_enqueued_at, ..request };
-        self.node.submit_task(request, body, || None).await.map(drop)
+        self.writer.submit_task(request, body, || None).await.map(drop)
     }
 
     fn build_request(&self, operation: IndexOperation, label: &str) -> TaskRequest {

@@ -31,12 +31,10 @@ pub use format::{
     decode_record, encode_record,
 };
 pub use founding::{RecoveryReport, RestorePlan, StoppedNode};
-pub use index_replay::{ReplayProgress, ReplayRequest, replay_index_tasks};
+pub use index_replay::{ReplayProgress, ReplayRequest};
 use lockstep_payload::PayloadError;
 use lockstep_types::versions::UnsupportedVersion;
 use lockstep_types::{EngineError, TaskUid};
-pub use pins::update_backups;
-pub(crate) use pins::{ChangeBackups, run_pin_expiry};
 pub use source::BackupSource;
 pub use timeline::{IndexSelection, Timeline};
 

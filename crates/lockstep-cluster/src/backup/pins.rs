@@ -1,25 +1,27 @@
 //! Changes to the replicated record of backups, and the expiry of abandoned pins.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use lockstep_tasks::{Command, UpdateBackups};
 use lockstep_types::{ApiError, BatchUid, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::Node;
 use crate::leader_call::{AttemptError, LeaderRequest};
+use crate::node_context::NodeContext;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ChangeBackups(UpdateBackups);
+pub(super) struct ChangeBackups(UpdateBackups);
 
 impl LeaderRequest for ChangeBackups {
+    type Handler = NodeContext;
     type Output = (BatchUid, TaskUid);
     const SERVICE: &'static str = "backup.update";
 
     async fn execute_request(
         self,
-        node: &Node,
+        node: &NodeContext,
         term: u64,
         _deadline: Instant,
     ) -> Result<Self::Output, AttemptError> {
@@ -29,17 +31,16 @@ impl LeaderRequest for ChangeBackups {
     }
 }
 
-/// Commits `update`. Returns the first batch and the first task that the cluster then retains.
-pub async fn update_backups(
-    node: &Node,
+pub(super) async fn update_backups(
+    node: &Arc<NodeContext>,
     update: UpdateBackups,
 ) -> Result<(BatchUid, TaskUid), ApiError> {
-    node.call_leader(ChangeBackups(update), node.config.write_timeout).await
+    node.leader_calls.call_leader(node, ChangeBackups(update), node.config.write_timeout).await
 }
 
 /// While this node leads, removes the pins that were not renewed for the pin timeout, and those that
 /// hold more payloads than the retention budget. Never returns.
-pub(crate) async fn run_pin_expiry(node: &Node) {
+pub(super) async fn run_pin_expiry(node: &NodeContext) {
     let config = &node.config.replica;
     // Each pin's renewal count, and when this node first saw it.
     let mut renewals = BTreeMap::<u64, (u64, Instant)>::new();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_runtime::{Lane, Priority, Request};
-use lockstep_tasks::TaskState;
+use lockstep_tasks::{TaskState, UpdateBackups};
 use lockstep_types::versions::TASK_STORE;
 use lockstep_types::{
     ApiError, BatchUid, Checkpoint, ErrorCode, IndexFile, PayloadRef, SharedBytes, TaskUid,
@@ -20,7 +20,12 @@ use super::format::{
     ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest,
     compute_hash, to_file,
 };
-use crate::Node;
+use super::index_replay::{ReplayProgress, ReplayRequest, replay_index_tasks};
+use super::pins::{ChangeBackups, run_pin_expiry, update_backups};
+use crate::background_tasks::BackgroundTasks;
+use crate::node_context::NodeContext;
+use crate::read_barrier::pass_read_barrier;
+use crate::write::Writer;
 
 /// A backup is closed after this long without a request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -66,55 +71,84 @@ fn build_unavailable_error(cause: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::ReplicaUnavailable, message)
 }
 
-#[derive(Default)]
 pub struct BackupSource {
+    node: Arc<NodeContext>,
+    writer: Arc<Writer>,
     /// Each open backup by id, with the time of its last request.
     open_backups: Mutex<BTreeMap<u64, (Arc<OpenBackup>, Instant)>>,
 }
 
 impl BackupSource {
-    pub(crate) fn register_service(node: &Arc<Node>) {
-        let handler = node.clone();
-        node.endpoint.register_service(move |request: AccessBackup| {
-            let node = handler.clone();
-            async move { node.backups().access_own_backup(&node, request).await }
+    pub(crate) fn start(writer: &Arc<Writer>, tasks: &BackgroundTasks) -> Arc<Self> {
+        let node = &writer.node;
+        let source = Arc::new(Self {
+            node: node.clone(),
+            writer: writer.clone(),
+            open_backups: Mutex::default(),
         });
+        let handler = source.clone();
+        node.endpoint.register_service(move |request: AccessBackup| {
+            let source = handler.clone();
+            async move { source.access_own_backup(request).await }
+        });
+        node.leader_calls.register_service::<ChangeBackups>(node);
+        tasks.spawn_with(&source, async |source| source.run_expiry().await);
+        tasks.spawn_with(node, async |node| run_pin_expiry(&node).await);
+        source
+    }
+
+    /// Commits `update`. Returns the first batch and the first task that the cluster then retains.
+    pub async fn update_backups(
+        &self,
+        update: UpdateBackups,
+    ) -> Result<(BatchUid, TaskUid), ApiError> {
+        update_backups(&self.node, update).await
+    }
+
+    /// Registers a copy of each later task of the index for the copy of the index.
+    pub async fn replay_index_tasks(
+        &self,
+        request: ReplayRequest,
+    ) -> Result<ReplayProgress, ApiError> {
+        replay_index_tasks(&self.writer, request).await
     }
 
     /// Opens a backup of every task that was acknowledged before the call, or, without a leader,
     /// of every task that this node knows to be committed.
-    pub async fn open_backup(&self, node: &Node) -> Result<BackupManifest, ApiError> {
+    pub async fn open_backup(&self) -> Result<BackupManifest, ApiError> {
         self.check_capacity()?;
-        let started_at = node.runtime.clock.get_wall_time_micros();
-        let is_stale = !node.pass_read_barrier().await;
-        if is_stale && node.read_state(|state| state.last_task_uid().is_none()) {
+        let started_at = self.node.runtime.clock.get_wall_time_micros();
+        let is_stale = !pass_read_barrier(&self.node).await;
+        if is_stale && self.node.read_state(|state| state.last_task_uid().is_none()) {
             return Err(build_unavailable_error("it has no task and reaches no leader"));
         }
-        let checkpoint = node.replica.snapshot_server.get_verified_checkpoint();
+        let checkpoint = self.node.replica.snapshot_server.get_verified_checkpoint();
         let next_task_uid =
             checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.position.task_uid + 1);
         let mut payloads = CollectedPayloads { next_task_uid, contents: Vec::new() };
         // The retention floor keeps moving during the export, so payloads are collected meanwhile.
-        let mut export = std::pin::pin!(node.consensus.export_task_state());
+        let mut export = std::pin::pin!(self.node.consensus.export_task_state());
         let records = loop {
-            collect_payloads(node, &mut payloads).await?;
-            let interval = node.config.replica.retention_interval / 4;
+            collect_payloads(&self.node, &mut payloads).await?;
+            let interval = self.node.config.replica.retention_interval / 4;
             if let Ok(result) = tokio::time::timeout(interval, &mut export).await {
                 break result.map_err(build_unavailable_error)?;
             }
         };
-        collect_payloads(node, &mut payloads).await?;
+        collect_payloads(&self.node, &mut payloads).await?;
 
         let hashed_records = records.clone();
-        let hash =
-            node.runtime.run_blocking(Priority::Background, move || compute_hash(&hashed_records));
+        let hash = self
+            .node
+            .runtime
+            .run_blocking(Priority::Background, move || compute_hash(&hashed_records));
         let task_state = IndexFile { hash: hash.await, size_bytes: records.len() as u64 };
         let payload_refs = payloads.contents.iter().map(|(payload, _)| *payload).collect();
         let contents =
             payloads.contents.into_iter().map(|(payload, bytes)| (to_file(&payload), bytes));
         let contents = contents.chain([(task_state, Arc::new(records) as SharedBytes)]).collect();
         Ok(BackupManifest {
-            location: self.hold_files(node, checkpoint.clone(), contents),
+            location: self.hold_files(checkpoint.clone(), contents),
             checkpoint,
             task_state,
             task_store_version: TASK_STORE.current,
@@ -128,26 +162,25 @@ impl BackupSource {
     /// `api_key_revision`.
     pub async fn read_archive_page(
         &self,
-        node: &Node,
         first_uid: BatchUid,
         api_key_revision: Option<u64>,
     ) -> Result<ArchivePage, ApiError> {
-        let started_at = node.runtime.clock.get_wall_time_micros();
-        if !node.pass_read_barrier().await {
+        let started_at = self.node.runtime.clock.get_wall_time_micros();
+        if !pass_read_barrier(&self.node).await {
             return Err(build_unavailable_error("it reaches no leader"));
         }
-        let mut page = node.read_state(|state| {
+        let mut page = self.node.read_state(|state| {
             let mut page = build_archive_page(state, first_uid);
             page.covered_until = Some(page.covered_until.unwrap_or(started_at).min(started_at));
             let are_keys_newer = Some(state.api_key_revision()) > api_key_revision;
             page.api_keys = are_keys_newer.then(|| ApiKeys::from_state(state));
             page
         });
-        page.cluster_id = node.endpoint.get_cluster_id();
+        page.cluster_id = self.node.endpoint.get_cluster_id();
         let mut contents = Vec::new();
         for task in page.batches.iter_mut().flat_map(|batch| &mut batch.tasks) {
             let Some(payload) = task.replay.payload else { continue };
-            let content = node.payloads.read_payload(payload).await;
+            let content = self.node.payloads.read_payload(payload).await;
             let bytes = content.map_err(build_unavailable_error)?.bytes;
             match payload.size_bytes <= MAX_INLINE_PAYLOAD_BYTES {
                 true => task.inline_payload = Some(Bytes::copy_from_slice((*bytes).as_ref())),
@@ -156,7 +189,7 @@ impl BackupSource {
         }
         if !contents.is_empty() {
             self.check_capacity()?;
-            page.location = Some(self.hold_files(node, None, contents));
+            page.location = Some(self.hold_files(None, contents));
         }
         Ok(page)
     }
@@ -164,28 +197,23 @@ impl BackupSource {
     /// Returns at most 2 MiB from `offset` of the file with the hexadecimal `hash`.
     pub async fn read_file(
         &self,
-        node: &Node,
         location: BackupLocation,
         hash: String,
         offset: u64,
     ) -> Result<Bytes, ApiError> {
-        self.access_backup(node, location, Some((hash, offset))).await
+        self.access_backup(location, Some((hash, offset))).await
     }
 
     /// Releases the files of a backup. Does nothing if it is not open.
-    pub async fn close_backup(
-        &self,
-        node: &Node,
-        location: BackupLocation,
-    ) -> Result<(), ApiError> {
-        self.access_backup(node, location, None).await.map(drop)
+    pub async fn close_backup(&self, location: BackupLocation) -> Result<(), ApiError> {
+        self.access_backup(location, None).await.map(drop)
     }
 
     /// Never returns.
-    pub(crate) async fn run_expiry(&self, node: &Node) {
+    async fn run_expiry(&self) {
         loop {
             tokio::time::sleep(IDLE_TIMEOUT / 10).await;
-            self.close_backups(node, |_, requested_at| requested_at.elapsed() > IDLE_TIMEOUT).await;
+            self.close_backups(|_, requested_at| requested_at.elapsed() > IDLE_TIMEOUT).await;
         }
     }
 
@@ -199,7 +227,6 @@ impl BackupSource {
 
     fn hold_files(
         &self,
-        node: &Node,
         checkpoint: Option<Arc<Checkpoint>>,
         contents: Vec<(IndexFile, SharedBytes)>,
     ) -> BackupLocation {
@@ -207,36 +234,35 @@ impl BackupSource {
         let files = index_files.map(|file| (*file, None));
         let files = files.chain(contents.into_iter().map(|(file, bytes)| (file, Some(bytes))));
         let files = files.map(|entry| (entry.0.hash.to_string(), entry)).collect();
-        let (id, backup) =
-            (node.runtime.random.generate_u64(), OpenBackup { _checkpoint: checkpoint, files });
+        let (id, backup) = (
+            self.node.runtime.random.generate_u64(),
+            OpenBackup { _checkpoint: checkpoint, files },
+        );
         self.open_backups.lock().insert(id, (Arc::new(backup), Instant::now()));
-        BackupLocation { node_name: node.config.name.clone(), id }
+        BackupLocation { node_name: self.node.config.name.clone(), id }
     }
 
     /// A load balancer sends each request of one backup to any node.
     async fn access_backup(
         &self,
-        node: &Node,
         BackupLocation { node_name, id }: BackupLocation,
         chunk: Option<(String, u64)>,
     ) -> Result<Bytes, ApiError> {
-        let (request, view) = (AccessBackup { id, chunk }, node.consensus.get_view());
-        let mut members = view.members.values().filter(|_| node_name != node.config.name);
+        let (request, view) = (AccessBackup { id, chunk }, self.node.consensus.get_view());
+        let mut members = view.members.values().filter(|_| node_name != self.node.config.name);
         match members.find(|member| member.name == node_name) {
-            Some(member) => (node.endpoint.call(&member.address, &request, FORWARD_TIMEOUT).await)
-                .map_err(|error| build_unavailable_error(format!("`{node_name}`: {error}")))?,
-            None => self.access_own_backup(node, request).await,
+            Some(member) => {
+                (self.node.endpoint.call(&member.address, &request, FORWARD_TIMEOUT).await)
+                    .map_err(|error| build_unavailable_error(format!("`{node_name}`: {error}")))?
+            }
+            None => self.access_own_backup(request).await,
         }
     }
 
-    async fn access_own_backup(
-        &self,
-        node: &Node,
-        request: AccessBackup,
-    ) -> Result<Bytes, ApiError> {
+    async fn access_own_backup(&self, request: AccessBackup) -> Result<Bytes, ApiError> {
         let AccessBackup { id, chunk } = request;
         let Some((hash, offset)) = chunk else {
-            self.close_backups(node, |other_id, _| other_id == id).await;
+            self.close_backups(|other_id, _| other_id == id).await;
             return Ok(Bytes::new());
         };
         let backup = self.open_backups.lock().get_mut(&id).map(|(backup, requested_at)| {
@@ -245,7 +271,7 @@ impl BackupSource {
         });
         let (file, content) =
             backup.as_ref().and_then(|b| b.files.get(&hash)).ok_or_else(|| {
-                let name = &node.config.name;
+                let name = &self.node.config.name;
                 let message =
                     format!("Node `{name}` has no open backup `{id}` with the file `{hash}`.");
                 ApiError::new(ErrorCode::BackupNotFound, message)
@@ -256,21 +282,24 @@ impl BackupSource {
                 let end = file.size_bytes.min(offset + CHUNK_BYTES);
                 Ok(Bytes::copy_from_slice(&(**bytes).as_ref()[offset as usize..end as usize]))
             }
-            None => {
-                (node.replica.snapshot_server.read_index_file(*file, offset, CHUNK_BYTES).await)
-                    .map_err(build_unavailable_error)
-            }
+            None => (self
+                .node
+                .replica
+                .snapshot_server
+                .read_index_file(*file, offset, CHUNK_BYTES)
+                .await)
+                .map_err(build_unavailable_error),
         }
     }
 
     /// Dropping a backup may delete files, so it runs as a blocking job.
-    async fn close_backups(&self, node: &Node, is_closed: impl Fn(u64, Instant) -> bool) {
+    async fn close_backups(&self, is_closed: impl Fn(u64, Instant) -> bool) {
         let closed: Vec<_> = self
             .open_backups
             .lock()
             .extract_if(.., |id, (_, time)| is_closed(*id, *time))
             .collect();
-        node.runtime.run_blocking(Priority::Background, move || drop(closed)).await;
+        self.node.runtime.run_blocking(Priority::Background, move || drop(closed)).await;
     }
 }
 
@@ -305,7 +334,10 @@ fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage
     page
 }
 
-async fn collect_payloads(node: &Node, collected: &mut CollectedPayloads) -> Result<(), ApiError> {
+async fn collect_payloads(
+    node: &NodeContext,
+    collected: &mut CollectedPayloads,
+) -> Result<(), ApiError> {
     let first_uid = collected.next_task_uid;
     let tasks: Option<Vec<_>> = node.read_state(|state| {
         let tasks = state.get_replay_tasks_from(first_uid).map(|task| (task.uid, task.payload));

@@ -10,8 +10,7 @@ use tokio::sync::{SetOnce, watch};
 
 use super::ClusterView;
 use super::quorum::QuorumTracker;
-use super::storage::Stores;
-use super::types::Raft;
+use super::storage::{Raft, Stores};
 use super::view_publisher::ViewPublisher;
 use crate::ClusterConfig;
 

@@ -17,8 +17,9 @@ use tokio::time::sleep;
 use super::context::Context;
 use super::discovery::Discovery;
 use super::monitor::may_campaign_unverified;
+use super::storage::Raft;
 use super::transport::VoteHandler;
-use super::types::{Raft, RaftInstant, RaftTypes};
+use super::types::{RaftInstant, RaftTypes};
 use super::{ClusterView, Role};
 
 /// Limits the doubling of the delay between campaigns, which lets slow disks finish an election.

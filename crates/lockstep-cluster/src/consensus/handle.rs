@@ -20,12 +20,12 @@ use super::context::Context;
 use super::discovery::{Discovery, NodeDescription};
 use super::monitor::QuorumMonitor;
 use super::quorum::Round;
-use super::storage::{Stores, find_forked_history};
+use super::storage::{Raft, StartError, Stores, find_forked_history};
 use super::supervisor::Supervisor;
 use super::transport::Receiver;
-use super::types::{CommittedLeaderId, LogId, Raft, RaftTypes};
+use super::types::{CommittedLeaderId, LogId, RaftTypes};
 use super::{ClusterView, LogStatus, Member, QuorumStatus};
-use crate::{ClusterConfig, StartError};
+use crate::ClusterConfig;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ConsensusError {
@@ -363,6 +363,10 @@ impl Consensus {
     /// has then stopped for good, and the caller moves the node's data aside.
     pub async fn wait_for_fork(&self) -> &str {
         self.context.fork.wait().await
+    }
+
+    pub(crate) async fn is_running_at(&self, node_id: NodeId, address: &str) -> bool {
+        self.describe_peer(address).await.is_ok_and(|peer| peer.view.node_id == node_id)
     }
 
     pub(crate) async fn describe_peer(&self, address: &str) -> Result<NodeDescription, CallError> {

@@ -12,9 +12,9 @@ use super::context::Context;
 use super::discovery::Discovery;
 use super::election::ElectionTimer;
 use super::formation::acquire_cluster_id;
-use super::storage::{generate_node_id, raise_term};
+use super::storage::{Raft, generate_node_id, raise_term};
 use super::transport::{MAX_ENTRIES_PER_MESSAGE, RaftNetwork, Receiver};
-use super::types::{Raft, RaftInstant, RaftMetrics};
+use super::types::{RaftInstant, RaftMetrics};
 use super::{ClusterView, Role};
 use crate::RaftConfig;
 

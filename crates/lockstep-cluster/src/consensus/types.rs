@@ -6,7 +6,6 @@ use openraft::impls::leader_id_std::LeaderId;
 use openraft::type_config::alias;
 
 use super::Member;
-use super::storage::StateMachine;
 
 openraft::declare_raft_types!(
     /// Uses `leader_id_std`, because payload ids require at most one leader in a term.
@@ -17,7 +16,6 @@ openraft::declare_raft_types!(
         LeaderId = LeaderId<u64, NodeId>,
 );
 
-pub type Raft = openraft::Raft<RaftTypes, StateMachine>;
 pub type Entry = alias::EntryOf<RaftTypes>;
 pub type LogId = alias::LogIdOf<RaftTypes>;
 pub type RaftInstant = alias::InstantOf<RaftTypes>;

@@ -12,19 +12,47 @@ mod voters;
 
 use std::sync::Arc;
 
-pub(crate) use version::run_version_changes;
+use admission::Admissions;
+use lockstep_types::ApiError;
+use voters::VoterChanges;
 
-use crate::Node;
+use crate::background_tasks::BackgroundTasks;
+use crate::node_context::NodeContext;
 
-impl Node {
-    pub(crate) fn register_membership_services(self: &Arc<Self>) {
-        self.register_admission_service();
-        self.register_handover_services();
-        let node = self.clone();
-        self.endpoint.register_service(move |voters::CheckFreshness| {
-            std::future::ready(node.replica.leases.is_fresh())
+pub(crate) struct Membership {
+    node: Arc<NodeContext>,
+    voters: Arc<VoterChanges>,
+}
+
+impl Membership {
+    pub fn start(node: &Arc<NodeContext>, tasks: &BackgroundTasks) -> Self {
+        let voters = VoterChanges::register(node);
+        let admissions = Admissions::register(node, voters.clone());
+        handover::register_handover_services(node);
+        node.leader_calls.register_service::<operator::RemoveMember>(&voters);
+        node.leader_calls.register_service::<operator::TransferLeadership>(node);
+        tasks.spawn_with(&admissions, async |admissions| admissions.run_admission_requests().await);
+        tasks.spawn_with(&admissions, async |admissions| admissions.run_member_probes().await);
+        tasks.spawn_with(&voters, async |voters| voters.run_voter_changes().await);
+        tasks.spawn_with(node, async |node| {
+            version::run_version_changes(&node.config, &node.consensus).await
         });
-        self.register_leader_service::<operator::RemoveMember>();
-        self.register_leader_service::<operator::TransferLeadership>();
+        tasks.spawn_with(node, async |node| handover::run_leader_watchdog(&node).await);
+        Self { node: node.clone(), voters }
+    }
+
+    pub fn remove_member(&self, name: &str) -> impl Future<Output = Result<(), ApiError>> {
+        operator::remove_member(&self.voters, name)
+    }
+
+    pub fn transfer_leadership(
+        &self,
+        target: Option<&str>,
+    ) -> impl Future<Output = Result<String, ApiError>> {
+        operator::transfer_leadership(&self.node, target)
+    }
+
+    pub async fn resign_leadership(&self) {
+        handover::resign_leadership(&self.node).await;
     }
 }

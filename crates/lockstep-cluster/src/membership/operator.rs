@@ -1,12 +1,16 @@
 //! `cluster remove` and `cluster transfer-leader`.
 
+use std::sync::Arc;
+
 use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use crate::Node;
+use super::voters::VoterChanges;
 use crate::consensus::MembershipChange;
 use crate::leader_call::{AttemptError, LeaderRequest};
+use crate::node_context::NodeContext;
+use crate::read_barrier::pass_read_barrier;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RemoveMember {
@@ -14,20 +18,22 @@ pub(super) struct RemoveMember {
 }
 
 impl LeaderRequest for RemoveMember {
+    type Handler = VoterChanges;
     type Output = ();
     const SERVICE: &'static str = "membership.remove";
 
     async fn execute_request(
         self,
-        node: &Node,
+        changes: &VoterChanges,
         term: u64,
         deadline: Instant,
     ) -> Result<(), AttemptError> {
-        let _guard = timeout_at(deadline, node.membership_lock.lock()).await.map_err(|_| {
+        let node = &changes.node;
+        let _guard = timeout_at(deadline, changes.change_lock.lock()).await.map_err(|_| {
             AttemptError::from_transient_cause("another membership change is in progress")
         })?;
         node.consensus.confirm_leadership(term).await?;
-        node.end_interrupted_change(term).await?;
+        changes.end_interrupted_change(term).await?;
         let view = node.consensus.get_view();
         let (ids, voters) = (view.find_member_ids(&self.name), &view.voter_sets[0]);
         let (remaining_voters, learners) = (voters - &ids, &ids - voters);
@@ -36,7 +42,7 @@ impl LeaderRequest for RemoveMember {
             return Err(AttemptError::from_bad_request(message));
         }
         if remaining_voters != *voters {
-            node.change_voters(term, remaining_voters, false, deadline).await?;
+            changes.change_voters(term, remaining_voters, false, deadline).await?;
         }
         if !learners.is_empty() {
             node.consensus
@@ -65,13 +71,14 @@ fn build_transfer_error() -> ApiError {
 }
 
 impl LeaderRequest for TransferLeadership {
+    type Handler = NodeContext;
     /// The leader's name.
     type Output = String;
     const SERVICE: &'static str = "membership.transfer_leadership";
 
     async fn execute_request(
         self,
-        node: &Node,
+        node: &NodeContext,
         term: u64,
         _deadline: Instant,
     ) -> Result<String, AttemptError> {
@@ -94,37 +101,35 @@ impl LeaderRequest for TransferLeadership {
     }
 }
 
-impl Node {
-    /// Removes the member `name` from the cluster (I9).
-    pub async fn remove_member(&self, name: &str) -> Result<(), ApiError> {
-        // The leader accepts an unknown name, because it cannot tell a retry from a mistake.
-        if self.pass_read_barrier().await
-            && self.consensus.get_view().find_member_ids(name).is_empty()
-        {
-            let message = format!("The cluster has no member named `{name}`.");
-            return Err(ApiError::new(ErrorCode::BadRequest, message));
-        }
-        self.call_leader(RemoveMember { name: name.to_owned() }, self.config.membership_timeout)
-            .await
+pub(super) async fn remove_member(changes: &Arc<VoterChanges>, name: &str) -> Result<(), ApiError> {
+    let node = &changes.node;
+    // The leader accepts an unknown name, because it cannot tell a retry from a mistake.
+    if pass_read_barrier(node).await && node.consensus.get_view().find_member_ids(name).is_empty() {
+        let message = format!("The cluster has no member named `{name}`.");
+        return Err(ApiError::new(ErrorCode::BadRequest, message));
     }
+    let request = RemoveMember { name: name.to_owned() };
+    node.leader_calls.call_leader(changes, request, node.config.membership_timeout).await
+}
 
-    /// Moves leadership to `target`, or to the most up-to-date voter. Returns the leader's name.
-    pub async fn transfer_leadership(&self, target: Option<&str>) -> Result<String, ApiError> {
-        let original_term = self.consensus.get_view().term;
-        let request = TransferLeadership { target: target.map(str::to_owned), original_term };
-        match self.call_leader(request, self.config.membership_timeout).await {
-            Err(error) if error.code != ErrorCode::BadRequest => {
-                // The last attempt may have succeeded with no time left to confirm it.
-                let view = self.consensus.get_view();
-                let leader = view.get_leader().map(|leader| leader.name.clone());
-                leader
-                    .filter(|name| is_transferred(target, original_term, name, view.term))
-                    .ok_or_else(|| match error.code {
-                        ErrorCode::NoQuorum => error,
-                        _ => build_transfer_error(),
-                    })
-            }
-            result => result,
+pub(super) async fn transfer_leadership(
+    node: &Arc<NodeContext>,
+    target: Option<&str>,
+) -> Result<String, ApiError> {
+    let original_term = node.consensus.get_view().term;
+    let request = TransferLeadership { target: target.map(str::to_owned), original_term };
+    match node.leader_calls.call_leader(node, request, node.config.membership_timeout).await {
+        Err(error) if error.code != ErrorCode::BadRequest => {
+            // The last attempt may have succeeded with no time left to confirm it.
+            let view = node.consensus.get_view();
+            let leader = view.get_leader().map(|leader| leader.name.clone());
+            leader.filter(|name| is_transferred(target, original_term, name, view.term)).ok_or_else(
+                || match error.code {
+                    ErrorCode::NoQuorum => error,
+                    _ => build_transfer_error(),
+                },
+            )
         }
+        result => result,
     }
 }

@@ -8,7 +8,7 @@ use crate::ClusterConfig;
 use crate::consensus::Consensus;
 
 /// Never returns.
-pub(crate) async fn run_version_changes(config: &ClusterConfig, consensus: &Consensus) {
+pub(super) async fn run_version_changes(config: &ClusterConfig, consensus: &Consensus) {
     loop {
         sleep(config.maintenance_interval).await;
         let view = consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;

@@ -1,6 +1,7 @@
 //! The leader's changes to the voter set (I9).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -10,12 +11,12 @@ use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::Node;
 use crate::consensus::{ClusterView, ConsensusError, MembershipChange};
 use crate::leader_call::AttemptError;
+use crate::node_context::NodeContext;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct CheckFreshness;
+struct CheckFreshness;
 
 impl Request for CheckFreshness {
     /// Whether the receiver holds a usable read lease.
@@ -63,14 +64,29 @@ pub(super) fn find_growth_blocker(view: &ClusterView, learner_id: NodeId) -> Opt
     })
 }
 
-impl Node {
+pub(super) struct VoterChanges {
+    pub node: Arc<NodeContext>,
+    /// Held by the leader throughout each membership change.
+    pub change_lock: tokio::sync::Mutex<()>,
+}
+
+impl VoterChanges {
+    pub fn register(node: &Arc<NodeContext>) -> Arc<Self> {
+        let handler = node.clone();
+        node.endpoint.register_service(move |CheckFreshness| {
+            std::future::ready(handler.replica.leases.is_fresh())
+        });
+        Arc::new(Self { node: node.clone(), change_lock: Default::default() })
+    }
+
     /// While this node leads, moves the voter set toward what the members ask for. Never returns.
-    pub(crate) async fn run_voter_changes(&self) {
+    pub async fn run_voter_changes(&self) {
         loop {
-            let view = self.consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
-            let caught_up_index = self.consensus.get_applied().index;
-            sleep(self.config.maintenance_interval).await;
-            let _guard = self.membership_lock.lock().await;
+            let view =
+                self.node.consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
+            let caught_up_index = self.node.consensus.get_applied().index;
+            sleep(self.node.config.maintenance_interval).await;
+            let _guard = self.change_lock.lock().await;
             if let Err(error) = self.reconcile_voters(view.term, caught_up_index).await {
                 tracing::debug!(?error, "cannot change the voters");
             }
@@ -79,9 +95,9 @@ impl Node {
 
     async fn reconcile_voters(&self, term: u64, caught_up_index: u64) -> Result<(), AttemptError> {
         self.end_interrupted_change(term).await?;
-        let view = self.consensus.get_view();
+        let view = self.node.consensus.get_view();
         let current_voters = collect_voters(&view);
-        let mut members = self.consensus.list_responsive_members();
+        let mut members = self.node.consensus.list_responsive_members();
         members.retain(|_, log_index| *log_index >= Some(caught_up_index));
         for id in members.into_keys().chain([view.node_id]) {
             let voters = compute_requested_voters(&view, id);
@@ -94,7 +110,7 @@ impl Node {
             {
                 continue;
             }
-            let deadline = Instant::now() + self.config.raft.call_timeout;
+            let deadline = Instant::now() + self.node.config.raft.call_timeout;
             return self.change_voters(term, voters, view.is_voter(id), deadline).await;
         }
         Ok(())
@@ -102,28 +118,28 @@ impl Node {
 
     /// A voter counts toward the majority that keeps the data, so a learner first copies the index.
     async fn is_ready_to_vote(&self, view: &ClusterView, id: NodeId, log_index: u64) -> bool {
-        let (address, timeout) = (&view.members[&id].address, self.config.raft.call_timeout);
-        self.endpoint.call(address, &CheckFreshness, timeout).await == Ok(true)
-            && self.replica.payload_keeper.holds_retained_state(id, log_index).await
+        let (address, timeout) = (&view.members[&id].address, self.node.config.raft.call_timeout);
+        self.node.endpoint.call(address, &CheckFreshness, timeout).await == Ok(true)
+            && self.node.replica.payload_keeper.holds_retained_state(id, log_index).await
     }
 
     /// Completes a change that has reached its joint configuration, and aborts any other. The
-    /// caller holds `membership_lock`.
-    pub(super) async fn end_interrupted_change(&self, term: u64) -> Result<(), ConsensusError> {
-        let view = self.consensus.get_view();
+    /// caller holds `change_lock`.
+    pub async fn end_interrupted_change(&self, term: u64) -> Result<(), ConsensusError> {
+        let view = self.node.consensus.get_view();
         if let [previous, voters] = &view.voter_sets[..] {
             let is_demotion = previous.difference(voters).all(|id| !view.members[id].is_voting);
             self.set_voters(term, voters.clone(), is_demotion).await?;
         }
-        if self.read_state(|state| state.intended_voters().is_some()) {
-            self.consensus.propose(term, Command::PrepareMembership { voters: None }).await?;
+        if self.node.read_state(|state| state.intended_voters().is_some()) {
+            self.node.consensus.propose(term, Command::PrepareMembership { voters: None }).await?;
         }
         Ok(())
     }
 
     /// Makes `voters` the voter set, or has no effect if a majority of them is not ready by
-    /// `deadline`. The caller holds `membership_lock`.
-    pub(super) async fn change_voters(
+    /// `deadline`. The caller holds `change_lock`.
+    pub async fn change_voters(
         &self,
         term: u64,
         voters: BTreeSet<NodeId>,
@@ -131,14 +147,14 @@ impl Node {
         deadline: Instant,
     ) -> Result<(), AttemptError> {
         // Once the change is prepared, every write needs a majority of `voters` too.
-        let applied_index = self.consensus.confirm_leadership(term).await?;
+        let applied_index = self.node.consensus.confirm_leadership(term).await?;
         self.wait_for_ready_majority(term, &voters, applied_index, deadline).await?;
-        if !voters.contains(&self.consensus.get_view().node_id) {
-            self.consensus.transfer_leadership(term, None).await;
+        if !voters.contains(&self.node.consensus.get_view().node_id) {
+            self.node.consensus.transfer_leadership(term, None).await;
             return Err(AttemptError::from_transient_cause("no other voter took over leadership"));
         }
         let command = Command::PrepareMembership { voters: Some(voters.clone()) };
-        let prepared = self.consensus.propose(term, command).await?;
+        let prepared = self.node.consensus.propose(term, command).await?;
         self.wait_for_ready_majority(term, &voters, prepared.log_index, deadline).await?;
         Ok(self.set_voters(term, voters, keeps_removed_as_learners).await?)
     }
@@ -151,7 +167,7 @@ impl Node {
     ) -> Result<(), ConsensusError> {
         tracing::info!(?voters, "changing the voters");
         let change = MembershipChange::SetVoters { voters, keeps_removed_as_learners };
-        self.consensus.change_membership(term, change).await
+        self.node.consensus.change_membership(term, change).await
     }
 
     /// Waits until a majority of `voters` has applied `log_index`, and holds a checkpoint at or
@@ -164,13 +180,13 @@ impl Node {
         deadline: Instant,
     ) -> Result<(), AttemptError> {
         let wait_for_voter = |id: NodeId| async move {
-            while !self.replica.payload_keeper.holds_retained_state(id, log_index).await {
-                sleep(self.config.raft.heartbeat_interval).await;
+            while !self.node.replica.payload_keeper.holds_retained_state(id, log_index).await {
+                sleep(self.node.config.raft.heartbeat_interval).await;
             }
         };
         let waits: FuturesUnordered<_> = voters.iter().copied().map(wait_for_voter).collect();
         let majority = waits.take(voters.len() / 2 + 1).count();
-        match timeout_at(deadline, self.consensus.run_while_leading(term, majority)).await {
+        match timeout_at(deadline, self.node.consensus.run_while_leading(term, majority)).await {
             Ok(Some(_)) => Ok(()),
             Ok(None) => Err(ConsensusError::NotLeader.into()),
             Err(_) => Err(AttemptError::from_transient_cause(

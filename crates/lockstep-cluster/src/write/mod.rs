@@ -16,12 +16,19 @@ mod submitter;
 
 use std::sync::Arc;
 
-pub(crate) use registrar::Registrar;
+pub(crate) use commands::{fail_task, update_api_key};
+use registrar::Registrar;
+pub(crate) use submitter::Writer;
 pub use submitter::{ClientState, HeldTask, TaskRequest};
 
-use crate::Node;
+use crate::background_tasks::BackgroundTasks;
+use crate::node_context::NodeContext;
 
-pub(crate) fn register_write_services(node: &Arc<Node>) {
-    node.register_leader_service::<submitter::SubmitTask>();
-    node.register_leader_service::<commands::SubmitCommand>();
+pub(crate) fn start_writer(node: &Arc<NodeContext>, tasks: &BackgroundTasks) -> Arc<Writer> {
+    let registrar = Registrar::new(node.config.clone(), &node.replica);
+    let writer = Arc::new(Writer { node: node.clone(), registrar });
+    node.leader_calls.register_service::<submitter::SubmitTask>(&writer);
+    node.leader_calls.register_service::<commands::SubmitCommand>(node);
+    tasks.spawn_with(&writer, async |writer| writer.registrar.run().await);
+    writer
 }

@@ -19,9 +19,10 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use super::messages::{Intent, Submission, WriteStatus, build_abandoned_error, get_poll_interval};
-use crate::Node;
+use super::registrar::Registrar;
 use crate::consensus::ClusterView;
 use crate::leader_call::{AttemptError, LeaderRequest};
+use crate::node_context::NodeContext;
 
 /// A client's write, without its body.
 #[derive(Clone, Debug)]
@@ -73,29 +74,30 @@ pub(super) struct SubmitTask {
 }
 
 impl LeaderRequest for SubmitTask {
+    type Handler = Writer;
     type Output = WriteStatus;
     const SERVICE: &'static str = "write.task";
     const LANE: Lane = Lane::Payload;
 
-    fn begin_attempt(&mut self, node: &Node, view: &ClusterView) {
-        self.submission.sent_at = node.replica.context.clock.estimate_leader_time(view);
+    fn begin_attempt(&mut self, writer: &Writer, view: &ClusterView) {
+        self.submission.sent_at = writer.node.replica.context.clock.estimate_leader_time(view);
         self.submission.is_abandoned |= self.is_disconnected.load(Ordering::Relaxed)
-            || node.registrar.pauses.has_paused_since(self.arrived_at);
+            || writer.registrar.pauses.has_paused_since(self.arrived_at);
     }
 
     async fn execute_request(
         self,
-        node: &Node,
+        writer: &Writer,
         term: u64,
         deadline: Instant,
     ) -> Result<WriteStatus, AttemptError> {
-        node.registrar.handle_submission(self.submission, term, deadline).await
+        writer.registrar.handle_submission(self.submission, term, deadline).await
     }
 }
 
 impl SubmitTask {
     fn new(
-        node: &Node,
+        node: &NodeContext,
         request: TaskRequest,
         arrived_at: Duration,
         upload: Option<UploadDescriptor>,
@@ -132,10 +134,10 @@ impl SubmitTask {
     }
 
     /// Repeats the submission for as long as the leader answers `Queued`.
-    async fn wait_for_decision(&mut self, node: &Node) -> Result<WriteStatus, ApiError> {
-        let mut is_heartbeat = false;
+    async fn wait_for_decision(&mut self, writer: &Arc<Writer>) -> Result<WriteStatus, ApiError> {
+        let (node, mut is_heartbeat) = (&writer.node, false);
         loop {
-            self.begin_attempt(node, &node.consensus.get_view());
+            self.begin_attempt(writer, &node.consensus.get_view());
             let Submission { is_queued, is_abandoned, .. } = self.submission;
             let is_generated = self.submission.record.idempotency_key.is_generated;
             if is_abandoned && is_generated && !is_queued {
@@ -144,7 +146,7 @@ impl SubmitTask {
             let mut request = self.clone();
             request.submission.is_heartbeat = is_heartbeat;
             request.submission.upload.take_if(|_| is_heartbeat);
-            match node.call_leader(request, node.config.write_timeout).await {
+            match node.leader_calls.call_leader(writer, request, node.config.write_timeout).await {
                 Ok(WriteStatus::Queued) => (self.submission.is_queued, is_heartbeat) = (true, true),
                 Ok(WriteStatus::Duplicate(request_id)) => {
                     self.submission.request_id = request_id;
@@ -162,11 +164,11 @@ impl SubmitTask {
         }
     }
 
-    async fn register_task(&mut self, node: &Node) -> Result<TaskSummary, ApiError> {
+    async fn register_task(&mut self, writer: &Arc<Writer>) -> Result<TaskSummary, ApiError> {
         self.submission.intent = Intent::Register;
         loop {
             // `Held` may answer an earlier attempt of a write that was held.
-            if let WriteStatus::Registered(task) = self.wait_for_decision(node).await? {
+            if let WriteStatus::Registered(task) = self.wait_for_decision(writer).await? {
                 return Ok(task);
             }
         }
@@ -191,33 +193,35 @@ impl HeldTask {
     }
 }
 
-impl Node {
-    /// Registers a task through the leader, exactly once. `body` becomes its payload; an error of
-    /// that stream aborts the write. `build_details` runs after the end of `body` and returns the
-    /// task's initial `details` JSON object. Dropping the future is safe.
+pub(crate) struct Writer {
+    pub node: Arc<NodeContext>,
+    pub(super) registrar: Registrar,
+}
+
+impl Writer {
     pub async fn submit_task(
-        &self,
+        self: &Arc<Self>,
         request: TaskRequest,
         body: Option<BoxStream<'_, Result<Bytes, ApiError>>>,
         build_details: impl FnOnce() -> Option<String> + Send,
     ) -> Result<TaskSummary, ApiError> {
         let has_client_key = request.idempotency_key.is_some();
         let arrived_at =
-            self.runtime.clock.get_boot_time().saturating_sub(request.client.request_age);
+            self.node.runtime.clock.get_boot_time().saturating_sub(request.client.request_age);
         // Only the leader can tell whether a request with a key repeats a registered one.
         if !has_client_key && body.is_some() {
-            self.replica.retention.admit_write(0)?;
+            self.node.replica.retention.admit_write(0)?;
         }
         let submit = async {
             // The staged copies exist as long as `upload`, so a retry transfers nothing again.
             let upload = match body {
-                Some(body) => {
-                    Some(self.payloads.stage_upload(body, request.client.declared_bytes).await?)
-                }
+                Some(body) => Some(
+                    self.node.payloads.stage_upload(body, request.client.declared_bytes).await?,
+                ),
                 None => None,
             };
             let descriptor = upload.as_ref().map(|upload| upload.descriptor.clone());
-            SubmitTask::new(self, request, arrived_at, descriptor, build_details())?
+            SubmitTask::new(&self.node, request, arrived_at, descriptor, build_details())?
                 .register_task(self)
                 .await
         };
@@ -229,30 +233,33 @@ impl Node {
         })
     }
 
-    /// Queues a task without a payload on `index_uids`, and returns once every earlier write to them
-    /// is registered. Later writes to them wait for the result.
     pub async fn hold_task(
-        &self,
+        self: &Arc<Self>,
         request: TaskRequest,
         index_uids: Vec<String>,
         details_json: Option<String>,
     ) -> Result<HeldTask, ApiError> {
-        let mut task =
-            SubmitTask::new(self, request, self.runtime.clock.get_boot_time(), None, details_json)?;
+        let mut task = SubmitTask::new(
+            &self.node,
+            request,
+            self.node.runtime.clock.get_boot_time(),
+            None,
+            details_json,
+        )?;
         (task.submission.index_uids, task.submission.intent) = (index_uids, Intent::Hold);
         let WriteStatus::Held(last_task_uid) = task.wait_for_decision(self).await? else {
             let message = "The `Idempotency-Key` belongs to a task that is already registered.";
             return Err(ApiError::new(ErrorCode::IdempotencyKeyReused, message));
         };
-        let (node, (release, mut released)) = (self.to_arc(), oneshot::channel());
+        let (writer, (release, mut released)) = (self.clone(), oneshot::channel());
         let result = tokio::spawn(async move {
             loop {
-                match timeout(get_poll_interval(&node.config), &mut released).await {
-                    Ok(Ok(())) => return task.register_task(&node).await,
+                match timeout(get_poll_interval(&writer.node.config), &mut released).await {
+                    Ok(Ok(())) => return task.register_task(&writer).await,
                     Ok(Err(_)) => task.submission.intent = Intent::Abandon,
                     Err(_) => {}
                 }
-                task.wait_for_decision(&node).await?;
+                task.wait_for_decision(&writer).await?;
                 if task.submission.intent == Intent::Abandon {
                     return Err(build_abandoned_error());
                 }

@@ -1,8 +1,6 @@
 //! The routes that `lockstep backup` and `lockstep restore-index` call.
 
-use lockstep_cluster::backup::{
-    BackupLocation, ReplayRequest, encode_record, replay_index_tasks, update_backups,
-};
+use lockstep_cluster::backup::{BackupLocation, ReplayRequest, encode_record};
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::UpdateBackups;
 use lockstep_types::{BatchUid, ErrorCode, TaskUid, TimestampMicros};
@@ -65,7 +63,7 @@ fn parse_number(request: &Request, name: &str) -> ApiResult<Option<u64>> {
 }
 
 pub(super) async fn open_backup(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
-    let manifest = api.call_node(|node| async move { node.backups().open_backup(&node).await });
+    let manifest = api.call_node(|node| async move { node.backups().open_backup().await });
     Ok(build_response(BINARY_CONTENT_TYPE, encode_record(&manifest.await?)))
 }
 
@@ -73,14 +71,14 @@ pub(super) async fn read_file(api: &Api, request: &mut Request, _: &Access) -> A
     let (location, offset) = (parse_location(request)?, parse_number(request, "offset")?);
     let hash = request.query.get_text("file").unwrap_or_default().to_owned();
     let chunk = api.call_node(|node| async move {
-        node.backups().read_file(&node, location, hash, offset.unwrap_or(0)).await
+        node.backups().read_file(location, hash, offset.unwrap_or(0)).await
     });
     Ok(build_response(BINARY_CONTENT_TYPE, chunk.await?))
 }
 
 pub(super) async fn close_backup(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let location = parse_location(request)?;
-    api.call_node(|node| async move { node.backups().close_backup(&node, location).await }).await?;
+    api.call_node(|node| async move { node.backups().close_backup(location).await }).await?;
     Ok(build_empty_response(hyper::StatusCode::NO_CONTENT))
 }
 
@@ -88,7 +86,7 @@ pub(super) async fn read_archive(api: &Api, request: &mut Request, _: &Access) -
     let batch_uid = parse_number(request, "batch")?.unwrap_or(0);
     let key_revision = parse_number(request, "keyRevision")?;
     let page = api.call_node(|node| async move {
-        node.backups().read_archive_page(&node, batch_uid, key_revision).await
+        node.backups().read_archive_page(batch_uid, key_revision).await
     });
     Ok(build_response(BINARY_CONTENT_TYPE, encode_record(&page.await?)))
 }
@@ -97,7 +95,7 @@ pub(super) async fn update_archive(api: &Api, request: &mut Request, _: &Access)
     let ArchiveUpdate { pin_id, batch_uid, covered_until } = request.read_parameters().await?;
     let update = UpdateBackups { pin: pin_id.map(|id| (id, batch_uid)), covered_until };
     let (first_batch_uid, first_task_uid) =
-        api.call_node(|node| async move { update_backups(&node, update).await }).await?;
+        api.call_node(|node| async move { node.backups().update_backups(update).await }).await?;
     respond_ok(&RetainedRange { first_batch_uid, first_task_uid })
 }
 
@@ -110,5 +108,8 @@ pub(super) async fn replay_index(api: &Api, request: &mut Request, access: &Acce
     if replay.index_uid == replay.copy_uid {
         return Err(api_error!(ErrorCode::BadRequest, "`copyUid` must differ from `indexUid`."));
     }
-    respond_ok(&api.call_node(|node| async move { replay_index_tasks(&node, replay).await }).await?)
+    respond_ok(
+        &api.call_node(|node| async move { node.backups().replay_index_tasks(replay).await })
+            .await?,
+    )
 }

@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use reqwest::Method;
 use serde_json::json;
 
+use super::recovery::{RecoveryOptions, recover_cluster};
 use super::status::write_status;
 use super::{Client, ConnectionOptions};
-use crate::serve::recovery::{RecoveryOptions, recover_cluster};
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {

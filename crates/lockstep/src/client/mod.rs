@@ -3,6 +3,7 @@
 pub mod backup;
 pub mod cluster;
 pub mod import;
+pub mod recovery;
 pub mod restore_index;
 mod status;
 pub mod tasks;

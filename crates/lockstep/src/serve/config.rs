@@ -11,7 +11,7 @@ use lockstep_index::EngineOptions;
 
 use super::cluster_secret::ClusterSecretOptions;
 
-pub(super) struct NodeConfig {
+pub struct NodeConfig {
     pub http_address: SocketAddr,
     pub peer_address: SocketAddr,
     pub cluster_secret: ClusterSecretOptions,

@@ -5,7 +5,6 @@ mod cluster_secret;
 mod config;
 mod disk_trust;
 mod options;
-pub mod recovery;
 mod system_limits;
 mod tunables;
 
@@ -19,7 +18,7 @@ use lockstep_http::{Api, Executor, Server};
 use lockstep_index::Engine;
 use tokio::signal::unix::SignalKind;
 
-use config::NodeConfig;
+pub use config::NodeConfig;
 pub use options::{PEER_PORT_OFFSET, ServeOptions};
 
 use crate::data_directory::{INDEX_DIRECTORY_NAME, lock_data_directory};

@@ -132,7 +132,7 @@ impl ServeOptions {
         Ok((bind_address, peers))
     }
 
-    pub(super) fn build_config(self) -> Result<NodeConfig> {
+    pub fn build_config(self) -> Result<NodeConfig> {
         let (peer_address, peers) = self.resolve_peers()?;
         let (http_address, master_key) = (self.http_addr, self.master_key.load_key()?);
         let has_cluster_secret = !self.cluster_secret.load_secrets()?.is_empty();

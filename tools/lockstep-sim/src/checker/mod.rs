@@ -26,10 +26,9 @@ use std::time::Duration;
 use lockstep_cluster::Node;
 use lockstep_cluster::consensus::ClusterView;
 use lockstep_types::{Digest, NodeId};
-pub use storage::PAYLOAD_MARKER;
 pub use writes::Write;
 
-use crate::config::parse_host_index;
+use crate::environment::parse_host_index;
 use crate::host::Host;
 
 #[derive(Default)]

@@ -8,11 +8,8 @@ use lockstep_types::{AppliedPosition, Digest, NodeId, PayloadId, PayloadRef, Tas
 
 use super::Checker;
 use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, TASK_DIRECTORY};
-use crate::engine::{compute_hash, find_durable_checkpoint};
+use crate::engine::{PAYLOAD_MARKER, compute_hash, find_durable_checkpoint};
 use crate::host::Host;
-
-/// Every request body contains this text.
-pub const PAYLOAD_MARKER: &str = "<document>";
 
 #[derive(Default)]
 pub struct StorageHistory {

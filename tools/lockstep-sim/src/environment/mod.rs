@@ -10,7 +10,7 @@ use std::time::Duration;
 pub use disk::{DiskImage, SimulatedDisk};
 use lockstep_runtime::{BlockingExecutor, Clock, Priority, Random};
 use lockstep_types::TimestampMicros;
-pub use network::{HostNetwork, LinkConditions, Router};
+pub use network::{HostNetwork, LinkConditions, Router, parse_host_index};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};

@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::{SeededRandom, SimulatedDisk};
-use crate::config::parse_host_index;
 
 /// The longest delay of a message, and of the error that reports its loss.
 const MAX_DELAY_MILLIS: u64 = 2500;
@@ -209,4 +208,8 @@ impl Network for HostNetwork {
     fn set_handler(&self, handler: Arc<dyn RequestHandler>) {
         *self.handler.lock() = Some(handler);
     }
+}
+
+pub fn parse_host_index(name: &str) -> usize {
+    name[1..].parse().expect("every address comes from `format_host_name`")
 }

@@ -2,6 +2,7 @@
 //! simulated clock makes independent of the machine's load. `RUST_LOG` prints their logs.
 
 mod disk_trust;
+mod fail_task;
 mod index_faults;
 mod latency;
 mod membership;

@@ -6,7 +6,8 @@ use lockstep_types::ErrorCode;
 
 use super::*;
 use crate::engine::ReadFault;
-use crate::searches::{Answer, SearchResult, start_search};
+use crate::model_search::{Answer, SearchResult};
+use crate::searches::start_search;
 
 const FRESH: ReadOptions = ReadOptions { mode: ReadMode::Fresh, min_task: None };
 

@@ -12,7 +12,8 @@ use lockstep_tasks::{ApiKey, ApiKeyChange, TaskOperation, TaskSummary};
 use lockstep_types::{ErrorCode, IndexOperation, TaskUid};
 
 use super::{LEASE_DURATION, WRITE_DURATION, run_cluster, run_scenario};
-use crate::checker::{PAYLOAD_MARKER, Write};
+use crate::checker::Write;
+use crate::engine::PAYLOAD_MARKER;
 use crate::engine::PreparationFault;
 use crate::simulation::Simulation;
 use crate::workload::{VALID_INDEX, create_document_write};

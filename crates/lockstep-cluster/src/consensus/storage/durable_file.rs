@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::record_file::{RecordFile, Records, StoreError, StoreKind};
-use crate::{ClusterConfig, StartError};
+use super::start_error::StartError;
+use crate::ClusterConfig;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A commit that takes longer is reported as an error until it ends.

@@ -7,6 +7,7 @@ mod log_store;
 mod marker;
 mod migration;
 mod record_file;
+mod start_error;
 mod state_lock;
 mod state_store;
 #[cfg(test)]
@@ -28,12 +29,15 @@ use marker::Marker;
 use openraft::{EntryPayload, LogIdOptionExt};
 use record_file::StoreKind;
 pub use record_file::{Records, StoreError};
+pub use start_error::StartError;
 use state_store::{AppliedState, StateStore};
 pub use state_store::{Snapshot, SnapshotData, StateMachine};
 
 use super::Member;
-use super::types::{Entry, LogId, Membership, Vote, build_log_id, to_position};
-use crate::{ClusterConfig, StartError};
+use super::types::{Entry, LogId, Membership, RaftTypes, Vote, build_log_id, to_position};
+use crate::ClusterConfig;
+
+pub type Raft = openraft::Raft<RaftTypes, StateMachine>;
 
 /// A dropped last commit makes the log an old image, which the quorum rule tolerates.
 const LOG_FILE: StoreKind = StoreKind {

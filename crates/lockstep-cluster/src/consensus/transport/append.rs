@@ -21,7 +21,8 @@ use super::history::History;
 use super::message::{Peer, RaftMessage, Received, Rejection, build_rpc_error, register_handler};
 use crate::consensus::context::Context;
 use crate::consensus::quorum::{Introduction, Process, Round};
-use crate::consensus::types::{LogId, Raft, RaftTypes, Vote};
+use crate::consensus::storage::Raft;
+use crate::consensus::types::{LogId, RaftTypes, Vote};
 
 pub const MAX_ENTRIES_PER_MESSAGE: usize = 300;
 /// No message is sent while this many entries are unacknowledged. A follower applies committed

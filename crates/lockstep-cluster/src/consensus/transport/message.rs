@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::context::Context;
 use crate::consensus::quorum::{Process, Round, SendPoint};
-use crate::consensus::types::{LogId, Raft, RaftTypes};
+use crate::consensus::storage::Raft;
+use crate::consensus::types::{LogId, RaftTypes};
 
 /// Why a node did not pass a message to its Raft instance.
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep};
 use super::history::History;
 use super::message::{Peer, RaftMessage, Rejection, build_rpc_error, register_handler};
 use crate::consensus::context::Context;
-use crate::consensus::storage::{Records, Snapshot, SnapshotData};
-use crate::consensus::types::{LogId, Raft, RaftTypes, SnapshotMeta, Vote};
+use crate::consensus::storage::{Raft, Records, Snapshot, SnapshotData};
+use crate::consensus::types::{LogId, RaftTypes, SnapshotMeta, Vote};
 
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// The slowest link that the timeout of a chunk allows for.

@@ -14,7 +14,8 @@ use tokio::time::timeout;
 use super::message::{Peer, RaftMessage, Received, Rejection, build_rpc_error, register_handler};
 use crate::consensus::context::Context;
 use crate::consensus::quorum::Round;
-use crate::consensus::types::{Raft, RaftInstant, RaftTypes};
+use crate::consensus::storage::Raft;
+use crate::consensus::types::{RaftInstant, RaftTypes};
 
 #[derive(Serialize, Deserialize)]
 struct RequestVote {

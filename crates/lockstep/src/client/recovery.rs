@@ -10,13 +10,12 @@ use lockstep_cluster::backup::{RecoveryReport, RestorePlan, StoppedNode};
 use lockstep_index::Engine;
 use lockstep_runtime::system::create_runtime;
 
-use super::ServeOptions;
-use super::config::NodeConfig;
-use crate::client::backup::{lock_for_reading, open_catalog};
-use crate::client::create_progress_bar;
+use super::backup::{lock_for_reading, open_catalog};
+use super::create_progress_bar;
 use crate::data_directory::{
     INDEX_DIRECTORY_NAME, find_state_directory, inherit_directory_owner, lock_data_directory,
 };
+use crate::serve::{NodeConfig, ServeOptions};
 
 #[derive(clap::Args)]
 pub struct RecoveryOptions {
