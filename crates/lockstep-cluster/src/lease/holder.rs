@@ -194,6 +194,11 @@ impl LeaseHolder {
         self.stays_fresh_for(Duration::ZERO)
     }
 
+    /// Unlike `is_fresh`, excludes a lease whose batches are not published yet.
+    pub(crate) fn has_usable_lease(&self) -> bool {
+        self.get_status(self.state.get_position()) == LeaseStatus::Usable
+    }
+
     /// Whether the node is fresh, and stays so for `duration` without a renewal.
     pub fn stays_fresh_for(&self, duration: Duration) -> bool {
         let (session_nonce, position) =

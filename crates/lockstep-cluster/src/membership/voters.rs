@@ -74,7 +74,7 @@ impl VoterChanges {
     pub fn register(node: &Arc<NodeContext>) -> Arc<Self> {
         let handler = node.clone();
         node.endpoint.register_service(move |CheckFreshness| {
-            std::future::ready(handler.replica.leases.is_fresh())
+            std::future::ready(handler.replica.leases.has_usable_lease())
         });
         Arc::new(Self { node: node.clone(), change_lock: Default::default() })
     }
