@@ -52,8 +52,9 @@ the search path has no new check.
   that is being renewed now counts.
 - Once registration no longer waited for a slow replica, uploads arrived faster than its link carried
   them. The leader's replies then timed out, so the node measured its backlog against an old count and
-  never turned to a snapshot. It now falls back to its own log, and ignores new uploads while it
-  catches up.
+  never turned to a snapshot. Falling back to its own log and ignoring new uploads was not enough:
+  the repair of old payloads took 208 MB of a 1 MB/s link. That repair now pauses while a catch-up needs
+  assistance.
 - The first model of holds kept requests and replies in transit, and had 62.6 million states. A
   request that may arrive at any time covers the same interleavings.
 
@@ -77,7 +78,9 @@ With 100 replicas on the same 8 cores, the idle leader used 0.35 cores before an
 tasks were visible at p50 61 and 89 ms (one run each, with other changes in the second build). The
 host is then short of CPU, so these say little about separate hosts. Each replica causes ten heartbeats
 and five lease requests a second. Read replicas in clusters of 16 or more now renew half as often, and
-a request without progress no longer wakes the two loops that scan all sessions.
+a request without progress no longer wakes the two loops that scan all sessions. A later build with
+those and other changes had 0.33 idle cores against 0.37, and finished tasks at 65 / 328 ms against
+105 / 1,208 (one run each).
 
 ## Mutation testing
 

@@ -62,7 +62,7 @@ impl ReplicaComponents {
         let scrubber = Scrubber::new(context.clone(), state.clone());
         let snapshot_server = SnapshotServer::new(context.clone(), state.clone());
         let snapshots = SnapshotClient::new(context.clone(), state.clone());
-        let payload_keeper = PayloadKeeper::new(context.clone(), state.clone());
+        let payload_keeper = PayloadKeeper::new(context.clone(), state.clone(), snapshots.clone());
         let retention = RetentionPlanner::new(context.clone(), state.clone());
         let finisher = BatchFinisher::new(context.clone(), state.clone(), retention.clone());
         let leases =

@@ -10,7 +10,10 @@ use lockstep_types::{NodeId, PayloadId, PayloadRef, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::replica::{ReplicaContext, ReplicaState, get_retention_floor};
+use crate::replica::{
+    CatchUpStage, ReplicaContext, ReplicaState, count_tasks, get_retention_floor,
+};
+use crate::snapshot::SnapshotClient;
 
 /// Bounds the time for which a scan blocks the state machine.
 const RECORDS_PER_STATE_READ: usize = 1024;
@@ -35,11 +38,16 @@ impl Request for RetainedStateCheck {
 pub(crate) struct PayloadKeeper {
     context: Arc<ReplicaContext>,
     state: Arc<ReplicaState>,
+    snapshots: Arc<SnapshotClient>,
 }
 
 impl PayloadKeeper {
-    pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Arc<Self> {
-        let keeper = Arc::new(Self { context, state });
+    pub fn new(
+        context: Arc<ReplicaContext>,
+        state: Arc<ReplicaState>,
+        snapshots: Arc<SnapshotClient>,
+    ) -> Arc<Self> {
+        let keeper = Arc::new(Self { context, state, snapshots });
         keeper.context.register_service(&keeper, Self::handle_retained_state_check);
         keeper
     }
@@ -92,7 +100,7 @@ impl PayloadKeeper {
                 let Some((last_task_uid, _)) = payloads.last() else { break };
                 next_task_uid = last_task_uid + 1;
                 let repairs = stream::iter(payloads)
-                    .map(|(_, payload)| self.repair_payload(payload, permits));
+                    .map(|(task_uid, payload)| self.repair_payload(task_uid, payload, permits));
                 repairs.buffer_unordered(CONCURRENT_REPAIRS).collect::<()>().await;
                 tokio::task::yield_now().await;
             }
@@ -110,11 +118,22 @@ impl PayloadKeeper {
         })
     }
 
-    async fn repair_payload(&self, payload: PayloadRef, large_permits: &Semaphore) {
+    async fn repair_payload(
+        &self,
+        task_uid: TaskUid,
+        payload: PayloadRef,
+        large_permits: &Semaphore,
+    ) {
         let _permit = match payload.size_bytes >= MIN_LARGE_PAYLOAD_BYTES {
             true => Some(large_permits.acquire().await),
             false => None,
         };
+        // A replica that struggles to catch up needs its link for the tasks that it has yet to apply.
+        if task_uid < count_tasks(self.state.get_position())
+            && self.snapshots.get_catch_up_stage() != CatchUpStage::Unassisted
+        {
+            return;
+        }
         if let Err(error) = self.context.payloads.repair_payload(payload).await {
             tracing::debug!(%error, %payload.id, "cannot repair a payload yet");
         }
