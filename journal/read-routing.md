@@ -18,6 +18,21 @@ the HTTP crate, where the simulator could not run it.
 | A node is cold or overloaded | Fail its health check: under uniform overload every node fails it, and a check takes 200 ms to notice | Offer the search to one holder, which takes it only without a queue of its own. A decline suspends offers to that holder for 0.5 s |
 | The balancer adds `Lockstep-Read: fresh` until its check fails, 200 ms after the leases end | A second proxy tier that retries without the header | The check asks for 600 ms of remaining lease |
 
+## Handing searches to another replica
+
+Three nodes on one 8-core host. One has a single core, which it shares with eight busy loops, and gets
+2,000 searches a second, open loop. Three alternating runs of whole builds:
+
+| Build | Refused | Answered elsewhere | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| Before | 55%, 46%, 57% | 0% | 8, 9, 8 ms | 234, 203, 302 ms |
+| After | 5%, 39%, 3% | 9%, 25%, 8% | 33, 16, 34 ms | 150, 306, 98 ms |
+
+Most refusals become answers, but not fast ones: a node that gets no CPU time is also slow to forward.
+With one busy loop and 1,000 searches a second, 0.1-0.2% moved and latency did not change. Failing the
+health check instead was rejected by argument, and not measured. `balance leastconn` already sends such
+a node fewer searches.
+
 ## Bugs that the checks found
 
 - The history checker's new rule (no stale answer beside a fresh, connected node) failed at once, in

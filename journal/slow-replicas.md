@@ -48,8 +48,8 @@ the search path has no new check.
 - After 30 s with a stuck bare majority the leader sent holds, and the next task then waited 2.8 s
   more, because it was again not due. A majority that already holds its searches is no longer waited for.
 - A node counted as fresh only once its lease had been usable. A replacement on a slow link, always
-  0.5 s behind, got leases whose holds it never caught up with, so it never became a voter. A lease
-  that is being renewed now counts.
+  0.5 s behind, got leases whose holds it never caught up with, so it never passed its health
+  check. A lease that is being renewed now counts there. Promotion to voter still needs a usable one.
 - Once registration no longer waited for a slow replica, uploads arrived faster than its link carried
   them. The leader's replies then timed out, so the node measured its backlog against an old count and
   never turned to a snapshot. Falling back to its own log and ignoring new uploads was not enough:
