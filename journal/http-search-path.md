@@ -191,3 +191,72 @@ the client until the overload ends. That happened in at least two of the six run
 
 A wrong guess, for the second time: goodput at 1 x first measured 87%, because the peak replayed queries
 that the overload phases had already cached.
+
+## Overload, third version
+
+Method: one node on one core of a VM whose load average was 50-300, and a C client on another core. It
+checks only the status. The figure is the node's CPU time per served search, with the binaries alternating
+every second or so. The searches have two words, a filter and a facet on 20,000 documents, and take about
+100 µs, half of the reference mix, so refusals weigh twice as much. Worse runs were up to twice the median.
+
+**Deleting the retry storm detection failed its confirming measurement.** With 900 connections that retry
+at once, goodput as a share of the closed-loop peak was:
+
+| Rule | Four runs |
+| --- | --- |
+| ea02804: detect a storm, then delay every refusal for 1 s | 58, 45, 66, 53% |
+| No delay (4ffe25d) | 2, 2, 3, 4% |
+| **Each admission allows three refusals; a further one waits for that, up to 100 ms** | 35, 56, 44, 42% |
+
+The last rule has no thresholds or modes, and is one semaphore. It delays only the response to a client, so
+a forwarded read is declined at once.
+
+**New requests are read at most once a millisecond while tasks are queued.** Before, a worker polled the
+sockets between any two searches. Medians of 12 alternations, in two sessions:
+
+| | Every search | Once a millisecond |
+| --- | --- | --- |
+| 16 closed-loop connections | 122, 108 µs | 99, 95 µs |
+| Twice the capacity, each refusal retried once | 155, 142 µs | 134, 124 µs |
+| A search of an empty index with a key, three runs (ea02804: 23, 24, 22 µs) | 27, 29, 28 µs | 21, 20, 20 µs |
+
+The gain is larger than one `epoll_wait`. Fewer wakeups of the client and warmer caches are the likely
+causes; the VM has no counters to tell. An unsaturated node polls as before. The last row also shows that
+key shares, the search log and read routing had added 5 µs. Its profile is flat: the kernel has 55%, and no
+function of ours reaches 1%. A tenant token with a filter adds 5-8 µs, which includes evaluating the filter.
+
+**Goodput at twice the capacity is 74-77%, and misses the target of 90%.** If half of all searches must
+fail, and each is retried once, there are at least 2 refusals per served search; we measure 2.5. At 12-14 µs
+each, that is the whole loss. The echo server's 6-7 µs would give 85% here, and 92% with searches of 200 µs.
+ea02804 measured 107% with this client, which is an artifact: its delays filled the client's 400 connections,
+so the client offered less load (0.4 refusals per search). Allowing one refusal per admission would have the
+same effect on a benchmark, and was not adopted, because served searches then wait inside the client.
+
+## Shares of a key
+
+One search-only key could hold every permit and fill the queue. Most deployments send all searches with one
+key, so a fixed quota would waste cores. A search now takes a permit of its token, its key and the node in
+turn. Each level has three quarters of the next, and the node has two per core, so one token can still use
+every core. A key has at most its own permits in the node's FIFO queue, which gives fairness without a
+scheduler. A scan of the queue for the least served key was rejected unbuilt: it is linear on the path that
+matters under overload.
+
+A running search blocks its connection's task, so one thread polls those sockets every 25 ms. Before, six
+abandoned searches kept a three-core node busy for 30 s. Now it is idle within 1 s.
+
+TLS handshakes ran on the search workers: 3,000 at once delayed a search by 2.7 s. On threads of niceness
+10, the slowest search took 6 ms.
+
+## Compression
+
+A page of 20 hits has 7.7 kB. Three runs each:
+
+| Encoding | Bytes | CPU per search |
+| --- | --- | --- |
+| None | 7,697 | 80-130 µs |
+| gzip, libdeflate level 1 | 3,345 | 136-211 µs, of which a profile gives 31% to compression |
+| Brotli, quality 1 | 3,810 | 186-203 µs |
+
+That is 60 µs for gzip, a third of a search's budget, and Node and Python ask for it by default. The Go SDK
+names one encoding and fails on any other response, so that case is always compressed. A client that lists
+several gets none while searches wait, so compression uses only spare CPU. zlib-rs and ISA-L were not tried.

@@ -4,8 +4,8 @@
 //! more threads than cores to stay responsive, which then preempt each other. Here tokio provides
 //! only sockets and timers (see `journal/http-search-path.md`):
 //!
-//! - One worker per core is active. Between two searches it polls the I/O driver and every ready
-//!   task, so requests are read, queued and refused promptly without a context switch.
+//! - One worker per core is active. Between two searches it polls every ready task and, each
+//!   millisecond, the I/O driver, so requests are read, queued and refused without a context switch.
 //! - All workers share two FIFO queues, so no task waits behind one particular search.
 //! - A watchdog activates a spare worker for each one that is stalled in a slow poll.
 
@@ -17,7 +17,7 @@ use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use async_task::{Runnable, Task};
@@ -29,6 +29,9 @@ use crate::HttpConfig;
 
 /// Workers beyond the search permits, for I/O and for slow handlers that take no permit.
 const EXTRA_WORKER_COUNT: usize = 16;
+/// While tasks are queued, new requests are read in batches this far apart, which keeps the network
+/// code and the engine from evicting each other from the CPU's caches.
+const DRIVER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(2);
 /// A worker is stalled once its poll spans this many watchdog ticks.
 const STALL_TICK_COUNT: u64 = 2;
@@ -84,6 +87,7 @@ struct State {
     driver_waker: Option<Waker>,
     /// Set by every poll of the driver and cleared by every tick.
     has_polled_driver: bool,
+    driver_poll_time: Option<Instant>,
     tick: u64,
     /// Limits migrations to one per tick.
     last_migration_tick: u64,
@@ -155,7 +159,9 @@ impl Scheduler {
                 self.activations[worker_index].wait_while(&mut state, is_inactive);
             }
             self.leave_shared_cpu(&mut state);
-            if !state.is_driver_taken {
+            let is_driver_due = state.count_queued_tasks() == 0
+                || state.driver_poll_time.is_none_or(|time| time.elapsed() >= DRIVER_POLL_INTERVAL);
+            if is_driver_due && !state.is_driver_taken {
                 self.poll_driver(&mut state);
             }
             for _ in 0..state.ready_tasks.len() * POLLS_PER_READY_TASK {
@@ -197,6 +203,7 @@ impl Scheduler {
         });
         state.is_driver_taken = false;
         state.has_polled_driver = true;
+        state.driver_poll_time = Some(Instant::now());
     }
 
     fn poll_task(&self, state: &mut MutexGuard<State>, worker_index: usize, task: Runnable) {

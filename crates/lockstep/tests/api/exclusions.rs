@@ -13,7 +13,7 @@ const PATTERNS: [&str; 3] = ["prices.*", "!prices.42", "*.cost"];
 async fn load_twin_indexes(master: &Client) -> Result<()> {
     let settings = json!({
         "filterableAttributes": ["prices", "offers"], "sortableAttributes": ["prices"],
-        "distinctAttribute": "prices.8", "rankingRules": ["words", "sort", "prices.7:desc"],
+        "partNumberAttributes": ["prices.8"], "distinctAttribute": "prices.8", "rankingRules": ["words", "sort", "prices.7:desc"],
     });
     for (index_uid, prices) in [("first", [1977, 25_000]), ("other", [2600, 2600])] {
         let create_document = |id: usize| {
@@ -79,6 +79,7 @@ fn list_revealing_requests() -> Vec<(&'static str, Value)> {
         json!({"facets": ["*"], "limit": 0}),
         json!({"q": "1977", "limit": 0}),
         json!({"q": "250", "limit": 0}),
+        json!({"q": "pad 1977", "attributesToRetrieve": ["id"], "showMatchesPosition": true}),
         json!({"q": "pad -\"1977\"", "attributesToRetrieve": ["id"]}),
         json!({"q": "pad 1977", "matchingStrategy": "frequency", "attributesToRetrieve": ["id"], "showRankingScore": true}),
         json!({"q": "1977", "attributesToSearchOn": ["prices"], "limit": 0}),

@@ -5,7 +5,7 @@ use async_compression::tokio::bufread::{BrotliDecoder, GzipDecoder, ZlibDecoder}
 use lockstep_verify::{Cluster, Method, Response, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::support::*;
 
@@ -156,6 +156,28 @@ async fn stalled_bodies_of_one_key_do_not_refuse_another_upload() -> Result<()> 
     let document = json!({"id": 1, "text": " ".repeat(BODY_BYTES)});
     master.run_task(Method::POST, DOCUMENTS_PATH, &document).await?;
     drop(stalled_requests);
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn running_search_stops_when_its_client_disconnects() -> Result<()> {
+    let (mut cluster, client) = start_cluster(1, &[]).await?;
+    let documents = (0..1000).map(|id| json!({"id": id, "name": format!("brake pad {id}")}));
+    client.run_task(Method::POST, DOCUMENTS_PATH, &documents.collect()).await?;
+    let create_query = |offset| json!({"indexUid": "parts", "q": "brake", "offset": offset, "limit": 1000, "attributesToHighlight": ["*"]});
+    let body = json!({"queries": Vec::from_iter((0..100).map(create_query))}).to_string();
+    post_bytes(&client, "/multi-search", JSON, body.clone()).await?.into_success()?;
+    // A request that is abandoned before or after its execution records no error.
+    wait_until("a search is canceled", async || {
+        let mut stream = begin_request(&client, "/multi-search", MASTER_KEY, body.len()).await?;
+        stream.write_all(body.as_bytes()).await?;
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        drop(stream);
+        let metrics = client.get_json("/metrics").await?;
+        ensure!(metrics.as_str().unwrap().contains(r#"http_errors_total{code="bad_request"}"#));
+        Ok(())
+    })
+    .await?;
     cluster.verify_convergence().await
 }
 
