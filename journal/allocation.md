@@ -12,8 +12,8 @@ The method is that of [term-expansion.md](term-expansion.md).
 
 | Option | Gain by itself |
 | --- | --- |
-| **A per-thread stack of freed blocks for each size class** | 2.2% and 2.3% of the mix, in two runs |
-| Keep each stack in an array instead of linking its blocks | None in the example. In one server profile each, allocating fell from 2.0% to 0.8%, and `memmove` rose by 0.4 points. Kept, because it writes nothing into free blocks |
+| A per-thread stack of freed blocks for each size class | 2.2% and 2.3% of the mix, in two runs. Removed later |
+| Keep each stack in an array instead of linking its blocks | None in the example. In one server profile each, allocating fell from 2.0% to 0.8%, and `memmove` rose by 0.4 points. Removed with the stacks |
 | The same for CRoaring, through its Rust allocator hook | Another 1.1%. Removed: its size header moves each 8 KiB bitset to a larger class, and a server's heap was 369 MB against 286 MB in one run |
 | Reuse buffers at each call site | Not built: the allocations are spread over dozens of functions |
 | jemalloc, which has such stacks | Not tried: purging and heap limits are tuned for mimalloc |
@@ -22,6 +22,20 @@ Two servers on the same two cores, at 1,000 searches a second each, took 614, 54
 per search without the stacks and 473, 559 and 584 µs with them. That is too noisy to show more than
 the example does. Two earlier comparisons, 12% faster and 54% slower, measured each server in a
 different time window and were discarded.
+
+## Decision: plain mimalloc
+
+The stacks were a second allocator in unsafe code, for a gain that no server measurement showed. The
+example later ran 20 times with each allocator in alternation, on 1.5 million documents and
+four pinned cores of a virtual machine.
+
+| µs per search | Mean of the runs | Fastest run | Slowest run |
+| --- | --- | --- | --- |
+| With the stacks | 285 | 181 | 395 |
+| Without | 296 | 181 | 387 |
+
+The difference of the means, 4%, is below its standard error of 7%. The measurement therefore neither
+confirms nor excludes the 2% above.
 
 ## Why a server costs more than the example
 

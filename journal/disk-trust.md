@@ -69,6 +69,7 @@ The simulator found four liveness faults in the first 3,000 seeds, and no loss.
 | 4 voters, 3 terms, a rollback | 620,704 |
 | 5 voters, two rollbacks one after another, majority plus one | 89,728 |
 | 5 voters, two rollbacks at once, strict quorum | 422,704 |
+| 5 voters, two wipes and a rollback | 37,126,686 |
 
 ## Forked histories
 

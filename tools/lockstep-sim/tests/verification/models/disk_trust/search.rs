@@ -150,12 +150,23 @@ fn four_and_five_voters_lose_no_entry() {
 }
 
 #[test]
-#[ignore = "visits tens of millions of states"]
+#[ignore = "visits millions of states"]
 fn larger_bounds_lose_no_entry() {
     let reboot = Bounds { max_reboot_count: 1, max_rollback_count: 2, ..THREE_VOTERS };
-    for bounds in [reboot, ONE_WIPE, Bounds { logs_retirement: false, ..ONE_WIPE }, TWO_WIPES] {
+    for bounds in [reboot, ONE_WIPE, Bounds { logs_retirement: false, ..ONE_WIPE }] {
         assert_eq!(find_violation(bounds), None);
     }
+}
+
+#[test]
+#[ignore = "visits 37 million states, in about 15 minutes"]
+fn two_wipes_lose_no_entry() {
+    assert_eq!(find_violation(TWO_WIPES), None);
+}
+
+#[test]
+#[ignore = "visits millions of states"]
+fn two_wipes_need_the_late_wipe_clause() {
     let omitted = Some(Clause::LateWipeDoesNotCount);
     assert!(find_violation(Bounds { omitted, ..TWO_WIPES }).is_some());
 }
