@@ -11,6 +11,7 @@ use lockstep_cluster::ClusterConfig;
 use lockstep_runtime::Random;
 use strum::VariantArray;
 
+use crate::checker::has_recovered;
 use crate::config::{
     INDEX_DIRECTORY, PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, RUNTIME_DIRECTORY,
     STRICT_QUORUM_TIMEOUT, TASK_DIRECTORY, create_peers, format_host_name,
@@ -331,7 +332,7 @@ impl FaultInjector {
 
     fn update_damage_records(&mut self, simulation: &mut Simulation) {
         for host in &mut simulation.hosts {
-            if host.damaged_at_index.is_some() && simulation.checker.lock().has_recovered(host) {
+            if host.damaged_at_index.is_some() && has_recovered(&simulation.checker.lock(), host) {
                 tracing::info!(host = host.config.name, "host has recovered");
                 host.damaged_at_index = None;
                 self.rolled_back_indexes.remove(&host.index);

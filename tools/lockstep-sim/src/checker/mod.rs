@@ -26,6 +26,7 @@ use std::time::Duration;
 use lockstep_cluster::Node;
 use lockstep_cluster::consensus::ClusterView;
 use lockstep_types::{Digest, NodeId};
+pub use storage::has_recovered;
 pub use writes::Write;
 
 use crate::environment::parse_host_index;
@@ -90,14 +91,14 @@ impl Checker {
                 self.check_task_state(applied, state);
                 if is_newest {
                     self.newest_view = observation.view.clone();
-                    self.check_durability(state, hosts);
+                    storage::check_durability(self, state, hosts);
                 }
             });
         }
-        self.check_deletions(host, node, &mut observation.journal);
+        storage::check_deletions(self, host, node, &mut observation.journal);
         if process.is_serving() {
             observation.read.running_step_count += u64::from(host.resume_at <= self.now);
-            self.check_search(node, &process.engine, &mut observation.read);
+            reads::check_search(self, node, &process.engine, &mut observation.read);
         }
         if process.engine.take_installation_flag() {
             self.count_event("index snapshots installed");

@@ -64,124 +64,121 @@ impl JournalRecords {
     }
 }
 
-impl Checker {
-    /// Checks the newest task state against the disks of all hosts.
-    pub(super) fn check_durability(&mut self, state: &TaskState, hosts: &[Host]) {
-        let mut voter_sets = state.get_required_voter_sets();
-        if let Some(intended) = state.intended_voters()
-            && voter_sets.len() > 1
-            && !self.newest_view.voter_sets.contains(intended)
-        {
-            voter_sets.remove(intended);
-        }
-        let floor = state.retention().floor;
-        let has_new_voters = self.storage.voter_sets != voter_sets;
-        let has_new_floor = self.storage.floor != floor;
-        (self.storage.voter_sets, self.storage.floor) = (voter_sets, floor);
+/// Checks the newest task state against the disks of all hosts.
+pub(super) fn check_durability(checker: &mut Checker, state: &TaskState, hosts: &[Host]) {
+    let mut voter_sets = state.get_required_voter_sets();
+    if let Some(intended) = state.intended_voters()
+        && voter_sets.len() > 1
+        && !checker.newest_view.voter_sets.contains(intended)
+    {
+        voter_sets.remove(intended);
+    }
+    let floor = state.retention().floor;
+    let has_new_voters = checker.storage.voter_sets != voter_sets;
+    let has_new_floor = checker.storage.floor != floor;
+    (checker.storage.voter_sets, checker.storage.floor) = (voter_sets, floor);
 
-        self.check_registrations(state, hosts);
-        if let Some(floor) = floor
-            && (has_new_floor || has_new_voters)
-        {
-            assert!(
-                self.holds_on_majority(hosts, |host| holds_checkpoint(host, floor)),
-                "{}: no majority has a durable checkpoint at the floor, batch {}",
-                if has_new_voters { "I9" } else { "I8" },
-                floor.batch_uid
-            );
+    check_registrations(checker, state, hosts);
+    if let Some(floor) = floor
+        && (has_new_floor || has_new_voters)
+    {
+        assert!(
+            holds_on_majority(checker, hosts, |host| holds_checkpoint(host, floor)),
+            "{}: no majority has a durable checkpoint at the floor, batch {}",
+            if has_new_voters { "I9" } else { "I8" },
+            floor.batch_uid
+        );
+    }
+    if has_new_voters {
+        for payload in checker.storage.list_retained_payloads() {
+            let is_stored = holds_on_majority(checker, hosts, |host| holds_payload(host, payload));
+            assert!(is_stored, "I9: no majority of the new voters has payload {}", payload.id);
         }
-        if has_new_voters {
-            for payload in self.storage.list_retained_payloads() {
-                let is_stored = self.holds_on_majority(hosts, |host| holds_payload(host, payload));
-                assert!(is_stored, "I9: no majority of the new voters has payload {}", payload.id);
+    }
+}
+
+fn check_registrations(checker: &mut Checker, state: &TaskState, hosts: &[Host]) {
+    for task in state.get_replay_tasks_from(checker.storage.checked_task_count) {
+        let (task_uid, min_log_index) = (task.uid, checker.storage.checked_log_index + 1);
+        let hash = task.payload.map(|payload| payload.hash);
+        let expected_hash = checker.history.tasks[task_uid as usize].body_hash;
+        assert_eq!(hash, expected_hash, "F3: task {task_uid} has another write's payload");
+        let Some(payload) = task.payload else { continue };
+        let (id, path) = (payload.id, format_payload_path(payload.id));
+        let was_deleted = checker.storage.deleted_orphans.contains(&(path.clone(), payload.hash));
+        assert!(!was_deleted, "I7: payload {id} is registered after its deletion as an orphan");
+        let is_stored = holds_on_majority(checker, hosts, |host| holds_payload(host, payload));
+        assert!(is_stored, "I6: payload {id} is registered before a majority has synced it");
+        let registration = Registration { task_uid, payload, min_log_index };
+        let previous = checker.storage.registrations.insert(path, registration);
+        assert!(previous.is_none(), "I6: payload id {id} is registered twice");
+    }
+    checker.storage.checked_task_count = checker.get_task_count();
+    checker.storage.checked_log_index = checker.get_committed_index();
+}
+
+pub(super) fn check_deletions(
+    checker: &mut Checker,
+    host: &Host,
+    node: &Node,
+    journal: &mut JournalRecords,
+) {
+    let files = host.disk.take_removed_files().into_iter();
+    let files = files.map(|(path, content)| (path, compute_hash(&content), "orphan files deleted"));
+    let records = journal.take_deleted_records(host, node).into_iter();
+    let records =
+        records.map(|(id, hash)| (format_payload_path(id), hash, "orphan records deleted"));
+    for (path, hash, orphan_counter) in files.chain(records) {
+        let Some(registration) = checker.storage.registrations.get(&path) else {
+            if path.starts_with(PAYLOAD_DIRECTORY) {
+                checker.storage.deleted_orphans.insert((path, hash));
+                checker.count_event(orphan_counter);
             }
-        }
-    }
-
-    fn check_registrations(&mut self, state: &TaskState, hosts: &[Host]) {
-        for task in state.get_replay_tasks_from(self.storage.checked_task_count) {
-            let (task_uid, min_log_index) = (task.uid, self.storage.checked_log_index + 1);
-            let hash = task.payload.map(|payload| payload.hash);
-            let expected_hash = self.history.tasks[task_uid as usize].body_hash;
-            assert_eq!(hash, expected_hash, "F3: task {task_uid} has another write's payload");
-            let Some(payload) = task.payload else { continue };
-            let (id, path) = (payload.id, format_payload_path(payload.id));
-            let was_deleted = self.storage.deleted_orphans.contains(&(path.clone(), payload.hash));
-            assert!(!was_deleted, "I7: payload {id} is registered after its deletion as an orphan");
-            let is_stored = self.holds_on_majority(hosts, |host| holds_payload(host, payload));
-            assert!(is_stored, "I6: payload {id} is registered before a majority has synced it");
-            let registration = Registration { task_uid, payload, min_log_index };
-            let previous = self.storage.registrations.insert(path, registration);
-            assert!(previous.is_none(), "I6: payload id {id} is registered twice");
-        }
-        self.storage.checked_task_count = self.get_task_count();
-        self.storage.checked_log_index = self.get_committed_index();
-    }
-
-    pub(super) fn check_deletions(
-        &mut self,
-        host: &Host,
-        node: &Node,
-        journal: &mut JournalRecords,
-    ) {
-        let files = host.disk.take_removed_files().into_iter();
-        let files =
-            files.map(|(path, content)| (path, compute_hash(&content), "orphan files deleted"));
-        let records = journal.take_deleted_records(host, node).into_iter();
-        let records =
-            records.map(|(id, hash)| (format_payload_path(id), hash, "orphan records deleted"));
-        for (path, hash, orphan_counter) in files.chain(records) {
-            let Some(registration) = self.storage.registrations.get(&path) else {
-                if path.starts_with(PAYLOAD_DIRECTORY) {
-                    self.storage.deleted_orphans.insert((path, hash));
-                    self.count_event(orphan_counter);
-                }
-                continue;
-            };
-            if hash != registration.payload.hash {
-                continue;
-            }
-            let id = registration.payload.id;
-            let is_retained = self.storage.is_retained(registration);
-            assert!(!is_retained, "I8: payload {id} is deleted above the retention floor");
-            let log = node.consensus().get_log_status();
-            assert!(
-                host.was_damaged
-                    || log.purged_index.min(log.synced_index) >= Some(registration.min_log_index),
-                "I8: payload {id} is deleted before the state sync and the log truncation: {log:?}"
-            );
-        }
-    }
-
-    /// Whether a damaged host again holds everything that it may have been counted for.
-    pub fn has_recovered(&self, host: &Host) -> bool {
-        let Some(node) = host.get_node() else { return false };
-        let node_id = node.consensus().get_view().node_id;
-        let is_voter = self.storage.voter_sets.iter().all(|voters| voters.contains(&node_id));
-        let members = &self.newest_view.members;
-        is_voter == host.config.is_voting
-            && members.values().filter(|member| member.name == host.config.name).count() == 1
-            && node.consensus().get_quorum_status().is_verified
-            && node.replica().leases.is_fresh()
-            && Some(node.consensus().get_applied().index) > host.damaged_at_index
-            && self.storage.list_retained_payloads().all(|payload| holds_payload(host, payload))
-            && node.read_state(|state| {
-                let reported = state.retention().members.get(&node_id).and_then(|m| m.checkpoint);
-                let required = reported.max(self.storage.floor.map(|floor| floor.batch_uid));
-                let durable = find_durable_checkpoint(&host.disk.lock_image());
-                durable.map(|position| position.batch_uid) >= required
-            })
-    }
-
-    fn holds_on_majority(&self, hosts: &[Host], condition: impl Fn(&Host) -> bool) -> bool {
-        let is_holder = |id: &&NodeId| {
-            let host = self.hosts_by_node_id.get(id).map(|index| &hosts[*index]);
-            host.is_some_and(|host| host.was_damaged || condition(host))
+            continue;
         };
-        let is_majority =
-            |voters: &BTreeSet<_>| voters.iter().filter(is_holder).count() > voters.len() / 2;
-        self.storage.voter_sets.iter().all(is_majority)
+        if hash != registration.payload.hash {
+            continue;
+        }
+        let id = registration.payload.id;
+        let is_retained = checker.storage.is_retained(registration);
+        assert!(!is_retained, "I8: payload {id} is deleted above the retention floor");
+        let log = node.consensus().get_log_status();
+        assert!(
+            host.was_damaged
+                || log.purged_index.min(log.synced_index) >= Some(registration.min_log_index),
+            "I8: payload {id} is deleted before the state sync and the log truncation: {log:?}"
+        );
     }
+}
+
+/// Whether a damaged host again holds everything that it may have been counted for.
+pub fn has_recovered(checker: &Checker, host: &Host) -> bool {
+    let Some(node) = host.get_node() else { return false };
+    let node_id = node.consensus().get_view().node_id;
+    let is_voter = checker.storage.voter_sets.iter().all(|voters| voters.contains(&node_id));
+    let members = &checker.newest_view.members;
+    is_voter == host.config.is_voting
+        && members.values().filter(|member| member.name == host.config.name).count() == 1
+        && node.consensus().get_quorum_status().is_verified
+        && node.replica().leases.is_fresh()
+        && Some(node.consensus().get_applied().index) > host.damaged_at_index
+        && checker.storage.list_retained_payloads().all(|payload| holds_payload(host, payload))
+        && node.read_state(|state| {
+            let reported = state.retention().members.get(&node_id).and_then(|m| m.checkpoint);
+            let required = reported.max(checker.storage.floor.map(|floor| floor.batch_uid));
+            let durable = find_durable_checkpoint(&host.disk.lock_image());
+            durable.map(|position| position.batch_uid) >= required
+        })
+}
+
+fn holds_on_majority(checker: &Checker, hosts: &[Host], condition: impl Fn(&Host) -> bool) -> bool {
+    let is_holder = |id: &&NodeId| {
+        let host = checker.hosts_by_node_id.get(id).map(|index| &hosts[*index]);
+        host.is_some_and(|host| host.was_damaged || condition(host))
+    };
+    let is_majority =
+        |voters: &BTreeSet<_>| voters.iter().filter(is_holder).count() > voters.len() / 2;
+    checker.storage.voter_sets.iter().all(is_majority)
 }
 
 pub fn check_log_has_no_payload(host: &Host) {

@@ -6,6 +6,7 @@ use lockstep_tasks::{Batch, LogPosition, Retention, Task, TaskState, TaskStatus}
 use lockstep_types::{Digest, TaskUid, TimestampMicros};
 
 use super::Checker;
+use super::order::check_write_order;
 use crate::engine::{INVALID_INDEX, PANICKING_INDEX, Record};
 
 /// What a task must do to the index, derived from the client's request.
@@ -71,6 +72,10 @@ impl Checker {
         self.history.tasks.len() as u64
     }
 
+    pub fn get_finished_task_count(&self) -> u64 {
+        self.history.finished_count as u64
+    }
+
     pub fn list_unfinished_tasks(&self, index_uid: &str) -> Vec<TaskUid> {
         let tasks = (0..).zip(&self.history.tasks).skip(self.history.finished_count);
         let matches = tasks.filter(|(_, task)| task.index_uid.as_deref() == Some(index_uid));
@@ -85,7 +90,7 @@ impl Checker {
             assert!(task_count >= self.get_task_count(), "P1: committed task {task_count} is lost");
             let first_new_offset = tasks.partition_point(|task| task.uid < self.get_task_count());
             self.extend_history(state, &tasks);
-            self.check_write_order(state, &tasks[first_new_offset..]);
+            check_write_order(self, state, &tasks[first_new_offset..]);
             assert_eq!(self.get_task_count(), task_count, "I2: task uids are not consecutive");
         }
         for task in &tasks {
