@@ -30,6 +30,8 @@ pub struct ListLabel {
     pub field: u32,
     /// Another list has all documents of this one.
     pub is_covered: bool,
+    /// The same, for a second kind of union.
+    pub is_title_covered: bool,
 }
 
 #[derive(Default)]
@@ -84,7 +86,11 @@ impl PostingsWriter {
         for value in sizes.into_iter().chain([ordinals[ordinals.len() - 1], label.field]) {
             write_u32(&mut self.descriptors, value);
         }
-        self.descriptors.extend([low_bits, position_bits, label.is_covered.into()]);
+        self.descriptors.extend([
+            low_bits,
+            position_bits,
+            u8::from(label.is_covered) | u8::from(label.is_title_covered) << 1,
+        ]);
     }
 }
 
@@ -116,7 +122,11 @@ impl<'a> PostingList<'a> {
             last_ordinal,
             entry_count,
             document_count,
-            label: ListLabel { field, is_covered: descriptor[22] != 0 },
+            label: ListLabel {
+                field,
+                is_covered: descriptor[22] & 1 != 0,
+                is_title_covered: descriptor[22] & 2 != 0,
+            },
         }
     }
 
@@ -180,11 +190,16 @@ impl<'a> PostingList<'a> {
         }
     }
 
+    /// About how many entries lie among the ascending `ordinals`, which are not empty.
+    #[inline]
+    pub fn estimate_entries(&self, ordinals: &[u32]) -> u64 {
+        let span = u64::from(ordinals[ordinals.len() - 1] - ordinals[0]);
+        span * u64::from(self.entry_count) / (u64::from(self.last_ordinal) + 1)
+    }
+
     /// Whether decoding the part of the list around the ascending `ordinals` beats probing each.
     fn should_decode(&self, ordinals: &[u32]) -> bool {
-        let span = u64::from(ordinals[ordinals.len() - 1] - ordinals[0]);
-        let entry_count = span * u64::from(self.entry_count) / (u64::from(self.last_ordinal) + 1);
-        entry_count + 4 * PROBE_COST < ordinals.len() as u64 * PROBE_COST
+        self.estimate_entries(ordinals) + 4 * PROBE_COST < ordinals.len() as u64 * PROBE_COST
     }
 
     /// For each of the ascending `ordinals` that is in the list, sets its element of `marks` to `mark`.

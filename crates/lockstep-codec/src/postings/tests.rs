@@ -29,7 +29,8 @@ fn every_access_method_equals_a_search_in_the_entries() {
     for case in 0..400 {
         let (count, max_gap) = (1 << (case % 4 * 4), 1 << (case % 29).min(30 - case % 4 * 4));
         let mut ordinals = generate_ordinals(random, count, max_gap);
-        let label = ListLabel { field: case, is_covered: case % 2 == 0 };
+        let label =
+            ListLabel { field: case, is_covered: case % 2 == 0, is_title_covered: case % 5 == 0 };
         let is_bitmap = max_gap < 256 && case % 3 == 0;
         let position_count = if is_bitmap { 1 } else { 1 << random.random_range(0..28) };
         if is_bitmap {

@@ -40,8 +40,14 @@ pub fn select_matches<'a>(
     outputs: &MatchOutputs<'_>,
 ) -> MatchSet<'a> {
     let output_words = outputs.list_words(segment);
-    let text_anchor = text.map(|text| Anchor::from_term(text.clone()));
+    let text_anchor =
+        text.map(|text| Anchor::from_term(text.base.as_ref().unwrap_or(text).clone()));
     let Some(filter) = filter else {
+        if let Some(text) = text.filter(|text| text.base.is_some()) {
+            let documents = text.documents.andnot(segment.get_deleted());
+            return MatchSet::from_documents(segment, documents, outputs)
+                .with_anchors(Vec::from_iter(text_anchor));
+        }
         let anchor = text_anchor.unwrap_or_else(|| Anchor::from_all_documents(segment));
         return MatchSet::from_anchor(segment, anchor, output_words);
     };

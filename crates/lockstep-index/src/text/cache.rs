@@ -29,6 +29,8 @@ pub struct TermDocuments {
     /// Stays the same when the entry is evicted and computed again.
     pub key: AnchorKey,
     pub documents: Bitmap,
+    /// A cached set that makes up most of `documents`, if they are not cached themselves.
+    pub base: Option<Arc<TermDocuments>>,
 }
 
 /// A word padded with zeros, its maximum typo count, and whether it is a prefix. A word on the heap
@@ -86,7 +88,7 @@ impl TextReader {
             let documents = compute();
             let byte_count = estimate_bitmap_bytes(&documents);
             let key = AnchorKey::Terms { section_id: self.caches.section_id, terms };
-            (Arc::new(TermDocuments { key, documents }), byte_count)
+            (Arc::new(TermDocuments { key, documents, base: None }), byte_count)
         })
     }
 

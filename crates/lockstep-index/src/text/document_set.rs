@@ -62,16 +62,15 @@ impl DocumentSetBuilder {
             }
         }
         for (key, words) in self.words.chunks(CONTAINER_WORDS).enumerate() {
-            self.ordinals.clear();
-            append_set_bits(words, 0, MAX_ARRAY_LENGTH + 1, &mut self.ordinals);
-            let mut cardinality = self.ordinals.len();
-            if cardinality > MAX_ARRAY_LENGTH {
-                cardinality = words.iter().map(|word| word.count_ones() as usize).sum();
-            }
+            let cardinality: usize = words.iter().map(|word| word.count_ones() as usize).sum();
             containers.extend((cardinality > 0).then_some((key, cardinality, contents.len())));
             if cardinality > MAX_ARRAY_LENGTH {
-                contents.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+                contents.extend_from_slice(
+                    Vec::from_iter(words.iter().map(|word| word.to_le_bytes())).as_flattened(),
+                );
             } else {
+                self.ordinals.clear();
+                append_set_bits(words, 0, usize::MAX, &mut self.ordinals);
                 append_array(&self.ordinals, &mut contents);
             }
         }
@@ -90,7 +89,10 @@ impl DocumentSetBuilder {
 }
 
 fn append_array(ordinals: &[u32], contents: &mut Vec<u8>) {
-    contents.extend(ordinals.iter().flat_map(|&ordinal| (ordinal as u16).to_le_bytes()));
+    contents.extend_from_slice(
+        Vec::from_iter(ordinals.iter().map(|&ordinal| (ordinal as u16).to_le_bytes()))
+            .as_flattened(),
+    );
 }
 
 #[cfg(test)]

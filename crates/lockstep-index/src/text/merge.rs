@@ -10,7 +10,7 @@ use super::field_groups::{FieldGroup, FieldGroups};
 use super::section::{SectionTables, Shard, get_namespace, write_section};
 use super::shard_postings::MIN_LIST_LENGTH;
 use super::shard_writer::ShardWriter;
-use super::{ANY_FIELD, Occurrence, TermRange, TextReader};
+use super::{Occurrence, TermRange, TextReader, is_union_field};
 use crate::OrdinalMap;
 use crate::analysis::Namespace;
 
@@ -110,7 +110,7 @@ impl Cursor<'_> {
     /// Merges the current term's lists into `groups`.
     fn merge_lists(&self, groups: &mut FieldGroups, has_positions: bool, buffer: &mut FieldGroup) {
         let lists = self.input.reader.iterate_lists(self.range);
-        for list in lists.filter(|list| list.label.field != ANY_FIELD) {
+        for list in lists.filter(|list| !is_union_field(list.label.field)) {
             let group = groups.get_group(self.field_map[list.label.field as usize]);
             let (run_start, count) = (group.ordinals.len(), list.entry_count as usize);
             group.ordinals.reserve_exact(count);

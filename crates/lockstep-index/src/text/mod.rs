@@ -48,7 +48,9 @@ pub use document_set::DocumentSetBuilder;
 pub use lockstep_codec::bitsets::append_set_bits;
 use lockstep_codec::encoding;
 pub use merge::{TextMergeInput, estimate_text_merge_heap, merge_text};
-pub use occurrence::{ANY_FIELD, Field, Occurrence, radix_sort_by_key, sort_by_ordinal};
+pub use occurrence::{
+    ANY_FIELD, ANY_TITLE, Field, Occurrence, is_union_field, radix_sort_by_key, sort_by_ordinal,
+};
 pub use prefetch::{TermLookup, find_all_terms};
 pub use reader::{TermRange, TextReader};
 pub use runs::{TextRun, write_text};

@@ -2,6 +2,13 @@
 
 /// The field of a posting list that unites the lists of several fields.
 pub const ANY_FIELD: u32 = u32::MAX;
+/// The field of a bitmap that unites the title lists of all lengths.
+pub const ANY_TITLE: u32 = u32::MAX - 1;
+
+#[inline]
+pub fn is_union_field(field: u32) -> bool {
+    field >= ANY_TITLE
+}
 
 /// An attribute, or its values that are titles of one class of lengths.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]

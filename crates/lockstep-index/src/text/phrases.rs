@@ -3,7 +3,7 @@
 use lockstep_codec::postings::PostingList;
 use lockstep_codec::sorted_arrays::retain_values;
 
-use super::{ANY_FIELD, Occurrence, TermRange, TextReader, radix_sort_by_key};
+use super::{Occurrence, TermRange, TextReader, is_union_field, radix_sort_by_key};
 
 /// In ordinals of the rarest word.
 const BATCH_LENGTH: u32 = 2048;
@@ -46,7 +46,7 @@ pub(super) fn find_phrase(reader: &TextReader, words: &[(TermRange, u32)]) -> Ve
     let inline = Vec::from_iter(words.iter().map(read_inline));
     let mut postings = Vec::new();
     for (&(terms, offset), inline) in words.iter().zip(&inline) {
-        let lists = reader.iterate_lists(terms).filter(|list| list.label.field != ANY_FIELD);
+        let lists = reader.iterate_lists(terms).filter(|list| !is_union_field(list.label.field));
         postings.extend(lists.map(|list| (list.label.field, FieldPostings::List(list), offset)));
         let groups = inline.chunk_by(|left, right| left.field == right.field);
         postings.extend(groups.map(|group| (group[0].field, FieldPostings::Inline(group), offset)));

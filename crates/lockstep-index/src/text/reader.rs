@@ -12,7 +12,7 @@ use super::encoding::{create_invalid_data_error, prefetch_range};
 use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard, get_shard_number};
 use super::shard_postings::read_cover;
 use super::typo_search::TypoSearch;
-use super::{ANY_FIELD, Field, Occurrence, TypoAutomaton};
+use super::{ANY_TITLE, Field, Occurrence, TypoAutomaton, is_union_field};
 use crate::analysis::Namespace;
 
 /// One term, or all terms with some prefix. Valid only for the reader that returned it.
@@ -187,6 +187,7 @@ impl TextReader {
             self.inline_format.append_occurrences(bytes, start.inline..end.inline, occurrences);
             lists.extend(self.iterate_lists(terms));
         } else {
+            let first_list = lists.len();
             lists.extend(read_cover(&self.bytes[shard.covers..], cover).map(
                 |(index, is_covered)| {
                     let mut list = self.open_list(shard, index);
@@ -194,6 +195,11 @@ impl TextReader {
                     list
                 },
             ));
+            // The title union of a cover is its last list, and covers all its titles.
+            let has_title_union = lists.last().is_some_and(|last| last.label.field == ANY_TITLE);
+            lists[first_list..]
+                .iter_mut()
+                .for_each(|list| list.label.is_title_covered = has_title_union);
         }
     }
 
@@ -237,7 +243,7 @@ impl TextReader {
         buffer.clear();
         self.read_inline_positions(terms, buffer);
         buffer.iter().copied().for_each(&mut visit);
-        for list in self.iterate_lists(terms).filter(|list| list.label.field != ANY_FIELD) {
+        for list in self.iterate_lists(terms).filter(|list| !is_union_field(list.label.field)) {
             list.visit_entries(|ordinals, positions| {
                 for (&ordinal, &position) in ordinals.iter().zip(positions) {
                     visit(Occurrence { ordinal, field: list.label.field, position });

@@ -10,15 +10,15 @@ use lockstep_codec::postings::{ListLabel, PostingsWriter};
 use super::dictionary::{Node, Offsets};
 use super::field_groups::{FieldGroup, FieldGroups};
 use super::section::{InlineFormat, SectionTables, Shard};
-use super::{ANY_FIELD, Occurrence, radix_sort_by_key};
+use super::{ANY_FIELD, ANY_TITLE, Occurrence, is_union_field, radix_sort_by_key};
 
 /// Fewer occurrences of a term in a field are stored inline.
 pub(super) const MIN_LIST_LENGTH: usize = 48;
 /// Probing lists with fewer documents than this one by one is cheap enough without a union.
 const MIN_UNION_LENGTH: usize = 512;
-/// A union with one in this many documents is a bitmap. It is then about four times as large as the
+/// A union with one in this many documents is a bitmap. It is then up to seven times as large as the
 /// list would be, and five times as fast to probe.
-const UNION_BITMAP_RATIO: usize = 32;
+const UNION_BITMAP_RATIO: usize = 56;
 /// The same for a list of one field, which ranking probes less often.
 const FIELD_BITMAP_RATIO: usize = 8;
 
@@ -45,6 +45,8 @@ pub(super) struct ShardPostings {
     document_count: usize,
     /// Only words have positions and unions.
     is_words: bool,
+    /// By field.
+    are_titles: Vec<bool>,
     inline_format: InlineFormat,
     inline: Vec<u8>,
     inline_count: u32,
@@ -59,6 +61,11 @@ impl ShardPostings {
         Self {
             document_count: tables.document_count as usize,
             is_words,
+            are_titles: tables
+                .fields
+                .iter()
+                .map(|field| is_words && field.title_length > 0)
+                .collect(),
             inline_format: tables.get_inline_format(),
             inline: Vec::new(),
             inline_count: 0,
@@ -118,10 +125,20 @@ impl ShardPostings {
         let lengths = Vec::from_iter(lengths.take_while(|&length| length >= MIN_LIST_LENGTH));
         let (first_covered, mut covered_lists) =
             (self.plan_union(&lengths, TERM_UNION), Vec::new());
+        let titles =
+            groups[..lengths.len()].iter().filter(|group| self.are_titles[group.field as usize]);
+        let (has_title_union, mut title_lists) =
+            (self.needs_title_union(titles.map(|group| group.ordinals.len())), Vec::new());
         for (index, group) in groups[..lengths.len()].iter().enumerate() {
-            let label = ListLabel { field: group.field, is_covered: index >= first_covered };
+            let is_title_covered = has_title_union && self.are_titles[group.field as usize];
+            let label = ListLabel {
+                field: group.field,
+                is_covered: index >= first_covered,
+                is_title_covered,
+            };
             let list = self.write_list(label, &group.ordinals, &group.positions);
             covered_lists.extend(label.is_covered.then_some(list));
+            title_lists.extend(is_title_covered.then_some(list));
         }
         for group in &groups[lengths.len()..] {
             group.iterate_occurrences().for_each(|occurrence| self.write_inline(occurrence));
@@ -129,6 +146,17 @@ impl ShardPostings {
         if !covered_lists.is_empty() {
             self.write_united(ANY_FIELD, Vec::new(), &covered_lists);
         }
+        if has_title_union {
+            self.write_united(ANY_TITLE, Vec::new(), &title_lists);
+        }
+    }
+
+    /// Whether title lists of these `lengths` get a bitmap. With it, a search quickly finds that no
+    /// title has both this term and some other.
+    fn needs_title_union(&self, lengths: impl Iterator<Item = usize> + Clone) -> bool {
+        lengths.clone().count() > 1
+            && lengths.sum::<usize>() * UNION_BITMAP_RATIO
+                >= self.document_count.max(MIN_UNION_LENGTH * 8)
     }
 
     /// Given the descending lengths of some lists, returns the first that their union covers.
@@ -148,7 +176,8 @@ impl ShardPostings {
 
     /// Returns the index of the list.
     fn write_list(&mut self, label: ListLabel, ordinals: &[u32], positions: &[u32]) -> u32 {
-        let ratio = if label.field == ANY_FIELD { UNION_BITMAP_RATIO } else { FIELD_BITMAP_RATIO };
+        let ratio =
+            if is_union_field(label.field) { UNION_BITMAP_RATIO } else { FIELD_BITMAP_RATIO };
         if positions.is_empty() && ordinals.len() * ratio >= self.document_count {
             self.lists.write_bitmap(label, ordinals);
         } else {
@@ -187,6 +216,16 @@ impl ShardPostings {
             entries
                 .push((self.write_united(ANY_FIELD, Vec::new(), &lists[first_covered..]), false));
         }
+        entries.retain(|&(list, _)| self.lists.get_list(list).label.field != ANY_TITLE);
+        let is_title = |&list: &u32| {
+            self.are_titles.get(self.lists.get_list(list).label.field as usize) == Some(&true)
+        };
+        let title_lists = Vec::from_iter(entries.iter().map(|&(list, _)| list).filter(is_title));
+        if self.needs_title_union(
+            title_lists.iter().map(|&list| self.lists.get_list(list).document_count as usize),
+        ) {
+            entries.push((self.write_united(ANY_TITLE, Vec::new(), &title_lists), false));
+        }
         let cover = self.covers.len() as u32;
         write_u32(&mut self.covers, entries.len() as u32);
         for (list, is_covered) in entries {
@@ -209,7 +248,7 @@ impl ShardPostings {
                 (list.label.field, Reverse(list.document_count as usize), index)
             }));
         }
-        copied.retain(|&(field, ..)| field != ANY_FIELD);
+        copied.retain(|&(field, ..)| !is_union_field(field));
         copied.sort_unstable_by_key(|&(_, length, index)| (length, index));
         let total = occurrences.len() + copied.iter().map(|(_, length, _)| length.0).sum::<usize>();
         let referenced_count = (copied.iter().take(MAX_REFERENCED_LISTS))
@@ -250,7 +289,7 @@ impl ShardPostings {
             ordinals.clear();
             append_set_bits(&words, 0, usize::MAX, &mut ordinals);
         }
-        self.write_list(ListLabel { field, is_covered: false }, &ordinals, &[])
+        self.write_list(ListLabel { field, ..ListLabel::default() }, &ordinals, &[])
     }
 }
 

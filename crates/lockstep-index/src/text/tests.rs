@@ -90,9 +90,9 @@ fn check_postings(reader: &TextReader, terms: TermRange, locations: &[Location])
         let (mut ordinals, field) = (Vec::new(), list.label.field);
         list.append_ordinals(0..u32::MAX, &mut ordinals);
         by_field.extend(
-            ordinals.iter().filter(|_| field != ANY_FIELD).map(|&ordinal| (ordinal, field)),
+            ordinals.iter().filter(|_| !is_union_field(field)).map(|&ordinal| (ordinal, field)),
         );
-        documents.extend(ordinals.iter().filter(|_| !list.label.is_covered));
+        documents.extend(ordinals.iter().filter(|_| !list.label.is_covered && field != ANY_TITLE));
     }
     assert!(by_field == locations.iter().map(|&(ordinal, field, _)| (ordinal, field)).collect());
     assert!(documents == locations.iter().map(|&(ordinal, ..)| ordinal).collect());

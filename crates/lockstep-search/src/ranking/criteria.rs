@@ -230,21 +230,29 @@ impl<'s> Criteria<'s> {
         (first_ordinal, first_length): (u32, usize),
     ) -> MatchScan<'s> {
         let base_cost = self.sum_first_levels(Titles::Unknown);
-        let unite_levels = |levels: &[Level]| {
-            let mut union = Union::default();
-            for member in levels.iter().flat_map(|level| self.get_members(level)) {
-                union.sources.push(member.source);
-                union.document_count += u64::from(member.document_count);
-            }
-            union
+        let unite_level = |level: &Level| {
+            let members = self.get_members(level).iter();
+            let competitive = members
+                .clone()
+                .filter(|member| base_cost + Cost::from(member.title_length) < limit);
+            self.set.unite_members(
+                competitive.clone().map(|member| member.source),
+                competitive.count() == members.len(),
+            )
         };
-        let mut terms = Vec::with_capacity(self.criteria.len());
+        // Every competitive document is in these levels, so the smallest may be a better driver.
+        let (mut terms, mut necessary_levels) =
+            (Vec::with_capacity(self.criteria.len()), Vec::new());
         for (index, Criterion { levels, absence_cost, term }) in self.criteria.iter().enumerate() {
-            let levels = &self.levels[levels.clone()];
-            match (term, levels) {
-                _ if criterion == Some(index) => terms.push((unite_levels(&levels[..1]), true)),
-                (Some(_), []) => terms.push((Union::default(), false)),
-                (Some(term), [first, ..]) => {
+            let first = self.levels[levels.clone()].first();
+            let is_necessary = base_cost.saturating_add(self.get_next_increment(index)) >= limit;
+            necessary_levels.extend(first.filter(|_| is_necessary && criterion != Some(index)));
+            match (term, first) {
+                (_, Some(first)) if criterion == Some(index) => {
+                    terms.push((unite_level(first), true))
+                }
+                (Some(_), None) => terms.push((Union::default(), false)),
+                (Some(term), Some(first)) => {
                     let is_required = base_cost.saturating_add(absence_cost - first.cost) >= limit;
                     terms.push((
                         self.set.select_union(|coverage| coverage.terms >> term & 1 != 0),
@@ -254,6 +262,18 @@ impl<'s> Criteria<'s> {
                 (None, _) => {}
             }
         }
+        let min_count = terms
+            .iter()
+            .filter(|(_, is_required)| *is_required)
+            .map(|(union, _)| union.document_count)
+            .min();
+        let smallest =
+            necessary_levels.into_iter().map(unite_level).min_by_key(|union| union.document_count);
+        terms.extend(
+            smallest
+                .filter(|it| min_count.is_none_or(|count| it.document_count * 2 < count))
+                .map(|it| (it, true)),
+        );
         MatchScan::from_terms(
             self.set,
             terms,

@@ -5,18 +5,20 @@
 
 use std::ops::Range;
 
+use croaring::Bitmap;
 use lockstep_codec::bitsets::{append_set_bits, count_clear_bits};
 use lockstep_codec::sorted_arrays::retain_values;
+use lockstep_index::text::DocumentSetBuilder;
 
 use super::filter::{DocumentFilter, read_bitmap};
 use super::sources::{Scratch, SourceSet, Union};
 use crate::query::TermMask;
 
-/// In documents of the driver. A batch and what it is compared with fit in the level 1 cache.
-const MAX_BATCH_LENGTH: u64 = 2048;
+/// In documents of the driver. Each batch has a cost for each list, and fits in the level 2 cache.
+const MAX_BATCH_LENGTH: u64 = 4096;
 /// Bitsets are considered for a driver with one in this many documents.
 const DENSE_RATIO: u64 = 128;
-const MAX_DENSE_WINDOW: u32 = 1 << 16;
+const MAX_DENSE_WINDOW: u32 = 1 << 17;
 
 /// The earlier pass rate of a term counts as much as this many tests.
 const PRIOR_TEST_COUNT: f32 = 32.0;
@@ -28,6 +30,16 @@ pub(super) struct MatchRule {
     pub required_terms: TermMask,
     /// Less than `term_count`.
     pub max_missing_count: u32,
+}
+
+impl MatchRule {
+    /// The sources of each term, and whether it is required.
+    pub fn list_terms(self, set: &SourceSet<'_>) -> Vec<(Union, bool)> {
+        let select_term = |term| set.select_union(|coverage| coverage.terms >> term & 1 != 0);
+        (0..self.term_count)
+            .map(|term| (select_term(term), self.required_terms >> term & 1 != 0))
+            .collect()
+    }
 }
 
 /// Divides a segment into consecutive ranges of ordinals that double in size, so that a scan that
@@ -108,15 +120,9 @@ impl<'s> MatchScan<'s> {
         first_ordinal: u32,
         first_length: usize,
     ) -> Self {
-        let terms = (0..rule.term_count).map(|term| {
-            (
-                set.select_union(|coverage| coverage.terms >> term & 1 != 0),
-                rule.required_terms >> term & 1 != 0,
-            )
-        });
         Self::from_terms(
             set,
-            terms.collect(),
+            rule.list_terms(set),
             rule.max_missing_count,
             filter,
             first_ordinal,
@@ -222,11 +228,31 @@ impl<'s> MatchScan<'s> {
 
     /// Bytes that determine the matches before the filter, within the segment's text section.
     pub fn describe_matches(&self) -> Vec<u8> {
-        let mut description = vec![self.required.len() as u8, self.slack as u8];
+        let mut description =
+            vec![self.required.len() as u8, self.slack as u8, (self.driver_count == 0).into()];
         for union in self.required.iter().chain(&self.optional).chain([&self.negated]) {
             self.set.describe_union(union, &mut description);
         }
         description
+    }
+
+    /// Returns all matches of a scan that starts at zero and whose filter accepts every document.
+    pub fn collect_bitmap(mut self, scratch: &mut Scratch) -> Bitmap {
+        if matches!(self.driver, Driver::Bitsets) && self.negated.sources.is_empty() {
+            let mut words =
+                Vec::with_capacity(self.windows.end.next_multiple_of(1 << 16) as usize / 64);
+            while let Some(range) = self.windows.advance() {
+                self.combine_bitsets(range.clone(), scratch);
+                words.extend_from_slice(&self.words[..range.len().div_ceil(64)]);
+            }
+            words.resize(words.len().next_multiple_of(1 << 10), 0);
+            return DocumentSetBuilder::from_bitset(words).finish();
+        }
+        let mut builder = DocumentSetBuilder::new(self.windows.end, 0);
+        while self.advance(scratch) {
+            builder.add_ordinals(&self.ordinals);
+        }
+        builder.finish()
     }
 
     /// Reads the next batch, which may be empty. Returns `false` at the end.
@@ -236,7 +262,8 @@ impl<'s> MatchScan<'s> {
         let mut is_selected = false;
         match &self.driver {
             Driver::Bitsets => {
-                self.combine_bitsets(range, scratch);
+                self.combine_bitsets(range.clone(), scratch);
+                self.read_bitsets(range, scratch);
                 return true;
             }
             Driver::Filter => {
@@ -270,11 +297,7 @@ impl<'s> MatchScan<'s> {
         counts.clear();
         counts.resize(ordinals.len(), self.absent_count);
         for (index, hit_rate) in &mut self.optional_probes {
-            set.mark_documents(
-                self.optional[*index].sources.iter().map(|&source| (source, 1)),
-                ordinals,
-                scratch,
-            );
+            set.mark_union(&self.optional[*index], ordinals, scratch);
             update_rate(hit_rate, scratch.marks.iter().sum::<u32>() as usize, ordinals.len());
             let mut length = 0;
             retain_values(ordinals, |index, _| {
@@ -303,8 +326,7 @@ impl<'s> MatchScan<'s> {
     /// counters start at the value from which one term too many overflows them.
     fn combine_bitsets(&mut self, range: Range<u32>, scratch: &mut Scratch) {
         let word_count = range.len().div_ceil(64);
-        let digit_count = (u32::BITS - self.slack.leading_zeros()) as usize;
-        let start_value = (1 << digit_count) - 1 - self.slack;
+        let (digit_count, start_value) = self.get_counter_layout();
         self.words.clear();
         self.words.resize(word_count, u64::MAX);
         self.words.resize(word_count * 2, 0);
@@ -321,8 +343,19 @@ impl<'s> MatchScan<'s> {
             let digits = if index < self.required.len() { &mut [][..] } else { &mut digits[..] };
             count_clear_bits(term, digits, matches);
         }
+    }
+
+    /// The number of digits of a counter, and its first value.
+    fn get_counter_layout(&self) -> (usize, u32) {
+        let digit_count = u32::BITS - self.slack.leading_zeros();
+        (digit_count as usize, (1 << digit_count) - 1 - self.slack)
+    }
+
+    /// Makes the result of [`Self::combine_bitsets`] the current batch.
+    fn read_bitsets(&mut self, range: Range<u32>, scratch: &mut Scratch) {
+        let (word_count, (_, start_value)) = (range.len().div_ceil(64), self.get_counter_layout());
         self.ordinals.clear();
-        append_set_bits(matches, range.start, usize::MAX, &mut self.ordinals);
+        append_set_bits(&self.words[..word_count], range.start, usize::MAX, &mut self.ordinals);
         self.retain_allowed(false, scratch);
         self.missing_counts.clear();
         self.missing_counts

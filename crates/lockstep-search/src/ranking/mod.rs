@@ -9,6 +9,7 @@
 //! A cost depends on the document, the query and the live documents, and ties follow the sequence
 //! number, so answers do not depend on the segment layout.
 
+mod broad_matches;
 mod collector;
 mod criteria;
 mod expansion;

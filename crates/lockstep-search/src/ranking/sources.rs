@@ -5,18 +5,22 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lockstep_codec::bitsets::set_bits;
+use lockstep_codec::bitsets::{contains_bit, set_bits};
 use lockstep_codec::postings::PostingList;
 use lockstep_codec::sorted_arrays::{mark_members, merge_sorted, retain_values};
 use lockstep_index::SegmentView;
 use lockstep_index::analysis::{AttributeRole, Namespace};
 use lockstep_index::scalars::ScalarMatch;
-use lockstep_index::text::{ANY_FIELD, Occurrence, TermRange, radix_sort_by_key};
+use lockstep_index::text::{
+    ANY_FIELD, ANY_TITLE, Occurrence, TermRange, is_union_field, radix_sort_by_key,
+};
 
 use crate::query::{Alternative, Coverage, MatchKind, Pattern, Scope};
 
 /// A union of more sorted runs than this is sorted instead of merged.
 const MAX_MERGED_RUNS: usize = 4;
+/// Fewer short lists are compared with a batch one by one.
+const MIN_UNITED_SOURCES: usize = 4;
 
 /// The part of an attribute's role that decides the cost of a match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,6 +74,7 @@ pub(super) struct Scratch {
     pub marks: Vec<u32>,
     decoded: Vec<u32>,
     merged: Vec<u32>,
+    words: Vec<u64>,
 }
 
 pub(super) type RoleFinder<'a> = Rc<dyn Fn(&str) -> AttributeRole + 'a>;
@@ -133,14 +138,16 @@ impl<'a> SourceSet<'a> {
             .into_iter()
             .for_each(|terms| self.view.text().read_postings(terms, occurrences, lists));
         let find_zone = |set: &Self, list: &PostingList<'_>| {
-            (list.label.field != ANY_FIELD)
+            (!is_union_field(list.label.field))
                 .then(|| set.find_zone(list.label.field, alternative.scope))?
         };
         let are_unions_valid =
             lists.iter().all(|list| !list.label.is_covered || find_zone(self, list).is_some());
         for list in lists.drain(..) {
             let zone = find_zone(self, &list);
-            if zone.is_some() || (list.label.field == ANY_FIELD && are_unions_valid) {
+            if list.label.field == ANY_TITLE {
+                self.push_source(alternative, Postings::List(list), None, false);
+            } else if zone.is_some() || (list.label.field == ANY_FIELD && are_unions_valid) {
                 let is_matched = !(are_unions_valid && list.label.is_covered);
                 self.push_source(alternative, Postings::List(list), zone, is_matched);
             }
@@ -220,6 +227,32 @@ impl<'a> SourceSet<'a> {
     /// The sources that decide whether a document has a match whose coverage is selected.
     pub fn select_union(&self, is_selected: impl Fn(Coverage) -> bool) -> Union {
         self.collect_union(|source| source.is_matched && is_selected(source.coverage))
+    }
+
+    /// A superset of the documents of `members`, in which bitmaps replace the title lists that they cover.
+    pub fn unite_members(&self, members: impl Iterator<Item = u32>, uses_bitmaps: bool) -> Union {
+        let (mut union, mut replaced) = (Union::default(), Vec::new());
+        for index in members {
+            let source = &self.sources[index as usize];
+            let is_title = uses_bitmaps && source.zone.is_some_and(|zone| zone.title_length > 0);
+            match source.postings {
+                Postings::List(list) if is_title && list.label.is_title_covered => {
+                    replaced.push((source.kind, source.coverage))
+                }
+                _ => union.sources.push(index),
+            }
+            union.document_count += u64::from(source.document_count);
+        }
+        if !replaced.is_empty() {
+            let is_bitmap = |source: &Source<'_>| matches!(source.postings, Postings::List(list) if list.label.field == ANY_TITLE);
+            union.sources.extend(
+                self.collect_union(|it| {
+                    is_bitmap(it) && replaced.contains(&(it.kind, it.coverage))
+                })
+                .sources,
+            );
+        }
+        union
     }
 
     pub fn collect_union(&self, is_selected: impl Fn(&Source<'_>) -> bool) -> Union {
@@ -343,6 +376,42 @@ impl<'a> SourceSet<'a> {
         }
     }
 
+    /// Sets `scratch.marks` to whether each of the ascending `ordinals` is in `union`. Many short lists
+    /// are united in a bitset first, so that the ordinals are read once for all of them.
+    pub fn mark_union(&self, union: &Union, ordinals: &[u32], scratch: &mut Scratch) {
+        let is_short = |source: &u32| match self.sources[*source as usize].postings {
+            Postings::List(list) => {
+                !list.is_bitmap() && list.estimate_entries(ordinals) < ordinals.len() as u64 / 2
+            }
+            Postings::Decoded(_) | Postings::Scalars(_) => false,
+        };
+        let word_count = ordinals
+            .first()
+            .zip(ordinals.last())
+            .map_or(0, |(first, last)| (last / 64 - first / 64) as usize + 1);
+        let may_unite = union.sources.len() >= MIN_UNITED_SOURCES
+            && (1..ordinals.len() * 8).contains(&word_count);
+        let mut short = Vec::from_iter(
+            union.sources.iter().copied().filter(|source| may_unite && is_short(source)),
+        );
+        if short.len() < MIN_UNITED_SOURCES {
+            short.clear();
+        }
+        let others = union.sources.iter().filter(|source| short.is_empty() || !is_short(source));
+        self.mark_documents(others.map(|&source| (source, 1)), ordinals, scratch);
+        if !short.is_empty() {
+            let (first_ordinal, mut words) =
+                (ordinals[0] / 64 * 64, std::mem::take(&mut scratch.words));
+            words.clear();
+            words.resize(word_count, 0);
+            self.add_to_bitset(&short, first_ordinal, &mut words, scratch);
+            for (mark, ordinal) in scratch.marks.iter_mut().zip(ordinals) {
+                *mark |= u32::from(contains_bit(&words, ordinal - first_ordinal));
+            }
+            scratch.words = words;
+        }
+    }
+
     /// Keeps the `ordinals` whose membership in `union` equals `is_member`.
     pub fn retain_members(
         &self,
@@ -354,7 +423,7 @@ impl<'a> SourceSet<'a> {
         if union.sources.is_empty() && !is_member {
             return;
         }
-        self.mark_documents(union.sources.iter().map(|&source| (source, 1)), ordinals, scratch);
+        self.mark_union(union, ordinals, scratch);
         retain_values(ordinals, |index, _| (scratch.marks[index] != 0) == is_member);
     }
 

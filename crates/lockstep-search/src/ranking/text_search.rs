@@ -3,17 +3,17 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language};
-use lockstep_index::columns::{AnchorKey, CacheKey, select_top_documents};
+use lockstep_index::columns::select_top_documents;
 use lockstep_index::filter::{Filter, SplitFilter};
-use lockstep_index::text::{DocumentSetBuilder, TermDocuments};
+use lockstep_index::text::TermDocuments;
 use lockstep_index::{IndexView, Locale, SegmentView, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, WorkContext, WorkError};
 
+use super::broad_matches::{create_uncached_set, find_broad_matches};
 use super::collector::Collector;
 use super::criteria::Criteria;
 use super::filter::DocumentFilter;
@@ -33,11 +33,6 @@ const WORK_PER_MILLISECOND: u64 = 1_000_000;
 const DEFAULT_SEARCH_CUTOFF_MS: u64 = 1500;
 const MIN_WORD_BUDGET: u64 = 32;
 const MAX_WORD_BUDGET: u64 = 4096;
-
-/// The matches of a segment are cached if finding them tests at least this many documents, and one in
-/// this many of the segment. Few queries are that broad, so they repeat.
-const MIN_CACHED_DRIVER_COUNT: u64 = 2048;
-const CACHED_DRIVER_RATIO: u64 = 1024;
 
 thread_local!(static WORKSPACE: RefCell<Workspace> = RefCell::default());
 
@@ -149,28 +144,26 @@ impl<'a> TextSearch<'a> {
 
     /// The matches in segment `number`. They may include deleted documents and those of other tenants.
     pub fn find_matches(&self, number: usize) -> Result<Arc<TermDocuments>, ApiError> {
-        static NEXT_SET_ID: AtomicU64 = AtomicU64::new(0);
         self.work.check_cancellation()?;
-        let (set, rule) = (&self.matches.sets[number], self.matches.rule);
-        let (view, filter) = (set.view, DocumentFilter::accept_all(set.view));
+        let view = self.matches.sets[number].view;
         WORKSPACE.with_borrow_mut(|Workspace { scratch, .. }| {
-            if rule.term_count > 0 && self.matches.known[number].scanned_end < view.document_count()
-            {
-                let scan = MatchScan::new(set, rule, filter, 0, usize::MAX);
-                if scan.driver_count
-                    >= MIN_CACHED_DRIVER_COUNT.max(filter.document_count / CACHED_DRIVER_RATIO)
-                {
-                    return Ok(view.text().get_term_documents(&scan.describe_matches(), || {
-                        collect_bitmap(view, scan, scratch)
-                    }));
-                }
-            }
-            let documents = match rule.term_count {
-                0 => self.remove_negated(number, view.live().clone(), scratch),
-                _ => Bitmap::of(&self.list_matches(number, filter, usize::MAX, scratch)?.ordinals),
+            let documents = if self.matches.rule.term_count == 0 {
+                self.remove_negated(number, view.live().clone(), scratch)
+            } else if let Some(documents) = find_broad_matches(&self.matches, number, scratch) {
+                return Ok(documents);
+            } else {
+                Bitmap::of(
+                    &self
+                        .list_matches(
+                            number,
+                            DocumentFilter::accept_all(view),
+                            usize::MAX,
+                            scratch,
+                        )?
+                        .ordinals,
+                )
             };
-            let key = AnchorKey::Hash(CacheKey::new(NEXT_SET_ID.fetch_add(1, Relaxed)));
-            Ok(Arc::new(TermDocuments { key, documents }))
+            Ok(create_uncached_set(documents, None))
         })
     }
 
@@ -184,7 +177,7 @@ impl<'a> TextSearch<'a> {
         let negated = set.select_union(|coverage| coverage.is_negated);
         let scan =
             MatchScan::from_union(set, negated, DocumentFilter::accept_all(set.view), usize::MAX);
-        documents.andnot_inplace(&collect_bitmap(set.view, scan, scratch));
+        documents.andnot_inplace(&scan.collect_bitmap(scratch));
         documents
     }
 
@@ -335,14 +328,6 @@ impl<'a> TextSearch<'a> {
         }
         total
     }
-}
-
-fn collect_bitmap(view: &SegmentView, mut scan: MatchScan<'_>, scratch: &mut Scratch) -> Bitmap {
-    let mut builder = DocumentSetBuilder::new(view.document_count(), scan.driver_count / 2);
-    while scan.advance(scratch) {
-        builder.add_ordinals(&scan.ordinals);
-    }
-    builder.finish()
 }
 
 /// The roles of the segment's fields, without those that `request` may not or does not search.

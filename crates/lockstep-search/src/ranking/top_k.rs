@@ -237,14 +237,20 @@ impl<'s> Step<'_, '_, 's, '_> {
             ));
         }
         groups.sort_unstable_by_key(|&(lower_bound, count, ..)| (lower_bound, count));
-        let mut later_count: u64 = groups.iter().map(|(_, count, ..)| count).sum();
         let trial_end =
             self.search.spent_work + (MIN_TRIAL_LENGTH + level_count / TRIAL_RATIO) * SCORING_COST;
-        for (lower_bound, count, title_length, indexes) in groups {
-            if lower_bound >= self.get_cost_limit() {
+        for (number, (lower_bound, count, title_length, indexes)) in
+            groups.iter().cloned().enumerate()
+        {
+            let limit = self.get_cost_limit();
+            if lower_bound >= limit {
                 break;
             }
-            later_count -= count;
+            let later_count = groups[number + 1..]
+                .iter()
+                .filter(|group| group.0 < limit)
+                .map(|group| group.1)
+                .sum();
             let candidates = Candidates::Level(criterion, title_length, &sources[indexes]);
             match self.run_scan(Scan {
                 candidates,

@@ -1,5 +1,6 @@
 //! Queries of repair shops and the part that each must find. The expectations are model-labelled.
 
+use itertools::Itertools;
 use lockstep_search::{ExcludedAttributes, Restrictions, SearchRequest};
 use serde_json::{Value, json};
 
@@ -250,5 +251,28 @@ fn a_sort_before_the_attribute_rule_spans_all_attributes() {
         let settings = json!({"rankingRules": rules, "sortableAttributes": ["price"]});
         let engine = TestEngine::with_index(settings, documents.clone());
         assert_eq!(engine.search_ids(json!({"q": "pad", "sort": ["price:asc"]})), expected);
+    }
+}
+
+#[test]
+fn facets_of_a_broad_query_count_the_matches_of_its_rare_word_too() {
+    let get_name = |id: u64| match id {
+        7 | 9 => "Oil gasket".to_owned(),
+        _ if id % 1000 == 11 => {
+            format!("Gasket {}", ["oil filter", "hose"][id as usize / 1000 % 2])
+        }
+        _ => ["Oil filter", "Oil pump", "Air filter"][id as usize % 3].to_owned(),
+    };
+    let documents = (0..12_000).map(|id| json!({"id": id, "name": get_name(id), "brand": id % 2}));
+    let engine =
+        TestEngine::with_index(json!({"filterableAttributes": ["brand"]}), documents.collect());
+    engine.delete_documents(crate::client::INDEX_UID, "[0, 9]");
+    for query in ["oil filter", "oil filter gasket", "oil filter absent"] {
+        let is_match = |&id: &u64| {
+            query.split(' ').filter(|word| get_name(id).to_lowercase().contains(word)).count() >= 2
+        };
+        let expected = (1..12_000).filter(|&id| id != 9).filter(is_match).counts_by(|id| id % 2);
+        let response = engine.run_search(json!({"q": query, "facets": ["brand"]})).unwrap();
+        assert_eq!(response["facetDistribution"]["brand"], json!(expected), "{query}");
     }
 }

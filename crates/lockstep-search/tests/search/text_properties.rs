@@ -330,7 +330,7 @@ fn searches_of_small_indexes_equal_the_model() {
 
 #[test]
 fn searches_of_large_indexes_equal_the_model() {
-    (0..3).for_each(|seed| check_history(seed, 5000, 12));
+    (0..2).for_each(|seed| check_history(seed, 9000, 12));
 }
 
 #[test]
