@@ -33,6 +33,26 @@ pub fn canonicalize_code<'a>(pieces: impl Iterator<Item = &'a str>, output: &mut
     }
 }
 
+/// Writes the first letters and digits of `pieces` with their zeros, up to the first that makes their
+/// canonical form long enough to be a prefix. Returns whether that form lacks any of them. A query such
+/// as `0011` finds its part numbers through this head.
+pub fn write_literal_head<'a>(pieces: impl Iterator<Item = &'a str>, output: &mut String) -> bool {
+    let (mut is_inside_number, mut key_bytes) = (false, 0);
+    let characters = pieces.flat_map(str::chars).filter(|character| character.is_alphanumeric());
+    output.clear();
+    for character in characters.take(MAX_KEY_CHARACTERS) {
+        if key_bytes >= MIN_PARTIAL_KEY_BYTES {
+            break;
+        }
+        output.push(character);
+        if character != '0' || is_inside_number {
+            (is_inside_number, key_bytes) =
+                (character.is_ascii_digit(), key_bytes + character.len_utf8());
+        }
+    }
+    output.len() > key_bytes
+}
+
 /// Appends two characters that tell spellings of one key apart, whatever their letter case.
 pub fn write_spelling_hash(spelling: &str, output: &mut String) {
     write_hash(XxHash3_64::oneshot(spelling.to_ascii_lowercase().as_bytes()), 2, output);

@@ -5,7 +5,9 @@
 
 use twox_hash::XxHash3_64;
 
-use super::codes::{CODE_END, is_code_token, visit_code_keys, write_hash, write_spelling_hash};
+use super::codes::{
+    CODE_END, is_code_token, visit_code_keys, write_hash, write_literal_head, write_spelling_hash,
+};
 use super::language::push_inflection_free;
 use super::{Gap, Language, MAX_WORD_BYTES, Token, TokenKind, TokenList};
 
@@ -32,6 +34,7 @@ pub enum Namespace {
     /// A hash of a whole title.
     Titles,
     /// The key of a whole part number or code, [`CODE_END`], and for a part number its spelling.
+    /// Also the literal head of a part number that begins with zeros.
     Codes,
     /// The partial keys of part numbers.
     PartialCodes,
@@ -210,6 +213,11 @@ pub(crate) fn visit_terms(
         key.clear();
         write_title_key(tokens.iter().map(|token| token.text), key);
         visit(Namespace::Titles, key, 0);
+    }
+    if kind == ValueKind::PartNumber
+        && write_literal_head(tokens.iter().map(|token| token.text), key)
+    {
+        visit(Namespace::Codes, key, 0);
     }
     if kind != ValueKind::Scalar
         && let (Some(first), Some(last)) = (tokens.get(0), tokens.iter().next_back())

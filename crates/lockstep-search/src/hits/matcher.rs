@@ -5,7 +5,8 @@ use std::cmp::Reverse;
 use lockstep_index::IndexView;
 use lockstep_index::analysis::{
     AttributeRole, CODE_END, Gap, Language, MAX_WORD_BYTES, Namespace, Token, TokenKind, TokenList,
-    canonicalize_code, push_normalized, visit_code_keys, visit_variants, write_pair_key,
+    canonicalize_code, push_normalized, visit_code_keys, visit_variants, write_literal_head,
+    write_pair_key,
 };
 use lockstep_index::text::TypoAutomaton;
 
@@ -288,6 +289,28 @@ impl<'a> Matcher<'a> {
                 }
             }
         });
+        let has_head = role.is_part_number
+            && write_literal_head(self.tokens.iter().map(|token| token.text), buffer);
+        let find_head = || {
+            codes.clone().filter(|_| has_head).find_map(|code| match &code.pattern {
+                Pattern::Term { text: head, .. } if buffer.starts_with(head) => {
+                    Some((head.len(), code.coverage.terms))
+                }
+                _ => None,
+            })
+        };
+        if best.is_none()
+            && let Some((length, query_positions)) = find_head()
+        {
+            let is_complete = |prefix: &str| {
+                prefix.matches(char::is_alphanumeric).map(str::len).sum::<usize>() >= length
+            };
+            return Some(TextMatch {
+                start: 0,
+                end: measure_prefix(text, buffer, is_complete),
+                query_positions,
+            });
+        }
         let (key, query_positions, token) = best?;
         let (start, mut canonical) = (self.tokens.get(token)?.start, String::new());
         let length = measure_prefix(&text[start..], buffer, |prefix| {

@@ -5,7 +5,7 @@
 
 use lockstep_index::analysis::{
     CODE_END, Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, canonicalize_code,
-    is_code_token, write_spelling_hash,
+    is_code_token, write_literal_head, write_spelling_hash,
 };
 
 use super::MatchKind::*;
@@ -20,8 +20,11 @@ const MAX_TRAILING_LETTERS: usize = 2;
 /// Consecutive terms that may be one code.
 struct Span<'a> {
     key: String,
+    /// The letters and digits as typed, if zeros leave too short a key.
+    literal: Option<String>,
     spelling: &'a str,
     coverage: Coverage,
+    /// A separator at the end of the query does not end a code, which has separators inside.
     is_unfinished: bool,
 }
 
@@ -31,19 +34,21 @@ impl<'a> Span<'a> {
             text.iterate_tokens(text.terms[first].first_token, text.terms[last].last_token);
         let mut key = String::new();
         canonicalize_code(tokens.clone().map(|token| token.text), &mut key);
+        let mut literal = String::new();
+        let has_zeros = key.len() < MIN_PARTIAL_KEY_BYTES
+            && write_literal_head(tokens.clone().map(|token| token.text), &mut literal);
         let bounds =
             tokens.map(|token| token.start..token.end).reduce(|first, last| first.start..last.end);
         let is_last = last + 1 == text.terms.len();
         Self {
             key,
+            literal: (has_zeros && literal.len() >= MIN_PARTIAL_KEY_BYTES).then_some(literal),
             spelling: &text.text[bounds.unwrap_or_default()],
             coverage: Coverage {
                 is_whole_query: first == 0 && is_last,
                 ..Coverage::from_span(first, last)
             },
-            is_unfinished: is_last
-                && text.allows_prefix()
-                && !text.text.ends_with(char::is_whitespace),
+            is_unfinished: is_last && text.allows_prefix(),
         }
     }
 
@@ -58,6 +63,9 @@ impl<'a> Span<'a> {
 
     fn add_partial_keys(&self, scope: Scope, has_part_numbers: bool, query: &mut Query) {
         let coverage = Coverage { is_whole_query: false, ..self.coverage };
+        if let Some(literal) = self.literal.as_ref().filter(|_| self.is_unfinished) {
+            query.add_term(coverage, (CodePrefix, scope), Namespace::Codes, literal, true);
+        }
         if self.key.len() < MIN_PARTIAL_KEY_BYTES {
             return;
         }

@@ -276,3 +276,33 @@ fn facets_of_a_broad_query_count_the_matches_of_its_rare_word_too() {
         assert_eq!(response["facetDistribution"]["brand"], json!(expected), "{query}");
     }
 }
+
+#[test]
+fn every_prefix_of_a_part_number_finds_it() {
+    let numbers = [
+        "0 046 531 007",
+        "001100234",
+        "U01-00420",
+        "6T3 128 454 A",
+        "AA000012",
+        "KLT.0412-30",
+        "000",
+    ];
+    for settings in [json!({"partNumberAttributes": ["sku"]}), json!({})] {
+        let documents =
+            numbers.iter().enumerate().map(|(id, number)| json!({"id": id, "sku": number}));
+        let engine = TestEngine::with_index(settings.clone(), documents.collect());
+        for (id, number) in (0..).zip(numbers) {
+            let prefixes = (1..=number.len()).map(|length| &number[..length]);
+            for prefix in
+                prefixes.filter(|prefix| prefix.matches(char::is_alphanumeric).count() >= 3)
+            {
+                assert_eq!(
+                    engine.search_ids(json!({"q": prefix})).first(),
+                    Some(&id),
+                    "{prefix:?} with {settings}"
+                );
+            }
+        }
+    }
+}

@@ -76,8 +76,12 @@ fn exact_spelling_of_a_part_number_ranks_first() {
 
 #[test]
 fn part_number_matches_are_highlighted() {
-    let engine = index_part_numbers(&["KLT.0412-30", "284F6130"]);
-    for (query, expected) in [("klt04123", "<em>KLT.0412-3</em>0"), ("f61", "284<em>F61</em>30")] {
+    let engine = index_part_numbers(&["KLT.0412-30", "284F6130", "0 046"]);
+    for (query, expected) in [
+        ("klt04123", "<em>KLT.0412-3</em>0"),
+        ("f61", "284<em>F61</em>30"),
+        ("004", "<em>0 04</em>6"),
+    ] {
         let response =
             engine.run_search(json!({"q": query, "attributesToHighlight": ["text"]})).unwrap();
         assert_eq!(response["hits"][0]["_formatted"]["text"], expected);

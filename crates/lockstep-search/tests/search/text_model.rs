@@ -168,12 +168,19 @@ impl Search<'_> {
             && tokens.iter().all(|it| is_code_token(it))
             && digit_count >= 3
             && whole.len() >= 5;
-        if whole.is_empty() || !(is_part_number || is_code) {
+        if !(is_part_number || is_code) {
             return Vec::new();
         }
-        let mut kinds = Vec::from_iter((whole == key).then_some(Kind::Code { is_respelled: true }));
+        let mut kinds = Vec::from_iter(
+            (whole == key && !key.is_empty()).then_some(Kind::Code { is_respelled: true }),
+        );
+        let literal = spelling.replace(' ', "");
+        if is_part_number && allows_parts && is_prefix && key.len() < 3 && literal.len() >= 3 {
+            kinds.extend(tokens.concat().starts_with(&literal).then_some(Kind::CodePart(1, 2)));
+        }
         kinds.extend(
-            (is_part_number && value.0 == spelling).then_some(Kind::Code { is_respelled: false }),
+            (is_part_number && value.0 == spelling && !key.is_empty())
+                .then_some(Kind::Code { is_respelled: false }),
         );
         if allows_parts && key.len() >= 3 {
             kinds.extend((is_prefix && whole.starts_with(key)).then_some(Kind::CodePart(1, 2)));
@@ -331,14 +338,7 @@ impl Search<'_> {
         if (is_isolated || is_long)
             && ((is_run && key.len() >= 5) || (self.is_part_number(field) && is_part_number))
         {
-            let is_unfinished = is_last && self.query.ends_with_prefix;
-            kinds.extend(self.match_code(
-                field,
-                value,
-                (&key, &spelling),
-                is_isolated,
-                is_unfinished,
-            ));
+            kinds.extend(self.match_code(field, value, (&key, &spelling), is_isolated, is_last));
         }
         kinds
     }
@@ -374,13 +374,8 @@ impl Search<'_> {
         let spelling = all_terms.skip(first).join(" ");
         let key = strip_leading_zeros(&spelling.replace(' ', ""));
         let values = self.iterate_values(document).flat_map(|(field, text, tokens)| {
-            let mut kinds = self.match_code(
-                field,
-                (text, tokens),
-                (&key, &spelling),
-                field == SKU,
-                self.query.ends_with_prefix,
-            );
+            let mut kinds =
+                self.match_code(field, (text, tokens), (&key, &spelling), field == SKU, true);
             if field != SKU {
                 kinds.fill(Kind::CodePart(4, 0));
             }
