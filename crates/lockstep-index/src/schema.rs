@@ -72,11 +72,8 @@ impl Schema {
         old_value: Option<&str>,
         new_value: &str,
     ) -> bool {
-        let is_scalar = |value| {
-            ScalarRules { settings: &self.settings, primary_key }.is_outside_text(name, value)
-        };
-        !(self.has_scalar_terms && is_scalar(new_value) && old_value.is_none_or(is_scalar))
-            && self.affects_text(name)
+        let (rules, values) = (ScalarRules { settings: &self.settings, primary_key }, [old_value.unwrap_or("null"), new_value]);
+        !(self.has_scalar_terms && rules.has_same_text(name, values)) && self.affects_text(name)
     }
 
     /// Whether both schemas build the same text sections.

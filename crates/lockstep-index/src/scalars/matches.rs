@@ -84,6 +84,7 @@ pub(crate) fn find_matches<'a>(
                 let mut ordinals = Vec::new();
                 runs.drain(start..).for_each(|run| ordinals.extend_from_slice(&run.ordinals));
                 ordinals.sort_unstable_by_key(|bytes| u32::from_le_bytes(*bytes));
+                ordinals.dedup();
                 runs.push(Run { ordinals: ordinals.into(), newer_layers });
             }
         }
@@ -122,6 +123,10 @@ impl ScalarMatch<'_> {
         if self.runs.len() > 1 {
             // The stable sort merges the ascending runs.
             output[first..].sort();
+            // Nested values give a document several terms.
+            let mut appended = output.split_off(first);
+            appended.dedup();
+            output.append(&mut appended);
         }
     }
 

@@ -1,4 +1,4 @@
-//! The words of short numbers and booleans at the top level of a document, under
+//! The words of short numbers and booleans at the top level of a document, or nested in its prices or stock, under
 //! `searchableAttributes: ["*"]`.
 //!
 //! Prices and stock levels are searchable by default and change often. They are never in the text

@@ -43,13 +43,12 @@ impl ScalarOverlay {
             let mut collector = TermCollector::<(Vec<u32>, Vec<u64>)>::default();
             for patch in prefetch_patch_texts(patches) {
                 for field in iterate_fields(patch.json) {
-                    let (ordinals, entries) = collector.get_field(&field.name());
-                    ordinals.push(patch.ordinal);
-                    entries.extend(
-                        rules
-                            .encode_field(field)
-                            .map(|(_, term)| create_entry(term, patch.ordinal)),
-                    );
+                    let name = field.name();
+                    collector.get_field(&name).0.push(patch.ordinal);
+                    if field.value.starts_with(['{', '[']) && let Some(name) = rules.get_nested_field_name(&name) {
+                        collector.get_field(&name).0.push(patch.ordinal);
+                    }
+                    rules.visit_terms(field, |name, term| collector.get_field(name).1.push(create_entry(term, patch.ordinal)));
                 }
             }
             Ok::<_, Infallible>(collector)

@@ -129,25 +129,22 @@ impl ScalarTable {
 pub(crate) struct TermCollector<Value> {
     fields: IndexMap<String, Value, foldhash::fast::RandomState>,
     /// Documents tend to list their fields in one order, which saves most hash lookups.
-    predicted_index: usize,
+    last_index: usize,
 }
 
 impl<Value> Default for TermCollector<Value> {
     fn default() -> Self {
-        Self { fields: IndexMap::default(), predicted_index: 0 }
+        Self { fields: IndexMap::default(), last_index: 0 }
     }
 }
 
 impl<Value: Default> TermCollector<Value> {
     #[inline]
     pub(super) fn get_field(&mut self, name: &str) -> &mut Value {
-        let index = match self.fields.get_index(self.predicted_index) {
-            Some((predicted_name, _)) if predicted_name == name => Some(self.predicted_index),
-            _ => self.fields.get_index_of(name),
-        };
-        let index =
-            index.unwrap_or_else(|| self.fields.insert_full(name.to_owned(), Value::default()).0);
-        self.predicted_index = if index + 1 == self.fields.len() { 0 } else { index + 1 };
+        let (last, has_name) = (self.last_index, |index| self.fields.get_index(index).is_some_and(|field| field.0 == name));
+        let index = [last, last + 1, 0].into_iter().find(|&index| has_name(index)).or_else(|| self.fields.get_index_of(name));
+        let index = index.unwrap_or_else(|| self.fields.insert_full(name.to_owned(), Value::default()).0);
+        self.last_index = index;
         &mut self.fields[index]
     }
 
@@ -178,5 +175,6 @@ pub(super) fn sort_chunks(chunks: Vec<Vec<u64>>) -> Vec<u64> {
     let mut entries = Vec::with_capacity(chunks.iter().map(Vec::len).sum());
     chunks.into_iter().for_each(|chunk| entries.extend(chunk));
     sort_by_unique_key(&mut entries, |&entry| entry);
+    entries.dedup();
     entries
 }

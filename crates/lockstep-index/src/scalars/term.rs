@@ -1,9 +1,15 @@
 //! Which values are scalar terms, and their encoding as integers.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
-use crate::{FlatField, FlatValue, RawField, Settings};
+use smallvec::SmallVec;
+
+use crate::analysis::ANY_KEY_SUFFIX;
+use crate::{FlatField, FlatValue, RawField, Settings, get_top_level_name, iterate_members};
+
+/// Nested numbers are scalar terms only in these attributes. Others, such as the years of a fitment
+/// list, rarely change and are smaller and faster as posting lists.
+const VOLATILE_NAME_PREFIXES: [&str; 7] = ["availab", "cost", "inventor", "offer", "price", "pricing", "stock"];
 
 /// The tokenizer reads a number within these limits as one word. A longer integer is more likely
 /// an identifier than a price.
@@ -71,6 +77,33 @@ fn encode_json(value: &str) -> Option<u64> {
     }
 }
 
+/// Whether the attribute at `path` probably holds prices or stock levels, judging by its name.
+#[inline]
+fn has_volatile_name(path: &str) -> bool {
+    let has_prefix = |prefix: &&str| path.as_bytes().get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix.as_bytes()));
+    VOLATILE_NAME_PREFIXES.iter().any(has_prefix)
+}
+
+/// Calls `visit` with the term of each object member in the canonical `json`, and with each other
+/// member or element as an error. A container is its two brackets, and an element has an empty key.
+fn visit_nested_values<'a>(json: &'a str, visit: &mut impl FnMut(Result<u64, RawField<'a>>)) {
+    for member in iterate_members(json) {
+        let field = json.starts_with('{').then(|| RawField::from_member(member)).flatten();
+        if let Some(term) = field.and_then(|field| encode_json(field.value)) {
+            visit(Ok(term));
+            continue;
+        }
+        let RawField { key, value } = field.unwrap_or(RawField { key: "", value: member });
+        if value.starts_with(['{', '[']) {
+            visit(Err(RawField { key, value: "{" }));
+            visit_nested_values(value, visit);
+            visit(Err(RawField { key, value: "}" }));
+        } else if value != "null" {
+            visit(Err(RawField { key, value }));
+        }
+    }
+}
+
 /// Selects the scalar terms of an index that has them.
 #[derive(Clone, Copy)]
 pub(crate) struct ScalarRules<'a> {
@@ -81,32 +114,56 @@ pub(crate) struct ScalarRules<'a> {
 impl<'a> ScalarRules<'a> {
     /// Returns `None` if `settings` list the searchable attributes, or change how numbers split.
     pub fn new(settings: &'a Settings, primary_key: &'a str) -> Option<Self> {
-        let tokens =
-            [&settings.separator_tokens, &settings.non_separator_tokens, &settings.dictionary];
-        let is_numeric =
-            |token: &String| token.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
-        let has_terms = settings.searchable_attributes == ["*"]
-            && !tokens.into_iter().flatten().any(is_numeric);
+        let tokens = [&settings.separator_tokens, &settings.non_separator_tokens, &settings.dictionary];
+        let is_numeric = |token: &String| token.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
+        let has_terms = settings.searchable_attributes == ["*"] && !tokens.into_iter().flatten().any(is_numeric);
         has_terms.then_some(Self { settings, primary_key })
     }
 
+    #[inline]
     fn covers_attribute(&self, name: &str) -> bool {
-        name != self.primary_key
-            && !self.settings.is_part_number(name)
-            && self.settings.is_searchable(name)
+        name != self.primary_key && !self.settings.is_part_number(name) && self.settings.version_attribute.as_deref() != Some(name)
     }
 
-    /// Returns the name and the term of a top-level field.
+    /// Whether the numbers in the objects below the top-level name of `path` are scalar terms.
     #[inline]
-    pub fn encode_field<'f>(&self, field: RawField<'f>) -> Option<(Cow<'f, str>, u64)> {
-        let term = encode_json(field.value)?;
-        Some((field.name(), term)).filter(|(name, _)| self.covers_attribute(name))
+    fn covers_nested_values(&self, path: &str) -> bool {
+        let Settings { part_number_attributes, version_attribute, .. } = self.settings;
+        let special_paths = part_number_attributes.iter().chain(version_attribute).map(String::as_str);
+        has_volatile_name(path) && special_paths.chain([self.primary_key]).all(|special| get_top_level_name(special) != get_top_level_name(path))
     }
 
-    /// Whether the text section has no word of the top-level field `name` with the JSON `value`.
+    /// The one field for all terms nested in the top-level `name`, which can have any number of keys.
+    pub fn get_nested_field_name(&self, name: &str) -> Option<String> {
+        self.covers_nested_values(name).then(|| [get_top_level_name(name), ANY_KEY_SUFFIX].concat())
+    }
+
+    /// Calls `visit` with the field name and the term of each scalar term in a top-level `field`.
     #[inline]
-    pub fn is_outside_text(&self, name: &str, value: &str) -> bool {
-        value == "null" || encode_json(value).is_some() && self.covers_attribute(name)
+    pub fn visit_terms(&self, field: RawField, mut visit: impl FnMut(&str, u64)) {
+        if let Some(term) = encode_json(field.value) {
+            Some(field.name()).filter(|name| self.covers_attribute(name)).inspect(|name| visit(name, term));
+        } else if field.value.starts_with(['{', '['])
+            && let Some(name) = self.get_nested_field_name(&field.name())
+        {
+            visit_nested_values(field.value, &mut |value| value.into_iter().for_each(|term| visit(&name, term)));
+        }
+    }
+
+    /// Whether two JSON values of the top-level field `name` differ only in scalar terms.
+    #[inline]
+    pub fn has_same_text(&self, name: &str, values: [&str; 2]) -> bool {
+        if values.iter().all(|&value| value == "null" || encode_json(value).is_some()) {
+            return self.covers_attribute(name);
+        }
+        let list_other_values = |json| {
+            let mut others = SmallVec::<[RawField; 16]>::new();
+            visit_nested_values(json, &mut |value| others.extend(value.err()));
+            others
+        };
+        values.iter().all(|value| value.starts_with(['{', '[']))
+            && self.covers_nested_values(name)
+            && list_other_values(values[0]) == list_other_values(values[1])
     }
 
     /// Whether the text section must leave out `field`, because it is a scalar term.
@@ -118,10 +175,11 @@ impl<'a> ScalarRules<'a> {
             FlatValue::String(text) => encode_string(text).is_some(),
             FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => false,
         };
-        !field.in_array
-            && field.element.is_none()
-            && has_term()
-            && self.covers_attribute(field.path)
+        match field.element {
+            _ if field.in_array => false,
+            None => has_term() && self.covers_attribute(field.path),
+            Some(_) => self.covers_nested_values(field.path) && has_term(),
+        }
     }
 }
 

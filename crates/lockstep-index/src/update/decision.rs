@@ -118,7 +118,7 @@ impl WriteRules<'_> {
             rules.encode_stamp(document, &stamp, &mut result.stamp);
         }
         let Some(stored) = stored else { return Ok(Decision::Rewrite) };
-        let has_same_stamp = self.versions.is_none() || result.stamp == stored.stamp;
+        let has_same_stamp = self.versions.is_none() || stamp == old_stamp;
         if has_same_stamp && document == stored.json {
             return Ok(Decision::Skip);
         }

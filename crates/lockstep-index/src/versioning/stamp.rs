@@ -48,6 +48,9 @@ impl Stamp {
     pub(super) fn map_versions(mut self, map: impl Fn(WriteVersion) -> WriteVersion) -> Self {
         self.floor = map(self.floor);
         self.runs.iter_mut().for_each(|run| run.0 = map(run.0));
+        if self.runs.iter().all(|run| run.0 == self.floor) {
+            return Self::from_replacement(self.floor);
+        }
         self
     }
 }

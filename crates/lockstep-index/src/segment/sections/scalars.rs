@@ -35,9 +35,7 @@ impl SectionFormat for ScalarTable {
             let (mut collector, buffers) = (TermCollector::default(), &mut ReadBuffers::default());
             for ordinal in ordinals {
                 for field in iterate_fields(source.read_document(ordinal, buffers)) {
-                    if let Some((name, term)) = rules.encode_field(field) {
-                        collector.add_term(&name, term, ordinal);
-                    }
+                    rules.visit_terms(field, |name, term| collector.add_term(name, term, ordinal));
                 }
             }
             io::Result::Ok(collector)
