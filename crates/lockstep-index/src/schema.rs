@@ -72,7 +72,10 @@ impl Schema {
         old_value: Option<&str>,
         new_value: &str,
     ) -> bool {
-        let (rules, values) = (ScalarRules { settings: &self.settings, primary_key }, [old_value.unwrap_or("null"), new_value]);
+        let (rules, values) = (
+            ScalarRules { settings: &self.settings, primary_key },
+            [old_value.unwrap_or("null"), new_value],
+        );
         !(self.has_scalar_terms && rules.has_same_text(name, values)) && self.affects_text(name)
     }
 

@@ -45,10 +45,14 @@ impl ScalarOverlay {
                 for field in iterate_fields(patch.json) {
                     let name = field.name();
                     collector.get_field(&name).0.push(patch.ordinal);
-                    if field.value.starts_with(['{', '[']) && let Some(name) = rules.get_nested_field_name(&name) {
+                    if field.value.starts_with(['{', '['])
+                        && let Some(name) = rules.get_nested_field_name(&name)
+                    {
                         collector.get_field(&name).0.push(patch.ordinal);
                     }
-                    rules.visit_terms(field, |name, term| collector.get_field(name).1.push(create_entry(term, patch.ordinal)));
+                    rules.visit_terms(field, |name, term| {
+                        collector.get_field(name).1.push(create_entry(term, patch.ordinal))
+                    });
                 }
             }
             Ok::<_, Infallible>(collector)

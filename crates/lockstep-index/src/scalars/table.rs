@@ -141,9 +141,15 @@ impl<Value> Default for TermCollector<Value> {
 impl<Value: Default> TermCollector<Value> {
     #[inline]
     pub(super) fn get_field(&mut self, name: &str) -> &mut Value {
-        let (last, has_name) = (self.last_index, |index| self.fields.get_index(index).is_some_and(|field| field.0 == name));
-        let index = [last, last + 1, 0].into_iter().find(|&index| has_name(index)).or_else(|| self.fields.get_index_of(name));
-        let index = index.unwrap_or_else(|| self.fields.insert_full(name.to_owned(), Value::default()).0);
+        let (last, has_name) = (self.last_index, |index| {
+            self.fields.get_index(index).is_some_and(|field| field.0 == name)
+        });
+        let index = [last, last + 1, 0]
+            .into_iter()
+            .find(|&index| has_name(index))
+            .or_else(|| self.fields.get_index_of(name));
+        let index =
+            index.unwrap_or_else(|| self.fields.insert_full(name.to_owned(), Value::default()).0);
         self.last_index = index;
         &mut self.fields[index]
     }

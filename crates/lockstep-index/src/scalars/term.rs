@@ -9,7 +9,8 @@ use crate::{FlatField, FlatValue, RawField, Settings, get_top_level_name, iterat
 
 /// Nested numbers are scalar terms only in these attributes. Others, such as the years of a fitment
 /// list, rarely change and are smaller and faster as posting lists.
-const VOLATILE_NAME_PREFIXES: [&str; 7] = ["availab", "cost", "inventor", "offer", "price", "pricing", "stock"];
+const VOLATILE_NAME_PREFIXES: [&str; 7] =
+    ["availab", "cost", "inventor", "offer", "price", "pricing", "stock"];
 
 /// The tokenizer reads a number within these limits as one word. A longer integer is more likely
 /// an identifier than a price.
@@ -80,7 +81,11 @@ fn encode_json(value: &str) -> Option<u64> {
 /// Whether the attribute at `path` probably holds prices or stock levels, judging by its name.
 #[inline]
 fn has_volatile_name(path: &str) -> bool {
-    let has_prefix = |prefix: &&str| path.as_bytes().get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix.as_bytes()));
+    let has_prefix = |prefix: &&str| {
+        path.as_bytes()
+            .get(..prefix.len())
+            .is_some_and(|start| start.eq_ignore_ascii_case(prefix.as_bytes()))
+    };
     VOLATILE_NAME_PREFIXES.iter().any(has_prefix)
 }
 
@@ -114,23 +119,32 @@ pub(crate) struct ScalarRules<'a> {
 impl<'a> ScalarRules<'a> {
     /// Returns `None` if `settings` list the searchable attributes, or change how numbers split.
     pub fn new(settings: &'a Settings, primary_key: &'a str) -> Option<Self> {
-        let tokens = [&settings.separator_tokens, &settings.non_separator_tokens, &settings.dictionary];
-        let is_numeric = |token: &String| token.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
-        let has_terms = settings.searchable_attributes == ["*"] && !tokens.into_iter().flatten().any(is_numeric);
+        let tokens =
+            [&settings.separator_tokens, &settings.non_separator_tokens, &settings.dictionary];
+        let is_numeric =
+            |token: &String| token.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
+        let has_terms = settings.searchable_attributes == ["*"]
+            && !tokens.into_iter().flatten().any(is_numeric);
         has_terms.then_some(Self { settings, primary_key })
     }
 
     #[inline]
     fn covers_attribute(&self, name: &str) -> bool {
-        name != self.primary_key && !self.settings.is_part_number(name) && self.settings.version_attribute.as_deref() != Some(name)
+        name != self.primary_key
+            && !self.settings.is_part_number(name)
+            && self.settings.version_attribute.as_deref() != Some(name)
     }
 
     /// Whether the numbers in the objects below the top-level name of `path` are scalar terms.
     #[inline]
     fn covers_nested_values(&self, path: &str) -> bool {
         let Settings { part_number_attributes, version_attribute, .. } = self.settings;
-        let special_paths = part_number_attributes.iter().chain(version_attribute).map(String::as_str);
-        has_volatile_name(path) && special_paths.chain([self.primary_key]).all(|special| get_top_level_name(special) != get_top_level_name(path))
+        let special_paths =
+            part_number_attributes.iter().chain(version_attribute).map(String::as_str);
+        has_volatile_name(path)
+            && special_paths
+                .chain([self.primary_key])
+                .all(|special| get_top_level_name(special) != get_top_level_name(path))
     }
 
     /// The one field for all terms nested in the top-level `name`, which can have any number of keys.
@@ -142,11 +156,15 @@ impl<'a> ScalarRules<'a> {
     #[inline]
     pub fn visit_terms(&self, field: RawField, mut visit: impl FnMut(&str, u64)) {
         if let Some(term) = encode_json(field.value) {
-            Some(field.name()).filter(|name| self.covers_attribute(name)).inspect(|name| visit(name, term));
+            Some(field.name())
+                .filter(|name| self.covers_attribute(name))
+                .inspect(|name| visit(name, term));
         } else if field.value.starts_with(['{', '['])
             && let Some(name) = self.get_nested_field_name(&field.name())
         {
-            visit_nested_values(field.value, &mut |value| value.into_iter().for_each(|term| visit(&name, term)));
+            visit_nested_values(field.value, &mut |value| {
+                value.into_iter().for_each(|term| visit(&name, term))
+            });
         }
     }
 

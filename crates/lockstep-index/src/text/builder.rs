@@ -96,6 +96,10 @@ impl<'a> TextBuilder<'a> {
         self.document_ends.push(self.entries.len());
     }
 
+    pub fn count_occurrences(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn finish(self) -> TextRun {
         TextRun::new(self.fields, self.terms, &self.entries, &self.document_ends)
     }

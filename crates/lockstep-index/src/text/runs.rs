@@ -13,7 +13,7 @@ use super::{Field, Occurrence};
 
 /// The occurrences of a chunk of documents, sorted by the first bytes of their terms.
 pub struct TextRun {
-    document_count: u32,
+    pub document_count: u32,
     fields: Vec<Field>,
     terms: Vec<Term>,
     tails: Vec<u8>,
@@ -118,12 +118,21 @@ impl TextRun {
         Self { document_count: document_ends.len() as u32, fields, terms, tails, occurrences }
     }
 
-    pub fn get_heap_bytes(&self) -> usize {
+    /// The memory of the run, and of writing its largest shard.
+    pub fn estimate_heap_bytes(&self) -> usize {
+        const WRITER_BYTES_PER_OCCURRENCE: usize = 32;
+        let get_offset =
+            |index: usize| index.checked_sub(1).map_or(0, |last| self.terms[last].value as usize);
+        let shards = self.iterate_shard_numbers().map(|number| self.find_shard_terms(number));
+        let max_count = shards.map(|terms| get_offset(terms.end) - get_offset(terms.start)).max();
         let occurrence_bytes = match &self.occurrences {
             OccurrenceArray::Packed { words, .. } => size_of_val(words.as_slice()),
             OccurrenceArray::Wide(occurrences) => size_of_val(occurrences.as_slice()),
         };
-        size_of_val(self.terms.as_slice()) + self.tails.len() + occurrence_bytes
+        size_of_val(self.terms.as_slice())
+            + self.tails.len()
+            + occurrence_bytes
+            + max_count.unwrap_or(0) * WRITER_BYTES_PER_OCCURRENCE
     }
 
     fn iterate_shard_numbers(&self) -> impl Iterator<Item = usize> {

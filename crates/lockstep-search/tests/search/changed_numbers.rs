@@ -59,15 +59,27 @@ fn a_changed_number_matches_like_a_stored_one() {
 fn nested_prices_and_stock_change_without_a_new_segment() {
     let engine = TestEngine::open(None);
     let create_stock = |warehouse, quantity| json!([{"warehouse": warehouse, "quantity": quantity}, {"quantity": 1234}]);
-    let part = json!({"id": "a", "price": {"net": 10, "gross": 12}, "stock": create_stock("north", 1235)});
-    write_documents(&engine, WriteMethod::Replace, json!([part, {"id": "b", "price": {"net": 10}}]));
-    let update = json!({"id": "a", "price.net": 20, "price.eu": 30, "stock": create_stock("north", 1236)});
+    let part =
+        json!({"id": "a", "price": {"net": 10, "gross": 12}, "stock": create_stock("north", 1235)});
+    write_documents(
+        &engine,
+        WriteMethod::Replace,
+        json!([part, {"id": "b", "price": {"net": 10}}]),
+    );
+    let update =
+        json!({"id": "a", "price.net": 20, "price.eu": 30, "stock": create_stock("north", 1236)});
     write_documents(&engine, WriteMethod::Update, update);
     assert_eq!(engine.get_version().indexes[INDEX_UID].segments().len(), 1);
-    for (query, expected) in [("10", &["b"][..]), ("20 12 30 north", &["a"]), ("1235", &[]), ("123", &["a"])] {
+    for (query, expected) in
+        [("10", &["b"][..]), ("20 12 30 north", &["a"]), ("1235", &[]), ("123", &["a"])]
+    {
         assert_eq!(search_ids(&engine, json!({"q": query})), expected, "{query}");
     }
-    write_documents(&engine, WriteMethod::Update, json!({"id": "a", "stock": create_stock("south", 7)}));
+    write_documents(
+        &engine,
+        WriteMethod::Update,
+        json!({"id": "a", "stock": create_stock("south", 7)}),
+    );
     engine.engine.run_pending_merges(|| {}).unwrap();
     for (query, expected) in [("south 7 20", &["a"][..]), ("north", &[]), ("1236", &[])] {
         assert_eq!(search_ids(&engine, json!({"q": query})), expected, "{query}");

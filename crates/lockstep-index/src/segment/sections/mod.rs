@@ -5,6 +5,7 @@ mod columns;
 mod documents;
 mod scalars;
 mod text;
+mod text_chunks;
 
 use std::io;
 use std::sync::Arc;

@@ -1,0 +1,112 @@
+//! Tokenizes the documents of a build in steps of bounded memory, however their sizes vary.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::ops::Range;
+
+use crate::Flattener;
+use crate::parallel::{map_in_parallel, split_range};
+use crate::scalars::ScalarRules;
+use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
+use crate::text::{TextBuilder, TextRun};
+
+/// Bounds on the JSON that one thread is expected to tokenize at a time. Its terms should fit in
+/// the L2 cache.
+const MIN_CHUNK_BYTES: usize = 256 << 10;
+const MAX_CHUNK_BYTES: usize = 2 << 20;
+
+/// A chunk ends early at this many occurrences, which is several times those of ordinary text.
+const MAX_CHUNK_OCCURRENCE_COUNT: usize = 1 << 20;
+
+/// A document above this size is a chunk of its own, and weighs one for each multiple of it.
+const LARGE_DOCUMENT_BYTES: usize = 512 << 10;
+
+/// The weight of the chunks of one step.
+const MAX_STEP_WEIGHT: usize = 32;
+
+enum Chunk {
+    Pending { ordinals: Range<u32>, weight: usize },
+    Tokenized(Box<TextRun>),
+}
+
+/// The chunks that have not been returned yet, in order.
+pub(super) struct ChunkQueue(VecDeque<Chunk>);
+
+fn create_chunks(ordinals: Range<u32>, length: u32) -> impl Iterator<Item = Chunk> {
+    split_range(ordinals, length).into_iter().map(|ordinals| Chunk::Pending { ordinals, weight: 1 })
+}
+
+impl ChunkQueue {
+    pub fn new(source: &impl DocumentSource) -> Self {
+        let min_length = source.estimate_document_count(MIN_CHUNK_BYTES);
+        let max_length = min_length * (MAX_CHUNK_BYTES / MIN_CHUNK_BYTES) as u32;
+        let length = (source.document_count() / 16).clamp(min_length, max_length);
+        Self(create_chunks(0..source.document_count(), length).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Runs one step, and returns the runs that no pending chunk precedes.
+    pub fn tokenize_chunks(
+        &mut self,
+        builder: SegmentBuilder,
+        source: &impl DocumentSource,
+    ) -> Vec<TextRun> {
+        // Tokenized chunks weigh too, which bounds those that wait for an earlier one.
+        let mut step_weight = 0;
+        let fitting = self.0.iter().take_while(|chunk| {
+            step_weight += if let Chunk::Pending { weight, .. } = chunk { *weight } else { 1 };
+            step_weight <= MAX_STEP_WEIGHT
+        });
+        let step = Vec::from_iter(self.0.drain(..fitting.count().max(1)));
+        let Ok(results) = map_in_parallel(step, |chunk| {
+            Ok::<_, Infallible>(match chunk {
+                Chunk::Pending { ordinals, weight } => {
+                    tokenize_chunk(builder, source, ordinals, weight)
+                }
+                tokenized => vec![tokenized],
+            })
+        });
+        results.into_iter().flatten().rev().for_each(|chunk| self.0.push_front(chunk));
+        let mut runs = Vec::new();
+        while let Some(Chunk::Tokenized(run)) =
+            self.0.pop_front_if(|chunk| matches!(chunk, Chunk::Tokenized(_)))
+        {
+            runs.push(*run);
+        }
+        runs
+    }
+}
+
+/// Tokenizes a prefix of `ordinals`, and returns it with new chunks for the rest.
+fn tokenize_chunk(
+    SegmentBuilder { schema, primary_key, .. }: SegmentBuilder,
+    source: &impl DocumentSource,
+    ordinals: Range<u32>,
+    weight: usize,
+) -> Vec<Chunk> {
+    let mut builder = TextBuilder::new(&schema.settings, &schema.tokenizer);
+    let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
+    let scalars = ScalarRules::new(&schema.settings, primary_key);
+    let (mut end, mut large_chunk) = (ordinals.start, None);
+    while end < ordinals.end && builder.count_occurrences() < MAX_CHUNK_OCCURRENCE_COUNT {
+        let document = source.read_document(end, buffers);
+        let document_weight = document.len().div_ceil(LARGE_DOCUMENT_BYTES);
+        if document_weight > weight {
+            large_chunk = Some(Chunk::Pending { ordinals: end..end + 1, weight: document_weight });
+            break;
+        }
+        let values = flattener.flatten(document).iter();
+        builder.add_document(
+            values.filter(|value| !scalars.is_some_and(|it| it.contains_value(value))),
+        );
+        end += 1;
+    }
+    let rest = end + u32::from(large_chunk.is_some())..ordinals.end;
+    // The rest is divided among the threads, in chunks no shorter than the one that was full.
+    let length = (end - ordinals.start).max(rest.len().div_ceil(MAX_STEP_WEIGHT) as u32).max(1);
+    let run = (end > ordinals.start).then(|| Chunk::Tokenized(Box::new(builder.finish())));
+    run.into_iter().chain(large_chunk).chain(create_chunks(rest, length)).collect()
+}
