@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lockstep_tasks::{Command, PayloadStatus, TaskState};
 use lockstep_types::{PayloadId, TimestampMicros};
@@ -19,6 +20,10 @@ use crate::leader_call::AttemptError;
 use crate::replica::ReplicaContext;
 use crate::retention::RetentionPlanner;
 use crate::{ClusterConfig, ReplicaComponents};
+
+/// An attempt that took longer than this has to be repeated, which makes its submitter check again
+/// whether the client is still waiting.
+const MAX_UNCONFIRMED_DELAY: Duration = Duration::from_millis(500);
 
 /// The payload ids that this process has issued. A restarted process never resumes its term.
 #[derive(Default)]
@@ -115,7 +120,12 @@ impl Registrar {
     ) -> Outcome {
         let ReplicaContext { consensus, clock, .. } = &*self.context;
         let arrived_at = self.context.get_time();
-        submission.is_abandoned |= clock.measure_delay(submission.sent_at) > MAX_PAUSE;
+        let delay = clock.measure_delay(submission.first_sent_at);
+        submission.is_abandoned |= delay > MAX_PAUSE;
+        if submission.is_first_attempt && !submission.is_abandoned && delay > MAX_UNCONFIRMED_DELAY
+        {
+            return Err(AttemptError::from_transient_cause("the request reached the leader late"));
+        }
         let (request_id, key) = (submission.request_id, submission.record.idempotency_key);
         let cost = match submission.get_index_operation().zip(submission.upload.as_ref()) {
             Some((operation, upload)) => self.preparer.estimate_cost(operation, upload),

@@ -12,6 +12,7 @@ use lockstep_tasks::{
     IdempotencyKey, MAX_TASK_RECORD_BYTES, RegisterTask, TaskOperation, TaskSummary, migration,
 };
 use lockstep_types::{ApiError, Digest, ErrorCode, TaskUid};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::sync::oneshot;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, timeout};
 
 use super::messages::{Intent, Submission, WriteStatus, build_abandoned_error, get_poll_interval};
 use super::registrar::Registrar;
+use crate::clock::BootTimestamp;
 use crate::consensus::ClusterView;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
@@ -71,6 +73,9 @@ pub(super) struct SubmitTask {
     /// On the submitter's boot clock.
     #[serde(skip)]
     arrived_at: Duration,
+    /// The last term in which an attempt was sent, and the time of its first attempt.
+    #[serde(skip)]
+    first_attempt: Arc<Mutex<Option<(u64, BootTimestamp)>>>,
 }
 
 impl LeaderRequest for SubmitTask {
@@ -80,9 +85,15 @@ impl LeaderRequest for SubmitTask {
     const LANE: Lane = Lane::Payload;
 
     fn begin_attempt(&mut self, writer: &Writer, view: &ClusterView) {
-        self.submission.sent_at = writer.node.replica.context.clock.estimate_leader_time(view);
-        self.submission.is_abandoned |= self.is_disconnected.load(Ordering::Relaxed)
-            || writer.registrar.pauses.has_paused_since(self.arrived_at);
+        let mut first_attempt = self.first_attempt.lock();
+        first_attempt.take_if(|(term, _)| *term != view.term);
+        self.submission.is_first_attempt = first_attempt.is_none();
+        if first_attempt.is_none() {
+            let time = writer.node.replica.context.clock.estimate_leader_time(view);
+            *first_attempt = time.map(|time| (view.term, time));
+        }
+        self.submission.first_sent_at = first_attempt.map(|(_, time)| time);
+        self.submission.is_abandoned = self.is_abandoned(writer);
     }
 
     async fn execute_request(
@@ -128,19 +139,29 @@ impl SubmitTask {
             is_queued: false,
             is_heartbeat: false,
             is_abandoned: false,
-            sent_at: None,
+            is_first_attempt: true,
+            first_sent_at: None,
         };
-        Ok(Self { submission, is_disconnected: request.client.is_disconnected, arrived_at })
+        Ok(Self {
+            submission,
+            is_disconnected: request.client.is_disconnected,
+            arrived_at,
+            first_attempt: Arc::default(),
+        })
+    }
+
+    fn is_abandoned(&self, writer: &Writer) -> bool {
+        self.is_disconnected.load(Ordering::Relaxed)
+            || writer.registrar.pauses.has_paused_since(self.arrived_at)
     }
 
     /// Repeats the submission for as long as the leader answers `Queued`.
     async fn wait_for_decision(&mut self, writer: &Arc<Writer>) -> Result<WriteStatus, ApiError> {
         let (node, mut is_heartbeat) = (&writer.node, false);
         loop {
-            self.begin_attempt(writer, &node.consensus.get_view());
-            let Submission { is_queued, is_abandoned, .. } = self.submission;
+            let is_queued = self.submission.is_queued;
             let is_generated = self.submission.record.idempotency_key.is_generated;
-            if is_abandoned && is_generated && !is_queued {
+            if is_generated && !is_queued && self.is_abandoned(writer) {
                 return Err(build_abandoned_error());
             }
             let mut request = self.clone();

@@ -392,3 +392,37 @@ fn new_leader_stores_the_payloads_of_a_long_queue_a_few_at_a_time() {
         writes.iter().for_each(|write| assert!(simulation.wait_for_uid(write).is_ok()));
     });
 }
+
+#[test]
+fn write_is_refused_if_its_client_disconnects_while_the_network_holds_it() {
+    run_scenario(|simulation, leader, followers| {
+        for (is_disconnected, expected) in [(true, Err(ErrorCode::NoQuorum)), (false, Ok(1))] {
+            simulation
+                .router
+                .lock()
+                .link_delays
+                .insert((followers[0], leader), Duration::from_secs(1));
+            let request = create_request();
+            let flag = request.client.is_disconnected.clone();
+            let write = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+            simulation.run_steps(WRITE_DURATION, |_| {});
+            simulation.router.lock().link_delays.clear();
+            flag.store(is_disconnected, Ordering::Relaxed);
+            assert_eq!(simulation.wait_for_uid(&write), expected);
+        }
+    });
+}
+
+#[test]
+fn write_is_refused_after_two_seconds_of_failed_attempts_on_one_leader() {
+    run_scenario(|simulation, leader, followers| {
+        simulation
+            .router
+            .lock()
+            .link_delays
+            .insert((followers[0], leader), Duration::from_millis(1300));
+        let write = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
+        simulation.assert_task_count_stays(1);
+    });
+}
