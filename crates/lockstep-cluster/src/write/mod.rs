@@ -2,7 +2,7 @@
 //!
 //! The node that receives a write stages its body and repeats a submission until the leader has
 //! decided it ([`submitter`]). The leader orders writes ([`order`]), stores and prepares their
-//! payloads, and appends their log entries ([`session`]).
+//! payloads, and appends their log entries ([`registrar`]).
 
 mod batching;
 mod commands;
@@ -11,7 +11,6 @@ mod messages;
 mod order;
 mod pause;
 mod registrar;
-mod session;
 mod submitter;
 
 use std::sync::Arc;

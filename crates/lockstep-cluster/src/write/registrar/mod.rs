@@ -1,6 +1,8 @@
 //! The leader's side of writes: one task that receives them, and runs a [`Session`] while this node
 //! leads.
 
+mod session;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +12,10 @@ use lockstep_types::{PayloadId, TimestampMicros};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::session::Session;
 use super::entry::{Arrival, Outcome};
 use super::messages::{Submission, WriteStatus, get_poll_interval};
 use super::pause::{MAX_PAUSE, PauseDetector};
-use super::session::Session;
 use crate::apply::{Preparer, TaskCost};
 use crate::consensus::ConsensusError;
 use crate::leader_call::AttemptError;

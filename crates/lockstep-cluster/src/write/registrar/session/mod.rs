@@ -17,14 +17,14 @@ use lockstep_types::{ApiError, ErrorCode, PayloadRef};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 
-use super::batching::BatchPacer;
-use super::entry::{Arrival, Entry, Listing, Outcome, Stage};
-use super::messages::{Intent, WriteStatus, build_abandoned_error};
-use super::order::{Scope, WriteSetState};
-use super::registrar::{PayloadIds, Registrar};
+use super::{PayloadIds, Registrar};
 use crate::apply::TaskCost;
 use crate::consensus::{Applied, ConsensusError};
 use crate::leader_call::AttemptError;
+use crate::write::batching::BatchPacer;
+use crate::write::entry::{Arrival, Entry, Listing, Outcome, Stage};
+use crate::write::messages::{Intent, WriteStatus, build_abandoned_error};
+use crate::write::order::{Scope, WriteSetState};
 
 /// How long a new leader waits for the submitter of a write that an earlier leader listed.
 const RESUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
