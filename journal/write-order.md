@@ -56,7 +56,8 @@ its key, and listed writes are stored 32 at a time, oldest first.
 The history checker then found a write that was registered after its client had closed: its node's
 outbound links were blocked for 3.4 s, and most likely the attempt that arrived was a later one with a
 fresh stamp. The stamp is now that of the term's first attempt, and a first attempt that took over
-500 ms must be repeated, so that the submitter looks at its client again.
+500 ms must be repeated, so that the submitter looks at its client again. An attempt without a stamp
+used to pass unchecked, and is now repeated until its node has a sample of the leader's clock.
 
 Refusing every write for a second or two after a pause was the first design. It needs no system call,
 but refuses writes that were sent after the pause, and any fixed time is too short for a large backlog.

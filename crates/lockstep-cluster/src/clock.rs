@@ -28,7 +28,7 @@ const MAX_OWN_CLOCK_ERROR_MICROS: u64 = 1_000_000;
 /// A reading of one process's boot clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct BootTimestamp {
-    process_id: u64,
+    pub process_id: u64,
     boot_time: Duration,
 }
 
@@ -109,10 +109,10 @@ impl ClusterClock {
         (age < MAX_STAMP_SAMPLE_AGE).then_some(BootTimestamp { boot_time, ..timestamp })
     }
 
-    /// The time since `sent_at`, or zero if that refers to another process.
-    pub fn measure_delay(&self, sent_at: Option<BootTimestamp>) -> Duration {
-        let sent_at = sent_at.filter(|timestamp| timestamp.process_id == self.process_id);
-        sent_at.map_or(Duration::ZERO, |at| self.clock.get_boot_time().saturating_sub(at.boot_time))
+    /// The time since `sent_at`, or `None` if that refers to another process.
+    pub fn measure_delay(&self, sent_at: BootTimestamp) -> Option<Duration> {
+        (sent_at.process_id == self.process_id)
+            .then(|| self.clock.get_boot_time().saturating_sub(sent_at.boot_time))
     }
 
     pub async fn run_sampler(self: Arc<Self>) {
@@ -122,8 +122,14 @@ impl ClusterClock {
             let sample_voters = async {
                 let voters = view.list_other_voters();
                 join_all(voters.map(|(id, member)| self.sample_voter(id, &member.address))).await;
-                sleep(if self.has_majority(&view) { SAMPLE_INTERVAL } else { RETRY_INTERVAL * 5 })
-                    .await;
+                let lacks_leader =
+                    view.leader_id.is_some() && self.estimate_leader_time(&view).is_none();
+                sleep(if self.has_majority(&view) && !lacks_leader {
+                    SAMPLE_INTERVAL
+                } else {
+                    RETRY_INTERVAL * 5
+                })
+                .await;
             };
             let changed_view = self.consensus.wait_for_view(|current| {
                 current.voter_sets != view.voter_sets || current.leader_id != view.leader_id

@@ -86,12 +86,12 @@ impl LeaderRequest for SubmitTask {
 
     fn begin_attempt(&mut self, writer: &Writer, view: &ClusterView) {
         let mut first_attempt = self.first_attempt.lock();
-        first_attempt.take_if(|(term, _)| *term != view.term);
+        let now = writer.node.replica.context.clock.estimate_leader_time(view);
+        first_attempt.take_if(|(term, time)| {
+            *term != view.term || now.is_some_and(|now| now.process_id != time.process_id)
+        });
         self.submission.is_first_attempt = first_attempt.is_none();
-        if first_attempt.is_none() {
-            let time = writer.node.replica.context.clock.estimate_leader_time(view);
-            *first_attempt = time.map(|time| (view.term, time));
-        }
+        *first_attempt = first_attempt.or(now.map(|now| (view.term, now)));
         self.submission.first_sent_at = first_attempt.map(|(_, time)| time);
         self.submission.is_abandoned = self.is_abandoned(writer);
     }

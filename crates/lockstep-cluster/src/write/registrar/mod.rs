@@ -122,11 +122,22 @@ impl Registrar {
     ) -> Outcome {
         let ReplicaContext { consensus, clock, .. } = &*self.context;
         let arrived_at = self.context.get_time();
-        let delay = clock.measure_delay(submission.first_sent_at);
-        submission.is_abandoned |= delay > MAX_PAUSE;
-        if submission.is_first_attempt && !submission.is_abandoned && delay > MAX_UNCONFIRMED_DELAY
-        {
-            return Err(AttemptError::from_transient_cause("the request reached the leader late"));
+        if !submission.is_queued {
+            let Some(delay) = submission.first_sent_at.and_then(|time| clock.measure_delay(time))
+            else {
+                return Err(AttemptError::from_transient_cause(
+                    "this node cannot read the leader's clock",
+                ));
+            };
+            submission.is_abandoned |= delay > MAX_PAUSE;
+            if submission.is_first_attempt
+                && !submission.is_abandoned
+                && delay > MAX_UNCONFIRMED_DELAY
+            {
+                return Err(AttemptError::from_transient_cause(
+                    "the request reached the leader late",
+                ));
+            }
         }
         let (request_id, key) = (submission.request_id, submission.record.idempotency_key);
         let cost = match submission.get_index_operation().zip(submission.upload.as_ref()) {
