@@ -420,9 +420,13 @@ fn write_is_refused_after_two_seconds_of_failed_attempts_on_one_leader() {
             .router
             .lock()
             .link_delays
-            .insert((followers[0], leader), Duration::from_millis(1300));
+            .insert((followers[0], leader), Duration::from_millis(1050));
         let write = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        // Both attempts are under way by now. A lasting delay would make the leader hand over.
+        simulation.run_steps(Duration::from_millis(1250), |_| {});
+        simulation.router.lock().link_delays.clear();
         assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
+        assert_eq!(simulation.find_leader(), Some(leader));
         simulation.assert_task_count_stays(1);
     });
 }
