@@ -44,3 +44,6 @@ a node fewer searches.
 - In the simulator, a stopping leader answered stale because a round from before the cluster's first
   leases was still under 1 s old. A round now counts only if it began after the node's last grant.
 - A target that failed twice counted as two failed nodes, which turned a 503 into a 500.
+- In one of 14 random schedules, a follower's outbound bytes were held for 3.4 s. A write whose client
+  had given up was delivered on healing, and followed a later deletion of the same id. That is a fault
+  of the write path's delay check. A scripted partition of 3.4 to 4 s did not reproduce it.

@@ -48,3 +48,19 @@ async fn queued_feed_is_registered_before_later_changes() -> Result<()> {
     cluster.verify_workload(workload).await?;
     Ok(())
 }
+
+/// The harness holds the follower's bytes, and delivers them after its clients have given up.
+#[tokio::test]
+async fn writes_that_were_held_in_a_partition_undo_no_later_write() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let options = WorkloadOptions { sdk_probability: 0.8, ..Default::default() };
+    let workload = cluster.start_workload(options).await?;
+    for held_ms in [3400, 3700, 4000] {
+        workload.expect_availability(Availability::Majority, &cluster.list_clients()).await?;
+        let follower = cluster.list_other_nodes(&[cluster.wait_for_leader().await?])[0];
+        cluster.partition_one_way(&[follower], &cluster.list_nodes());
+        tokio::time::sleep(std::time::Duration::from_millis(held_ms)).await;
+        cluster.heal_network();
+    }
+    cluster.verify_workload(workload).await.map(drop)
+}
