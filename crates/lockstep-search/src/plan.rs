@@ -18,7 +18,6 @@ use lockstep_index::{IndexView, RankingRule, SegmentView};
 use lockstep_types::{ApiError, WorkContext};
 
 use crate::SearchRequest;
-use crate::distinct::rank_distinct;
 use crate::paging::PageBuilder;
 use crate::ranking::Ranking;
 use crate::text::SharedText;
@@ -90,12 +89,12 @@ pub(crate) struct QueryPlan<'a, 'p> {
 }
 
 /// `request` must be valid for `index`.
-pub(crate) fn execute_query<'a>(
+pub(crate) fn plan_query<'a, 'p>(
     context: &mut RequestContext<'a>,
     index: &'a IndexView,
     request: &'a SearchRequest,
-    scope: &QueryScope<'a, '_>,
-) -> Result<QueryResult<'a>, ApiError> {
+    scope: &QueryScope<'a, 'p>,
+) -> Result<QueryPlan<'a, 'p>, ApiError> {
     let plan = QueryPlan {
         index,
         work: context.work,
@@ -111,13 +110,7 @@ pub(crate) fn execute_query<'a>(
             + scale.get_field_units() * plan.criteria.len() as u64
             + scale.get_ranking_units(count),
     )?;
-    let result = match scope.distinct {
-        Some(path) => rank_distinct(&plan, path, scope)?,
-        None => plan.rank_documents(scope.hit_range.clone(), scope.facet_paths.is_some())?,
-    };
-    // A canceled filter has given a wrong result.
-    plan.work.check_cancellation()?;
-    Ok(result)
+    Ok(plan)
 }
 
 pub(crate) fn keep_hits(mut ranking: Ranking<'_>, range: Range<usize>) -> Ranking<'_> {

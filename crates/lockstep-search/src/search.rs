@@ -8,11 +8,12 @@ use lockstep_index::{IndexView, RankingRule, SegmentView, Settings, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::SearchRequest;
+use crate::distinct::rank_distinct;
 use crate::facet_paths::{is_filterable, resolve_facet_paths};
 use crate::facets::{FacetCounter, Facets};
 use crate::hits::HitWriter;
 use crate::json::{write_member, write_processing_time};
-use crate::plan::{QueryResult, QueryScope, RequestContext, execute_query};
+use crate::plan::{QueryResult, QueryScope, RequestContext, plan_query};
 use crate::ranking::SortCriterion;
 use crate::request::Pagination;
 
@@ -186,4 +187,21 @@ pub(crate) fn finish_response(start_time: Instant, is_degraded: bool, output: &m
     }
     write_processing_time(output, start_time);
     output.push(b'}');
+}
+
+/// `request` must be valid for `index`.
+fn execute_query<'a>(
+    context: &mut RequestContext<'a>,
+    index: &'a IndexView,
+    request: &'a SearchRequest,
+    scope: &QueryScope<'a, '_>,
+) -> Result<QueryResult<'a>, ApiError> {
+    let plan = plan_query(context, index, request, scope)?;
+    let result = match scope.distinct {
+        Some(path) => rank_distinct(&plan, path, scope)?,
+        None => plan.rank_documents(scope.hit_range.clone(), scope.facet_paths.is_some())?,
+    };
+    // A canceled filter has given a wrong result.
+    plan.work.check_cancellation()?;
+    Ok(result)
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
+use super::count::adjust_counts;
 use super::{CacheKey, Column};
 use crate::SegmentView;
 use crate::cache::SectionCache;
@@ -147,7 +148,7 @@ impl Anchor {
             },
         };
         let mut table = CountTable { live_set_id, counts };
-        column.adjust_counts(&documents, delta, &mut table.counts);
+        adjust_counts(column, &documents, delta, &mut table.counts);
         let table = Arc::new(table);
         cache.insert(segment.document_count(), key, &table, size_of_val(&*table.counts));
         table

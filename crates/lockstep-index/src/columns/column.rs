@@ -8,11 +8,15 @@ use std::sync::Arc;
 
 use croaring::{Bitmap, Portable};
 
+use super::column_cache::MatchingDocuments;
 use super::forward::ForwardArray;
 use super::layout::{ColumnLayout, FIRST_VALUE_CODE, TimestampLayout};
 use super::string_table::LazyStringTable;
 use super::value::EMPTY_TEXT;
-use super::{ColumnValue, Columns, Number, Table, ValueKey, normalize_facet_text};
+use super::{
+    CacheKey, CodeSet, ColumnValue, Columns, Number, Table, ValueKey, normalize_facet_text,
+};
+use crate::cache::estimate_bitmap_bytes;
 use crate::rank_directory::RankDirectory;
 use lockstep_codec::encoding::prefetch_line;
 use lockstep_codec::packed::{find_partition_point, read_u64};
@@ -295,5 +299,41 @@ impl<'a> Column<'a> {
     #[inline]
     pub(super) fn open_forward(&self) -> ForwardArray<'a> {
         self.layout().forward.open(self.bytes, self.row_directory)
+    }
+
+    /// Returns the codes of the condition `key`. `resolve` returns `None` if it was canceled.
+    pub fn get_cached_codes(
+        &self,
+        key: CacheKey,
+        resolve: impl FnOnce() -> Option<CodeSet>,
+    ) -> Arc<CodeSet> {
+        let (caches, cache_key) = (&self.owner.caches, (self.record.offset, key));
+        caches.code_sets.get(&cache_key).unwrap_or_else(|| {
+            let Some(codes) = resolve() else { return Arc::default() };
+            let codes = Arc::new(codes.with_key(key));
+            caches.code_sets.insert(caches.document_count, cache_key, &codes, codes.count_bytes());
+            codes
+        })
+    }
+
+    /// Like [`Self::decode_bitmap`], through the cache.
+    pub(super) fn get_bitmap(&self, index: u32) -> Arc<Bitmap> {
+        let caches = &self.owner.caches;
+        caches.bitmaps.get_or_compute(caches.document_count, (self.record.offset, index), || {
+            let bitmap = self.decode_bitmap(index);
+            let byte_count = estimate_bitmap_bytes(&bitmap);
+            (Arc::new(bitmap), byte_count)
+        })
+    }
+
+    pub(super) fn find_cached_matches(&self, key: CacheKey) -> Option<Arc<MatchingDocuments>> {
+        self.owner.caches.matches.get(&(self.record.offset, key))
+    }
+
+    pub(super) fn cache_matches(&self, key: CacheKey, bitmap: Arc<Bitmap>) {
+        let caches = &self.owner.caches;
+        let matches = Arc::new(MatchingDocuments::new(bitmap, self.layout().document_count));
+        let (key, byte_count) = ((self.record.offset, key), matches.count_bytes());
+        caches.matches.insert(caches.document_count, key, &matches, byte_count);
     }
 }

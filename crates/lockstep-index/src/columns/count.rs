@@ -87,60 +87,58 @@ impl Decomposition {
                 *count = count.wrapping_add(*addend);
             }
         }
-        column.adjust_counts(&self.added, 1, &mut counts);
-        self.subtracted.iter().for_each(|it| column.adjust_counts(it, -1, &mut counts));
+        adjust_counts(column, &self.added, 1, &mut counts);
+        self.subtracted.iter().for_each(|it| adjust_counts(column, it, -1, &mut counts));
         counts
     }
 }
 
-impl<'a> Column<'a> {
-    #[inline]
-    fn visit_batch_codes(&self, batch: &[u32], mut visit: impl FnMut(u32)) {
-        let forward = self.open_forward();
-        if forward.is_multi_valued() {
-            forward.visit_codes(batch, |_, codes| codes.for_each(&mut visit));
-        } else {
-            forward.visit_slots(batch, |_, code| visit(code as u32));
-        }
+#[inline]
+fn visit_batch_codes(column: &Column, batch: &[u32], mut visit: impl FnMut(u32)) {
+    let forward = column.open_forward();
+    if forward.is_multi_valued() {
+        forward.visit_codes(batch, |_, codes| codes.for_each(&mut visit));
+    } else {
+        forward.visit_slots(batch, |_, code| visit(code as u32));
     }
+}
 
-    /// Adds `delta` to the count of each code of `documents`. The count of `MISSING_CODE`, which is
-    /// never reported, may wrap.
-    pub(super) fn adjust_counts(&self, documents: &Bitmap, delta: i32, counts: &mut [u32]) {
-        visit_batches(documents, |batch| {
-            self.visit_batch_codes(batch, |code| {
-                counts[code as usize] = counts[code as usize].wrapping_add_signed(delta)
-            })
-        });
-    }
+/// Adds `delta` to the count of each code of `documents`. The count of `MISSING_CODE`, which is
+/// never reported, may wrap.
+pub(super) fn adjust_counts(column: &Column, documents: &Bitmap, delta: i32, counts: &mut [u32]) {
+    visit_batches(documents, |batch| {
+        visit_batch_codes(column, batch, |code| {
+            counts[code as usize] = counts[code as usize].wrapping_add_signed(delta)
+        })
+    });
+}
 
-    pub(super) fn count_documents(&self, documents: &Bitmap) -> ColumnCounts<'a> {
-        if !self.is_worth_tallying(documents.cardinality() as usize) {
-            return self.count_ordinals(&documents.to_vec());
-        }
-        let mut counts = vec![0; self.get_code_count() as usize];
-        self.adjust_counts(documents, 1, &mut counts);
-        ColumnCounts::from_tallies(self, &counts)
+pub(super) fn count_documents<'a>(column: &Column<'a>, documents: &Bitmap) -> ColumnCounts<'a> {
+    if !is_worth_tallying(column, documents.cardinality() as usize) {
+        return count_ordinals(column, &documents.to_vec());
     }
+    let mut counts = vec![0; column.get_code_count() as usize];
+    adjust_counts(column, documents, 1, &mut counts);
+    ColumnCounts::from_tallies(column, &counts)
+}
 
-    pub(super) fn count_ordinals(&self, ordinals: &[u32]) -> ColumnCounts<'a> {
-        let batches = ordinals.chunks(BATCH_SIZE);
-        if self.is_worth_tallying(ordinals.len()) {
-            let mut counts = vec![0; self.get_code_count() as usize];
-            batches.for_each(|it| self.visit_batch_codes(it, |code| counts[code as usize] += 1));
-            return ColumnCounts::from_tallies(self, &counts);
-        }
-        let mut codes = Vec::with_capacity(ordinals.len());
-        batches.for_each(|batch| self.visit_batch_codes(batch, |code| codes.push(code)));
-        codes.retain(|&code| code >= FIRST_VALUE_CODE);
-        codes.sort_unstable();
-        let counts = codes.chunk_by(PartialEq::eq).map(|equal| (equal[0], equal.len() as u32));
-        ColumnCounts::new(self.clone(), counts.collect())
+pub(super) fn count_ordinals<'a>(column: &Column<'a>, ordinals: &[u32]) -> ColumnCounts<'a> {
+    let batches = ordinals.chunks(BATCH_SIZE);
+    if is_worth_tallying(column, ordinals.len()) {
+        let mut counts = vec![0; column.get_code_count() as usize];
+        batches.for_each(|it| visit_batch_codes(column, it, |code| counts[code as usize] += 1));
+        return ColumnCounts::from_tallies(column, &counts);
     }
+    let mut codes = Vec::with_capacity(ordinals.len());
+    batches.for_each(|batch| visit_batch_codes(column, batch, |code| codes.push(code)));
+    codes.retain(|&code| code >= FIRST_VALUE_CODE);
+    codes.sort_unstable();
+    let counts = codes.chunk_by(PartialEq::eq).map(|equal| (equal[0], equal.len() as u32));
+    ColumnCounts::new(column.clone(), counts.collect())
+}
 
-    fn is_worth_tallying(&self, document_count: usize) -> bool {
-        document_count * SPARSE_COUNT_RATIO >= self.get_code_count() as usize
-    }
+fn is_worth_tallying(column: &Column, document_count: usize) -> bool {
+    document_count * SPARSE_COUNT_RATIO >= column.get_code_count() as usize
 }
 
 impl<'a> FieldView<'a> {

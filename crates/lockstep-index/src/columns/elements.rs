@@ -26,11 +26,10 @@ struct RestrictedArray<'a> {
     values: Vec<Option<Column<'a>>>,
 }
 
-impl<'a> FieldView<'a> {
+impl<'a> ElementRestriction<'a> {
     /// Restricts the field at `path` to `objects`, and to some elements of `arrays`. Each array
     /// comes with the codes of each of its conditions.
-    pub(crate) fn restrict_elements(
-        mut self,
+    pub(crate) fn new(
         path: &str,
         arrays: impl Iterator<Item = (FieldView<'a>, Vec<RunCodes>)>,
         objects: Bitmap,
@@ -52,14 +51,9 @@ impl<'a> FieldView<'a> {
                 (runs.clone().map(unite_codes).collect(), runs.map(find_values).collect());
             RestrictedArray { elements, codes, values }
         };
-        let arrays = arrays.map(restrict_array).collect();
-        self.restriction = Some(Box::new(ElementRestriction { arrays, objects }));
-        self.lane = None;
-        self
+        Self { arrays: arrays.map(restrict_array).collect(), objects }
     }
-}
 
-impl<'a> ElementRestriction<'a> {
     /// Calls `visit` with the field's column and each element of the document that counts.
     fn visit_elements(&self, ordinal: u32, mut visit: impl FnMut(&Column<'a>, u32)) {
         for RestrictedArray { elements, codes, values } in &self.arrays {

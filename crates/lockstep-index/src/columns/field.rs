@@ -9,8 +9,8 @@ use croaring::Bitmap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::layer::Layer;
 use super::layout::FIRST_VALUE_CODE;
-use super::overlay::Layer;
 use super::rows::{Lane, LaneTest};
 use super::*;
 use crate::{SegmentView, get_top_level_name};
@@ -351,6 +351,10 @@ impl<'a> FieldView<'a> {
         ordinals.iter().for_each(|&ordinal| parts[self.find_run(ordinal)].push(ordinal));
         let parts = parts.into_iter().enumerate().filter(|(_, part)| !part.is_empty());
         parts.filter_map(|(run, part)| Some((self.get_column(run)?, part))).collect()
+    }
+
+    pub(crate) fn restrict_elements(self, restriction: ElementRestriction<'a>) -> Self {
+        Self { restriction: Some(Box::new(restriction)), lane: None, ..self }
     }
 }
 

@@ -8,24 +8,13 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use super::BATCH_SIZE;
-use super::layout::MISSING_CODE;
+use super::layout::{ForwardLayout, MISSING_CODE};
 use crate::rank_directory::RankDirectory;
-use lockstep_codec::packed::{PackedArray, PackedLayout, find_partition_point};
+use lockstep_codec::packed::{PackedArray, find_partition_point};
 
 /// The rows of this many ordinals of a sparse column are found before their slots are read.
 const SPARSE_BATCH_SIZE: usize = 128;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct ForwardLayout {
-    /// The ordinal of each row of a sparse column. In a dense column, rows are ordinals.
-    pub row_ordinals: Option<PackedLayout>,
-    pub slots: PackedLayout,
-    /// The overflow array and the bit width of span lengths of a multi-valued column.
-    pub spans: Option<(PackedLayout, usize)>,
-}
 
 impl ForwardLayout {
     pub fn is_sparse(&self) -> bool {

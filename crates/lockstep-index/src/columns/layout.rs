@@ -9,7 +9,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::forward::ForwardLayout;
 use super::rows::RowTableLayout;
 use lockstep_codec::packed::PackedLayout;
 
@@ -91,6 +90,15 @@ pub(crate) struct TimestampLayout {
     pub codes: Range<u32>,
     /// Whether one spells its date and time otherwise than its normalized text does.
     pub has_offsets: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ForwardLayout {
+    /// The ordinal of each row of a sparse column. In a dense column, rows are ordinals.
+    pub row_ordinals: Option<PackedLayout>,
+    pub slots: PackedLayout,
+    /// The overflow array and the bit width of span lengths of a multi-valued column.
+    pub spans: Option<(PackedLayout, usize)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

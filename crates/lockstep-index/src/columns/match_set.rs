@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use croaring::Bitmap;
 use lockstep_codec::bitsets::contains_bit;
 
-use super::count::Decomposition;
+use super::count::{Decomposition, adjust_counts, count_documents, count_ordinals};
 use super::field::subtract_all;
 use super::rows::{CachedRows, Lane, ROWS_PER_FIRST_VALUE, RowMatches, WordSet};
 use super::*;
@@ -181,14 +181,12 @@ impl<'a> MatchSet<'a> {
             self.count_from_anchors(field, column, parts, output);
         } else if let Some(((rows, lane), column)) = self.find_rows(field).zip(base) {
             if is_sampled {
-                return output
-                    .columns
-                    .extend(count_ordinals(field, &rows.list_ordinals(usize::MAX)));
+                return output.columns.extend(count_runs(field, &rows.list_ordinals(usize::MAX)));
             }
             let mut tallies = vec![0; column.get_code_count() as usize];
             let others = rows.tally_codes(lane, &mut tallies);
             output.columns.push(ColumnCounts::from_tallies(column, &tallies));
-            output.columns.extend(count_ordinals(field, &others));
+            output.columns.extend(count_runs(field, &others));
         } else {
             count_directly(field, self.get_documents(), output);
         }
@@ -223,8 +221,8 @@ impl<'a> MatchSet<'a> {
         if field.has_layers() {
             for (run, patched) in field.partition_by_layer(self.get_documents()).iter().enumerate()
             {
-                base.adjust_counts(patched, -1, &mut tallies);
-                output.columns.extend(field.get_column(run).map(|it| it.count_documents(patched)));
+                adjust_counts(base, patched, -1, &mut tallies);
+                output.columns.extend(field.get_column(run).map(|it| count_documents(it, patched)));
             }
         }
         output.columns.push(ColumnCounts::from_tallies(base, &tallies));
@@ -280,7 +278,7 @@ impl<'a> MatchSet<'a> {
         let first = loop {
             document_count = document_count.saturating_mul(ROWS_PER_FIRST_VALUE);
             let ordinals = self.select_first(field, SortDirection::Ascending, document_count)?;
-            let counts = Vec::from_iter(count_ordinals(field, &ordinals));
+            let counts = Vec::from_iter(count_runs(field, &ordinals));
             // The last key may continue among the other documents.
             if counts.iter().any(|counts| counts.has_more_keys(limit)) {
                 break counts;
@@ -288,7 +286,7 @@ impl<'a> MatchSet<'a> {
             document_count = document_count.max(ordinals.len());
         };
         let last = self.select_first(field, SortDirection::Descending, 1)?;
-        let last = FacetCounts { columns: count_ordinals(field, &last).collect(), maximum: None };
+        let last = FacetCounts { columns: count_runs(field, &last).collect(), maximum: None };
         Some((first, last.get_numeric_bounds().map(|(_, maximum)| maximum)))
     }
 }
@@ -297,12 +295,12 @@ type PartialCounts<'a> = (Vec<ColumnCounts<'a>>, Option<Number>);
 
 fn count_directly<'a>(field: &FieldView<'a>, documents: &Bitmap, output: &mut FacetCounts<'a>) {
     let parts = field.partition_by_run(documents).filter(|(.., part)| !part.is_empty());
-    output.columns.extend(parts.map(|(_, column, part)| column.count_documents(&part)));
+    output.columns.extend(parts.map(|(_, column, part)| count_documents(column, &part)));
 }
 
-fn count_ordinals<'a>(
+fn count_runs<'a>(
     field: &FieldView<'a>,
     ordinals: &[u32],
 ) -> impl Iterator<Item = ColumnCounts<'a>> {
-    field.split_by_run(ordinals).into_iter().map(|(column, part)| column.count_ordinals(&part))
+    field.split_by_run(ordinals).into_iter().map(|(column, part)| count_ordinals(column, &part))
 }

@@ -12,6 +12,7 @@
 //! answers do not depend on the segment layout.
 
 mod anchor;
+mod cache_key;
 mod code_set;
 mod column;
 mod column_cache;
@@ -22,6 +23,7 @@ mod facet_counts;
 mod field;
 mod forward;
 mod interner;
+mod layer;
 pub(crate) mod layout;
 mod match_set;
 mod number_spelling;
@@ -29,6 +31,7 @@ mod overlay;
 pub(crate) mod rows;
 mod select;
 mod sort;
+mod sort_key;
 mod string_table;
 mod table;
 mod top;
@@ -37,10 +40,10 @@ mod write;
 
 pub use anchor::AnchorKey;
 pub(crate) use anchor::{Anchor, AnchorDocuments};
+pub use cache_key::CacheKey;
 pub(crate) use code_set::CodeSet;
 pub(crate) use column::Column;
-pub use column_cache::CacheKey;
-use elements::ElementRestriction;
+pub(crate) use elements::ElementRestriction;
 use facet_counts::ColumnCounts;
 pub use facet_counts::{FacetCounts, ValueCount};
 pub use field::{FieldView, list_column_paths};
@@ -53,7 +56,9 @@ pub use overlay::ColumnOverlay;
 pub(crate) use overlay::{CompactedLayers, merge_columns};
 pub use rows::MatchOutputs;
 pub(crate) use select::{BATCH_SIZE, compact_ordinals, filter_bitmap, visit_batches};
-pub use sort::{SortBound, SortDirection, SortKey, TopSelection};
+pub use sort::{SortBound, TopSelection};
+pub use sort_key::{SortDirection, SortKey};
+pub(crate) use string_table::find_equal_strings;
 pub use table::Columns;
 pub(crate) use table::Table;
 pub use top::select_top_documents;

@@ -15,9 +15,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use croaring::Bitmap;
 
-use super::rows::RowChanges;
+use super::Columns;
+use super::layer::Layer;
+use super::rows::{RowChanges, UpdateStamp};
 use super::write::{MergeInput, OrdinalTranslation, write_merged_section};
-use super::{Column, ColumnKind, Columns};
 use crate::layers::{LayerPolicy, replace_layer_run};
 use crate::parallel::map_in_parallel;
 use crate::rank_directory::RankDirectory;
@@ -25,9 +26,6 @@ use crate::storage::{FileStore, SpilledFile, spill_bytes};
 use crate::{Settings, get_top_level_name};
 
 const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 8, min_large_length: 1 << 14 };
-
-/// Identifies one update in the process. Data that no update has changed has the stamp 0.
-pub(crate) type UpdateStamp = u64;
 
 /// Updated column values of one segment. A clone shares all column data.
 #[derive(Clone, Default)]
@@ -42,32 +40,6 @@ struct FieldLayers {
     /// Oldest first.
     layers: Vec<Arc<Layer>>,
     stamp: UpdateStamp,
-}
-
-pub(super) struct Layer {
-    /// The documents whose top-level field this layer replaces.
-    pub documents: Bitmap,
-    /// It may have the columns of other top-level fields too.
-    pub columns: Arc<Columns>,
-    /// `documents` in a form that is faster to probe.
-    pub directory: RankDirectory,
-    /// The file of `columns`, and any corrupt file that they were merged from.
-    files: Vec<Arc<SpilledFile>>,
-}
-
-impl Layer {
-    fn get_length(self: &Arc<Self>) -> usize {
-        self.directory.get_length()
-    }
-
-    pub fn find_column(&self, kind: ColumnKind, path: &str) -> Option<Column<'_>> {
-        let mut column = self.columns.get_table().find_column(kind, path)?;
-        let forward = &column.layout().forward;
-        if forward.is_sparse() && forward.get_row_count() == self.directory.get_length() {
-            column.row_directory = Some(&self.directory);
-        }
-        Some(column)
-    }
 }
 
 /// For each top-level field, consecutive layers and the one that is equivalent to them.

@@ -1,6 +1,5 @@
-//! Sort keys, and selection of the first documents in the order of a field.
+//! Selection of the first documents in the order of a field.
 
-use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
@@ -9,7 +8,7 @@ use croaring::Bitmap;
 use super::forward::CodeIterator;
 use super::layout::FIRST_VALUE_CODE;
 use super::select::visit_batches;
-use super::{CodeSet, Column, FieldView, Number, RunCodes, ValueKey, compact_ordinals};
+use super::{CodeSet, Column, FieldView, RunCodes, SortDirection, SortKey, compact_ordinals};
 use lockstep_codec::packed::find_partition_point;
 
 /// The number of postings that the first step of a traversal visits. Each step doubles it.
@@ -19,51 +18,6 @@ const MAX_STEP_SIZE: usize = 512;
 const MAX_TIE_RATIO: usize = 64;
 /// Testing a posting against a bitmap costs as much as ranking this many candidates.
 const MEMBERSHIP_COST: usize = 8;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SortDirection {
-    Ascending,
-    Descending,
-}
-
-/// A document's position in the order of a field, comparable across segments. Smaller is earlier.
-///
-/// In both directions, numbers precede strings and documents without a value come last. A document
-/// with several values takes the earliest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum SortKey<'a> {
-    AscendingNumber(Number),
-    DescendingNumber(Reverse<Number>),
-    AscendingString(&'a str),
-    DescendingString(Reverse<&'a str>),
-    Missing,
-}
-
-impl<'a> SortKey<'a> {
-    #[inline]
-    pub(super) fn new(key: ValueKey<'a>, direction: SortDirection) -> Self {
-        match (key, direction) {
-            (ValueKey::Number(number), SortDirection::Ascending) => Self::AscendingNumber(number),
-            (ValueKey::Number(number), SortDirection::Descending) => {
-                Self::DescendingNumber(Reverse(number))
-            }
-            (ValueKey::String(text), SortDirection::Ascending) => Self::AscendingString(text),
-            (ValueKey::String(text), SortDirection::Descending) => {
-                Self::DescendingString(Reverse(text))
-            }
-        }
-    }
-
-    pub fn to_json(self) -> serde_json::Value {
-        match self {
-            Self::AscendingNumber(number) | Self::DescendingNumber(Reverse(number)) => {
-                number.to_f64().into()
-            }
-            Self::AscendingString(text) | Self::DescendingString(Reverse(text)) => text.into(),
-            Self::Missing => serde_json::Value::Null,
-        }
-    }
-}
 
 /// The documents of one segment that sort no later than some key.
 pub struct SortBound<'a> {

@@ -59,40 +59,38 @@ impl StringTable {
     }
 }
 
-impl Column<'_> {
-    /// Returns the codes of the non-numeric strings whose normalized text is `text`.
-    pub fn find_equal_strings(&self, text: &str) -> Range<u32> {
-        let text = text.as_bytes();
-        let Some(table) = self.get_string_table() else {
-            return self.find_strings(|other| other.cmp(text));
-        };
-        let is_equal = |&code: &u32| self.get_normalized_bytes(code) == text;
-        let (tag, indexes) = table.hash_text(text);
-        let first_code = (indexes.map(|index| table.slots[index]))
-            .take_while(|&slot| slot != EMPTY_SLOT)
-            .filter_map(|slot| (slot & !CODE_MASK == tag).then_some(slot & CODE_MASK))
-            .find(is_equal);
-        first_code.map_or(0..0, |start| {
-            start
-                ..start + 1 + (start + 1..self.get_code_count()).take_while(is_equal).count() as u32
-        })
-    }
+/// Returns the codes of the non-numeric strings whose normalized text is `text`.
+pub(crate) fn find_equal_strings(column: &Column, text: &str) -> Range<u32> {
+    let text = text.as_bytes();
+    let Some(table) = get_string_table(column) else {
+        return column.find_strings(|other| other.cmp(text));
+    };
+    let is_equal = |&code: &u32| column.get_normalized_bytes(code) == text;
+    let (tag, indexes) = table.hash_text(text);
+    let first_code = (indexes.map(|index| table.slots[index]))
+        .take_while(|&slot| slot != EMPTY_SLOT)
+        .filter_map(|slot| (slot & !CODE_MASK == tag).then_some(slot & CODE_MASK))
+        .find(is_equal);
+    first_code.map_or(0..0, |start| {
+        start..start + 1 + (start + 1..column.get_code_count()).take_while(is_equal).count() as u32
+    })
+}
 
-    fn get_string_table(&self) -> Option<&StringTable> {
-        let RecordHandle::Borrowed(record) = self.record else { return None };
-        let LazyStringTable { search_count, table } = &record.string_table;
-        table.get().or_else(|| {
-            let code_count = self.get_code_count();
-            // Exactly one search builds the table, and the others do not wait for it.
-            let is_due = code_count <= CODE_MASK
-                && search_count.fetch_add(1, Relaxed) == code_count / INSERTIONS_PER_SEARCH;
-            is_due.then(|| table.get_or_init(|| StringTable::new(self)))
-        })
-    }
+fn get_string_table<'a>(column: &Column<'a>) -> Option<&'a StringTable> {
+    let RecordHandle::Borrowed(record) = column.record else { return None };
+    let LazyStringTable { search_count, table } = &record.string_table;
+    table.get().or_else(|| {
+        let code_count = column.get_code_count();
+        // Exactly one search builds the table, and the others do not wait for it.
+        let is_due = code_count <= CODE_MASK
+            && search_count.fetch_add(1, Relaxed) == code_count / INSERTIONS_PER_SEARCH;
+        is_due.then(|| table.get_or_init(|| StringTable::new(column)))
+    })
 }
 
 #[cfg(test)]
 mod tests {
+    use super::find_equal_strings;
     use crate::Settings;
     use crate::columns::{ColumnKind, ColumnsBuilder};
 
@@ -109,9 +107,9 @@ mod tests {
         let column = columns.get_table().find_column(ColumnKind::Values, "tag").unwrap();
         for text in (0..2000).map(|number| format!("a{number}")) {
             let expected = column.find_strings(|other| other.cmp(text.as_bytes()));
-            assert!(column.find_equal_strings(&text).eq(expected), "{text}");
+            assert!(find_equal_strings(&column, &text).eq(expected), "{text}");
         }
-        assert_eq!(column.find_equal_strings("a8").len(), 2);
+        assert_eq!(find_equal_strings(&column, "a8").len(), 2);
         assert!(column.record.string_table.table.get().is_some());
     }
 }

@@ -175,7 +175,11 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
         }
         let field = self.scope.open_field(ColumnKind::Values, path);
         match objects {
-            Some(objects) => field.restrict_elements(path, arrays.into_values(), objects),
+            Some(objects) => field.restrict_elements(ElementRestriction::new(
+                path,
+                arrays.into_values(),
+                objects,
+            )),
             None => field,
         }
     }

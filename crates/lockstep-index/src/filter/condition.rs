@@ -12,8 +12,8 @@ use itertools::Itertools;
 use crate::FilterFeatures;
 use crate::columns::layout::*;
 use crate::columns::{
-    CodeSet, Column, DATE_TIME_LENGTH, Number, is_quantity, normalize_facet_text,
-    normalize_timestamp,
+    CodeSet, Column, DATE_TIME_LENGTH, Number, find_equal_strings, is_quantity,
+    normalize_facet_text, normalize_timestamp,
 };
 
 /// The codes of a longer `IN` list are cached.
@@ -78,7 +78,7 @@ impl Literal {
         if self.text.is_empty() {
             return ranges.push(BLANK_CODE..BLANK_ELEMENT_CODE + 1);
         }
-        ranges.push(column.find_equal_strings(&self.text));
+        ranges.push(find_equal_strings(column, &self.text));
         if let Some(expected) = self.number {
             let is_by_value = !self.is_quoted
                 && is_quantity(&self.text)

@@ -9,12 +9,11 @@ use std::sync::{Arc, OnceLock};
 use lockstep_codec::row_kernels::tally_field;
 use parking_lot::Mutex;
 
-use super::pages::gather_rows;
+use super::pages::{UpdateStamp, gather_rows};
 use super::{Lane, PAGE_LENGTH, RowSet, WordSet};
 use crate::SegmentView;
 use crate::cache::SectionCache;
 use crate::columns::CacheKey;
-use crate::columns::overlay::UpdateStamp;
 use crate::segment::LiveSetId;
 
 /// The memory request, in bytes per document of the segment.

@@ -25,7 +25,7 @@ pub(crate) use self::lane_test::LaneTest;
 pub use self::matches::MatchOutputs;
 pub(super) use self::matches::ROWS_PER_FIRST_VALUE;
 pub(crate) use self::matches::RowMatches;
-pub(super) use self::pages::RowChanges;
+pub(super) use self::pages::{RowChanges, UpdateStamp};
 pub(crate) use self::row_set::{RowBlock, RowSet, WordSet};
 
 /// The words of a row are stored apart, so that a search reads only those that it needs.

@@ -9,9 +9,11 @@ use lockstep_codec::packed::find_partition_point;
 use super::lane::{EXCEPTION, LaneCoding};
 use super::{Lane, MAX_WORD_COUNT, PAGE_LENGTH};
 use crate::columns::layout::{FIRST_VALUE_CODE, MISSING_CODE};
-use crate::columns::overlay::UpdateStamp;
 use crate::columns::{BATCH_SIZE, Column, ColumnKind, Columns};
 use crate::{SegmentView, get_top_level_name};
+
+/// Identifies one update in the process. Data that no update has changed has the stamp 0.
+pub(crate) type UpdateStamp = u64;
 
 /// After this many updates, most pages have changed anyway.
 const MAX_HISTORY_LENGTH: usize = 1024;

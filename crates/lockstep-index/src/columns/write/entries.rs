@@ -1,7 +1,7 @@
 //! The codes of one column by document, and their encoding as a forward array.
 
 use super::{Output, Scratch};
-use crate::columns::forward::ForwardLayout;
+use crate::columns::layout::ForwardLayout;
 use crate::columns::layout::MISSING_CODE;
 
 /// A column is sparse when fewer than one in this many documents have the field.
