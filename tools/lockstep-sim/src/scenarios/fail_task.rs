@@ -24,7 +24,12 @@ fn replica_that_applied_a_failed_task_restores_before_its_next_batch() {
         assert!(!simulation.is_finished(leader, first_uid));
         simulation.call_node(leader, async move |node| node.fail_task(failed_uid).await).unwrap();
         let last_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
-        simulation.run_for_millis(500);
+        simulation.run_steps(Duration::from_secs(1), |simulation| {
+            let version = simulation.get_process(followers[0]).engine.get_version();
+            if let Some(version) = version.filter(|v| v.records.len() as u64 > last_uid) {
+                assert_eq!(version.records[failed_uid as usize].content, None);
+            }
+        });
         set_others_stalled(simulation, false);
         simulation.wait_until(|simulation| {
             (0..3)
