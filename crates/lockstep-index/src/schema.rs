@@ -41,7 +41,7 @@ impl Schema {
     }
 
     fn derive(settings: Settings, analyzer_version: u32, section: Arc<Section>) -> Arc<Self> {
-        let tokenizer = Tokenizer::new(&settings.get_tokenizer_options());
+        let tokenizer = Tokenizer::new(&(&settings).into());
         let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
         Arc::new(Self {
             has_scalar_terms: ScalarRules::new(&settings, "").is_some(),
@@ -88,7 +88,7 @@ impl Schema {
                 find_fallback_title(settings),
                 &settings.localized_attributes,
                 settings.version_attribute.as_ref().filter(|name| !settings.is_searchable(name)),
-                settings.get_tokenizer_options(),
+                crate::analysis::TokenizerOptions::from(settings),
             )
         });
         left == right && self.analyzer_version == other.analyzer_version

@@ -160,6 +160,11 @@ impl IndexView {
         &self.schema.synonyms
     }
 
+    /// The role in ranking of each field of `segment`'s text.
+    pub fn get_text_roles(&self, segment: &SegmentView) -> Arc<[crate::analysis::AttributeRole]> {
+        segment.text().get_roles(self.settings(), self.schema.hash)
+    }
+
     pub fn primary_key(&self) -> Option<&str> {
         self.metadata.primary_key.as_deref()
     }

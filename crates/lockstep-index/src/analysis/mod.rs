@@ -11,6 +11,7 @@ mod codes;
 mod folding;
 mod language;
 mod numbers;
+mod settings;
 mod synonyms;
 mod terms;
 #[cfg(test)]

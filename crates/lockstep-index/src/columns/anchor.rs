@@ -75,7 +75,8 @@ pub(super) struct CountTable {
 
 impl Anchor {
     pub fn from_term(term: Arc<TermDocuments>) -> Self {
-        Self { key: term.key, documents: AnchorDocuments::Term(term) }
+        let (section_id, terms) = term.key;
+        Self { key: AnchorKey::Terms { section_id, terms }, documents: AnchorDocuments::Term(term) }
     }
 
     pub fn from_all_documents(segment: &SegmentView) -> Self {

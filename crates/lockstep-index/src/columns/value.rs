@@ -4,7 +4,7 @@ use std::fmt;
 
 use unicode_normalization::UnicodeNormalization;
 
-use super::{NumberSpelling, parse_number_spelling};
+use crate::{NumberSpelling, parse_number_spelling};
 
 const SIGN_BIT: u64 = 1 << 63;
 /// Integers below this magnitude (2^53) are exact in an `f64`.

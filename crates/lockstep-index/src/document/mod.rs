@@ -8,6 +8,7 @@ mod fields;
 mod flatten;
 mod members;
 mod normalize;
+mod number_spelling;
 mod path;
 mod primary_key;
 
@@ -15,6 +16,7 @@ pub use fields::{RawField, iterate_fields, iterate_members, unescape_string};
 pub(crate) use fields::{apply_patch, find_nested_value, push_field, visit_changed_fields};
 pub use flatten::{FlatDocument, FlatElement, FlatField, FlatValue, Flattener};
 pub(crate) use normalize::{Normalizer, SyntaxError, find_string_end, is_json_number};
+pub use number_spelling::{DecimalMark, NumberSpelling, parse_number_spelling};
 pub use path::*;
 pub(crate) use primary_key::{escape_document_id, extract_document_id};
 pub use primary_key::{

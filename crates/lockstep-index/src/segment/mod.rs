@@ -162,7 +162,9 @@ impl SegmentView {
             segment.patches.prefetch_offsets(ordinal);
         }
         if is_paging() {
-            documents.clone().for_each(|(segment, ordinal)| segment.documents.reader.request_pages(ordinal));
+            documents
+                .clone()
+                .for_each(|(segment, ordinal)| segment.documents.reader.request_pages(ordinal));
         }
         for (segment, ordinal) in documents {
             segment.patches.prefetch_patch(ordinal);

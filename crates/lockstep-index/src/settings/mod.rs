@@ -15,7 +15,6 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::analysis::TokenizerOptions;
 use crate::{is_path_within, iterate_parent_paths, matches_attribute_pattern};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -133,16 +132,6 @@ impl Settings {
         let mut rules = self.localized_attributes.iter().flatten();
         let rule = rules.find(|rule| rule.attribute_patterns.iter().any(matches_path));
         rule.map_or(&[], |rule| &rule.locales)
-    }
-
-    pub(crate) fn get_tokenizer_options(&self) -> TokenizerOptions {
-        let to_vec = |tokens: &BTreeSet<String>| tokens.iter().cloned().collect();
-        TokenizerOptions {
-            stop_words: to_vec(&self.stop_words),
-            separator_tokens: to_vec(&self.separator_tokens),
-            non_separator_tokens: to_vec(&self.non_separator_tokens),
-            dictionary: to_vec(&self.dictionary),
-        }
     }
 
     pub fn is_sortable(&self, path: &str) -> bool {

@@ -6,7 +6,6 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde_json::{Map, Value, json};
 
 use super::{FacetOrder, MinWordSizeForTypos, RankingRule, Settings};
-use crate::analysis::{SynonymMap, Tokenizer};
 use crate::limits::MAX_SETTINGS_BYTES;
 use crate::payload::parse_json_payload;
 
@@ -118,23 +117,6 @@ impl SettingsPatch {
     /// The task's payload and its `details`: an equivalent patch in normal form.
     pub fn to_json(&self) -> Value {
         Value::Object(self.0.clone())
-    }
-
-    /// Fails if the patch has a synonym without a word, which could never match. `settings` are
-    /// those that the patch will be applied to.
-    pub fn check_synonyms(&self, settings: &Settings) -> Result<(), ApiError> {
-        if !self.0.contains_key("synonyms") {
-            return Ok(());
-        }
-        let Ok(settings) = self.apply_to(settings) else { return Ok(()) };
-        let tokenizer = Tokenizer::new(&settings.get_tokenizer_options());
-        SynonymMap::find_unmatchable(&tokenizer, &settings.synonyms).map_or(Ok(()), |text| {
-            let message = format!(
-                "Invalid value at `.synonyms`: `{text:.100}` has no searchable word. Remove it, or \
-                 add its characters to `nonSeparatorTokens` or `dictionary`."
-            );
-            Err(ApiError::new(ErrorCode::InvalidSettingsSynonyms, message))
-        })
     }
 
     /// Returns `settings` with this patch applied. Fails if the combination is invalid.

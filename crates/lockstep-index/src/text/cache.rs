@@ -11,10 +11,9 @@ use croaring::Bitmap;
 
 use super::phrases::find_phrase;
 use super::{Occurrence, TermRange, TextReader, TypoAutomaton, sort_by_ordinal};
-use crate::IndexView;
+use crate::Settings;
 use crate::analysis::AttributeRole;
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
-use crate::columns::AnchorKey;
 
 /// Memory requests, in bytes per document of the section.
 const TERM_DOCUMENTS_BYTES: u64 = 52;
@@ -26,8 +25,9 @@ const MIN_CACHED_PHRASE_LENGTH: u32 = 256;
 
 /// The documents that match some combination of terms.
 pub struct TermDocuments {
-    /// Stays the same when the entry is evicted and computed again.
-    pub key: AnchorKey,
+    /// The ids of the section and of the terms. They stay the same when the entry is evicted and
+    /// computed again.
+    pub key: (u64, u128),
     pub documents: Bitmap,
     /// A cached set that makes up most of `documents`, if they are not cached themselves.
     pub base: Option<Arc<TermDocuments>>,
@@ -62,17 +62,21 @@ impl Caches {
 
 impl TextReader {
     /// The role of each of [`Self::get_fields`] under the settings of `index`.
-    pub fn get_roles(&self, index: &IndexView) -> Arc<[AttributeRole]> {
+    pub(crate) fn get_roles(
+        &self,
+        settings: &Settings,
+        settings_hash: blake3::Hash,
+    ) -> Arc<[AttributeRole]> {
         if let Some((hash, roles)) = self.caches.roles.load().as_deref()
-            && *hash == index.schema.hash
+            && *hash == settings_hash
         {
             return roles.clone();
         }
         let fields = self.get_fields().iter();
-        let roles = fields
-            .map(|field| AttributeRole::new(index.settings(), &field.name, field.title_length));
+        let roles =
+            fields.map(|field| AttributeRole::new(settings, &field.name, field.title_length));
         let roles = Arc::<[_]>::from_iter(roles);
-        self.caches.roles.store(Some(Arc::new((index.schema.hash, roles.clone()))));
+        self.caches.roles.store(Some(Arc::new((settings_hash, roles.clone()))));
         roles
     }
 
@@ -87,7 +91,7 @@ impl TextReader {
         self.caches.term_documents.get_or_compute(self.get_document_count(), terms, || {
             let documents = compute();
             let byte_count = estimate_bitmap_bytes(&documents);
-            let key = AnchorKey::Terms { section_id: self.caches.section_id, terms };
+            let key = (self.caches.section_id, terms);
             (Arc::new(TermDocuments { key, documents, base: None }), byte_count)
         })
     }

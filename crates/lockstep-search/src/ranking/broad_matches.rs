@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use croaring::Bitmap;
-use lockstep_index::columns::{AnchorKey, CacheKey};
 use lockstep_index::text::TermDocuments;
 
 use super::filter::DocumentFilter;
@@ -28,7 +27,8 @@ pub(super) fn create_uncached_set(
     base: Option<Arc<TermDocuments>>,
 ) -> Arc<TermDocuments> {
     static NEXT_SET_ID: AtomicU64 = AtomicU64::new(0);
-    let key = AnchorKey::Hash(CacheKey::new(NEXT_SET_ID.fetch_add(1, Relaxed)));
+    // No section has this id.
+    let key = (u64::MAX, NEXT_SET_ID.fetch_add(1, Relaxed).into());
     Arc::new(TermDocuments { key, documents, base })
 }
 

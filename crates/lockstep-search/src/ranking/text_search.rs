@@ -336,7 +336,7 @@ fn select_roles(
     view: &SegmentView,
     request: &TextRequest<'_>,
 ) -> Arc<[AttributeRole]> {
-    let (roles, excluded) = (view.text().get_roles(index), &request.restrictions.excluded);
+    let (roles, excluded) = (index.get_text_roles(view), &request.restrictions.excluded);
     if request.attributes_to_search_on.is_none() && excluded.is_empty() {
         return roles;
     }

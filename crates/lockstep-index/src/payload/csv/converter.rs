@@ -3,9 +3,9 @@
 use super::header::{Column, ColumnType, CsvHeader, DecimalMarks};
 use super::reject;
 use super::row_parser::RowParser;
-use crate::columns::{NumberSpelling, parse_number_spelling};
 use crate::document::{RawField, SyntaxError, is_json_number};
 use crate::payload::{check_document_size, decode_utf8};
+use crate::{NumberSpelling, parse_number_spelling};
 
 /// Converts the rows of one payload.
 #[derive(Default)]

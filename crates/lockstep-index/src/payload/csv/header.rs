@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use super::reject;
 use super::row_parser::RowParser;
-use crate::columns::{DecimalMark, NumberSpelling, parse_number_spelling};
 use crate::document::SyntaxError;
 use crate::limits::MAX_FIELD_PATH_BYTES;
+use crate::{DecimalMark, NumberSpelling, parse_number_spelling};
 
 /// The decimal marks that the cells of a number column prove.
 #[derive(Clone, Copy, Default)]

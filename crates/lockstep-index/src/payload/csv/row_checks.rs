@@ -63,7 +63,7 @@ fn is_totals_row(document: &str, id: &str) -> bool {
     let label = id.split([':', '(']).next().unwrap_or(id).trim();
     let is_amount = |value: &str| {
         !value.contains(char::is_alphabetic)
-            || crate::columns::parse_number_spelling(value.trim_matches('"')).is_some()
+            || crate::parse_number_spelling(value.trim_matches('"')).is_some()
     };
     TOTALS_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label))
         && iterate_fields(document).nth(1).is_some()
