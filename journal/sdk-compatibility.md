@@ -34,3 +34,19 @@ additional failures, 8 in JavaScript and 3 in Python, change `/network` or the `
 The Go example in docs/sdks.md did not compile: SDK 0.37 removed `SearchWithContext` and gave `Search` a
 context parameter. With 0.38.1, the corrected example read each of five writes from a follower without
 waiting for the task, and returned an error for a task uid that did not exist.
+
+## After the new ranking and the stricter input rules
+
+Both builds ran the same 1,692 and 371 tests as the first measurement, against a follower of five nodes.
+
+| Commit | JavaScript | Python |
+| --- | --- | --- |
+| ea02804 | 1,598 | 341 |
+| 4ffe25d | 1,604 | 335 |
+| 029c457 | 1,604 | 342 |
+
+`localizedAttributes` gained tests in both suites. The first version of the new ranking lost eight Python
+tests, of which seven were faults that our own tests had missed: a title match outranked a `sort` rule that
+the user had placed before `attribute`, and a full match outside the title scored under 0.5, so that existing
+values of `rankingScoreThreshold` hid it. The three tests that stay lost are deliberate differences: two infer
+the primary key `findmeid`, and `test_search_distinct` ranks by a word's position in a description.
