@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use self::elias_fano::{EliasFano, write_array, write_ordinals};
 use crate::bitsets::{append_set_bits, set_bits};
-use crate::encoding::{get_index_bits, prefetch_line, read_u32, write_u32};
+use crate::encoding::{get_index_bits, prefetch_line, prefetch_range, read_u32, write_u32};
 use crate::kernels::{self, CHUNK_LENGTH, PADDING_BYTES};
 use crate::sorted_arrays::mark_members;
 
@@ -23,6 +23,7 @@ pub const DESCRIPTOR_BYTES: usize = 23;
 const PROBE_COST: u64 = 12;
 /// In ordinals.
 const BITMAP_PREFETCH_DISTANCE: usize = 48;
+const BITMAP_PREFETCH_BYTES: usize = 4096;
 
 /// The caller's description of a list, which the codec only stores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -180,8 +181,13 @@ impl<'a> PostingList<'a> {
     pub fn add_to_bitset(&self, first_ordinal: u32, words: &mut [u64], buffer: &mut Vec<u32>) {
         if self.is_bitmap() {
             let bitmap = self.get_bitmap().get(first_ordinal as usize / 64..).unwrap_or_default();
-            for (word, bytes) in words.iter_mut().zip(bitmap) {
-                *word |= u64::from_le_bytes(*bytes);
+            // The hardware prefetcher stops at the end of each page.
+            for (index, (words, line)) in words.chunks_mut(64).zip(bitmap.chunks(64)).enumerate() {
+                prefetch_range(bitmap.as_flattened(), index * 512 + BITMAP_PREFETCH_BYTES, 448);
+                words
+                    .iter_mut()
+                    .zip(line)
+                    .for_each(|(word, bytes)| *word |= u64::from_le_bytes(*bytes));
             }
         } else {
             buffer.clear();

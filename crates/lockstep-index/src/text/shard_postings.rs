@@ -16,9 +16,11 @@ use super::{ANY_FIELD, ANY_TITLE, Occurrence, is_union_field, radix_sort_by_key}
 pub(super) const MIN_LIST_LENGTH: usize = 48;
 /// Probing lists with fewer documents than this one by one is cheap enough without a union.
 const MIN_UNION_LENGTH: usize = 512;
-/// A union with one in this many documents is a bitmap. It is then up to seven times as large as the
+/// A union with one in this many documents is a bitmap. It is then up to four times as large as the
 /// list would be, and five times as fast to probe.
-const UNION_BITMAP_RATIO: usize = 56;
+const UNION_BITMAP_RATIO: usize = 32;
+/// The titles of a term or prefix get a bitmap from one in this many documents.
+const TITLE_BITMAP_RATIO: usize = 24;
 /// The same for a list of one field, which ranking probes less often.
 const FIELD_BITMAP_RATIO: usize = 8;
 
@@ -155,7 +157,7 @@ impl ShardPostings {
     /// title has both this term and some other.
     fn needs_title_union(&self, lengths: impl Iterator<Item = usize> + Clone) -> bool {
         lengths.clone().count() > 1
-            && lengths.sum::<usize>() * UNION_BITMAP_RATIO
+            && lengths.sum::<usize>() * TITLE_BITMAP_RATIO
                 >= self.document_count.max(MIN_UNION_LENGTH * 8)
     }
 

@@ -18,7 +18,7 @@ const MAX_OTHER_BUCKET_TERMS: usize = 96;
 /// A prefix gets a cover if its expansion cost exceeds this factor times the square root of the
 /// document count, which bounds query time while covers stay about two levels deep.
 const COVER_COST_FACTOR: u64 = 6;
-const MIN_COVER_COST: u64 = 2048;
+const MIN_COVER_COST: u64 = 4096;
 
 struct Term {
     text_end: usize,

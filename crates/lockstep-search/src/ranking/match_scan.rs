@@ -342,6 +342,9 @@ impl<'s> MatchScan<'s> {
             self.set.add_to_bitset(&union.sources, range.start, term, scratch);
             let digits = if index < self.required.len() { &mut [][..] } else { &mut digits[..] };
             count_clear_bits(term, digits, matches);
+            if index > 0 && matches.iter().all(|&word| word == 0) {
+                return;
+            }
         }
     }
 

@@ -318,7 +318,7 @@ impl<'a> SourceSet<'a> {
     pub fn estimate_bitset_work(&self, source: u32) -> u64 {
         match &self.sources[source as usize] {
             Source { postings: Postings::List(list), .. } if list.is_bitmap() => {
-                u64::from(self.view.document_count()) / 512
+                u64::from(self.view.document_count()) / 256
             }
             source => u64::from(source.document_count) / 2,
         }
