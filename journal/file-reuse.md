@@ -15,3 +15,23 @@ A writer states the size that it expects, and takes the spare that leaves the le
 A file becomes a spare only when no map of it remains. Counting references to the file is not enough, because readers keep slices of its map.
 
 Folds also free less, because they keep the text file. Overlay layers used to be unnamed files, which were freed when they closed. They are now ordinary files of the store.
+
+## Less memory than index
+
+`MADV_HUGEPAGE` made each page fault read megabytes: with page cache for 75% of the index, throughput fell to a tenth, and with half to 2%. Files are now mapped with `MADV_RANDOM`. After an eviction, a part number search read 0.37 MiB.
+
+One node on 4 cores served the reference mix on 6 million documents (2.8 GB), while another process held all other memory. Each figure is the correct searches per second of a 20 s run at an excessive rate. The last two columns alternated.
+
+| Page cache | `MADV_RANDOM` | With `MADV_WILLNEED` on the pages of all hits |
+| --- | --- | --- |
+| All of the index | 10,185, 11,436 | |
+| 75% | 5,671, 5,576 | 4,080, 4,883, 5,919 |
+| 49% | 2,462, 3,135 | 3,685, 2,267, 3,577 |
+
+That is about 52% and 26% of the full rate, against targets of 60% and 30%. A search took 2.5 major faults at 75% and about 9 at 49%. The search threads were idle for a quarter to two fifths of the time, and used about 1.5 and 2.5 times the CPU time for each answer.
+
+Wrong guess: that overlapping the reads of a page of hits would recover the idle time. Commit `594e961` requested them together while the process was paging. Its gain was within the noise, and it was removed.
+
+Not built: more search threads than cores while paging, which would fill the idle time whatever page a search waits for.
+
+The periodic checksum pass reads with `RWF_DONTCACHE`, so that it does not replace the cached pages every ten minutes. Its effect on searches was not measured.

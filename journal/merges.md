@@ -164,3 +164,15 @@ The text merge used to hold eight shards whatever their size, and a table with o
 ### Overload
 
 A merge in the idle class that a later saturation starved used to stay there. It is now abandoned after 30 s without spare CPU time and repeated at nice 10. Lending it threads, as preparations do, would not help: its sequential parts would still run on an idle-class thread.
+
+### Larger segments
+
+A segment may now have 16 million documents and 8 GiB of JSON. The first merge of 12 million documents peaked at 670 MB of heap for the process, but its estimate of 5 times the largest shard exceeded the limit, so it wrote two segments, and it ran on little more than one thread. The factor is now 3.
+
+Merging less often would lower the cost for each replaced document, which is 8 x 4.7 µs when a segment merges at an eighth. It was not done, because the unmerged state costs searches. Mean engine time of the reference mix on 6 million documents, two alternating runs:
+
+| State | Segments | µs |
+| --- | --- | --- |
+| After loading | 2 | 325, 335 |
+| After a 300 MB replacement, before any merge | 3 | 353, 402 |
+| A quarter of the prices changed, before any fold | 2 | 362, 352 |

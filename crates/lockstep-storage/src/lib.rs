@@ -8,7 +8,6 @@ mod download;
 mod error;
 mod files;
 mod limits;
-mod paging;
 mod scratch;
 mod section;
 mod spare;
@@ -18,7 +17,6 @@ pub use download::Downloads;
 pub use error::{catch_failures, create_corruption_error, is_corruption, raise_corruption};
 pub use files::{FileStore, StoredFile};
 pub use limits::StorageLimits;
-pub use paging::{is_paging, request_pages, sample_page_faults};
 pub use scratch::{SpilledFile, spill_bytes};
 pub use section::{
     CancellationCheck, Section, SectionLocation, SectionWriter, pack_sections, read_footer,

@@ -31,7 +31,6 @@ impl BackgroundThreads {
     pub fn start(components: &Arc<Components>, merges_in_background: bool) -> io::Result<Self> {
         let mut background = Self { components: components.clone(), threads: Vec::new() };
         background.spawn_loop("index-collect", COLLECTION_INTERVAL, |components| {
-            crate::storage::sample_page_faults();
             components.preparer.cache.discard_expired();
             let result = catch_failures(|| {
                 components.checkpointer.refresh_checkpoint()?;

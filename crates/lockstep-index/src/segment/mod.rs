@@ -35,7 +35,7 @@ use crate::Settings;
 use crate::columns::{ColumnOverlay, Columns, CompactedLayers};
 use crate::parallel::run_both;
 use crate::scalars::{ScalarMatch, ScalarOverlay, ScalarTable, find_matches};
-use crate::storage::{FileStore, Section, StoredFile, is_paging};
+use crate::storage::{FileStore, Section, StoredFile};
 use crate::text::TextReader;
 
 /// Identifies a group of segments that the merge policy treats as one.
@@ -160,11 +160,6 @@ impl SegmentView {
         for (segment, ordinal) in documents.clone() {
             segment.documents.reader.prefetch_document(ordinal);
             segment.patches.prefetch_offsets(ordinal);
-        }
-        if is_paging() {
-            documents
-                .clone()
-                .for_each(|(segment, ordinal)| segment.documents.reader.request_pages(ordinal));
         }
         for (segment, ordinal) in documents {
             segment.patches.prefetch_patch(ordinal);

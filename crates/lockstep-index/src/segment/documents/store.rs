@@ -12,7 +12,7 @@ use crate::Blob;
 use crate::segment::ascending::AscendingArray;
 use crate::segment::keys::{KeyEntry, KeyTable};
 use crate::segment::record::{Record, append_record, copy_record, read_record};
-use crate::storage::{SectionWriter, read_footer, request_pages};
+use crate::storage::{SectionWriter, read_footer};
 use lockstep_codec::encoding::prefetch_range;
 
 /// The processor detects the sequential read of a longer document by itself.
@@ -74,10 +74,6 @@ impl DocumentStore {
     pub fn prefetch_document(&self, ordinal: u32) {
         let range = self.layout.offsets.get_range(&self.bytes, ordinal as usize);
         prefetch_range(&self.bytes, range.start, range.len().min(MAX_PREFETCHED_BYTES));
-    }
-
-    pub fn request_pages(&self, ordinal: u32) {
-        request_pages(self.locate_record(ordinal).unwrap_or_default());
     }
 
     #[inline]
