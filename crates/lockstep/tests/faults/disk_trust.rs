@@ -63,3 +63,33 @@ async fn forked_history_is_moved_aside_and_fails_verification() -> Result<()> {
     assert_eq!(verification["verified"], true, "{verification}");
     Ok(())
 }
+
+/// Prints how long writes took to resume. The simulator asserts the bounds.
+#[tokio::test]
+async fn writes_resume_after_a_restart_and_after_a_power_loss_without_an_operator() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(5)).await?;
+    let time_write = async |cluster: &Cluster, event: &str| {
+        let (started_at, client) = (std::time::Instant::now(), cluster.get_client(0));
+        let (path, documents) = ("/indexes/parts/documents", json!([{"id": 1}]));
+        wait_until("a write finishes", async || {
+            client.run_task(Method::POST, path, &documents).await
+        })
+        .await?;
+        println!("a write finished {:?} after {event}", started_at.elapsed());
+        anyhow::Ok(())
+    };
+    time_write(&cluster, "the start").await?;
+    [3, 4].into_iter().for_each(|node| cluster.kill_node(node));
+    time_write(&cluster, "the loss of two voters").await?;
+    cluster.kill_node(2);
+    cluster.start_node(2)?;
+    time_write(&cluster, "the restart of a third").await?;
+
+    (0..3).for_each(|node| cluster.kill_node(node));
+    for node in 0..4 {
+        let runtime_directory = cluster.get_scratch_directory().join(format!("run-{node}"));
+        cluster.add_arguments(node, &["--runtime-dir", &runtime_directory.to_string_lossy()]);
+        cluster.start_node(node)?;
+    }
+    time_write(&cluster, "the start of four voters without markers").await
+}
