@@ -52,6 +52,10 @@ The simulator found four liveness faults in the first 3,000 seeds, and no loss.
 
 After these fixes, seeds 0 to 9,999 passed, with 8,635 rollbacks, 9,308 wipes and 78,072 elections.
 
+On five real processes of one loaded machine, in one run: with two voters down, a write finished 2.0 s
+after a third process restarted. After all were killed, one finished 12.5 s after four started without
+their markers.
+
 ## Where the code differs from the first model
 
 - **A node that is no voter in its own log still compares logs.** The model let it grant any vote,

@@ -91,5 +91,7 @@ async fn writes_resume_after_a_restart_and_after_a_power_loss_without_an_operato
         cluster.add_arguments(node, &["--runtime-dir", &runtime_directory.to_string_lossy()]);
         cluster.start_node(node)?;
     }
-    time_write(&cluster, "the start of four voters without markers").await
+    time_write(&cluster, "the start of four voters without markers").await?;
+    cluster.start_node(4)?;
+    cluster.verify_convergence().await.map(drop)
 }
