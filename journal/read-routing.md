@@ -45,5 +45,6 @@ a node fewer searches.
   leases was still under 1 s old. A round now counts only if it began after the node's last grant.
 - A target that failed twice counted as two failed nodes, which turned a 503 into a 500.
 - In one of 14 random schedules, a follower's outbound bytes were held for 3.4 s. A write whose client
-  had given up was delivered on healing, and followed a later deletion of the same id. That is a fault
-  of the write path's delay check. A scripted partition of 3.4 to 4 s did not reproduce it.
+  had given up was delivered on healing, and followed a later deletion of the same id. A retry had
+  carried a new timestamp, so the delay now counts from the first attempt. A scripted partition of
+  3.4 to 4 s did not reproduce the fault.
