@@ -77,6 +77,10 @@ their markers.
 | 5 voters, two rollbacks at once, strict quorum | 422,704 |
 | 5 voters, two wipes and a rollback | 37,126,686 |
 
+Omitting any of five clauses yields a counterexample. None is known for the sixth, which ignores a
+machine that was wiped after the round began: two wipes without a rollback yield none, and the search
+with a rollback was stopped unfinished.
+
 ## Forked histories
 
 A log id is only a term and an index, so two histories can hold different entries under one id.

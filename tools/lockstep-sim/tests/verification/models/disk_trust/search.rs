@@ -165,13 +165,6 @@ fn two_wipes_lose_no_entry() {
 }
 
 #[test]
-#[ignore = "visits millions of states"]
-fn two_wipes_need_the_late_wipe_clause() {
-    let omitted = Some(Clause::LateWipeDoesNotCount);
-    assert!(find_violation(Bounds { omitted, ..TWO_WIPES }).is_some());
-}
-
-#[test]
 fn clauses_are_necessary() {
     for (clause, bounds) in [
         (Clause::RestartIsUnverified, THREE_VOTERS),
