@@ -12,6 +12,8 @@ On hosts whose file system is mounted with `discard`, removing a 1.3 GB file put
 
 A writer states the size that it expects, and takes the spare that leaves the least to free and to allocate. A byte to free counts eight times, so a small file never truncates a large spare. A merge's output is about as large as the input of the previous merge of that index, so in a steady state the two swap places.
 
+On 6 million documents with one price list after the other, the 940 MB document files and the 300 MB column files each alternated between the same two inodes. The effect on the search tail between hosts was not measured for this change alone.
+
 A file becomes a spare only when no map of it remains. Counting references to the file is not enough, because readers keep slices of its map.
 
 Folds also free less, because they keep the text file. Overlay layers used to be unnamed files, which were freed when they closed. They are now ordinary files of the store.

@@ -176,3 +176,5 @@ Merging less often would lower the cost for each replaced document, which is 8 x
 | After loading | 2 | 325, 335 |
 | After a 300 MB replacement, before any merge | 3 | 353, 402 |
 | A quarter of the prices changed, before any fold | 2 | 362, 352 |
+
+A restart with 6 million cached documents is fresh after 0.8 s. With 2 million patches, just under the threshold of a fold, it takes 2.0 s, because it derives the overlays again.

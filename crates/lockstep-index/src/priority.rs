@@ -33,14 +33,14 @@ pub(crate) struct PoolThreads {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Priority {
+pub(crate) enum Priority {
     Normal,
     Nice,
     Idle,
 }
 
 impl PoolThreads {
-    fn new(count: usize, priority: Priority) -> Self {
+    pub fn new(count: usize, priority: Priority) -> Self {
         Self { count: resolve_thread_count(count), priority }
     }
 

@@ -15,6 +15,7 @@ use super::preparations::PreparationCache;
 use crate::catch_failures;
 use crate::merge::{MergeJob, MergeOutputs, MergeScheduler};
 use crate::priority::{PoolThreads, create_nice_pool, has_spare_cpu_time};
+use crate::storage::CancellationCheck;
 use crate::version::PendingMerge;
 
 const MERGE_THREAD_COUNT: usize = 3;
@@ -104,31 +105,57 @@ fn build_in_spare_time(job: &MergeJob) -> io::Result<MergeOutputs> {
     let threads = PoolThreads::wait_for_spare_time(MERGE_THREAD_COUNT, SPARE_TIME_TIMEOUT, || {
         job.is_cancelled()
     });
-    if threads.is_idle_class() {
-        let (is_starved, pool) = (&AtomicBool::new(false), threads.create_pool("index-merge")?);
-        let result = thread::scope(|scope| {
-            let (_sender, receiver) = mpsc::channel::<()>();
-            scope.spawn(move || {
-                let mut spare_time = Instant::now();
-                while receiver.recv_timeout(STARVATION_PROBE_INTERVAL)
-                    == Err(RecvTimeoutError::Timeout)
-                {
-                    if has_spare_cpu_time() {
-                        spare_time = Instant::now();
-                    } else if spare_time.elapsed() > SPARE_TIME_TIMEOUT {
-                        return is_starved.store(true, Relaxed);
-                    }
-                }
+    let watchdog = StarvationWatchdog {
+        probe: has_spare_cpu_time,
+        interval: STARVATION_PROBE_INTERVAL,
+        timeout: SPARE_TIME_TIMEOUT,
+    };
+    watchdog.run_job(threads, |is_starved| job.build_outputs(is_starved))
+}
+
+#[derive(Clone, Copy)]
+struct StarvationWatchdog {
+    /// Whether the machine has spare CPU time.
+    probe: fn() -> bool,
+    interval: Duration,
+    timeout: Duration,
+}
+
+impl StarvationWatchdog {
+    /// Runs `job` on `threads`. It must fail once its argument returns `true`, and is then repeated.
+    fn run_job<T: Send>(
+        self,
+        threads: PoolThreads,
+        job: impl Fn(CancellationCheck) -> io::Result<T> + Sync,
+    ) -> io::Result<T> {
+        if threads.is_idle_class() {
+            let (is_starved, pool) = (&AtomicBool::new(false), threads.create_pool("index-merge")?);
+            let result = thread::scope(|scope| {
+                let (_sender, receiver) = mpsc::channel::<()>();
+                scope.spawn(move || is_starved.store(self.wait_for_starvation(receiver), Relaxed));
+                pool.install(|| job(&|| is_starved.load(Relaxed)))
             });
-            pool.install(|| job.build_outputs(&|| is_starved.load(Relaxed)))
-        });
-        if result.is_ok() || !is_starved.load(Relaxed) {
-            return result;
+            if result.is_ok() || !is_starved.load(Relaxed) {
+                return result;
+            }
+            tracing::info!("a merge gets no spare CPU time; repeating it at a higher priority");
         }
-        tracing::info!("a merge gets no spare CPU time; repeating it at a higher priority");
+        let pool = PoolThreads::for_saturation(MERGE_THREAD_COUNT).create_pool("index-merge")?;
+        pool.install(|| job(&|| false))
     }
-    let pool = PoolThreads::for_saturation(MERGE_THREAD_COUNT).create_pool("index-merge")?;
-    pool.install(|| job.build_outputs(&|| false))
+
+    /// Returns `false` if the sender of `job_end` is dropped first.
+    fn wait_for_starvation(self, job_end: mpsc::Receiver<()>) -> bool {
+        let mut spare_time = Instant::now();
+        while job_end.recv_timeout(self.interval) == Err(RecvTimeoutError::Timeout) {
+            if (self.probe)() {
+                spare_time = Instant::now();
+            } else if spare_time.elapsed() > self.timeout {
+                return true;
+            }
+        }
+        false
+    }
 }
 
 /// A merge moves documents, and a prepared write redoes the moved ones when it is applied.
@@ -173,4 +200,34 @@ pub(super) fn run_pending_merges(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU32;
+
+    use super::*;
+
+    #[test]
+    fn only_a_starved_job_is_repeated() {
+        let threads = PoolThreads::new(1, crate::priority::Priority::Idle);
+        let cases: [(fn() -> bool, _, _); 2] = [(|| false, u32::MAX, 2), (|| true, 20, 1)];
+        for (probe, step_count, expected_attempt_count) in cases {
+            let (interval, attempt_count) = (Duration::from_millis(1), AtomicU32::new(0));
+            let job = |is_starved: CancellationCheck| {
+                let is_first = attempt_count.fetch_add(1, Relaxed) == 0;
+                for _ in (0..step_count).take_while(|_| is_first) {
+                    thread::sleep(interval);
+                    if is_starved() {
+                        return Err(io::Error::other("the job was cancelled"));
+                    }
+                }
+                Ok(())
+            };
+            StarvationWatchdog { probe, interval, timeout: Duration::ZERO }
+                .run_job(threads, job)
+                .unwrap();
+            assert_eq!(attempt_count.into_inner(), expected_attempt_count);
+        }
+    }
 }
