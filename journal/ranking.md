@@ -1,5 +1,7 @@
 # Ranking
 
+This describes the positional ranker, which was replaced after commit 2547ad3. See [relevance.md](relevance.md).
+
 ## Problem
 
 Return Meilisearch's top 20 in well under 250 µs, whatever the segment layout (I14). Its source shows

@@ -1,5 +1,7 @@
 # Term expansion
 
+This describes the index of the positional ranker, which was replaced after commit 2547ad3. See [relevance.md](relevance.md).
+
 ## Problem
 
 3,000 searches a second on one core leave about 220 µs for the engine, and the mix took 400 µs.

@@ -1,5 +1,7 @@
 # Text index layout
 
+This describes the index of the positional ranker, which was replaced after commit 2547ad3. See [relevance.md](relevance.md).
+
 ## Problem
 
 Meilisearch's ranking needs the field and position of every matching word, for every completion of

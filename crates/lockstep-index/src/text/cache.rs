@@ -9,19 +9,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwapOption;
 use croaring::Bitmap;
 
-use super::phrases::find_phrase;
-use super::{Occurrence, TermRange, TextReader, TypoAutomaton, sort_by_ordinal};
-use crate::Settings;
+use super::typos::TypoKey;
+use super::{Occurrence, TermRange};
 use crate::analysis::AttributeRole;
-use crate::cache::{SectionCache, estimate_bitmap_bytes};
+use crate::cache::SectionCache;
 
 /// Memory requests, in bytes per document of the section.
 const TERM_DOCUMENTS_BYTES: u64 = 52;
 const TYPO_MATCHES_BYTES: u64 = 12;
 const PHRASE_OCCURRENCES_BYTES: u64 = 12;
-
-/// A phrase whose rarest word has fewer documents is found about as fast as a cache entry.
-const MIN_CACHED_PHRASE_LENGTH: u32 = 256;
 
 /// The documents that match some combination of terms.
 pub struct TermDocuments {
@@ -33,18 +29,15 @@ pub struct TermDocuments {
     pub base: Option<Arc<TermDocuments>>,
 }
 
-/// A word padded with zeros, its maximum typo count, and whether it is a prefix. A word on the heap
-/// would add a cache miss to each lookup.
-pub(super) type TypoKey = ([u8; 30], u8, bool);
-
 pub(super) struct Caches {
     /// Unique in the process, because facet count tables outlive a reindexed text section.
-    section_id: u64,
+    pub section_id: u64,
     /// With the hash of the settings that they follow from.
-    roles: ArcSwapOption<(blake3::Hash, Arc<[AttributeRole]>)>,
-    term_documents: SectionCache<u128, TermDocuments, TERM_DOCUMENTS_BYTES>,
-    typo_matches: SectionCache<TypoKey, [(TermRange, u8)], TYPO_MATCHES_BYTES>,
-    phrase_occurrences: SectionCache<Vec<(TermRange, u32)>, [Occurrence], PHRASE_OCCURRENCES_BYTES>,
+    pub roles: ArcSwapOption<(blake3::Hash, Arc<[AttributeRole]>)>,
+    pub term_documents: SectionCache<u128, TermDocuments, TERM_DOCUMENTS_BYTES>,
+    pub typo_matches: SectionCache<TypoKey, [(TermRange, u8)], TYPO_MATCHES_BYTES>,
+    pub phrase_occurrences:
+        SectionCache<Vec<(TermRange, u32)>, [Occurrence], PHRASE_OCCURRENCES_BYTES>,
 }
 
 impl Caches {
@@ -57,85 +50,5 @@ impl Caches {
             typo_matches: SectionCache::default(),
             phrase_occurrences: SectionCache::default(),
         }
-    }
-}
-
-impl TextReader {
-    /// The role of each of [`Self::get_fields`] under the settings of `index`.
-    pub(crate) fn get_roles(
-        &self,
-        settings: &Settings,
-        settings_hash: blake3::Hash,
-    ) -> Arc<[AttributeRole]> {
-        if let Some((hash, roles)) = self.caches.roles.load().as_deref()
-            && *hash == settings_hash
-        {
-            return roles.clone();
-        }
-        let fields = self.get_fields().iter();
-        let roles =
-            fields.map(|field| AttributeRole::new(settings, &field.name, field.title_length));
-        let roles = Arc::<[_]>::from_iter(roles);
-        self.caches.roles.store(Some(Arc::new((settings_hash, roles.clone()))));
-        roles
-    }
-
-    /// The result of `compute`. `description` must determine it, given this section.
-    pub fn get_term_documents(
-        &self,
-        description: &[u8],
-        compute: impl FnOnce() -> Bitmap,
-    ) -> Arc<TermDocuments> {
-        let hash = blake3::hash(description);
-        let terms = u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
-        self.caches.term_documents.get_or_compute(self.get_document_count(), terms, || {
-            let documents = compute();
-            let byte_count = estimate_bitmap_bytes(&documents);
-            let key = (self.caches.section_id, terms);
-            (Arc::new(TermDocuments { key, documents, base: None }), byte_count)
-        })
-    }
-
-    /// The words that match with at least one typo, and their typo counts. The ranges of a prefix
-    /// automaton also contain the words below them that match with fewer typos.
-    pub fn get_typo_matches(&self, automaton: &TypoAutomaton) -> Arc<[(TermRange, u8)]> {
-        let compute = || {
-            let mut matches = Vec::new();
-            self.visit_typo_matches(automaton, |terms, typo_count| {
-                matches.push((terms, typo_count))
-            });
-            (matches.into(), 0)
-        };
-        match automaton.create_cache_key() {
-            Some(key) => {
-                self.caches.typo_matches.get_or_compute(self.get_document_count(), key, compute)
-            }
-            None => compute().0,
-        }
-    }
-
-    /// Appends one occurrence for each document and field in which `words` stand at their offsets.
-    pub fn append_phrase_occurrences(
-        &self,
-        words: &[(TermRange, u32)],
-        output: &mut Vec<Occurrence>,
-    ) {
-        let is_frequent = |&(terms, _): &(TermRange, u32)| {
-            self.iterate_lists(terms).any(|list| list.document_count >= MIN_CACHED_PHRASE_LENGTH)
-        };
-        if !words.iter().all(is_frequent) {
-            return output.extend(find_phrase(self, words));
-        }
-        let compute = || {
-            let mut occurrences = find_phrase(self, words);
-            sort_by_ordinal(&mut occurrences);
-            (occurrences.into(), size_of_val(words))
-        };
-        let cache = &self.caches.phrase_occurrences;
-        output.extend_from_slice(&cache.get_or_compute(
-            self.get_document_count(),
-            words.to_vec(),
-            compute,
-        ));
     }
 }

@@ -21,6 +21,7 @@
 
 mod builder;
 mod cache;
+mod cached_lookups;
 mod dictionary;
 mod document_set;
 mod field_groups;
@@ -35,6 +36,7 @@ mod section;
 mod shard_postings;
 mod shard_writer;
 mod suffix_filter;
+mod term_range;
 #[cfg(test)]
 mod tests;
 mod title_lengths;
@@ -52,6 +54,7 @@ pub use occurrence::{
     ANY_FIELD, ANY_TITLE, Field, Occurrence, is_union_field, radix_sort_by_key, sort_by_ordinal,
 };
 pub use prefetch::{TermLookup, find_all_terms};
-pub use reader::{TermRange, TextReader};
+pub use reader::TextReader;
 pub use runs::{TextRun, write_text};
+pub use term_range::TermRange;
 pub use typos::TypoAutomaton;

@@ -12,15 +12,8 @@ use super::encoding::{create_invalid_data_error, prefetch_range};
 use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard, get_shard_number};
 use super::shard_postings::read_cover;
 use super::typo_search::TypoSearch;
-use super::{ANY_TITLE, Field, Occurrence, TypoAutomaton, is_union_field};
+use super::{ANY_TITLE, Field, Occurrence, TermRange, TypoAutomaton, is_union_field};
 use crate::analysis::Namespace;
-
-/// One term, or all terms with some prefix. Valid only for the reader that returned it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct TermRange {
-    pub(super) shard_number: u16,
-    pub(super) postings: PostingsRange,
-}
 
 pub struct TextReader {
     bytes: Bytes,

@@ -7,12 +7,15 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::cache::TypoKey;
 use super::suffix_filter::FilterKey;
 use super::word_filter::WordKey;
 
 /// Longer words match without typos.
 const MAX_CHARACTER_COUNT: usize = 62;
+
+/// A word padded with zeros, its maximum typo count, and whether it is a prefix. A word on the heap
+/// would add a cache miss to each lookup.
+pub(super) type TypoKey = ([u8; 30], u8, bool);
 
 pub struct TypoAutomaton {
     /// Bit `n + 1` of a character's mask is set if it is character `n` of the word.

@@ -28,9 +28,10 @@ use lockstep_index::columns::SortKey;
 use lockstep_index::{Settings, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, ErrorCode};
 use rules::Cost;
+pub use rules::PageRequest;
 pub use scores::RuleScore;
 use scores::ScoreModel;
-pub use text_search::{PageRequest, TextRequest, TextSearch};
+pub use text_search::{TextRequest, TextSearch};
 
 use crate::query::Query;
 pub(crate) use crate::request::{MatchingStrategy, SortCriterion};

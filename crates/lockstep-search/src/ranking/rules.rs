@@ -1,13 +1,28 @@
 //! The ranking rules of one search, compiled into the layout of a [`Cost`], and what each kind of
 //! match costs. journal/relevance.md has the measurements behind the numbers.
 
-use lockstep_index::filter::Filter;
+use lockstep_index::filter::{Filter, SplitFilter};
 use lockstep_index::{ProximityPrecision, RankingRule, Settings};
 
+use super::SortCriterion;
 use super::sources::Zone;
-use super::{PageRequest, SortCriterion};
 use crate::query::MatchKind;
 use crate::request::ExcludedAttributes;
+
+/// What decides which of the matches are hits.
+#[derive(Clone, Copy)]
+pub struct PageRequest<'a> {
+    /// For each segment, the live documents that pass the request's and the tenant's filter.
+    pub filters: Option<&'a [SplitFilter<'a>]>,
+    /// Its element conditions select the values that sort rules compare.
+    pub element_filter: Option<&'a Filter>,
+    pub sort: &'a [SortCriterion],
+    pub score_threshold: Option<f64>,
+    /// The number of hits, from the first.
+    pub hit_count: usize,
+    /// The matches are counted up to this number.
+    pub max_total_hits: usize,
+}
 
 /// The penalties of all text rules, packed with the first rule in the highest bits and the title
 /// length in the lowest. Smaller ranks earlier.

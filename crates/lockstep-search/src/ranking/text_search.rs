@@ -8,7 +8,6 @@ use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language};
 use lockstep_index::columns::select_top_documents;
-use lockstep_index::filter::{Filter, SplitFilter};
 use lockstep_index::text::TermDocuments;
 use lockstep_index::{IndexView, Locale, SegmentView, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, WorkContext, WorkError};
@@ -19,11 +18,11 @@ use super::criteria::Criteria;
 use super::filter::DocumentFilter;
 use super::match_scan::MatchScan;
 use super::match_set::{KnownMatches, MatchSet};
-use super::rules::{Cost, RuleSet};
+use super::rules::{Cost, PageRequest, RuleSet};
 use super::scores::ScoreModel;
 use super::sources::{RoleFinder, Scratch, SourceSet};
 use super::top_k::{SegmentSearch, Workspace, collect_hits};
-use super::{MatchingStrategy, Ranking, SortCriterion, check_searchable};
+use super::{MatchingStrategy, Ranking, check_searchable};
 use crate::query::{QueryOptions, QueryText};
 use crate::request::{ExcludedAttributes, Restrictions};
 
@@ -45,21 +44,6 @@ pub struct TextRequest<'a> {
     /// The languages of the query. By default, all of `localizedAttributes`.
     pub locales: &'a [Locale],
     pub restrictions: &'a Restrictions,
-}
-
-/// What decides which of the matches are hits.
-#[derive(Clone, Copy)]
-pub struct PageRequest<'a> {
-    /// For each segment, the live documents that pass the request's and the tenant's filter.
-    pub filters: Option<&'a [SplitFilter<'a>]>,
-    /// Its element conditions select the values that sort rules compare.
-    pub element_filter: Option<&'a Filter>,
-    pub sort: &'a [SortCriterion],
-    pub score_threshold: Option<f64>,
-    /// The number of hits, from the first.
-    pub hit_count: usize,
-    /// The matches are counted up to this number.
-    pub max_total_hits: usize,
 }
 
 pub struct TextSearch<'a> {

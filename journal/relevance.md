@@ -1,0 +1,80 @@
+# Relevance
+
+## Problem
+
+Meilisearch's positional rules scored 0.506 nDCG@10 on WANDS, where BM25 scores 0.737, and reading
+positions made them slow at 12 million documents. One ranker had to fix both, and still give the same
+answer on every replica. [docs/search.md](../docs/search.md) has the resulting rules. The positional
+ranker is deleted; its last commit is 2547ad3 and [ranking.md](ranking.md) describes it.
+
+## Design
+
+Every criterion is a membership test in a posting list, and a document's cost is the sum of its
+penalties. Word pairs of titles, whole titles and codes are terms. A title has one list for each class
+of lengths, and each document's title length is stored. A search reads lists in order of cost and stops
+when no unread document can enter the page. Only phrases read positions.
+
+BM25 was rejected because its statistics either depend on the segment layout or must be maintained
+through every deletion, for each tenant filter.
+
+## Quality
+
+nDCG@10 on WANDS, through the server. Only the development half of the queries was used for tuning.
+
+| Settings | Development | Test |
+| --- | --- | --- |
+| Default | 0.741 | 0.743 |
+| `searchableAttributes` configured | 0.738 | 0.744 |
+
+The aim of 0.75 was missed. The variants below were compared in a throwaway Python model, on the
+development half.
+
+| Variant | nDCG@10 |
+| --- | --- |
+| Base: points for the title, then word pairs, then title length | 0.7286 |
+| Without word order | 0.7251 |
+| Without title length | 0.7201 |
+| Without the last word's double weight | 0.7186 |
+| A missing word outweighs any attribute | 0.7159 |
+| Short attributes count as the title | 0.7258 |
+| With the category as a late tie-break | 0.7334 |
+| With the category as points | 0.7452 |
+| **The same at half the weight, and an equal title exempt** | **0.7464** |
+
+Counting word pairs as points, and telling title lengths apart up to 30 words instead of 8, gained nothing.
+
+## Speed
+
+`examples/time_searches.rs`, 12 million generated documents, `--profile searchable`. Both builds ran at
+the same time on one core of a heavily loaded machine, so only ratios count. Mean µs of one run:
+
+| Search | ea02804 | This ranker |
+| --- | --- | --- |
+| Words with a prefix | 945 | 539 |
+| With a typo | 1,058 | 728 |
+| Complete part number | 734 | 106 |
+| Partial part number | 423 | 425 |
+| Unknown part number | 758 | 295 |
+| Text with a vehicle filter | 955 | 575 |
+| Text with facets | 2,357 | 2,863 |
+
+Prefetching bitmaps then gained another 8% on the first two rows. The target of a third of ea02804's
+time was missed. A text search spends about a third of its time counting matches exactly up to
+`maxTotalHits`, which is an exhaustive intersection if words of middling frequency rarely occur
+together. An estimated total would be faster, but would differ between segment layouts. The rest of the
+profile is flat.
+
+The index grew from 414 bytes per document to 488. Bitmaps for words in 1/56 of the documents instead
+of 1/32 cost 38 bytes more, and were dropped.
+
+## Wrong guesses
+
+- The first version was no faster than the positional ranker. Candidates of unknown title length were
+  looked up in 8 to 12 lists, so title lengths are now stored. Relaxing one criterion at a time scanned
+  the same documents again, so rare levels are now intersected.
+- Splitting a two-letter word intersected the lists of two single letters, in about 900 µs. Such splits
+  now match only in titles, through pair terms.
+- Points for the title overrode a `sort` rule placed before `attributeRank`, and a linear score broke
+  common thresholds. The Python SDK's suite found both.
+- Part numbers were not found by a prefix that ends in a separator or in leading zeros. The benchmark's
+  answer check found it.
