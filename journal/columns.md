@@ -1,6 +1,6 @@
 # Columns, filters and sorting
 
-The prototype scanned plain columns. Facets (576 µs) and sorting (683 µs) were its slowest query kinds at 1.5 million documents, and both grow linearly. Facets are in [facets.md](facets.md).
+The prototype scanned plain columns. Facets (576 µs) and sorting (683 µs) were its slowest query kinds at 1.5 million documents, and both grow linearly. Facets are in [facets.md](facets.md). Later designs are in [row-table.md](row-table.md) and [element-filters.md](element-filters.md).
 
 Times are thread CPU time from `examples/time_searches.rs` in `lockstep-search` (profile `profiling`, no LTO), on generated catalogs after 4,000 update tasks. The machine was shared, and one binary varied by a factor of two over minutes, so only alternating runs are comparable. Ranges cover three alternating runs unless stated. An "off" run disables one mechanism in a temporary build.
 
@@ -140,4 +140,4 @@ The bounds are estimates from the costs at the top of this file. Halving every r
 
 ## Remaining linear costs
 
-A selective conjunction intersects whole postings. `CONTAINS` and facet search read the dictionary. With `distinct`, or with `facets` and no query, every condition is evaluated on the whole segment. The condition limit is the only bound on a filter's work.
+A selective conjunction intersects whole postings. `CONTAINS` and facet search read the dictionary. With `distinct`, or with `facets` and no query, every condition is evaluated on the whole segment. A work budget bounds each request.
