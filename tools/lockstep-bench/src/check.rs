@@ -131,8 +131,9 @@ pub fn may_match_any_word(catalog: &Catalog, part: &Part, words: &[&str]) -> boo
     };
     let text = text.to_ascii_lowercase().replace('é', "e");
     let joined: String = split_words(&text).collect();
-    // Numbers match without the leading zeros of the query or of the document.
-    let spellings = words.iter().flat_map(|word| [word, word.trim_start_matches('0')]);
+    // Numbers match without the leading zeros of the query or of the document. The singular
+    // of a word that ends in `ves` is three edits away.
+    let spellings = words.iter().flat_map(|word| [word, word.trim_start_matches('0'), word.trim_end_matches("ves")]);
     spellings.map(str::to_ascii_lowercase).any(|word| {
         let mut remainder = joined.as_str();
         split_words(&text).any(|candidate| {
