@@ -37,7 +37,8 @@ pub struct CapacityOptions {
     pub curve: Option<PathBuf>,
 }
 
-/// Prints each step, the report of the best step, and the headline figure last.
+/// Prints each step, the report of the best step, and the headline figure. Then fails if any answer
+/// was wrong.
 pub async fn measure_capacity(
     driver: &Arc<Driver>,
     options: &CapacityOptions,
@@ -45,7 +46,7 @@ pub async fn measure_capacity(
 ) -> Result<()> {
     let mut rate = options.initial_rate_per_core * core_count as f64;
     let warmup = driver.run_warmup(rate, Duration::from_secs(options.warmup_seconds)).await?;
-    ensure!(warmup.wrong_answers.is_empty(), "{warmup}");
+    let mut wrong_answers = warmup.wrong_answers;
     let mut best: Option<(f64, Report)> = None;
     let mut failed_rate = None;
     for step in 0..options.steps {
@@ -53,7 +54,7 @@ pub async fn measure_capacity(
             tokio::time::sleep(Duration::from_secs(options.pause_seconds)).await;
         }
         let report = driver.run_workload(rate, Duration::from_secs(options.step_seconds)).await?;
-        ensure!(report.wrong_answers.is_empty(), "{report}");
+        wrong_answers.extend(report.wrong_answers.iter().cloned());
         let [p50, p99] = [0.5, 0.99].map(|quantile| report.get_search_quantile_ms(quantile));
         println!(
             "{rate:.0} searches/s offered: p50 {p50:.1} ms, p99 {p99:.1} ms, {} failed",
@@ -79,6 +80,12 @@ pub async fn measure_capacity(
         report.correct_count as f64 / options.step_seconds as f64 / core_count as f64;
     println!(
         "{report}\n{rate_per_core:.0} correct searches/s per core at p99 <= {P99_LIMIT_MS} ms"
+    );
+    ensure!(
+        wrong_answers.is_empty(),
+        "{} answers were wrong, first: {}",
+        wrong_answers.len(),
+        wrong_answers[0]
     );
     Ok(())
 }

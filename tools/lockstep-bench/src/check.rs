@@ -133,7 +133,9 @@ pub fn may_match_any_word(catalog: &Catalog, part: &Part, words: &[&str]) -> boo
     let joined: String = split_words(&text).collect();
     // Numbers match without the leading zeros of the query or of the document. The singular
     // of a word that ends in `ves` is three edits away.
-    let spellings = words.iter().flat_map(|word| [word, word.trim_start_matches('0'), word.trim_end_matches("ves")]);
+    let spellings = words
+        .iter()
+        .flat_map(|word| [word, word.trim_start_matches('0'), word.trim_end_matches("ves")]);
     spellings.map(str::to_ascii_lowercase).any(|word| {
         let mut remainder = joined.as_str();
         split_words(&text).any(|candidate| {
