@@ -43,7 +43,10 @@ nothing; sparse chunks are rewritten one for each later `FinishBatch`.
 
 We expected the chunks to be what remained. Most of the first figure is not live: replaying the log's
 tail allocates over 100 MB, and a chunk that is created meanwhile keeps a whole huge page
-([heap.md](heap.md)). Without huge pages the 76 MiB were 47.
+([heap.md](heap.md)). Without huge pages the 76 MiB were 47. With a later build the figure was 98 and
+115 MB, and 84 and 86 MB once a pool thread exits after a long job, which releases its pages. Tuning
+mimalloc's purging seemed to change nothing, but those runs were invalid: their saved directory had an
+outdated index format, so the log's tail was never released.
 
 Loading a million tasks takes 235 ms, and deleting them holds the lock for 14 ms instead of 1.3 s
 (`time_listings`, before the second change). A listing by time now decompresses a dozen chunks, and

@@ -8,12 +8,16 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// Far above the number of jobs that a node runs at once, so that no job waits for a thread.
 const MAX_THREAD_COUNT: usize = 2048;
+
+/// A thread exits after this long a run of jobs, such as loading a store, because only its exit
+/// releases all the allocator pages that they have used.
+const MAX_BUSY_DURATION: Duration = Duration::from_millis(50);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -62,9 +66,14 @@ impl ThreadPool {
         let wake_signal = Arc::new(Condvar::new());
         let mut state = self.state.lock();
         loop {
+            let busy_since = Instant::now();
             while let Some(job) = state.jobs.pop_front() {
                 // A panic must not end a thread that `thread_count` includes.
                 MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job))));
+            }
+            if busy_since.elapsed() > MAX_BUSY_DURATION {
+                state.thread_count -= 1;
+                return;
             }
             state.idle_threads.push(wake_signal.clone());
             let has_timed_out = wake_signal.wait_for(&mut state, self.idle_timeout).timed_out();
@@ -84,7 +93,6 @@ impl ThreadPool {
 #[cfg(test)]
 mod tests {
     use std::sync::{Barrier, mpsc};
-    use std::time::Instant;
 
     use super::*;
 
@@ -111,6 +119,18 @@ mod tests {
             wait_for_job(&pool);
             thread::sleep(Duration::from_millis(1));
         }
+    }
+
+    #[test]
+    fn thread_exits_after_a_long_job() {
+        let pool = ThreadPool::new("test", || (), 2 * TEST_TIMEOUT);
+        pool.spawn_job(Box::new(|| thread::sleep(2 * MAX_BUSY_DURATION)));
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        while pool.state.lock().thread_count > 0 {
+            assert!(Instant::now() < deadline, "the thread did not exit");
+            thread::sleep(Duration::from_millis(1));
+        }
+        wait_for_job(&pool);
     }
 
     #[test]
