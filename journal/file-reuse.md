@@ -22,7 +22,7 @@ Folds also free less, because they keep the text file. Overlay layers used to be
 
 `MADV_HUGEPAGE` made each page fault read megabytes: with page cache for 75% of the index, throughput fell to a tenth, and with half to 2%. Files are now mapped with `MADV_RANDOM`. After an eviction, a part number search read 0.37 MiB.
 
-One node on 4 cores served the reference mix on 6 million documents (2.8 GB), while another process held all other memory. Each figure is the correct searches per second of a 20 s run at an excessive rate. The last two columns alternated.
+One node on 4 cores served the reference mix on 6 million documents (2.9 GB), while another process held all other memory. Each figure is the correct searches per second of a 20 s run at an excessive rate. The last two columns alternated.
 
 | Page cache | `MADV_RANDOM` | With `MADV_WILLNEED` on the pages of all hits |
 | --- | --- | --- |

@@ -149,7 +149,7 @@ A 300 MB replacement and its merge cost each replica 31 core-seconds, 18.4 of th
 
 In the first state's profile the two radix sorts of the text merge took 13% of the time that was not compression, and reading JSON for columns about a sixth. The second profile is flat: no function has over 11%, and over half is the text section, which decodes, renumbers and encodes every posting and builds prefix covers again. That is 4.7 µs for each document. A segment's postings cannot be copied, because a replacement keeps its position in the order and so shifts every later ordinal.
 
-The target of 12 core-seconds for the task and its merge is missed: building the task's segment alone takes 13.4.
+Three runs on the final formats were slower than that one: 18.0, 15.1 and 17.7 s for the merge, after 17.5, 15.2 and 18.7 s for building the task's segment. So the target of 12 core-seconds for a task and its merge is missed by either part alone. On a larger index, 300 MB does not trigger a merge of the large segment each time.
 
 ### Folds
 
@@ -167,7 +167,7 @@ A merge in the idle class that a later saturation starved used to stay there. It
 
 ### Larger segments
 
-A segment may now have 16 million documents and 8 GiB of JSON. The first merge of 12 million documents peaked at 670 MB of heap for the process, but its estimate of 5 times the largest shard exceeded the limit, so it wrote two segments, and it ran on little more than one thread. The factor is now 3.
+A segment may now have 16 million documents and 8 GiB of JSON. The first merge of 12 million documents peaked at 670 MB of heap for the process, but its estimate of 5 times the largest shard exceeded the limit, so it wrote two segments, and it ran on little more than one thread. With a factor of 3 it writes one segment, in 68 s and 120 core-seconds from 20 inputs, some of which it recompressed.
 
 Merging less often would lower the cost for each replaced document, which is 8 x 4.7 µs when a segment merges at an eighth. It was not done, because the unmerged state costs searches. Mean engine time of the reference mix on 6 million documents, two alternating runs:
 
