@@ -7,7 +7,6 @@
 pub mod analysis;
 mod cache;
 mod checkpoint;
-pub mod columns;
 mod document;
 mod engine;
 pub mod filter;
@@ -21,11 +20,8 @@ mod payload;
 mod priority;
 mod publisher;
 mod rank_directory;
-pub mod scalars;
-mod schema;
 mod segment;
 mod settings;
-pub mod text;
 mod totals;
 mod update;
 mod version;
@@ -42,7 +38,8 @@ pub use payload::{
     CharsetDecoder, PayloadRow, PayloadValidator, RowOptions, convert_payload_to_ndjson,
     read_payload_rows, read_row_id,
 };
-pub use segment::{FloorTable, SegmentView};
+use segment::schema;
+pub use segment::{FloorTable, SegmentView, columns, scalars, text};
 pub use settings::*;
 pub use version::{DocumentAddress, IndexStats, IndexTable, IndexView, Version};
 pub use versioning::validate_version;

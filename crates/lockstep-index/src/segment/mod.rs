@@ -2,6 +2,7 @@
 //! updates since they were built.
 
 mod ascending;
+pub mod columns;
 mod delete_log;
 mod documents;
 mod floors;
@@ -10,8 +11,11 @@ mod keys;
 mod live_set;
 mod patches;
 mod record;
+pub mod scalars;
+pub(crate) mod schema;
 mod sections;
 mod source;
+pub mod text;
 
 use std::io;
 use std::sync::Arc;

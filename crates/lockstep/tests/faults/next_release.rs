@@ -37,7 +37,7 @@ const EDITS: [(&str, &str, &str); 10] = [
     ("lockstep-types/src/versions.rs", r#""analyzer", 2, 2"#, r#""analyzer", 2, 3"#),
     ("lockstep-types/src/versions.rs", "ANALYZER_VERSIONS: &[u32] = &[2", "$0, 3"),
     (
-        "lockstep-index/src/schema.rs",
+        "lockstep-index/src/segment/schema.rs",
         "let tokenizer = Tokenizer::new(&settings.get_tokenizer_options());",
         r#"let mut options = settings.get_tokenizer_options();
            options.non_separator_tokens.extend((analyzer_version >= 3).then(|| "+".into()));

@@ -19,7 +19,7 @@ pub(super) trait EntrySource {
 }
 
 /// Rows of codes in compressed sparse row form.
-pub(in crate::columns) struct Entries {
+pub(in crate::segment::columns) struct Entries {
     pub document_count: u32,
     /// The ordinal of each row, unless rows are ordinals.
     ordinals: Option<Vec<u32>>,

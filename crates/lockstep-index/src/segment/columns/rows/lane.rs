@@ -51,7 +51,7 @@ impl LaneLayout {
 }
 
 #[derive(Clone, Copy)]
-pub(in crate::columns) struct Lane<'a> {
+pub(in crate::segment::columns) struct Lane<'a> {
     pub(super) layout: &'a LaneLayout,
     columns: &'a Columns,
     /// Whether a row may have an even code, and whether it may have [`EXCEPTION`].

@@ -14,7 +14,7 @@ use crate::columns::SortDirection;
 
 /// A facet on a sampled lane first looks for its values among this many rows for each, plus one in
 /// this many of all rows.
-pub(in crate::columns) const ROWS_PER_FIRST_VALUE: usize = 3;
+pub(in crate::segment::columns) const ROWS_PER_FIRST_VALUE: usize = 3;
 const ROWS_PER_EXTRA_ROW: usize = 256;
 
 /// Where most rows of a cached set this large match, facets subtract the others from its totals.
@@ -137,7 +137,7 @@ impl<'a> RowMatches<'a> {
         ordinals
     }
 
-    pub(in crate::columns) fn has_lane(&self, lane: &Lane) -> bool {
+    pub(in crate::segment::columns) fn has_lane(&self, lane: &Lane) -> bool {
         self.source.rows.words[lane.get_word()].len() == self.source.rows.ordinals.len()
     }
 
@@ -153,7 +153,11 @@ impl<'a> RowMatches<'a> {
 
     /// Adds the number of rows with an exact lane code to the count of each code of the segment's
     /// column. Returns the ordinals of the other rows.
-    pub(in crate::columns) fn tally_codes(&self, lane: Lane<'a>, counts: &mut [u32]) -> Vec<u32> {
+    pub(in crate::segment::columns) fn tally_codes(
+        &self,
+        lane: Lane<'a>,
+        counts: &mut [u32],
+    ) -> Vec<u32> {
         let mut finish = |tally: &Tally| {
             tally.add_counts(counts);
             self.convert_positions(tally.inexact.iter().copied())
@@ -174,7 +178,7 @@ impl<'a> RowMatches<'a> {
     /// Returns the ascending documents up to some value in the order of `lane`: at least the first
     /// `count`, all that tie with them, and all with several values. Returns `None` if the lane has
     /// no order, or if that would be all documents.
-    pub(in crate::columns) fn select_first(
+    pub(in crate::segment::columns) fn select_first(
         &self,
         lane: Lane<'a>,
         direction: SortDirection,

@@ -19,7 +19,7 @@ const MIN_DOCUMENTS_PER_ENTRY: u32 = 4;
 const MIN_DOCUMENTS_PER_EXCEPTION: usize = 32;
 
 /// What the encoder knows about a column.
-pub(in crate::columns) struct LaneSource<'a> {
+pub(in crate::segment::columns) struct LaneSource<'a> {
     pub path: &'a str,
     pub entries: &'a Entries,
     /// For each code, the number of entries with smaller codes.
@@ -44,7 +44,7 @@ struct LaneBuilder {
     lane_codes: Vec<u16>,
 }
 
-pub(in crate::columns) struct RowTableBuilder<'a> {
+pub(in crate::segment::columns) struct RowTableBuilder<'a> {
     /// `None` for a section without a row table.
     settings: Option<&'a Settings>,
     /// In ascending order of rank.

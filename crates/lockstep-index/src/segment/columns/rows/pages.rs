@@ -24,7 +24,7 @@ type Page = [[u8; 8]; PAGE_LENGTH];
 
 /// A clone is a snapshot.
 #[derive(Clone, Default)]
-pub(in crate::columns) struct RowChanges {
+pub(in crate::segment::columns) struct RowChanges {
     words: [Arc<ChangedPages>; MAX_WORD_COUNT],
     /// The last updates that changed a row, oldest first.
     history: Arc<VecDeque<UpdateStamp>>,

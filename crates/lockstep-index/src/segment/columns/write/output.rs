@@ -17,7 +17,7 @@ const PACKED_BATCH_LENGTH: usize = 1 << 14;
 const MIN_STORED_SCRATCH_BYTES: usize = 64 << 10;
 
 /// A zeroed array, which is in a file if it is large.
-pub(in crate::columns) enum Scratch<T> {
+pub(in crate::segment::columns) enum Scratch<T> {
     Heap(Vec<T>),
     Stored(Box<dyn DerefMut<Target = [u8]> + Send + Sync>),
 }
@@ -58,7 +58,7 @@ impl<T: Pod> DerefMut for Scratch<T> {
 }
 
 /// Appending cannot fail. The first error of the sink is kept for [`Self::take_error`].
-pub(in crate::columns) struct Output<'a> {
+pub(in crate::segment::columns) struct Output<'a> {
     sink: &'a mut dyn Write,
     pub files: Option<&'a FileStore>,
     buffer: Vec<u8>,

@@ -18,14 +18,14 @@ use crate::storage::FileStore;
 use crate::{Settings, get_top_level_name};
 
 #[derive(Clone, Copy)]
-pub(in crate::columns) enum OrdinalTranslation<'a> {
+pub(in crate::segment::columns) enum OrdinalTranslation<'a> {
     Offset(u32),
     /// `u32::MAX` drops a document.
     Map(&'a [u32]),
 }
 
 #[derive(Clone, Copy)]
-pub(in crate::columns) struct MergeInput<'a> {
+pub(in crate::segment::columns) struct MergeInput<'a> {
     table: Table<'a>,
     translation: OrdinalTranslation<'a>,
     role: InputRole<'a>,
@@ -82,7 +82,7 @@ impl<'a> MergeInput<'a> {
 }
 
 /// With `settings`, the section is a whole segment's, and gets a row table.
-pub(in crate::columns) fn write_merged_section(
+pub(in crate::segment::columns) fn write_merged_section(
     sink: &mut dyn Write,
     files: &FileStore,
     inputs: &[MergeInput<'_>],
