@@ -58,6 +58,10 @@ The host's speed varied as much. These runs have only pages. Among searches of a
 a category page of the updated index took 736/2,299 µs (one run). The gain of the cached rows was isolated only in
 the prototype.
 
+At 60 million documents the caches have 16 bytes for each, against 78 here. That looked like a cause of slow
+searches at full scale, but with 12 million documents in 40 indexes the full mix took 111-135 µs at that ratio
+(`--memory-megabytes 614`) and 151-154 µs with the default budget (two alternating runs).
+
 ## Failures
 
 - The first version wrote the matching rows to a vector and then read it once for each facet and for the sort.

@@ -15,7 +15,9 @@ use harness::TestEngine;
 use lockstep_bench::workload::{Catalog, Change, Mix, Random, Revision, Schema, encode_id};
 use lockstep_index::Version;
 use lockstep_search::*;
-use lockstep_types::{ApiError, IndexEngine, IndexOperation, WorkContext, WriteMethod};
+use lockstep_types::{
+    ApiError, IndexEngine, IndexOperation, MemoryBudget, WorkContext, WriteMethod,
+};
 use serde_json::{Value, json};
 
 #[global_allocator]
@@ -64,6 +66,10 @@ struct Options {
     /// Prints this many of the slowest requests.
     #[arg(long, default_value_t = 0)]
     slowest: usize,
+    /// The node's memory budget, of which caches take a third. A fifth of it gives the caches of a
+    /// catalog five times as large.
+    #[arg(long, default_value_t = MemoryBudget::DEFAULT_LIMIT_BYTES >> 20)]
+    memory_megabytes: u64,
     /// Times a deletion by each of these filters instead. The data directory keeps its documents.
     #[arg(long)]
     delete: Vec<String>,
@@ -278,6 +284,7 @@ fn get_thread_cpu_time() -> Duration {
 
 fn main() {
     let options = Options::parse();
+    lockstep_index::set_cache_budget(&MemoryBudget::new(options.memory_megabytes << 20));
     let catalog = &options.catalog;
     let engine = TestEngine::open(options.data_dir.as_deref());
     let name_text = options.names.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
