@@ -64,8 +64,22 @@ time was missed. A text search spends about a third of its time counting matches
 together. An estimated total would be faster, but would differ between segment layouts. The rest of the
 profile is flat.
 
-The index grew from 414 bytes per document to 488. Bitmaps for words in 1/56 of the documents instead
-of 1/32 cost 38 bytes more, and were dropped.
+**In smaller indexes, words are no faster than before.** With 4.5 million documents in three indexes after
+450 update tasks, by the same method, ea02804 → this ranker:
+
+| Search | `--profile searchable` | `--profile default` |
+| --- | --- | --- |
+| Words with a prefix | 333 → 317 | 318 → 306 |
+| With a typo | 348 → 371 | 372 → 353 |
+| Complete part number | 219 → 69 | 666 → 77 |
+| Partial part number | 158 → 197 | 373 → 414 |
+| Unknown part number | 218 → 113 | 706 → 260 |
+| Text with a vehicle filter | 240 → 300 | 262 → 296 |
+| Text with facets | 491 → 633 | 635 → 640 |
+| Bytes per document | 414 → 501 | 517 → 583 |
+
+Bitmaps for words in 1/56 of the documents instead of 1/32, with title bitmaps, cost 38 bytes per
+document at 12 million, and the thresholds were raised again.
 
 ## Wrong guesses
 
