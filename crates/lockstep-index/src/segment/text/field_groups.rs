@@ -15,6 +15,8 @@ pub(super) struct FieldGroup {
     pub ordinals: Vec<u32>,
     /// Empty unless the term is a word.
     pub positions: Vec<u32>,
+    /// Entries that a merge will add, and for which no capacity is reserved yet.
+    pub unreserved_count: usize,
 }
 
 impl FieldGroup {

@@ -107,12 +107,22 @@ impl Cursor<'_> {
         self.range.postings.start.list < self.range.postings.end.list
     }
 
-    /// Merges the current term's lists into `groups`.
+    /// Counts the entries of the current term's lists, so that each group is reallocated once
+    /// instead of once for each input.
+    fn count_list_entries(&self, groups: &mut FieldGroups) {
+        let lists = self.input.reader.iterate_lists(self.range);
+        for list in lists.filter(|list| !is_union_field(list.label.field)) {
+            let group = groups.get_group(self.field_map[list.label.field as usize]);
+            group.unreserved_count += list.entry_count as usize;
+        }
+    }
+
+    /// Merges the current term's lists into `groups`, after [`Self::count_list_entries`].
     fn merge_lists(&self, groups: &mut FieldGroups, has_positions: bool, buffer: &mut FieldGroup) {
         let lists = self.input.reader.iterate_lists(self.range);
         for list in lists.filter(|list| !is_union_field(list.label.field)) {
             let group = groups.get_group(self.field_map[list.label.field as usize]);
-            let (run_start, count) = (group.ordinals.len(), list.entry_count as usize);
+            let (run_start, count) = (group.ordinals.len(), std::mem::take(&mut group.unreserved_count));
             group.ordinals.reserve_exact(count);
             group.positions.reserve_exact(count * usize::from(has_positions));
             list.visit_entries(|ordinals, positions| {
@@ -225,6 +235,7 @@ fn merge_shard(
         if current.iter().any(|cursor| cursor.has_lists()) {
             groups.add_occurrences(&occurrences, has_positions);
             current.sort_by_key(|cursor| cursor.input.ordinal_map.len());
+            current.iter().for_each(|cursor| cursor.count_list_entries(&mut groups));
             current
                 .iter()
                 .for_each(|cursor| cursor.merge_lists(&mut groups, has_positions, &mut buffer));

@@ -287,7 +287,14 @@ impl ShardPostings {
         } else {
             let mut words = vec![0; self.document_count.div_ceil(64)];
             set_bits(&mut words, 0, &ordinals);
-            inputs.for_each(|list| list.add_to_bitset(0, &mut words, &mut ordinals));
+            for list in inputs {
+                // `add_to_bitset` decodes all entries at once, and a repeated word has many.
+                if list.entry_count / 4 > list.document_count {
+                    list.visit_entries(|ordinals, _| set_bits(&mut words, 0, ordinals));
+                } else {
+                    list.add_to_bitset(0, &mut words, &mut ordinals);
+                }
+            }
             ordinals.clear();
             append_set_bits(&words, 0, usize::MAX, &mut ordinals);
         }
