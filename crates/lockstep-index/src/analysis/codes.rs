@@ -18,6 +18,8 @@ pub const CODE_END: char = '\u{1}';
 
 /// Keys are truncated after this many characters, so that long values cost linear space.
 const MAX_KEY_CHARACTERS: usize = 48;
+/// Partial keys start in at most this many tokens of a value. Each costs far more than a word.
+const MAX_PARTIAL_KEY_TOKEN_COUNT: usize = 4096;
 const MAX_CODE_WORD_BYTES: usize = 4;
 const MAX_CODE_TOKEN_COUNT: usize = 8;
 
@@ -90,7 +92,7 @@ pub fn visit_code_keys(
     if !is_part_number && !is_code_value(tokens) {
         return;
     }
-    let start_count = if is_part_number { tokens.len() } else { 1 };
+    let start_count = if is_part_number { MAX_PARTIAL_KEY_TOKEN_COUNT } else { 1 };
     for (index, token) in tokens.iter().enumerate().take(start_count) {
         let inner_starts = token.text.match_indices(['.', '/', '-']).map(|(offset, _)| offset + 1);
         for start in [0].into_iter().chain(inner_starts) {

@@ -108,6 +108,14 @@ fn part_number_keys_start_at_every_boundary() {
 }
 
 #[test]
+fn long_part_number_has_a_bounded_number_of_keys() {
+    let (mut tokens, mut key_count) = (TokenList::default(), 0);
+    Tokenizer::default().tokenize(&"a1".repeat(10_000), &mut tokens);
+    visit_code_keys(&tokens, true, &mut String::new(), |_, _, _| key_count += 1);
+    assert_eq!((tokens.len(), key_count), (20_000, 4096));
+}
+
+#[test]
 fn plural_forms_are_symmetric() {
     let has_form = |word: &str, form: &str| list_plural_forms(word).any(|other| other == form);
     for (singular, plural) in [

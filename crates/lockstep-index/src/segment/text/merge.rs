@@ -122,7 +122,8 @@ impl Cursor<'_> {
         let lists = self.input.reader.iterate_lists(self.range);
         for list in lists.filter(|list| !is_union_field(list.label.field)) {
             let group = groups.get_group(self.field_map[list.label.field as usize]);
-            let (run_start, count) = (group.ordinals.len(), std::mem::take(&mut group.unreserved_count));
+            let (run_start, count) =
+                (group.ordinals.len(), std::mem::take(&mut group.unreserved_count));
             group.ordinals.reserve_exact(count);
             group.positions.reserve_exact(count * usize::from(has_positions));
             list.visit_entries(|ordinals, positions| {
