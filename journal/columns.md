@@ -141,3 +141,5 @@ The bounds are estimates from the costs at the top of this file. Halving every r
 ## Remaining linear costs
 
 A selective conjunction intersects whole postings. `CONTAINS` and facet search read the dictionary. With `distinct`, or with `facets` and no query, every condition is evaluated on the whole segment. A work budget bounds each request.
+
+The first charges followed from the size of the index alone. The stress generator showed what that misses on documents of several megabytes: a search took 205 s and a multi-search 431 s, with highlighting and `distinct` on long arrays at the top of the profile. Hits are now also charged for each byte read and tokenized and for each comparison of a token with the query, and `distinct` for each array element. These counts follow from the documents, so they are equal on all replicas.

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use lockstep_index::IndexView;
 use lockstep_index::columns::{ColumnValue, FieldView, MatchSet};
 use lockstep_index::filter::WorkScale;
-use lockstep_types::ApiError;
+use lockstep_types::{ApiError, WorkContext, WorkError};
 
 use crate::plan::{QueryPlan, QueryResult, QueryScope, keep_hits};
 use crate::ranking::RankedHit;
@@ -20,6 +20,25 @@ const PREFETCH_BATCH_LENGTH: usize = 128;
 /// The documents of this many values leave the candidates at once.
 const EXCLUSION_BATCH_LENGTH: usize = 1 << 16;
 
+/// The work of reading and hashing a value, of recording it as seen, and of finding its documents.
+/// A document's first value is charged with the query, by the size of the index.
+const READ_VALUE_UNITS: u64 = 20;
+pub(crate) const RECORDED_VALUE_UNITS: u64 = 100;
+const EXCLUDED_VALUE_UNITS: u64 = 500;
+/// Hashing this many bytes of text costs one unit.
+const HASHED_BYTES_PER_UNIT: u64 = 8;
+/// Less text in one document is charged with the query.
+const MIN_CHARGED_TEXT_BYTES: u64 = 256;
+
+/// Charges `value_units` for each of a document's `value_count` values except the first.
+pub(crate) fn charge_values(
+    work: &WorkContext,
+    value_count: usize,
+    value_units: u64,
+) -> Result<(), WorkError> {
+    if value_count > 1 { work.charge_units((value_count as u64 - 1) * value_units) } else { Ok(()) }
+}
+
 /// Ranks in rounds of growing size. After each, the hits and their duplicates leave the candidates.
 pub(crate) fn rank_distinct<'a>(
     plan: &QueryPlan<'a, '_>,
@@ -31,10 +50,10 @@ pub(crate) fn rank_distinct<'a>(
         (scope.hit_range.end, scope.needs_exact_total || scope.facet_paths.is_some());
     let mut capacity = count.saturating_mul(ROUND_GROWTH);
     let mut result = plan.rank_documents(0..capacity, needs_total)?;
-    let mut groups = Groups::new(plan.index, path);
+    let mut groups = Groups::new(plan.index, path, plan.work);
     let ranked = result.ranking.as_mut().map(|it| std::mem::take(&mut it.hits)).unwrap_or_default();
     let mut is_exhausted = ranked.len() < capacity;
-    let mut hits = groups.admit_hits(ranked, count);
+    let mut hits = groups.admit_hits(ranked, count)?;
     let is_estimate =
         !needs_total && hits.len() == count && result.total_hits == plan.max_total_hits;
     if !needs_total && !is_estimate && (hits.len() == count || !is_exhausted) {
@@ -46,17 +65,18 @@ pub(crate) fn rank_distinct<'a>(
         if candidates.is_empty() {
             candidates = result.matches.iter().map(|it| it.get_documents().clone()).collect();
         }
-        groups.exclude_duplicates(&hits[excluded_count..], &mut candidates);
+        groups.exclude_duplicates(&hits[excluded_count..], &mut candidates)?;
         (excluded_count, capacity) = (hits.len(), capacity.saturating_mul(ROUND_GROWTH));
         let ranked = plan.rank_among(&candidates, capacity)?.hits;
         is_exhausted = ranked.len() < capacity;
-        hits.extend(groups.admit_hits(ranked, count - hits.len()));
+        hits.extend(groups.admit_hits(ranked, count - hits.len())?);
     }
     if hits.len() < count {
         result.total_hits = hits.len();
     } else if !is_estimate {
         let max_count = plan.max_total_hits.saturating_sub(hits.len());
-        result.total_hits = hits.len() + groups.count_remaining(&result.matches, &hits, max_count);
+        result.total_hits =
+            hits.len() + groups.count_remaining(&result.matches, &hits, max_count)?;
     }
     result.ranking = result.ranking.map(|mut ranking| {
         ranking.hits = hits;
@@ -71,8 +91,10 @@ pub(crate) fn count_distinct<'a>(
     path: &str,
     matches: &[MatchSet<'a>],
     max_count: usize,
-) -> usize {
-    Groups::new(index, path).count_remaining(matches, &[], max_count)
+    work: &WorkContext,
+) -> Result<usize, WorkError> {
+    work.charge_units(WorkScale::new(index).get_distinct_units())?;
+    Groups::new(index, path, work).count_remaining(matches, &[], max_count)
 }
 
 struct Groups<'a> {
@@ -80,36 +102,55 @@ struct Groups<'a> {
     /// The attribute in each segment.
     fields: Vec<FieldView<'a>>,
     seen_values: HashSet<u128>,
+    work: WorkContext,
 }
 
 impl<'a> Groups<'a> {
-    fn new(index: &'a IndexView, path: &str) -> Self {
+    fn new(index: &'a IndexView, path: &str, work: &WorkContext) -> Self {
         let fields = index.segments().iter().map(|segment| FieldView::new(segment, path)).collect();
-        Self { index, fields, seen_values: HashSet::default() }
+        Self { index, fields, seen_values: HashSet::default(), work: work.clone() }
     }
 
     /// Returns `false` if the document shares a value with one that was admitted earlier.
-    fn admit_document(&mut self, segment: usize, ordinal: u32) -> bool {
-        let values = self.fields[segment].iterate_values(ordinal).map(ColumnValue::hash_identity);
-        let values: smallvec::SmallVec<[_; 2]> = values.collect();
+    fn admit_document(&mut self, segment: usize, ordinal: u32) -> Result<bool, WorkError> {
+        let mut text_bytes = 0;
+        let values = (self.fields[segment].iterate_values(ordinal))
+            .inspect(|value| text_bytes += value.normalized.len() as u64);
+        let values: smallvec::SmallVec<[_; 2]> = values.map(ColumnValue::hash_identity).collect();
+        charge_values(&self.work, values.len(), READ_VALUE_UNITS)?;
+        if text_bytes >= MIN_CHARGED_TEXT_BYTES {
+            self.work.charge_units(text_bytes / HASHED_BYTES_PER_UNIT)?;
+        }
         let is_new = !values.iter().any(|value| self.seen_values.contains(value));
         if is_new {
+            charge_values(&self.work, values.len(), RECORDED_VALUE_UNITS)?;
             self.seen_values.extend(values);
         }
-        is_new
+        Ok(is_new)
     }
 
-    fn admit_hits(&mut self, ranked: Vec<RankedHit<'a>>, count: usize) -> Vec<RankedHit<'a>> {
-        ranked
-            .into_iter()
-            .filter(|hit| self.admit_document(hit.segment, hit.ordinal))
-            .take(count)
-            .collect()
+    fn admit_hits(
+        &mut self,
+        ranked: Vec<RankedHit<'a>>,
+        count: usize,
+    ) -> Result<Vec<RankedHit<'a>>, WorkError> {
+        let admit_hit = |hit: RankedHit<'a>| {
+            self.admit_document(hit.segment, hit.ordinal).map(|it| it.then_some(hit)).transpose()
+        };
+        ranked.into_iter().filter_map(admit_hit).take(count).collect()
     }
 
-    fn exclude_duplicates(&self, hits: &[RankedHit<'a>], candidates: &mut [Bitmap]) {
-        let values =
-            hits.iter().flat_map(|hit| self.fields[hit.segment].iterate_values(hit.ordinal));
+    fn exclude_duplicates(
+        &self,
+        hits: &[RankedHit<'a>],
+        candidates: &mut [Bitmap],
+    ) -> Result<(), WorkError> {
+        let iterate_values =
+            |hit: &RankedHit<'a>| self.fields[hit.segment].iterate_values(hit.ordinal);
+        for hit in hits {
+            charge_values(&self.work, iterate_values(hit).count(), EXCLUDED_VALUE_UNITS)?;
+        }
+        let values = hits.iter().flat_map(iterate_values);
         for values in &values.chunks(EXCLUSION_BATCH_LENGTH) {
             let values = Vec::from_iter(values);
             for (field, candidates) in self.fields.iter().zip(&mut *candidates) {
@@ -117,6 +158,7 @@ impl<'a> Groups<'a> {
             }
         }
         hits.iter().for_each(|hit| candidates[hit.segment].remove(hit.ordinal));
+        Ok(())
     }
 
     /// Counts up to `max_count` distinct documents other than `hits`, admitted in sequence order.
@@ -125,7 +167,7 @@ impl<'a> Groups<'a> {
         matches: &[MatchSet<'a>],
         hits: &[RankedHit<'a>],
         max_count: usize,
-    ) -> usize {
+    ) -> Result<usize, WorkError> {
         let hits: HashSet<_> = hits.iter().map(|hit| (hit.segment, hit.ordinal)).collect();
         let segments = self.index.segments().iter().zip(matches).enumerate();
         let documents = segments.map(|(number, (segment, matches))| {
@@ -133,19 +175,22 @@ impl<'a> Groups<'a> {
         });
         let mut count = 0;
         for batch in &documents.kmerge().chunks(PREFETCH_BATCH_LENGTH) {
+            self.work.check_cancellation()?;
             let batch = Vec::from_iter(batch.map(|(_, number, ordinal)| (number, ordinal)));
             for (number, field) in self.fields.iter().enumerate() {
                 let ordinals = batch.iter().filter(|it| it.0 == number).map(|it| it.1);
                 field.prefetch_values(&Vec::from_iter(ordinals));
             }
-            count += batch
-                .iter()
-                .filter(|it| !hits.contains(it) && self.admit_document(it.0, it.1))
-                .count();
-            if count >= max_count {
-                return max_count;
+            for &(number, ordinal) in batch.iter().filter(|it| !hits.contains(it)) {
+                if count == max_count {
+                    break;
+                }
+                count += usize::from(self.admit_document(number, ordinal)?);
+            }
+            if count == max_count {
+                break;
             }
         }
-        count
+        Ok(count)
     }
 }

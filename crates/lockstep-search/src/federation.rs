@@ -7,9 +7,10 @@ use std::time::Instant;
 use itertools::Itertools;
 use lockstep_index::columns::{ColumnValue, FieldView, MatchOutputs, MatchSet};
 use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
-use lockstep_types::{ApiError, ErrorCode, WorkContext};
+use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
 use serde_json::json;
 
+use crate::distinct::{RECORDED_VALUE_UNITS, charge_values, count_distinct};
 use crate::facet_paths::resolve_facet_paths;
 use crate::facets::{FacetCounter, Facets};
 use crate::hits::HitWriter;
@@ -127,8 +128,9 @@ fn execute_federation<'a>(
                 )
             }))
         });
-        total_hits +=
-            union.as_ref().map_or(result.total_hits, |it| count_union(index, it, *distinct));
+        total_hits += union
+            .as_ref()
+            .map_or(Ok(result.total_hits), |it| count_union(index, it, *distinct, context.work))?;
         if let Some(position) = paths {
             // The queries of a union may have different element conditions, so all elements count.
             let filter = query.request.filter.as_ref().filter(|_| union.is_none());
@@ -146,7 +148,8 @@ fn execute_federation<'a>(
     }
     let facets =
         facets.into_iter().sorted_by_key(|(position, _)| *position).map(|(_, it)| it).collect();
-    let (hits, removed_count) = merge_hits(&results, federation.distinct.as_deref(), hit_range.end);
+    let (hits, removed_count) =
+        merge_hits(&results, federation.distinct.as_deref(), hit_range.end, context.work)?;
 
     output.extend_from_slice(br#"{"hits":["#);
     let page = hits.iter().skip(hit_range.start);
@@ -159,7 +162,8 @@ fn execute_federation<'a>(
     for hit in page {
         context.work.check_cancellation()?;
         let RankedQuery { query, index, .. } = &results[hit.query_position];
-        let create_writer = || HitWriter::new(index, hit.ranking, &query.request.hit_options);
+        let create_writer =
+            || HitWriter::new(index, hit.ranking, &query.request.hit_options, context.work);
         writers
             .entry(hit.query_position)
             .or_insert_with(create_writer)
@@ -226,7 +230,8 @@ fn merge_hits<'a>(
     results: &'a [RankedQuery<'_>],
     distinct: Option<&str>,
     count: usize,
-) -> (Vec<FederatedHit<'a>>, usize) {
+    work: &WorkContext,
+) -> Result<(Vec<FederatedHit<'a>>, usize), WorkError> {
     let lists = results.iter().enumerate().filter_map(|(query_position, ranked)| {
         let (weight, ranking) =
             (ranked.query.weight.unwrap_or(1.0), ranked.result.ranking.as_ref()?);
@@ -241,24 +246,28 @@ fn merge_hits<'a>(
     });
     let (mut seen_documents, mut seen_values, mut removed_count) =
         (HashSet::new(), HashSet::new(), 0);
-    let is_first_occurrence = |federated: &FederatedHit<'a>| {
+    let keep_first_occurrence = |federated: FederatedHit<'a>| {
         let RankedQuery { query, index, .. } = &results[federated.query_position];
         let RankedHit { segment, ordinal, .. } = *federated.hit;
         if !seen_documents.insert((&query.index_uid, segment, ordinal)) {
-            return false;
+            return None;
         }
-        let Some(path) = distinct else { return true };
+        let Some(path) = distinct else { return Some(Ok(federated)) };
         let field = FieldView::new(&index.segments()[segment], path);
         let values: Vec<_> = field.iterate_values(ordinal).map(ColumnValue::get_identity).collect();
+        if let Err(error) = charge_values(work, values.len(), RECORDED_VALUE_UNITS) {
+            return Some(Err(error));
+        }
         if values.iter().any(|value| seen_values.contains(value)) {
             removed_count += 1;
-            return false;
+            return None;
         }
         seen_values.extend(values);
-        true
+        Some(Ok(federated))
     };
     let merged = lists.kmerge_by(|left, right| left.compare_rank(right).is_lt());
-    (merged.filter(is_first_occurrence).take(count).collect(), removed_count)
+    let hits = merged.filter_map(keep_first_occurrence).take(count).try_collect()?;
+    Ok((hits, removed_count))
 }
 
 impl FederatedHit<'_> {
@@ -290,11 +299,12 @@ fn count_union<'a>(
     index: &'a IndexView,
     matches: &[MatchSet<'a>],
     distinct: Option<&str>,
-) -> usize {
+    work: &WorkContext,
+) -> Result<usize, WorkError> {
     let max_count = index.settings().pagination.max_total_hits;
     match distinct {
-        Some(path) => crate::distinct::count_distinct(index, path, matches, max_count),
-        None => max_count.min(matches.iter().map(|it| it.count_documents() as usize).sum()),
+        Some(path) => count_distinct(index, path, matches, max_count, work),
+        None => Ok(max_count.min(matches.iter().map(|it| it.count_documents() as usize).sum())),
     }
 }
 

@@ -57,7 +57,7 @@ pub(crate) fn write_search<'a>(
 
     output.extend_from_slice(br#"{"hits":["#);
     if let Some(ranking) = &result.ranking {
-        let mut hit_writer = HitWriter::new(index, ranking, &request.hit_options);
+        let mut hit_writer = HitWriter::new(index, ranking, &request.hit_options, work);
         for hits in ranking.hits.chunks(SegmentView::PREFETCH_BATCH_LENGTH) {
             work.check_cancellation()?;
             SegmentView::prefetch_documents(

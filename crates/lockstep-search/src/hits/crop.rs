@@ -37,9 +37,8 @@ struct LocatedMatch {
     query_positions: TermMask,
 }
 
-/// Returns the byte range of at most `word_count` words of `text` around its best matches.
-pub(super) fn find_crop_range(
-    tokenizer: &Tokenizer,
+/// Returns the byte range of `text` in which a window of `word_count` words is chosen.
+pub(super) fn find_crop_piece(
     text: &str,
     matches: &[TextMatch],
     word_count: usize,
@@ -48,8 +47,17 @@ pub(super) fn find_crop_range(
         .saturating_mul(BYTES_PER_WORD)
         .clamp(MAX_PIECE_BYTES, text.len().max(MAX_PIECE_BYTES));
     let center = matches.first().map_or(0, |found| found.start);
-    let piece = text.floor_char_boundary(center.saturating_sub(margin))
-        ..text.floor_char_boundary(center + margin);
+    text.floor_char_boundary(center.saturating_sub(margin))
+        ..text.floor_char_boundary(center + margin)
+}
+
+/// Returns the byte range of at most `word_count` words of `text` around its best matches in `piece`.
+pub(super) fn find_crop_range(
+    tokenizer: &Tokenizer,
+    (text, piece): (&str, Range<usize>),
+    matches: &[TextMatch],
+    word_count: usize,
+) -> Range<usize> {
     let (tokens, word_position) = list_tokens(tokenizer, text, piece.clone());
     let count_words_before =
         |index: usize| tokens.get(index).map_or(word_position, |token| token.word_position);

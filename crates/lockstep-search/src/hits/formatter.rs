@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lockstep_index::{IndexView, is_path_within, iterate_members, unescape_string};
 use serde::Serialize;
 
-use super::crop::{MAX_MATCH_COUNT, find_crop_range};
+use super::crop::{MAX_MATCH_COUNT, find_crop_piece, find_crop_range};
 use super::matcher::Matcher;
 use super::projection::{AttributeSet, Coverage, Projection};
 use crate::json::{write_key, write_separator, write_value};
@@ -22,7 +22,7 @@ pub(super) struct Formatter<'a> {
     highlighted: AttributeSet<'a>,
     cropped_names: Vec<String>,
     crop_lengths: Vec<usize>,
-    matcher: Matcher<'a>,
+    pub matcher: Matcher<'a>,
     /// The crop marker and the two highlight tags, escaped for JSON.
     tags: [Vec<u8>; 3],
 }
@@ -102,7 +102,11 @@ impl<'a> Formatter<'a> {
                 matches.push(found);
                 matches.len() < MAX_MATCH_COUNT
             });
-            find_crop_range(self.index.tokenizer(), text, &matches, length)
+            let piece = find_crop_piece(text, &matches, length);
+            match self.matcher.charge_tokenization(piece.len()) {
+                true => find_crop_range(self.index.tokenizer(), (text, piece), &matches, length),
+                false => 0..0,
+            }
         });
         let ([crop_marker, pre_tag, post_tag], mut offset) = (&self.tags, range.start);
         if range.start > 0 {

@@ -9,12 +9,15 @@ use lockstep_index::analysis::{
     write_pair_key,
 };
 use lockstep_index::text::TypoAutomaton;
+use lockstep_types::{WorkContext, WorkError};
 
 use super::prefilter::TokenStarts;
 use crate::query::{Alternative, Pattern, Query, TermMask};
 
 /// A longer value is tokenized in pieces of about this size, which bounds the memory.
 pub(super) const MAX_PIECE_BYTES: usize = 64 << 10;
+/// The work of tokenizing one byte.
+const TOKENIZED_BYTE_UNITS: u64 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TextMatch {
@@ -47,10 +50,13 @@ pub struct Matcher<'a> {
     attributes: Vec<Attribute>,
     tokens: TokenList,
     buffer: String,
+    work: &'a WorkContext,
+    /// The first failed charge, after which no text has matches.
+    work_result: Result<(), WorkError>,
 }
 
 impl<'a> Matcher<'a> {
-    pub fn new(query: &'a Query, index: &'a IndexView) -> Self {
+    pub fn new(query: &'a Query, index: &'a IndexView, work: &'a WorkContext) -> Self {
         let is_code = |alternative: &&Alternative| {
             matches!(
                 alternative.pattern,
@@ -96,7 +102,24 @@ impl<'a> Matcher<'a> {
             attributes: Vec::new(),
             tokens: TokenList::default(),
             buffer: String::new(),
+            work,
+            work_result: Ok(()),
         }
+    }
+
+    /// Fails if matches were omitted because the work budget was exceeded or the request canceled.
+    pub fn check_work(&self) -> Result<(), WorkError> {
+        self.work_result
+    }
+
+    /// Returns whether the work budget allows tokenizing `size_bytes` of text.
+    pub fn charge_tokenization(&mut self, size_bytes: usize) -> bool {
+        self.charge_units(size_bytes as u64 * TOKENIZED_BYTE_UNITS)
+    }
+
+    fn charge_units(&mut self, units: u64) -> bool {
+        self.work_result = self.work_result.and_then(|()| self.work.charge_units(units));
+        self.work_result.is_ok()
     }
 
     /// Calls `visit` with the matches in `text`, a value of the field `path`, until it returns
@@ -119,6 +142,9 @@ impl<'a> Matcher<'a> {
             let mut end = text.floor_char_boundary(start + MAX_PIECE_BYTES);
             if end < text.len() {
                 end = text[start..end].rfind(' ').map_or(end, |offset| start + offset + 1);
+            }
+            if !self.charge_tokenization(end - start) {
+                return;
             }
             self.match_piece(path, &text[start..end], &mut matches);
             let shift = |found: TextMatch| TextMatch {
@@ -156,6 +182,7 @@ impl<'a> Matcher<'a> {
         let (attribute, mut buffer) =
             (&self.attributes[attribute], std::mem::take(&mut self.buffer));
         let tests_all = self.has_variants && !attribute.languages.is_empty();
+        let mut comparison_units = 0;
         for (index, token) in self.tokens.iter().enumerate() {
             let may_match = tests_all
                 || self.starts.admit_token(token.text)
@@ -166,6 +193,7 @@ impl<'a> Matcher<'a> {
             let mut alternatives =
                 self.alternatives.iter().filter(|(it, _)| it.scope.contains(attribute.role));
             let found = alternatives.find_map(|(alternative, automaton)| {
+                comparison_units += get_comparison_units(&alternative.pattern);
                 let end = self.match_pattern(
                     (&alternative.pattern, automaton),
                     (text, attribute),
@@ -197,6 +225,7 @@ impl<'a> Matcher<'a> {
             }
         }
         self.buffer = buffer;
+        self.charge_units(comparison_units);
     }
 
     /// Returns the end of the match that starts at token `index` of `text`.
@@ -321,6 +350,15 @@ impl<'a> Matcher<'a> {
             canonical.ends_with(key) || prefix.len() > MAX_WORD_BYTES
         });
         Some(TextMatch { start, end: start + length, query_positions })
+    }
+}
+
+/// The work of comparing `pattern` with one token.
+fn get_comparison_units(pattern: &Pattern) -> u64 {
+    match pattern {
+        Pattern::Term { namespace: Namespace::Words, .. } | Pattern::Split(_) => 8,
+        Pattern::Phrase(phrase) => 8 * phrase.words.len() as u64,
+        Pattern::Term { .. } | Pattern::Typos { .. } => 24,
     }
 }
 

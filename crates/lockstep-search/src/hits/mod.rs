@@ -7,7 +7,7 @@ mod prefilter;
 mod projection;
 
 use lockstep_index::IndexView;
-use lockstep_types::ApiError;
+use lockstep_types::{ApiError, WorkContext};
 
 use self::formatter::{Formatter, PositionCollector};
 use self::matcher::Matcher;
@@ -17,6 +17,11 @@ use crate::json::{write_key, write_member, write_separator};
 use crate::ranking::{RankedHit, Ranking};
 use crate::request::HitOptions;
 use crate::response_size::check_response_size;
+
+/// The work of decompressing and copying one byte of a document.
+const READ_BYTE_UNITS: u64 = 1;
+/// The work, for each byte of a document, of visiting all its scalars.
+const TRAVERSED_BYTE_UNITS: u64 = 4;
 
 /// Writes the hits of one ranking.
 pub(crate) struct HitWriter<'a> {
@@ -28,15 +33,21 @@ pub(crate) struct HitWriter<'a> {
     formatter: Option<Formatter<'a>>,
     position_collector: Option<PositionCollector<'a>>,
     document_buffer: Vec<u8>,
+    work: &'a WorkContext,
 }
 
 impl<'a> HitWriter<'a> {
-    pub fn new(index: &'a IndexView, ranking: &'a Ranking<'a>, options: &'a HitOptions) -> Self {
+    pub fn new(
+        index: &'a IndexView,
+        ranking: &'a Ranking<'a>,
+        options: &'a HitOptions,
+        work: &'a WorkContext,
+    ) -> Self {
         let displayed = AttributeSet::new(Some(&index.settings().displayed_attributes))
             .exclude(&options.excluded);
         let attribute_sets =
             [displayed, AttributeSet::new(options.attributes_to_retrieve.as_deref())];
-        let create_matcher = || Matcher::new(ranking.get_query(), index);
+        let create_matcher = || Matcher::new(ranking.get_query(), index, work);
         Self {
             index,
             ranking,
@@ -50,6 +61,7 @@ impl<'a> HitWriter<'a> {
                 size_bytes: 0,
             }),
             document_buffer: Vec::new(),
+            work,
         }
     }
 
@@ -57,6 +69,10 @@ impl<'a> HitWriter<'a> {
     pub fn write_hit(&mut self, hit: &RankedHit, output: &mut Vec<u8>) -> Result<(), ApiError> {
         let document = self.index.segments()[hit.segment]
             .read_document(hit.ordinal, &mut self.document_buffer);
+        let traversal_count =
+            u64::from(self.formatter.is_some()) + u64::from(self.position_collector.is_some());
+        let byte_units = READ_BYTE_UNITS + traversal_count * TRAVERSED_BYTE_UNITS;
+        self.work.charge_units(document.len() as u64 * byte_units)?;
         write_separator(output);
         write_attributes(document, self.attribute_sets, output);
         // Reopens the object.
@@ -66,12 +82,14 @@ impl<'a> HitWriter<'a> {
             write_key(output, "_formatted");
             let value_start = output.len();
             write_projection(document, formatter, output);
+            formatter.matcher.check_work()?;
             if &output[value_start..] == b"{}" {
                 output.truncate(member_start);
             }
         }
         if let Some(collector) = &mut self.position_collector {
             write_projection(document, collector, &mut Vec::new());
+            collector.matcher.check_work()?;
             collector.write_positions(output);
         }
         if self.options.show_ranking_score {

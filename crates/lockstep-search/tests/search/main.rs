@@ -16,3 +16,4 @@ mod text_cases;
 mod text_model;
 mod text_model_words;
 mod text_properties;
+mod work_budget;
