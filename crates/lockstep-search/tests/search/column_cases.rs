@@ -106,6 +106,31 @@ fn element_conditions_work_under_any_name_and_setting() {
 }
 
 #[test]
+fn repeated_element_facets_count_only_the_matches_of_each_search() {
+    let list_fits = |id: usize| {
+        [id % 7, id % 11, id % 13].map(|number| {
+            let make = if id == 1 { "rare".to_owned() } else { format!("make{}", number % 5) };
+            json!({"make": make, "model": format!("model{number}"), "year": number % 3})
+        })
+    };
+    let documents = (0..6000).map(|id| json!({"id": id, "rank": id, "fits": list_fits(id)}));
+    let settings = json!({"filterableAttributes": ["fits", "rank"]});
+    let engine = TestEngine::with_index(settings, documents.collect());
+    let cases = itertools::iproduct!([40, 0, 2, 3000, 0], [0, 1], ["make", "model"]);
+    for (min_rank, year, field) in cases {
+        let list_values = |id| {
+            let fits = list_fits(id).into_iter().filter(|fit| fit["year"] == year);
+            fits.map(|fit| fit[field].as_str().unwrap().to_owned()).unique()
+        };
+        let expected = json!((min_rank..6000).flat_map(list_values).counts());
+        let filter = format!("fits.{{year = {year}}} AND rank >= {min_rank}");
+        let path = format!("fits.{field}");
+        let response = engine.run_search(json!({"filter": filter, "facets": [path]})).unwrap();
+        assert_eq!(response["facetDistribution"][&path], expected, "{filter}: {path}");
+    }
+}
+
+#[test]
 fn element_conditions_reach_any_depth_and_store_a_value_at_most_thrice() {
     let nest = |depth, inner: Value| (0..depth).fold(inner, |inner, _| json!([{"a": inner}]));
     let pairs =

@@ -316,6 +316,17 @@ impl<'a> Column<'a> {
         })
     }
 
+    /// Returns the document count of each code of this column of an element table, among the
+    /// elements that satisfy the condition `key`.
+    pub(super) fn get_cached_counts(
+        &self,
+        key: CacheKey,
+        count: impl FnOnce() -> Vec<(u32, u32)>,
+    ) -> Arc<[(u32, u32)]> {
+        let (caches, key) = (&self.owner.caches, (self.record.offset, key));
+        caches.element_counts.get_or_compute(caches.document_count, key, || (count().into(), 0))
+    }
+
     /// Like [`Self::decode_bitmap`], through the cache.
     pub(super) fn get_bitmap(&self, index: u32) -> Arc<Bitmap> {
         let caches = &self.owner.caches;

@@ -12,6 +12,7 @@ use crate::cache::{SectionCache, estimate_bitmap_bytes};
 
 /// Memory requests, in bytes per document of the section.
 const CODE_SET_BYTES: u64 = 2;
+const ELEMENT_COUNT_BYTES: u64 = 1;
 const DOCUMENT_SET_BYTES: u64 = 12;
 
 /// A set with more than one in this many documents also gets a bitset.
@@ -52,6 +53,7 @@ pub(super) struct ColumnCaches {
     pub code_sets: SectionCache<(usize, CacheKey), CodeSet, CODE_SET_BYTES>,
     pub matches: SectionCache<(usize, CacheKey), MatchingDocuments, DOCUMENT_SET_BYTES>,
     pub bitmaps: SectionCache<(usize, u32), Bitmap, DOCUMENT_SET_BYTES>,
+    pub element_counts: SectionCache<(usize, CacheKey), [(u32, u32)], ELEMENT_COUNT_BYTES>,
     pub anchors: AnchorStore,
     pub row_sets: RowSetCache,
 }

@@ -11,6 +11,8 @@ use super::*;
 
 /// Reading the elements of one document costs about as much as this many postings.
 const POSTINGS_PER_DOCUMENT: usize = 24;
+/// The counts of a condition with fewer postings are not cached.
+const MIN_CACHED_POSTING_COUNT: usize = 1024;
 
 /// The part of a nested field that counts.
 pub(crate) struct ElementRestriction<'a> {
@@ -117,9 +119,9 @@ impl<'a> ElementRestriction<'a> {
                     continue;
                 };
                 let counter = ElementCounter { elements: column, allowed: &codes[run], values };
-                let max_posting_count = documents.cardinality() as usize * POSTINGS_PER_DOCUMENT;
-                let counts = if codes[run].posting_count < max_posting_count {
-                    counter.count_by_value(&documents)
+                let counts = if counter.prefers_postings(&documents) {
+                    let counts = counter.count_from_cache(&documents);
+                    counts.unwrap_or_else(|| counter.count_by_value(&documents))
                 } else {
                     counter.count_by_document(&documents)
                 };
@@ -129,7 +131,7 @@ impl<'a> ElementRestriction<'a> {
     }
 }
 
-/// Both methods return pairs of an ascending code and a count. A document that has several
+/// The counting methods return pairs of an ascending code and a count. A document that has several
 /// spellings of a value counts for the first.
 struct ElementCounter<'a> {
     elements: &'a Column<'a>,
@@ -141,6 +143,29 @@ impl ElementCounter<'_> {
     fn is_same_value(&self, left: u32, right: u32) -> bool {
         let get_identity = |code| self.values.get_value(code).get_identity();
         left == right || get_identity(left) == get_identity(right)
+    }
+
+    fn prefers_postings(&self, documents: &Bitmap) -> bool {
+        self.allowed.posting_count < documents.cardinality() as usize * POSTINGS_PER_DOCUMENT
+    }
+
+    /// Takes the cached counts of all matches of the condition, and subtracts the matches that are
+    /// not in `documents`. Returns `None` if that would be slower than reading the postings.
+    fn count_from_cache(&self, documents: &Bitmap) -> Option<Vec<(u32, u32)>> {
+        let Self { elements, allowed, values } = *self;
+        let key = allowed.key.filter(|_| allowed.posting_count >= MIN_CACHED_POSTING_COUNT)?;
+        let matches = elements.plan_selection(allowed).find_documents();
+        let excluded = matches.andnot(documents);
+        if self.prefers_postings(&excluded) {
+            return None;
+        }
+        let totals = values.get_cached_counts(key, || self.count_by_value(&matches));
+        let mut excluded_counts = self.count_by_document(&excluded).into_iter().peekable();
+        let counts = totals.iter().map(|&(code, total)| {
+            let entry = excluded_counts.next_if(|&(excluded_code, _)| excluded_code == code);
+            (code, total - entry.map_or(0, |(_, count)| count))
+        });
+        Some(counts.filter(|&(_, count)| count > 0).collect())
     }
 
     fn count_by_document(&self, documents: &Bitmap) -> Vec<(u32, u32)> {
