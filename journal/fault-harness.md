@@ -46,6 +46,21 @@ Wrong guess: we expected the first failures in snapshot transfer and disk loss. 
 or returned wrong hits. A symmetric partition, or a one-way block of all bytes, does not expose the
 first bug: it needs a fault that depends on who opened the connection.
 
+## Earlier runs
+
+| Setting | Amount | Violations |
+| --- | --- | --- |
+| Random schedules on one machine, 3 to 5 nodes, several commits | 259 passing runs, 4.9 hours | Listed above with their fixes |
+| The same on `34d51af` | 16 runs, 18 minutes | 0 |
+| The same on `c5db92f`, with the checks of routing, write order and versions | 14 runs, 14 minutes | 1: a write that a one-way partition had held for 3.4 s was registered after its client gave up ([journal](read-routing.md)) |
+| The same on `2491309`, after its fix, with that seed | 3 runs, 3 minutes | 0 |
+| Five separate 2-core hosts: power loss on one, two and all five; two-way, one-way and partial partitions; packet loss; slow and full disks; a pause; a destroyed and replaced host | 23,067 writes, 133,505 reads (an earlier build) | 0 |
+| Five separate 2-core hosts: power loss on one, two and five times on all five; two-way and one-way partitions; a restart inside a minority; a pause and a slow disk, each on the leader and on a follower | 8,065 writes, 84,024 reads (`34d51af`) | 0 |
+
+At `d78fcc9`, 10,000 simulator seeds passed: 82 simulated hours, 819,191 tasks and 68,961 elections in
+about an hour of CPU time. The fuzz targets for ingestion, filters and queries ran for 45, 31 and 40
+minutes without a crash, before those parsers were extended.
+
 ## Recordings on separate hosts
 
 Each used five 2-core hosts. The last three ran `lockstep-verify record --writes-per-second 30
@@ -96,6 +111,26 @@ restarted outside the schedule. The slowest 503 took 4.1 s.
 | The leader cannot receive | 1.01 s |
 | Power loss on all five, with a restart after 3 s | 3.9-4.1 s |
 
+### With disk markers, write order and read routing
+
+[The manual](../docs/verification.md) describes schedules A and B. Their fault intervals were added to
+`expectations` and `network_changes`, and `Progress` and `MinorityWrite` hold in all 11 of each.
+
+| Commit | Schedule, seed | Acknowledged writes | Answered reads | Violations |
+| --- | --- | --- | --- | --- |
+| `47fc25f` | A, 1 | 11,399 | 143,895 (22,177 stale) | 0 |
+| `ca6c7e0` | B, 2 | 20,485 | 223,197 (30,900 stale) | 3 of `AbandonedWrite` |
+
+Both findings of B came from one follower whose outgoing packets had 300-500 ms of delay, 5% loss, 10%
+reordering and 5% duplication. The proxies of the local harness delay and hold bytes, but drop no packets.
+
+- Three writes to that follower timed out after 3 s, and were registered 0.43, 0.46 and 0.95 s later.
+  Conflicting writes had been sent 0.26-0.31 s after the timeout. The likely cause, from reading the
+  code: an attempt in transit cannot see its client close, and the leader accepts a first attempt for
+  500 ms and a repeated one for 2 s.
+- The leadership moved every 8 s among the healthy voters, twice with the message that another voter
+  reaches more voters. The checker does not judge delays; the final listing's timestamps showed it.
+
 ## Sensitivity
 
 Eight defects were switched on one at a time in a temporary build, for two 60 s schedules each
@@ -120,6 +155,24 @@ for any single one of these mechanisms.
 The first `minTaskUid` defect removed only the wait, and passed: a second comparison in the HTTP
 layer refused those reads, and a refusal is always safe. That exposed a gap in the checker, which now
 rejects a refusal that comes before the timeout.
+
+The same defects and four more, in the simulator. Except for the journal's rows, the builds
+had no payload journal.
+
+| Defect | Simulator: check, failing seeds of 40 | Black box: check, failing 60 s runs of 2 |
+| --- | --- | --- |
+| Acknowledge before the payload is on a majority | I6, 36 | Not detected |
+| Skip the payload's fsync | I6, 40 | Not run |
+| Skip the payload journal's fsync | I6, 30 | Not run |
+| Free a journal slot without writing the file | I7 or I8, 22 | Not run |
+| Delete payloads on the leader's progress | I8, 40 | Not detected |
+| Reuse a payload id | Progress, 40 | Not run |
+| Apply a batch twice after a restart | I3, 32 | Not detected |
+| Take a timestamp from the local clock | P2, 40 | `ListingAgreement`, 2 |
+| Ignore `minTaskUid` | P3, 29 | `MinTaskUid`, 2 |
+| Finish a batch without the lease holders | I13, 31 | `StaleFlag`, 2 |
+| Let a wiped node vote | I11, 14 | Not detected |
+| Drop idempotency keys from the snapshot | P1, 5 | Recovery timeout, 1 |
 
 ## Errors in the tests
 
