@@ -124,10 +124,7 @@ restarted outside the schedule. The slowest 503 took 4.1 s.
 Both findings of B came from one follower whose outgoing packets had 300-500 ms of delay, 5% loss, 10%
 reordering and 5% duplication. The proxies of the local harness delay and hold bytes, but drop no packets.
 
-- Three writes to that follower timed out after 3 s, and were registered 0.43, 0.46 and 0.95 s later.
-  Conflicting writes had been sent 0.26-0.31 s after the timeout. The likely cause, from reading the
-  code: an attempt in transit cannot see its client close, and the leader accepts a first attempt for
-  500 ms and a repeated one for 2 s.
+- Three writes to that follower were registered after their clients gave up ([trace](write-order.md)).
 - The leadership moved every 8 s among the healthy voters, twice with the message that another voter
   reaches more voters. The checker does not judge delays; the final listing's timestamps showed it.
 

@@ -79,3 +79,27 @@ grows by 1 ms for each unfinished batch, and acknowledgements wait up to 50 ms w
 128 tasks to apply. With the engine's cheaper batches, the delay was 103 ms on a loaded machine; the
 share of each change was not measured. A 429 was rejected, because the burst cannot be told from the
 price change.
+
+## Open: a write in transit outlives its client
+
+On separate hosts at `ca6c7e0`, one follower's outgoing packets had 300-500 ms of delay and 5% loss for
+18 s. Three writes to it had no idempotency key, timed out after 3 s, and were registered behind a
+conflicting write that a healthy node had acknowledged in 12-14 ms. Times are seconds from the close;
+the registration times come from the cluster's clock, which was about 30 ms ahead of the client's.
+
+| Abandoned write | Conflicting write | That one was sent | The abandoned one was registered |
+| --- | --- | --- | --- |
+| Task 7867, a price update | Task 7818, a deletion | 0.31 | 0.95 |
+| Task 8402, a price update | Task 8367, a replacement | 0.31 | 0.46 |
+| Task 8415, a replacement | Task 8405, a replacement | 0.26 | 0.43 |
+
+The likely cause comes from reading the code, not from a trace of its messages. The submitter checks
+its client's connection before it sends an attempt, and the leader cannot see a close after that. The
+leader accepts a first attempt for 500 ms, and a repeated one until 2 s after the first. A new term
+restarts those 2 s, and the leadership moved while the last two writes were pending. The checker allows
+250 ms.
+
+| Option, none of them built | Effect |
+| --- | --- |
+| Lower both limits | Narrows the window, and refuses more writes on slow links |
+| Confirm after positioning: a late attempt first takes its position in the queue, where it blocks conflicting writes. The submitter then checks the connection again, and confirms or withdraws it | Closes the window for every attempt that is confirmed, because a write sent after a later close queues behind it. It costs those attempts a round trip, and a slow submitter then delays conflicting writes |
