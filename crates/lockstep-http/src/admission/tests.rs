@@ -115,6 +115,27 @@ async fn immediate_retries_cause_a_bounded_number_of_refusals() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refusals_are_immediate_without_a_retry_storm() {
+    let admission = start_admission(1, 8);
+    let counts = std::cell::RefCell::new([0, 0]);
+    let run_client = async |_| loop {
+        let start_time = Instant::now();
+        let is_refused = count_served(&admission, Sender::default(), false, 1).await == 0;
+        counts.borrow_mut()[usize::from(is_refused)] += 1;
+        if is_refused {
+            admission.pace_refusal().await;
+            assert_eq!(start_time.elapsed(), Duration::ZERO);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let _: Result<Vec<()>, _> =
+        timeout(Duration::from_secs(10), join_all((0..150).map(run_client))).await;
+    let [admission_count, refusal_count] = counts.into_inner();
+    assert!(admission_count >= 9990, "admission_count is {admission_count}");
+    assert!(refusal_count > 2 * admission_count, "refusal_count is {refusal_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn uploads_are_paced_only_while_searches_are_backlogged() {
     let admission = start_admission(4, 128);
     let start_time = Instant::now();

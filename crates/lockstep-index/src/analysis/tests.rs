@@ -46,6 +46,35 @@ fn settings_change_separators_and_words() {
 }
 
 #[test]
+fn ascii_path_equals_general_path() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let generate_text = |random: &mut StdRng, max_length| -> String {
+        let length = random.random_range(0..max_length);
+        let generate_byte = |_| match random.random_ratio(2, 3) {
+            true => *b"aB12/ ., -<>".choose(random).unwrap(),
+            false => random.random_range(0..128),
+        };
+        (0..length).map(generate_byte).map(char::from).collect()
+    };
+    for round in 0..40 {
+        let non_separator_tokens = (0..round % 4).map(|_| generate_text(random, 3)).collect();
+        let options = TokenizerOptions { non_separator_tokens, ..TokenizerOptions::default() };
+        let tokenizer = Tokenizer::new(&options);
+        for _ in 0..2000 {
+            // Custom separators and dictionary words split a text into such parts.
+            let parts = [(); 2].map(|_| generate_text(random, 10));
+            let (mut actual, mut expected) = (TokenList::default(), TokenList::default());
+            for (part, part_offset) in parts.iter().zip([0, parts[0].len() + 1]) {
+                tokenizer.tokenize_part(part, part_offset, &mut actual);
+                tokenizer.tokenize_unicode_part(part, part_offset, &mut expected);
+            }
+            let [actual, expected] = [&actual, &expected].map(|list| list.iter().collect_vec());
+            assert_eq!(actual, expected, "{parts:?} with {options:?}");
+        }
+    }
+}
+
+#[test]
 fn tokens_of_any_text_are_ordered_ranges() {
     const PIECES: [&str; 24] = [
         "a", "B", "x", "1", "2", "/", ".", ",", " ", "-", "½", "é", "\u{301}", "ǆ", "ﷺ", "车", "×",

@@ -235,13 +235,25 @@ impl Tokenizer {
 
     /// Appends the tokens of `part`, which starts at `part_offset` of the text.
     #[inline]
-    fn tokenize_part(&self, part: &str, part_offset: usize, list: &mut TokenList) {
-        let base = list.normalized.len();
-        if part.is_ascii() {
-            list.normalized.push_str(part);
-            list.normalized[base..].make_ascii_lowercase();
-            return self.scan_tokens(base, list, |_, offset| part_offset + offset);
+    pub(super) fn tokenize_part(&self, part: &str, part_offset: usize, list: &mut TokenList) {
+        if !part.is_ascii() {
+            return self.tokenize_unicode_part(part, part_offset, list);
         }
+        let base = list.normalized.len();
+        list.normalized.push_str(part);
+        list.normalized[base..].make_ascii_lowercase();
+        self.scan_tokens(base, list, |_, offset| part_offset + offset);
+    }
+
+    /// Like [`Self::tokenize_part`], without the fast path for ASCII.
+    #[inline]
+    pub(super) fn tokenize_unicode_part(
+        &self,
+        part: &str,
+        part_offset: usize,
+        list: &mut TokenList,
+    ) {
+        let base = list.normalized.len();
         list.offsets.clear();
         for (offset, character) in part.char_indices() {
             if character.is_ascii() || self.0.non_separators.contains(&character) {

@@ -207,6 +207,17 @@ fn generate_value() -> impl Strategy<Value = Value> {
     })
 }
 
+/// The rule for joined rows in `docs/documents.md`, for a `cell` in the last of two columns. Its
+/// first line always completes a row. A delimiter before a space is prose.
+fn has_joined_rows(cell: &str, delimiter: &str) -> bool {
+    let lines = Vec::from_iter(cell.split(['\r', '\n']).filter(|line| !line.is_empty()));
+    let is_complete_row = |line: &&str| {
+        line.split(delimiter).skip(1).filter(|next_cell| !next_cell.starts_with(' ')).count() == 1
+    };
+    let ends_in_digit = cell.trim_end().ends_with(char::is_numeric);
+    lines.len() >= if ends_in_digit { 2 } else { 3 } && lines[1..].iter().all(is_complete_row)
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         rng_seed: proptest::test_runner::RngSeed::Fixed(1),
@@ -235,18 +246,21 @@ proptest! {
     }
 
     #[test]
-    fn csv_round_trips(cells in prop::collection::vec(TEXT_PATTERN, 1..6), delimiter in "[,;\t]") {
+    fn csv_round_trips(
+        cells in prop::collection::vec(prop_oneof![TEXT_PATTERN, "[a1,;\n]{0,12}"], 1..6),
+        delimiter in "[,;\t]",
+    ) {
         let (mut payload, mut expected) = (format!("id{delimiter}name"), Vec::new());
         for (id, cell) in cells.iter().enumerate() {
             payload += &format!("\r\n{id}{delimiter}\"{}\"", cell.replace('"', "\"\""));
             let name = Some(cell).filter(|cell| !cell.is_empty());
             expected.push(json!({ "id": id.to_string(), "name": name }).to_string());
         }
-        match ingest_payload(CSV, &payload) {
-            Err(error) if error.message.contains("each a complete row") => {
-                prop_assert!(cells.iter().any(|cell| cell.contains(&delimiter)));
-            }
-            result => prop_assert_eq!(result.unwrap(), expected),
+        let result = ingest_payload(CSV, &payload);
+        if cells.iter().any(|cell| has_joined_rows(cell, &delimiter)) {
+            prop_assert!(result.unwrap_err().message.contains("each a complete row"));
+        } else {
+            prop_assert_eq!(result.unwrap(), expected);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Examples of query parsing.
 
 use itertools::Itertools;
+use lockstep_bench::workload::Random;
 use lockstep_index::analysis::TokenizerOptions;
 
 use super::*;
@@ -62,4 +63,44 @@ fn exceeding_a_limit_degrades_the_query() {
     let longest = ["x"; MAX_TERM_COUNT].join(" ");
     assert_eq!(render_query(&format!("{longest} "), 0), longest);
     assert_eq!(render_query(&format!("{longest} y"), 0), longest + " degraded");
+}
+
+#[test]
+fn arbitrary_queries_have_ordered_terms_that_alternatives_cover() {
+    const PIECES: [&str; 18] = [
+        "a", "ab", "brake", "of", " ", " ", "-", "\"", ". ", "0", "12", "é", "\u{301}", "ǆ", "½",
+        "车", "\0", "İ",
+    ];
+    let settings = Settings { part_number_attributes: vec!["sku".into()], ..Settings::default() };
+    let tokenizer = Tokenizer::new(&TokenizerOptions {
+        stop_words: vec!["of".into()],
+        ..TokenizerOptions::default()
+    });
+    let synonyms = [("a".to_owned(), vec!["ab brake".to_owned(), "-".to_owned()])];
+    let synonyms = SynonymMap::new(&tokenizer, &synonyms.into());
+    for seed in 0..20_000 {
+        let mut random = Random::from_key(&[seed]);
+        let length = random.sample_below(if seed % 500 == 0 { 5000 } else { 24 });
+        let text: String = (0..length).map(|_| random.choose_item(&PIECES)).collect();
+        let options = QueryOptions {
+            settings: &settings,
+            tokenizer: &tokenizer,
+            synonyms: &synonyms,
+            languages: &[],
+            has_strategy: random.sample_percent(50),
+            word_budget: 64,
+        };
+        let parsed = QueryText::parse(&text, options);
+        assert!(parsed.terms.len() <= MAX_TERM_COUNT, "{text:?}");
+        assert!(parsed.terms.iter().all(|term| term.first_token <= term.last_token), "{text:?}");
+        assert!(
+            parsed.terms.is_sorted_by(|left, right| left.last_token < right.first_token),
+            "{text:?}"
+        );
+        for query in [parsed.build_query()].into_iter().chain(parsed.build_part_number_query()) {
+            let covered_terms =
+                query.alternatives.iter().fold(0, |terms, it| terms | it.coverage.terms);
+            assert_eq!(covered_terms, query.get_all_terms(), "{text:?}");
+        }
+    }
 }

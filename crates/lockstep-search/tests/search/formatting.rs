@@ -130,3 +130,42 @@ fn match_positions_of_any_text_are_ordered_and_disjoint() {
     }
     assert!(match_count > 1000);
 }
+
+#[test]
+fn arbitrary_queries_have_ordered_and_disjoint_matches() {
+    const PIECES: [&str; 18] = [
+        "a", "ab", "brake", "of", " ", " ", "-", "\"", ". ", "0", "12", "é", "\u{301}", "ǆ", "½",
+        "车", "\0", "İ",
+    ];
+    let random = &mut Random::from_key(&[2]);
+    let mut generate_text = |max_length| -> String {
+        (0..random.sample_below(max_length)).map(|_| random.choose_item(&PIECES)).collect()
+    };
+    let documents =
+        (0..200).map(|id| json!({"id": id, "sku": generate_text(24), "name": generate_text(24)}));
+    let settings = json!({
+        "searchableAttributes": ["name", "sku"], "partNumberAttributes": ["sku"],
+        "stopWords": ["of"], "synonyms": {"a": ["ab brake"]},
+    });
+    let (engine, mut match_count) = (TestEngine::with_index(settings, documents.collect()), 0);
+    for round in 0..2000 {
+        let query = generate_text(if round % 100 == 0 { 500 } else { 12 });
+        let request = json!({"q": query, "matchingStrategy": "last", "showMatchesPosition": true});
+        for hit in engine.run_search(request).unwrap()["hits"].as_array().unwrap() {
+            for (attribute, positions) in hit["_matchesPosition"].as_object().unwrap() {
+                let (value, mut previous_end) = (hit[attribute].as_str().unwrap_or(""), 0);
+                for position in positions.as_array().unwrap().iter().filter(|_| attribute != "id") {
+                    let [start, length] =
+                        ["start", "length"].map(|key| position[key].as_u64().unwrap() as usize);
+                    let is_valid = length > 0 && value.get(start..start + length).is_some();
+                    assert!(
+                        is_valid && start >= previous_end,
+                        "{query:?} in {value:?}: {positions}"
+                    );
+                    (previous_end, match_count) = (start + length, match_count + 1);
+                }
+            }
+        }
+    }
+    assert!(match_count > 1000, "match_count is {match_count}");
+}

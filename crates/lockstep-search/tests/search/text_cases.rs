@@ -96,10 +96,13 @@ fn typo_settings_limit_matches() {
         &[("W71258", &[1]), ("gaskit", &[2]), ("gsak", &[])],
     );
     let index_with_tolerance = |tolerance| index_texts(json!({"typoTolerance": tolerance}), &texts);
-    assert_hits(
-        &index_with_tolerance(json!({"disableOnNumbers": true})),
-        &[("W71258", &[1]), ("gaskit", &[2])],
-    );
+    // Numbers get no typos under either value, and words keep theirs.
+    for is_disabled in [false, true] {
+        assert_hits(
+            &index_with_tolerance(json!({"disableOnNumbers": is_disabled})),
+            &[("W71258", &[1]), ("71258", &[1]), ("W71259", &[]), ("71259", &[]), ("gaskit", &[2])],
+        );
+    }
     assert_hits(
         &index_with_tolerance(json!({"disableOnWords": ["Gaskit"]})),
         &[("gaskit", &[]), ("gaskot", &[2])],

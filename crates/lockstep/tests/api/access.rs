@@ -174,3 +174,17 @@ async fn files_are_private_in_a_directory_that_already_existed() -> Result<()> {
     }
     cluster.verify_convergence().await
 }
+
+#[tokio::test]
+async fn backup_is_private_in_a_directory_that_already_existed() -> Result<()> {
+    let (cluster, client) = start_cluster(1, &[]).await?;
+    load_parts(&client).await?;
+    let directory = cluster.get_scratch_directory().join("backup");
+    std::fs::create_dir(&directory)?;
+    cluster.run_command(&["backup", directory.to_str().unwrap(), "--url", &client.url]).await?;
+    for entry in walkdir::WalkDir::new(directory).min_depth(1) {
+        let entry = entry?;
+        assert_eq!(entry.metadata()?.permissions().mode() & 0o077, 0, "{}", entry.path().display());
+    }
+    Ok(())
+}

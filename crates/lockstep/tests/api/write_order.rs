@@ -77,6 +77,9 @@ async fn price_change_behind_a_listed_feed_outlasts_it() -> Result<()> {
             (&entry["customMetadata"], &entry["indexUids"]),
             (&json!("feed"), &json!(["parts"]))
         );
+        let stats = client.get_json("/indexes/parts/stats").await?;
+        let is_still_queued = client.get_json("/cluster").await?["writeQueue"][0].is_object();
+        assert!(stats["isIndexing"] == true || !is_still_queued, "{stats}");
         client.run_task(Method::PUT, DOCUMENTS_PATH, &json!([{"id": 1, "price": 999}])).await
     };
     let (feed, change_uid) = tokio::try_join!(feed, change_price)?;

@@ -1,16 +1,17 @@
 //! Compares the dictionary and the postings with naive implementations.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rand::prelude::*;
 
 use super::*;
-use crate::analysis::{Namespace, Tokenizer};
+use crate::analysis::{CODE_END, Namespace, Tokenizer};
 use crate::{Flattener, Settings};
 
-const FIELDS: [&str; 3] = ["description", "note", "size"];
+const FIELDS: [&str; 4] = ["description", "note", "size", PART_NUMBER_FIELD];
+const PART_NUMBER_FIELD: &str = "sku";
 
-type Document = [Vec<String>; 3];
+type Document = [Vec<String>; 4];
 /// An ordinal, a field and a position.
 type Location = (u32, u32, u32);
 
@@ -26,15 +27,18 @@ fn generate_documents(count: usize) -> Vec<Document> {
     let mut generate_field = |max_length| {
         (0..random.random_range(0..max_length)).map(|_| generate_word(random)).collect()
     };
-    (0..count).map(|_| [20, 4, 2].map(&mut generate_field)).collect()
+    // The part number is empty.
+    (0..count).map(|_| [20, 4, 2, 1].map(&mut generate_field)).collect()
 }
 
 fn build_section(documents: &[Document], chunk_length: usize) -> Vec<u8> {
     let build_run = |chunk: &[Document]| {
         // The title is `name`, which no document has.
         let searchable_attributes = FIELDS.into_iter().chain(["name"]).map(str::to_owned).collect();
-        let (settings, tokenizer) =
-            (Settings { searchable_attributes, ..Settings::default() }, Tokenizer::default());
+        let part_number_attributes = vec![PART_NUMBER_FIELD.to_owned()];
+        let settings =
+            Settings { searchable_attributes, part_number_attributes, ..Settings::default() };
+        let tokenizer = Tokenizer::default();
         let (mut builder, mut flattener) =
             (TextBuilder::new(&settings, &tokenizer), Flattener::new());
         for document in chunk {
@@ -186,11 +190,11 @@ fn bytes_do_not_depend_on_chunks() {
     assert!(build_section(&documents, 37) == build_section(&documents, usize::MAX));
 }
 
-#[test]
-fn merge_interleaves_inputs_and_drops_deleted_documents() {
+/// Spreads `documents` over three inputs and deletes a fifth. Returns the merged index and the rest.
+fn merge_documents(documents: Vec<Document>) -> (TextReader, Vec<Document>) {
     let random = &mut StdRng::seed_from_u64(4);
     let (mut kept, mut parts) = (Vec::new(), vec![(Vec::new(), Vec::new()); 3]);
-    for document in generate_documents(6000) {
+    for document in documents {
         let (documents, ordinal_map) = parts.choose_mut(random).unwrap();
         let is_kept = random.random_ratio(4, 5);
         ordinal_map.push(if is_kept { kept.len() as u32 } else { u32::MAX });
@@ -205,7 +209,12 @@ fn merge_interleaves_inputs_and_drops_deleted_documents() {
         .collect();
     let mut section = Vec::new();
     merge_text(&inputs, kept.len() as u32, &mut section).unwrap();
-    let merged = TextReader::open(section.into()).unwrap();
+    (TextReader::open(section.into()).unwrap(), kept)
+}
+
+#[test]
+fn merge_interleaves_inputs_and_drops_deleted_documents() {
+    let (merged, kept) = merge_documents(generate_documents(6000));
     for (word, expected) in invert_documents(&kept) {
         assert_eq!(
             read_locations(&merged, merged.find_terms(Namespace::Words, word, false)),
@@ -218,5 +227,31 @@ fn merge_interleaves_inputs_and_drops_deleted_documents() {
             read_locations(reader, reader.find_terms(Namespace::Words, prefix, true))
         });
         assert!(!expected.is_empty() && actual == expected, "{prefix}");
+    }
+}
+
+#[test]
+fn merge_keeps_whole_and_partial_part_number_keys() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let mut documents = generate_documents(6000);
+    for [.., part_number] in &mut documents {
+        // Frequent numbers have posting lists, and rare ones are inline.
+        let max_number = *[103, 9999].choose(random).unwrap();
+        let letters = ["ab", "klt"].choose(random).unwrap().to_string();
+        *part_number = vec![letters, random.random_range(100..max_number).to_string()];
+    }
+    let (merged, kept) = merge_documents(documents);
+    let mut ordinals_by_key: HashMap<_, Vec<u32>> = HashMap::new();
+    for (ordinal, [.., part_number]) in (0..).zip(&kept) {
+        let whole_key = (Namespace::Codes, format!("{}{CODE_END}", part_number.concat()));
+        for key in [whole_key, (Namespace::PartialCodes, part_number[1].clone())] {
+            ordinals_by_key.entry(key).or_default().push(ordinal);
+        }
+    }
+    for ((namespace, key), expected) in ordinals_by_key {
+        // A whole key is followed by the hash of its spelling.
+        let terms = merged.find_terms(namespace, &key, namespace == Namespace::Codes);
+        let actual = read_locations(&merged, terms).into_iter().map(|(ordinal, ..)| ordinal);
+        assert_eq!(Vec::from_iter(actual), expected, "{namespace:?} {key:?}");
     }
 }
