@@ -4,88 +4,13 @@ use std::time::Duration;
 
 use lockstep_tasks::Command;
 
-use super::{HOST_COUNT, SMALL_BODY_BYTES, WAIT_TIMEOUT, list_links, run_cluster, run_scenario};
-use crate::config::{RUNTIME_DIRECTORY, create_peers, format_host_name};
+use super::{HOST_COUNT, SMALL_BODY_BYTES, list_links, run_cluster, run_scenario};
+use crate::config::format_host_name;
 use crate::environment::DiskImage;
-use crate::host::{Host, Outage};
 use crate::simulation::Simulation;
 
 /// Longer than the timeout after which a majority plus one voter is a quorum.
 const LONG_WAIT: Duration = Duration::from_secs(15);
-
-impl Simulation {
-    fn save_image(&self, index: usize) -> DiskImage {
-        let mut image = self.hosts[index].disk.lock_image().clone();
-        image.lose_power(&self.random);
-        image
-    }
-
-    /// Reboots the host from `image`, and leaves it stopped.
-    fn restore_image(&mut self, index: usize, image: DiskImage) {
-        self.crash_host(index);
-        self.replace_disk(index, image);
-    }
-
-    fn replace_disk(&mut self, index: usize, image: DiskImage) {
-        self.hosts[index].disk.lock_image().restore_image(image, RUNTIME_DIRECTORY);
-        self.hosts[index].was_damaged = true;
-    }
-
-    fn kill_process(&mut self, index: usize) {
-        let outage = Outage { loses_power: false, duration: WAIT_TIMEOUT };
-        self.hosts[index].stop_process(self.now, outage, &self.random);
-    }
-
-    fn is_verified(&self, index: usize) -> bool {
-        self.get_status(index).quorum.is_verified
-    }
-
-    fn get_waiting_status(&self, index: usize) -> String {
-        self.get_status(index).quorum.waiting_for.unwrap_or_default()
-    }
-
-    fn assert_no_leader(&mut self, duration: Duration) {
-        self.run_steps(duration, |simulation| assert_eq!(simulation.find_leader(), None));
-    }
-
-    /// Returns the time until a leader has finished a new task.
-    fn time_recovery(&mut self) -> Duration {
-        let duration = self.wait_until(|simulation| simulation.find_leader().is_some());
-        duration + self.time_completion(self.find_leader().unwrap())
-    }
-
-    fn wait_for_voters(&mut self, indexes: &[usize]) {
-        self.wait_until(|simulation| {
-            indexes.iter().all(|index| {
-                let Some(node) = simulation.hosts[*index].get_node() else { return false };
-                let view = node.consensus().get_view();
-                node.consensus().get_quorum_status().is_verified
-                    && view.members.len() == indexes.len()
-                    && view.voter_sets == [view.members.keys().copied().collect()]
-                    && view.is_voter(view.node_id)
-            })
-        });
-    }
-
-    /// Adds a host that joins through host 0.
-    fn add_joining_host(&mut self) {
-        let index = self.hosts.len();
-        let mut config = self.base_config.clone();
-        (config.name, config.peers) = (format_host_name(index), create_peers([index]));
-        config.join_addresses = vec![format_host_name(0)];
-        self.hosts.push(Host::new(index, config, self.now));
-        self.hosts[index].clock.advance_time(self.now);
-    }
-
-    /// Commits a task without `lagging`, then stops all hosts and rolls `rolled_back` back.
-    fn hide_task(&mut self, leader: usize, rolled_back: &[usize], lagging: &[usize]) {
-        let images: Vec<_> = rolled_back.iter().map(|index| self.save_image(*index)).collect();
-        lagging.iter().for_each(|index| self.kill_process(*index));
-        self.time_completion(leader);
-        (0..self.hosts.len()).for_each(|index| self.kill_process(index));
-        rolled_back.iter().zip(images).for_each(|(index, image)| self.restore_image(*index, image));
-    }
-}
 
 #[test]
 fn old_image_elects_no_leader_with_voters_that_missed_a_task() {

@@ -1,59 +1,9 @@
 //! Damaged, unreadable and wrong index state, also on all replicas at once, and crashing batches.
 
-use lockstep_cluster::replica::{ApplierPhase, ReplicaCounters};
+use lockstep_cluster::replica::ApplierPhase;
 
 use super::*;
-use crate::config::INDEX_DIRECTORY;
-use crate::engine::{IndexFault, find_durable_checkpoint};
-
-impl Simulation {
-    /// Waits until no replica could rebuild its index from the log.
-    fn wait_for_truncation(&mut self) {
-        self.wait_until(|simulation| {
-            (0..simulation.hosts.len()).all(|index| {
-                let is_truncated = |state: &lockstep_tasks::TaskState| {
-                    state.retention().floor == state.last_finished_position()
-                };
-                simulation.get_node(index).read_state(is_truncated)
-            })
-        });
-    }
-
-    /// Runs `cluster verify`, and returns the number of members that fail it.
-    fn count_failed_members(&mut self, index: usize) -> usize {
-        let results =
-            self.call_node(index, async |node| node.replica().scrubber.scrub_all_replicas().await);
-        results.values().filter(|result| result.is_err()).count()
-    }
-
-    fn set_index_fault(&self, index: usize, fault: Option<IndexFault>) {
-        self.get_process(index).engine.set_index_fault(fault);
-    }
-
-    fn get_counters(&self, index: usize) -> ReplicaCounters {
-        self.get_status(index).replica.counters
-    }
-
-    fn has_intact_checkpoint(&self, index: usize) -> bool {
-        find_durable_checkpoint(&self.hosts[index].disk.lock_image()).is_some()
-    }
-
-    fn flip_bit_in_file(&self, index: usize, file_number: usize) {
-        let mut image = self.hosts[index].disk.lock_image();
-        let paths = image.list_files(INDEX_DIRECTORY).map(|(path, _)| path.to_owned());
-        let path = paths.filter(|path| !path.ends_with("manifest")).nth(file_number);
-        image.flip_bit(&path.expect("the index has that many files"), &self.random);
-    }
-
-    /// Restarts all hosts with `fault`, before any loads its checkpoint.
-    fn restart_with_index_fault(&mut self, fault: IndexFault) {
-        for index in 0..self.hosts.len() {
-            self.hosts[index].stop_process(self.now, Outage::default(), &self.random);
-            self.hosts[index].index_fault = Some(fault);
-        }
-        self.wait_until(|simulation| simulation.hosts.iter().all(|host| host.process.is_some()));
-    }
-}
+use crate::engine::IndexFault;
 
 #[test]
 fn errors_on_all_replicas_withdraw_no_state() {

@@ -2,26 +2,7 @@
 
 use std::time::Duration;
 
-use lockstep_tasks::TaskState;
-
 use super::{HOST_COUNT, run_scenario};
-use crate::simulation::Simulation;
-
-impl Simulation {
-    fn get_cluster_version(&self, index: usize) -> u32 {
-        self.get_node(index).read_state(TaskState::cluster_version)
-    }
-
-    /// Restarts the host as a release that supports `version`, and completes a task on it.
-    fn change_release(&mut self, index: usize, version: u32) {
-        self.hosts[index].config.max_cluster_version = version;
-        self.hosts[index].request_shutdown();
-        self.wait_until(|simulation| simulation.hosts[index].process.is_none());
-        self.start_hosts(&[index]);
-        self.time_completion(index);
-        self.run_steps(Duration::from_secs(1), |_| {});
-    }
-}
 
 #[test]
 fn cluster_version_rises_only_when_every_member_supports_it() {

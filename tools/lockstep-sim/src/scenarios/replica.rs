@@ -6,77 +6,9 @@ use lockstep_types::ErrorCode;
 
 use super::*;
 use crate::engine::ReadFault;
-use crate::model_search::{Answer, SearchResult};
-use crate::searches::start_search;
+use crate::model_search::Answer;
 
 const FRESH: ReadOptions = ReadOptions { mode: ReadMode::Fresh, min_task: None };
-
-impl Simulation {
-    pub(super) fn run_for_millis(&mut self, milliseconds: u64) {
-        self.run_steps(Duration::from_millis(milliseconds), |_| {});
-    }
-
-    fn search_with(&mut self, index: usize, options: ReadOptions) -> SearchResult {
-        let result = start_search(self, &self.hosts[index], options);
-        self.wait_until(|_| result.get().is_some());
-        result.wait().clone()
-    }
-
-    fn search(&mut self, index: usize) -> SearchResult {
-        self.search_with(index, ReadOptions::default())
-    }
-
-    /// Sends a search to `index` at every step for `milliseconds`, and returns the results.
-    fn search_continuously(&mut self, index: usize, milliseconds: u64) -> Vec<SearchResult> {
-        let mut results = Vec::new();
-        self.run_steps(Duration::from_millis(milliseconds), |simulation| {
-            if simulation.hosts[index].get_node().is_some() {
-                results.push(start_search(
-                    simulation,
-                    &simulation.hosts[index],
-                    Default::default(),
-                ));
-            }
-        });
-        self.wait_until(|_| results.iter().all(|result| result.get().is_some()));
-        assert!(!results.is_empty());
-        results.iter().map(|result| result.wait().clone()).collect()
-    }
-
-    pub(super) fn assert_fresh_searches(&mut self, index: usize, milliseconds: u64) {
-        for result in self.search_continuously(index, milliseconds) {
-            assert!(matches!(result, Ok(Answer { is_stale: false, .. })), "{result:?}");
-        }
-    }
-
-    pub(super) fn is_fresh(&self, index: usize) -> bool {
-        self.hosts[index].get_node().is_some_and(|node| node.replica().leases.is_fresh())
-    }
-
-    fn count_published_tasks(&self, index: usize) -> u64 {
-        let version = self.get_process(index).engine.get_version();
-        version.map_or(0, |version| version.records.len() as u64)
-    }
-
-    fn pause_host(&mut self, index: usize, milliseconds: u64) {
-        let duration = Duration::from_millis(milliseconds);
-        self.hosts[index].resume_at = self.now + duration;
-        self.hosts[index].process.as_mut().expect("the process is running").skipped_time +=
-            duration;
-    }
-
-    /// Stalls the applier of `index` until it has lost its lease.
-    fn revoke_lease(&mut self, leader: usize, index: usize) {
-        self.get_process(index).engine.set_batches_stalled(true);
-        self.time_completion(leader);
-        self.wait_until(|simulation| !simulation.is_fresh(index));
-    }
-
-    fn get_condition(&self, leader: usize, index: usize) -> Option<MemberCondition> {
-        let status = self.get_node(leader).replica().inspector.get_status();
-        status.impaired_members.get(&self.hosts[index].config.name).copied()
-    }
-}
 
 #[test]
 fn stalled_replica_delays_no_task_and_forwards_its_searches() {

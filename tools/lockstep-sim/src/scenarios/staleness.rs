@@ -7,18 +7,6 @@ use crate::workload::start_write;
 
 const DAY_MICROS: i64 = 86_400_000_000;
 
-impl Simulation {
-    /// Restarts `index` at its checkpoint with a stalled applier, so that it estimates its staleness.
-    fn start_stalled_host(&mut self, index: usize) -> Duration {
-        self.start_hosts(&[index]);
-        self.get_process(index).engine.set_batches_stalled(true);
-        self.run_for_millis(2000);
-        let status = self.get_status(index).replica;
-        assert_eq!((status.last_applied_task_uid, status.has_lease), (Some(0), false));
-        Duration::from_millis(status.staleness_ms)
-    }
-}
-
 #[test]
 fn fast_clock_of_the_leader_expires_no_pin() {
     run_scenario(|simulation, leader, followers| {

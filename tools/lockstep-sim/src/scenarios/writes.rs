@@ -1,126 +1,21 @@
 //! The order of writes, their refusal, and their timestamps.
 
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::StreamExt;
-use lockstep_cluster::{HeldTask, TaskRequest};
+use lockstep_cluster::TaskRequest;
 use lockstep_runtime::Clock;
-use lockstep_tasks::{ApiKey, ApiKeyChange, TaskOperation, TaskSummary};
-use lockstep_types::{ErrorCode, IndexOperation, TaskUid};
+use lockstep_tasks::{ApiKey, ApiKeyChange};
+use lockstep_types::ErrorCode;
 
+use super::client_operations::{SMALL_BYTES, create_request};
 use super::{LEASE_DURATION, WRITE_DURATION, run_cluster, run_scenario};
-use crate::checker::Write;
-use crate::engine::PAYLOAD_MARKER;
 use crate::engine::PreparationFault;
 use crate::simulation::Simulation;
-use crate::workload::{VALID_INDEX, create_document_write};
 
-const SMALL_BYTES: usize = 20;
 const MEDIUM_BYTES: usize = 100_000;
 const FEED_BYTES: usize = 3_000_000;
 const LARGE_BYTES: usize = 8 << 20;
-
-type Response = Arc<OnceLock<Result<TaskSummary, ErrorCode>>>;
-
-fn create_request() -> TaskRequest {
-    TaskRequest::new(create_document_write(VALID_INDEX))
-}
-
-impl Simulation {
-    /// Sends a write of the document `document_id` to the host `index`.
-    fn send_request(
-        &self,
-        index: usize,
-        request: TaskRequest,
-        document_id: u64,
-        body_bytes: usize,
-    ) -> Response {
-        let mut body = format!("{PAYLOAD_MARKER}{document_id}").into_bytes();
-        body.resize(body_bytes, b' ');
-        let writes = &mut self.checker.lock().writes;
-        let write_id = writes.add_write(|write_id| {
-            let request = TaskRequest { custom_metadata: Some(write_id.to_string()), ..request };
-            Write::new(request, Some(body.into()))
-        });
-        let (request, body) = writes.begin_attempt(write_id);
-        self.submit_request(index, request, body)
-    }
-
-    fn submit_request(&self, index: usize, request: TaskRequest, body: Option<Bytes>) -> Response {
-        let response = Response::default();
-        let slot = response.clone();
-        self.hosts[index].spawn_operation(|node| async move {
-            let body = futures::stream::iter(body.map(Ok)).boxed();
-            let result = node.submit_task(request, Some(body), || None).await;
-            drop(slot.set(result.map_err(|error| error.code)));
-        });
-        response
-    }
-
-    fn wait_for_uid(&mut self, response: &Response) -> Result<TaskUid, ErrorCode> {
-        self.wait_until(|_| response.get().is_some());
-        response.wait().clone().map(|task| task.uid)
-    }
-
-    fn run_request(
-        &mut self,
-        index: usize,
-        request: TaskRequest,
-        body_bytes: usize,
-    ) -> Result<TaskUid, ErrorCode> {
-        let response = self.send_request(index, request, 0, body_bytes);
-        self.wait_for_uid(&response)
-    }
-
-    fn wait_for_queue_length(&mut self, index: usize, expected: usize) -> Duration {
-        self.wait_until(|simulation| {
-            simulation.get_node(index).read_state(|state| state.queued_writes().len()) == expected
-        })
-    }
-
-    /// Queues a deletion of all documents, which blocks every later write.
-    fn hold_deletion(&mut self, index: usize) -> HeldTask {
-        let operation = IndexOperation::DeleteAllDocuments { index_uid: VALID_INDEX.into() };
-        let mut request = TaskRequest::new(TaskOperation::Index(operation));
-        let write = Write::new(request.clone(), None);
-        request.custom_metadata = Some(self.checker.lock().writes.add_write(|_| write).to_string());
-        let index_uids = vec![VALID_INDEX.to_owned()];
-        self.call_node(index, |node| async move { node.hold_task(request, index_uids, None).await })
-            .unwrap()
-    }
-
-    fn suspend_host(&mut self, index: usize, duration: Duration) {
-        self.hosts[index].resume_at = self.now + duration;
-        self.hosts[index].process.as_mut().expect("it is running").skipped_time += duration;
-    }
-
-    /// Makes every preparation take a lease period, and queues a settings change.
-    fn start_slow_settings_change(&mut self, leader: usize) -> Response {
-        (0..self.hosts.len())
-            .for_each(|index| self.get_process(index).engine.set_batches_stalled(true));
-        assert_eq!(self.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
-        let operation = IndexOperation::UpdateSettings {
-            index_uid: VALID_INDEX.into(),
-            allow_index_creation: true,
-        };
-        let response = self.send_request(
-            leader,
-            TaskRequest::new(TaskOperation::Index(operation)),
-            2,
-            SMALL_BYTES,
-        );
-        self.wait_for_queue_length(leader, 1);
-        response
-    }
-
-    fn assert_task_count_stays(&mut self, expected: u64) {
-        self.run_steps(Duration::from_secs(5), |_| {});
-        assert_eq!(self.checker.lock().get_task_count(), expected);
-    }
-}
 
 #[test]
 fn only_a_write_to_the_same_document_waits_for_a_feed() {

@@ -1,0 +1,194 @@
+//! The writes and searches of scenarios, and the delays that they meet.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use lockstep_cluster::read::ReadOptions;
+use lockstep_cluster::replica::MemberCondition;
+use lockstep_cluster::{HeldTask, TaskRequest};
+use lockstep_tasks::{TaskOperation, TaskSummary};
+use lockstep_types::{ErrorCode, IndexOperation, TaskUid};
+
+use crate::checker::Write;
+use crate::engine::PAYLOAD_MARKER;
+use crate::model_search::{Answer, SearchResult};
+use crate::searches::start_search;
+use crate::simulation::Simulation;
+use crate::workload::{VALID_INDEX, create_document_write};
+
+pub(super) const SMALL_BYTES: usize = 20;
+
+pub(super) type Response = Arc<OnceLock<Result<TaskSummary, ErrorCode>>>;
+
+pub(super) fn create_request() -> TaskRequest {
+    TaskRequest::new(create_document_write(VALID_INDEX))
+}
+
+impl Simulation {
+    /// Sends a write of the document `document_id` to the host `index`.
+    pub(super) fn send_request(
+        &self,
+        index: usize,
+        request: TaskRequest,
+        document_id: u64,
+        body_bytes: usize,
+    ) -> Response {
+        let mut body = format!("{PAYLOAD_MARKER}{document_id}").into_bytes();
+        body.resize(body_bytes, b' ');
+        let writes = &mut self.checker.lock().writes;
+        let write_id = writes.add_write(|write_id| {
+            let request = TaskRequest { custom_metadata: Some(write_id.to_string()), ..request };
+            Write::new(request, Some(body.into()))
+        });
+        let (request, body) = writes.begin_attempt(write_id);
+        self.submit_request(index, request, body)
+    }
+
+    pub(super) fn submit_request(
+        &self,
+        index: usize,
+        request: TaskRequest,
+        body: Option<Bytes>,
+    ) -> Response {
+        let response = Response::default();
+        let slot = response.clone();
+        self.hosts[index].spawn_operation(|node| async move {
+            let body = futures::stream::iter(body.map(Ok)).boxed();
+            let result = node.submit_task(request, Some(body), || None).await;
+            drop(slot.set(result.map_err(|error| error.code)));
+        });
+        response
+    }
+
+    pub(super) fn wait_for_uid(&mut self, response: &Response) -> Result<TaskUid, ErrorCode> {
+        self.wait_until(|_| response.get().is_some());
+        response.wait().clone().map(|task| task.uid)
+    }
+
+    pub(super) fn run_request(
+        &mut self,
+        index: usize,
+        request: TaskRequest,
+        body_bytes: usize,
+    ) -> Result<TaskUid, ErrorCode> {
+        let response = self.send_request(index, request, 0, body_bytes);
+        self.wait_for_uid(&response)
+    }
+
+    pub(super) fn wait_for_queue_length(&mut self, index: usize, expected: usize) -> Duration {
+        self.wait_until(|simulation| {
+            simulation.get_node(index).read_state(|state| state.queued_writes().len()) == expected
+        })
+    }
+
+    /// Queues a deletion of all documents, which blocks every later write.
+    pub(super) fn hold_deletion(&mut self, index: usize) -> HeldTask {
+        let operation = IndexOperation::DeleteAllDocuments { index_uid: VALID_INDEX.into() };
+        let mut request = TaskRequest::new(TaskOperation::Index(operation));
+        let write = Write::new(request.clone(), None);
+        request.custom_metadata = Some(self.checker.lock().writes.add_write(|_| write).to_string());
+        let index_uids = vec![VALID_INDEX.to_owned()];
+        self.call_node(index, |node| async move { node.hold_task(request, index_uids, None).await })
+            .unwrap()
+    }
+
+    pub(super) fn suspend_host(&mut self, index: usize, duration: Duration) {
+        self.hosts[index].resume_at = self.now + duration;
+        self.hosts[index].process.as_mut().expect("it is running").skipped_time += duration;
+    }
+
+    /// Makes every preparation take a lease period, and queues a settings change.
+    pub(super) fn start_slow_settings_change(&mut self, leader: usize) -> Response {
+        (0..self.hosts.len())
+            .for_each(|index| self.get_process(index).engine.set_batches_stalled(true));
+        assert_eq!(self.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        let operation = IndexOperation::UpdateSettings {
+            index_uid: VALID_INDEX.into(),
+            allow_index_creation: true,
+        };
+        let response = self.send_request(
+            leader,
+            TaskRequest::new(TaskOperation::Index(operation)),
+            2,
+            SMALL_BYTES,
+        );
+        self.wait_for_queue_length(leader, 1);
+        response
+    }
+
+    pub(super) fn assert_task_count_stays(&mut self, expected: u64) {
+        self.run_steps(Duration::from_secs(5), |_| {});
+        assert_eq!(self.checker.lock().get_task_count(), expected);
+    }
+
+    pub(super) fn run_for_millis(&mut self, milliseconds: u64) {
+        self.run_steps(Duration::from_millis(milliseconds), |_| {});
+    }
+
+    pub(super) fn search_with(&mut self, index: usize, options: ReadOptions) -> SearchResult {
+        let result = start_search(self, &self.hosts[index], options);
+        self.wait_until(|_| result.get().is_some());
+        result.wait().clone()
+    }
+
+    pub(super) fn search(&mut self, index: usize) -> SearchResult {
+        self.search_with(index, ReadOptions::default())
+    }
+
+    /// Sends a search to `index` at every step for `milliseconds`, and returns the results.
+    pub(super) fn search_continuously(
+        &mut self,
+        index: usize,
+        milliseconds: u64,
+    ) -> Vec<SearchResult> {
+        let mut results = Vec::new();
+        self.run_steps(Duration::from_millis(milliseconds), |simulation| {
+            if simulation.hosts[index].get_node().is_some() {
+                results.push(start_search(
+                    simulation,
+                    &simulation.hosts[index],
+                    Default::default(),
+                ));
+            }
+        });
+        self.wait_until(|_| results.iter().all(|result| result.get().is_some()));
+        assert!(!results.is_empty());
+        results.iter().map(|result| result.wait().clone()).collect()
+    }
+
+    pub(super) fn assert_fresh_searches(&mut self, index: usize, milliseconds: u64) {
+        for result in self.search_continuously(index, milliseconds) {
+            assert!(matches!(result, Ok(Answer { is_stale: false, .. })), "{result:?}");
+        }
+    }
+
+    pub(super) fn is_fresh(&self, index: usize) -> bool {
+        self.hosts[index].get_node().is_some_and(|node| node.replica().leases.is_fresh())
+    }
+
+    pub(super) fn count_published_tasks(&self, index: usize) -> u64 {
+        let version = self.get_process(index).engine.get_version();
+        version.map_or(0, |version| version.records.len() as u64)
+    }
+
+    pub(super) fn pause_host(&mut self, index: usize, milliseconds: u64) {
+        let duration = Duration::from_millis(milliseconds);
+        self.hosts[index].resume_at = self.now + duration;
+        self.hosts[index].process.as_mut().expect("the process is running").skipped_time +=
+            duration;
+    }
+
+    /// Stalls the applier of `index` until it has lost its lease.
+    pub(super) fn revoke_lease(&mut self, leader: usize, index: usize) {
+        self.get_process(index).engine.set_batches_stalled(true);
+        self.time_completion(leader);
+        self.wait_until(|simulation| !simulation.is_fresh(index));
+    }
+
+    pub(super) fn get_condition(&self, leader: usize, index: usize) -> Option<MemberCondition> {
+        let status = self.get_node(leader).replica().inspector.get_status();
+        status.impaired_members.get(&self.hosts[index].config.name).copied()
+    }
+}
