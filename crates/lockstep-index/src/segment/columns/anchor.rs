@@ -9,16 +9,12 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
+use super::Column;
+use super::anchor_store::{AnchorKey, CountTable};
 use super::count::adjust_counts;
-use super::{CacheKey, Column};
 use crate::SegmentView;
-use crate::cache::SectionCache;
 use crate::segment::LiveSetId;
 use crate::text::TermDocuments;
-
-/// Memory requests, in bytes per document of the segment.
-const LIVE_COUNT_BYTES: u64 = 1;
-const TABLE_BYTES: u64 = 23;
 
 /// Counting this many documents anew costs about as much as reading one ordinal of the delete log.
 const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
@@ -26,14 +22,6 @@ const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
 /// Smaller sets are quick to count, and rarely repeat.
 const MIN_MEMBER_COUNT: u64 = 512;
 const MAX_DOCUMENTS_PER_MEMBER: u64 = 1024;
-
-/// Equal keys must denote equal sets for as long as the segment's columns live.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum AnchorKey {
-    AllDocuments,
-    Terms { section_id: u64, terms: u128 },
-    Hash(CacheKey),
-}
 
 #[derive(Clone)]
 pub(crate) enum AnchorDocuments {
@@ -57,20 +45,6 @@ impl Deref for AnchorDocuments {
 pub(crate) struct Anchor {
     pub key: AnchorKey,
     pub documents: AnchorDocuments,
-}
-
-/// Each entry is exact for the live set that it names.
-#[derive(Default)]
-pub(super) struct AnchorStore {
-    live_counts: SectionCache<AnchorKey, (LiveSetId, u64), LIVE_COUNT_BYTES>,
-    /// By anchor and column offset.
-    tables: SectionCache<(AnchorKey, usize), CountTable, TABLE_BYTES>,
-}
-
-pub(super) struct CountTable {
-    live_set_id: LiveSetId,
-    /// By code.
-    pub counts: Vec<u32>,
 }
 
 impl Anchor {

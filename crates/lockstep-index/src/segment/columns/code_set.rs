@@ -3,72 +3,28 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use itertools::{Either, Itertools};
+use itertools::Either;
 use smallvec::SmallVec;
 
-use super::{CacheKey, Column};
-
-/// A set is a bitset if that has at most this many words per range. A binary search in many ranges
-/// mispredicts most of its branches, and no set takes more than one bit per code.
-const MAX_WORDS_PER_RANGE: usize = 32;
-const MIN_BITSET_RANGE_COUNT: usize = 3;
+use super::CacheKey;
 
 #[derive(Debug, Default)]
 pub(crate) struct CodeSet {
     /// Ascending, disjoint and non-adjacent. Empty if `bitset` is not.
-    ranges: SmallVec<[Range<u32>; 2]>,
-    bitset: Vec<u64>,
+    pub(super) ranges: SmallVec<[Range<u32>; 2]>,
+    pub(super) bitset: Vec<u64>,
     /// From the smallest code to the largest.
-    bounds: Range<u32>,
-    range_count: usize,
+    pub(super) bounds: Range<u32>,
+    pub(super) range_count: usize,
     /// An upper bound on the number of documents that have one of the codes.
     pub posting_count: usize,
     /// Present if the set, and the documents that it matches, are worth caching.
     pub(super) key: Option<CacheKey>,
     /// The work that searches have spent because those documents were not cached.
-    spent_cost: AtomicUsize,
+    pub(super) spent_cost: AtomicUsize,
 }
 
 impl CodeSet {
-    pub fn new(column: &Column, ranges: impl IntoIterator<Item = Range<u32>>) -> Self {
-        let ranges = ranges.into_iter().filter(|range| !range.is_empty());
-        let mut ranges: SmallVec<[_; 4]> = ranges.collect();
-        ranges.sort_unstable_by_key(|range| range.start);
-        Self::from_sorted(column, ranges)
-    }
-
-    /// Even an empty interval keeps its position, as its bounds.
-    pub fn from_interval(column: &Column, codes: Range<u32>) -> Self {
-        Self { bounds: codes.clone(), ..Self::from_sorted(column, [codes]) }
-    }
-
-    /// The starts of `ranges` must ascend.
-    pub fn from_sorted(column: &Column, ranges: impl IntoIterator<Item = Range<u32>>) -> Self {
-        let word_count = column.get_code_count().div_ceil(64) as usize;
-        let ranges =
-            ranges.into_iter().filter(|range| !range.is_empty()).coalesce(|left, right| {
-                if right.start <= left.end {
-                    Ok(left.start..left.end.max(right.end))
-                } else {
-                    Err((left, right))
-                }
-            });
-        let mut set = Self::default();
-        for range in ranges {
-            let start = if set.range_count == 0 { range.start } else { set.bounds.start };
-            set.bounds = start..range.end;
-            set.range_count += 1;
-            set.posting_count += column.count_postings(range.clone());
-            set.ranges.push(range);
-            if set.range_count >= MIN_BITSET_RANGE_COUNT.max(word_count / MAX_WORDS_PER_RANGE) {
-                set.bitset.resize(word_count, 0);
-                set.ranges.drain(..).for_each(|range| set_bit_range(&mut set.bitset, range));
-            }
-        }
-        set.ranges.shrink_to_fit();
-        set
-    }
-
     pub(super) fn with_key(self, key: CacheKey) -> Self {
         Self { key: Some(key), ..self }
     }
@@ -124,13 +80,5 @@ impl CodeSet {
         }
         self.bounds.contains(&code)
             && self.ranges[self.ranges.partition_point(|range| range.end <= code)].start <= code
-    }
-}
-
-fn set_bit_range(words: &mut [u64], Range { mut start, end }: Range<u32>) {
-    while start < end {
-        let length = (end - start).min(64 - start % 64);
-        words[start as usize / 64] |= u64::MAX >> (64 - length) << (start % 64);
-        start += length;
     }
 }

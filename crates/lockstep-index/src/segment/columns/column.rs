@@ -10,8 +10,8 @@ use croaring::{Bitmap, Portable};
 
 use super::column_cache::MatchingDocuments;
 use super::forward::ForwardArray;
-use super::layout::{ColumnLayout, FIRST_VALUE_CODE, TimestampLayout};
-use super::string_table::LazyStringTable;
+use super::layout::{ColumnKind, ColumnLayout, FIRST_VALUE_CODE, TimestampLayout};
+use super::table::ColumnRecord;
 use super::value::EMPTY_TEXT;
 use super::{
     CacheKey, CodeSet, ColumnValue, Columns, Number, Table, ValueKey, normalize_facet_text,
@@ -20,13 +20,6 @@ use crate::cache::estimate_bitmap_bytes;
 use crate::rank_directory::RankDirectory;
 use lockstep_codec::encoding::prefetch_line;
 use lockstep_codec::packed::{find_partition_point, read_u64};
-
-pub(super) struct ColumnRecord {
-    /// The start of the column, which identifies it in its section.
-    pub offset: usize,
-    pub layout: ColumnLayout,
-    pub string_table: LazyStringTable,
-}
 
 #[derive(Clone)]
 pub(super) enum RecordHandle<'a> {
@@ -54,6 +47,20 @@ pub(crate) struct Column<'a> {
     pub(super) record: RecordHandle<'a>,
     /// The ordinals of the rows of a sparse forward array, if a layer has the same ones.
     pub(super) row_directory: Option<&'a RankDirectory>,
+}
+
+impl<'a> Table<'a> {
+    pub fn find_column(&self, kind: ColumnKind, path: &str) -> Option<Column<'a>> {
+        if let (ColumnKind::Values, Some(records)) = (kind, self.decoded_records) {
+            return Some(Column::new(self.owner, RecordHandle::Borrowed(records.get(path)?)));
+        }
+        let (index, found_path) = self.iterate_paths(kind, path).next()?;
+        (found_path == path).then(|| self.get_column(kind, index))
+    }
+
+    pub(super) fn get_column(&self, kind: ColumnKind, index: u32) -> Column<'a> {
+        Column::new(self.owner, RecordHandle::Owned(Arc::new(self.decode_record(kind, index))))
+    }
 }
 
 /// The dictionary.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::anchor::AnchorStore;
+use super::anchor_store::AnchorStore;
 use super::rows::RowSetCache;
 use super::{CacheKey, CodeSet};
 use crate::cache::{SectionCache, estimate_bitmap_bytes};

@@ -8,11 +8,12 @@
 
 use std::ops::Range;
 
-use super::BATCH_SIZE;
 use super::layout::{ForwardLayout, MISSING_CODE};
 use crate::rank_directory::RankDirectory;
 use lockstep_codec::packed::{PackedArray, find_partition_point};
 
+/// Ordinals are decoded from bitmaps in batches of this size.
+pub(crate) const BATCH_SIZE: usize = 512;
 /// The rows of this many ordinals of a sparse column are found before their slots are read.
 const SPARSE_BATCH_SIZE: usize = 128;
 

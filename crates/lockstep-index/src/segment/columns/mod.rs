@@ -12,7 +12,9 @@
 //! answers do not depend on the segment layout.
 
 mod anchor;
+mod anchor_store;
 mod cache_key;
+mod code_ranges;
 mod code_set;
 mod column;
 mod column_cache;
@@ -31,14 +33,15 @@ pub(crate) mod rows;
 mod select;
 mod sort;
 mod sort_key;
+mod string_lookup;
 mod string_table;
 mod table;
 mod top;
 mod value;
 mod write;
 
-pub use anchor::AnchorKey;
 pub(crate) use anchor::{Anchor, AnchorDocuments};
+pub use anchor_store::AnchorKey;
 pub use cache_key::CacheKey;
 pub(crate) use code_set::CodeSet;
 pub(crate) use column::Column;
@@ -47,16 +50,17 @@ use facet_counts::ColumnCounts;
 pub use facet_counts::{FacetCounts, ValueCount};
 pub use field::{FieldView, list_column_paths};
 pub(crate) use field::{RunCodes, Scope};
+pub(crate) use forward::BATCH_SIZE;
 pub use interner::ValueInterner;
 pub(crate) use layout::ColumnKind;
 pub use match_set::MatchSet;
 pub use overlay::ColumnOverlay;
 pub(crate) use overlay::{CompactedLayers, merge_columns};
 pub use rows::MatchOutputs;
-pub(crate) use select::{BATCH_SIZE, compact_ordinals, filter_bitmap, visit_batches};
+pub(crate) use select::{compact_ordinals, filter_bitmap, visit_batches};
 pub use sort::{SortBound, TopSelection};
 pub use sort_key::{SortDirection, SortKey};
-pub(crate) use string_table::find_equal_strings;
+pub(crate) use string_lookup::find_equal_strings;
 pub use table::Columns;
 pub(crate) use table::Table;
 pub use top::select_top_documents;

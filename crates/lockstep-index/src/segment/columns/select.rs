@@ -8,11 +8,9 @@ use lockstep_codec::bitsets::set_bits;
 
 use super::column::Postings;
 use super::layout::{OTHER_CODE, QuantileLayout};
-use super::{CodeSet, Column};
+use super::{BATCH_SIZE, CodeSet, Column};
 use crate::text::DocumentSetBuilder;
 
-/// Ordinals are decoded from bitmaps in batches of this size.
-pub(crate) const BATCH_SIZE: usize = 512;
 /// At most this many ordinals are decoded at once, so that they stay in the level 2 cache.
 const MAX_DECODED_ORDINALS: u32 = 1 << 16;
 /// Building a bitmap through a bitset costs about one document probe per this many ordinals.

@@ -1,21 +1,26 @@
 //! Opens a column section and finds its columns by path.
 
 use std::io;
-use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use super::Column;
-use super::column::{ColumnRecord, RecordHandle};
 use super::column_cache::ColumnCaches;
-use super::layout::{ColumnKind, SectionLayout, TableLayout};
+use super::layout::{ColumnKind, ColumnLayout, SectionLayout, TableLayout};
 use super::rows::RowTableLayout;
+use super::string_table::LazyStringTable;
 use crate::Blob;
 use crate::storage::create_corruption_error;
 use lockstep_codec::packed::find_partition_point;
 
 /// The records of a table with more columns are decoded at each use.
 const MAX_DECODED_COLUMN_COUNT: u32 = 256;
+
+pub(super) struct ColumnRecord {
+    /// The start of the column, which identifies it in its section.
+    pub offset: usize,
+    pub layout: ColumnLayout,
+    pub string_table: LazyStringTable,
+}
 
 /// The column section of a segment or of an overlay layer.
 pub struct Columns {
@@ -53,9 +58,9 @@ impl Columns {
 /// Columns over one range of ordinals: the documents of a section, or the elements of a column.
 #[derive(Clone, Copy)]
 pub(crate) struct Table<'a> {
-    owner: &'a Columns,
+    pub(super) owner: &'a Columns,
     layout: TableLayout,
-    decoded_records: Option<&'a HashMap<Box<str>, ColumnRecord>>,
+    pub(super) decoded_records: Option<&'a HashMap<Box<str>, ColumnRecord>>,
 }
 
 impl<'a> Table<'a> {
@@ -66,14 +71,6 @@ impl<'a> Table<'a> {
     /// The exclusive upper bound of ordinals.
     pub fn get_document_count(&self) -> u32 {
         self.layout.document_count
-    }
-
-    pub fn find_column(&self, kind: ColumnKind, path: &str) -> Option<Column<'a>> {
-        if let (ColumnKind::Values, Some(records)) = (kind, self.decoded_records) {
-            return Some(Column::new(self.owner, RecordHandle::Borrowed(records.get(path)?)));
-        }
-        let (index, found_path) = self.iterate_paths(kind, path).next()?;
-        (found_path == path).then(|| self.get_column(kind, index))
     }
 
     /// Iterates over the paths that start with `prefix` in ascending order, with their indexes.
@@ -89,10 +86,6 @@ impl<'a> Table<'a> {
             .take_while(move |(_, path)| path.starts_with(prefix))
     }
 
-    pub(super) fn get_column(&self, kind: ColumnKind, index: u32) -> Column<'a> {
-        Column::new(self.owner, RecordHandle::Owned(Arc::new(self.decode_record(kind, index))))
-    }
-
     pub(super) fn count_columns(&self, kind: ColumnKind) -> u32 {
         self.layout.directories[kind as usize].length as u32
     }
@@ -106,7 +99,7 @@ impl<'a> Table<'a> {
         postcard::from_bytes(record).expect("a column record starts with its path")
     }
 
-    fn decode_record(&self, kind: ColumnKind, index: u32) -> ColumnRecord {
+    pub(super) fn decode_record(&self, kind: ColumnKind, index: u32) -> ColumnRecord {
         let offset = self.get_record_offset(kind, index);
         let (_, length, layout): (&str, usize, _) =
             postcard::from_bytes(&self.owner.section[offset..]).expect("a column record is valid");
