@@ -83,6 +83,16 @@ fn a_nested_primary_key_keeps_one_value_in_any_spelling() {
 }
 
 #[test]
+fn an_update_that_would_remove_a_nested_primary_key_fails() {
+    let stored = json!({ "part": { "maker": { "number": "A1" } } });
+    let update = json!({ "part.maker.number": "A1", "part.maker": { "name": "Bosch" } });
+    assert_eq!(
+        update_document("part.maker.number", stored, update),
+        Err(ErrorCode::InvalidDocumentUpdate)
+    );
+}
+
+#[test]
 fn a_csv_header_in_another_case_is_refused() {
     let engine = TestEngine::new();
     engine.apply_task(Task::update_settings(json!({ "sortableAttributes": ["stock"] })));

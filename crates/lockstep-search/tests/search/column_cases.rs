@@ -204,10 +204,10 @@ fn a_deletion_refuses_empty_groups_and_negations_of_absent_attributes() {
 
 #[test]
 fn a_wildcard_facet_omits_hidden_attributes_and_those_of_other_tenants() {
-    let settings = json!({"filterableAttributes": ["shop", "prices", "cost"], "displayedAttributes": ["shop", "prices"]});
+    let settings = json!({"filterableAttributes": ["shop", "prices", "cost", "rebate"], "displayedAttributes": ["shop", "prices", "rebate"]});
     let documents = json!([
         {"id": 1, "shop": 1, "prices": {"own": 5}, "cost": 3},
-        {"id": 2, "shop": 2, "prices": {"other": 7}, "cost": 4},
+        {"id": 2, "shop": 2, "prices": {"other": 7}, "cost": 4, "rebate": 1},
     ]);
     let engine = TestEngine::with_index(settings, documents);
     let mut request = SearchRequest::from_json(br#"{"facets": ["*"]}"#).unwrap();
@@ -215,7 +215,7 @@ fn a_wildcard_facet_omits_hidden_attributes_and_those_of_other_tenants() {
         let response = engine.run_parsed_search(request).unwrap();
         response["facetDistribution"].as_object().unwrap().keys().join(" ")
     };
-    assert_eq!(list_facets(&request), "prices prices.other prices.own shop");
+    assert_eq!(list_facets(&request), "prices prices.other prices.own rebate shop");
     let restrictions = Restrictions::new(Some(&json!("shop = 1")), Default::default());
     request.apply_restrictions(restrictions.unwrap()).unwrap();
     assert_eq!(list_facets(&request), "prices prices.own shop");
@@ -234,12 +234,12 @@ fn merged_facets_count_values_that_no_index_would_list() {
             documents.collect(),
         );
     }
-    let federation = json!({"facetsByIndex": {"a": ["brand"], "b": ["brand"]}, "mergeFacets": {"maxValuesPerFacet": 2}});
-    let body = json!({"federation": federation, "queries": [{"indexUid": "a"}, {"indexUid": "b"}]});
-    assert_eq!(
-        engine.run_multi_search(body).unwrap()["facetDistribution"]["brand"],
-        json!({"v": 4, "a": 3})
-    );
+    for (limit, expected) in [(1, json!({"v": 4})), (2, json!({"v": 4, "a": 3}))] {
+        let federation = json!({"facetsByIndex": {"a": ["brand"], "b": ["brand"]}, "mergeFacets": {"maxValuesPerFacet": limit}});
+        let body =
+            json!({"federation": federation, "queries": [{"indexUid": "a"}, {"indexUid": "b"}]});
+        assert_eq!(engine.run_multi_search(body).unwrap()["facetDistribution"]["brand"], expected);
+    }
 }
 
 /// 120,000 keys exceed the memory of one chunk, and the number of columns that are kept decoded.

@@ -205,7 +205,8 @@ fn words_match_across_many_fields() {
 
 #[test]
 fn a_sorted_search_returns_each_document_once_after_a_deletion() {
-    let get_price = |id: u64| id * 7919 % 20_011;
+    // The first documents are the cheapest, so a restarted scan meets them again.
+    let get_price = |id: u64| if id < 3 { id } else { id * 7919 % 20_011 };
     let is_best = |id: u64| id >= 10_000 && id.is_multiple_of(250);
     let documents = (0..20_000).map(|id| {
         let name = if is_best(id) { "pad" } else { "rotor" };
@@ -218,4 +219,9 @@ fn a_sorted_search_returns_each_document_once_after_a_deletion() {
     let mut expected: Vec<u64> = (0..20_000).filter(|&id| is_best(id)).collect();
     expected.sort_by_key(|&id| get_price(id));
     assert_eq!(engine.search_ids(json!({"q": "pad", "sort": ["price:asc"]})), expected[..20]);
+
+    // Equally relevant matches let the sort bound restart the scan after it has collected hits.
+    let mut expected: Vec<u64> = (1..20_000).filter(|&id| !is_best(id)).collect();
+    expected.sort_by_key(|&id| get_price(id));
+    assert_eq!(engine.search_ids(json!({"q": "rotor", "sort": ["price:asc"]})), expected[..20]);
 }
