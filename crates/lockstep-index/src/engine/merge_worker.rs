@@ -11,7 +11,7 @@ use lockstep_types::EngineError;
 use rayon::ThreadPool;
 
 use super::maintenance::SPARE_TIME_TIMEOUT;
-use super::preparations::PreparationCache;
+use super::preparations::{PREPARATION_LIFETIME, PreparationCache};
 use crate::catch_failures;
 use crate::merge::{MergeJob, MergeOutputs, MergeScheduler};
 use crate::priority::{PoolThreads, create_nice_pool, has_spare_cpu_time};
@@ -27,9 +27,6 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 const STARVATION_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-/// Longest delay of a finished large merge by the preparations that its installation would slow.
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A finished merge also waits for the preparations that begin within this time.
 const PREPARATION_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -159,9 +156,11 @@ impl StarvationWatchdog {
 }
 
 /// A merge moves documents, and a prepared write redoes the moved ones when it is applied.
+/// A prepared settings change reindexes the whole merged segment, so the wait must not end earlier
+/// than the preparation does.
 fn wait_for_preparations(job: &MergeJob, preparations: &PreparationCache) {
     let start = Instant::now();
-    while start.elapsed() < PREPARATION_TIMEOUT
+    while start.elapsed() < PREPARATION_LIFETIME
         && !job.is_awaited()
         && let Some(uid) = job.find_index_uid()
         && preparations.has_preparation_since(&uid, start + PREPARATION_GRACE_PERIOD)

@@ -11,7 +11,7 @@ use crate::priority::ReserveWorkers;
 use crate::update::{MIN_BULK_INPUT_BYTES, Preparation};
 
 /// A preparation that is neither applied nor discarded is dropped after this time.
-const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);
+pub(super) const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);
 
 /// Longest wait of a batch for the preparation of a task below the bulk size.
 const MEDIUM_PREPARATION_TIMEOUT: Duration = Duration::from_millis(20);
