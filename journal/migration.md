@@ -33,9 +33,9 @@ Two fixtures hold the same 34 tasks, one with its checkpoint at task 6 and one a
 give the answers that the old server gave, and the same new digest after two more writes.
 
 Five 8-core hosts with 15 million documents (7.5 GB of JSON), on an early build of the new text
-format: a node took 85-110 s, its heap stayed under 1.6 GB, and its directory grew from 4.3 GB of
-index to 11.7 GB before the old files went. The first space check asked for 1.5 times the old index,
-which that run showed to be too little; it now asks for twice.
+format: a node took 85-110 s, its heap stayed under 1.6 GB, and its directory grew from 6.3 GB to at
+least 11.7 GB before the old files went, and had 7.8 GB afterward. The first space check asked for 1.5
+times the old index. It now asks for twice, because the new index is larger and its merges need room.
 
 A wrong guess in that run: the upgrade script waited for `/health` before it moved on. A migrating
 node passes that check as soon as it can forward to an upgraded peer, so four nodes migrated at once

@@ -1,4 +1,6 @@
-# Performance
+# The figures of the first release
+
+These are the measurements of ea02804, with the benchmark of that commit. `baseline` is 3817f76.
 
 `lockstep-bench` generates a parts catalog from a seed and drives it open loop: a mix of part number,
 prefix, filtered, typo, facet and sorted searches, 400 update tasks a minute, and a 300 MB task every
@@ -34,7 +36,7 @@ lockstep-bench main-job --seed 31415 --cores-per-node 4 --steps 4 --step-seconds
 | One 8-core node; `--seed 9173 --nodes 1 --cores-per-node 8 --steps 3 --initial-rate-per-core 3000` | `34d51af` | 2,249, 2,249, 747 (the last beside a saturated server on other cores) |
 | One 8-core node without a bulk task, as in the next section | `d78fcc9` | 3,191, 4,002, 3,450 |
 
-**The target is met without a bulk task and missed with one.** [The journal](../journal/main-job.md)
+**The target is met without a bulk task and missed with one.** [The journal](main-job.md)
 has the budget that explains it. In the median five-node run, p99 by query kind was 13.2 ms (part
 number) to 14.8 ms (facets). Small tasks were acknowledged at p99 17 ms, and visible at p50 11 and p99
 40 ms (29 and 75 ms in the other runs). Indexing yields to searches, so at these rates the 300 MB task
@@ -81,7 +83,7 @@ Where the work differs:
 
 ### Engine
 
-The engine alone on one core of a loaded machine, in three runs ([method and commits](../journal/ranking.md)):
+The engine alone on one core of a loaded machine, in three runs ([method and commits](ranking.md)):
 
 ```sh
 cargo run --release -p lockstep-search --example time_searches -- --data-dir DIR --seed 7 --searches 40000 FLAGS
@@ -96,7 +98,7 @@ cargo run --release -p lockstep-search --example time_searches -- --data-dir DIR
 | 15 million, updated | `--documents 15000000 --updates 1500`, with seed 1 and 16,000 searches | 681-749 | 4.3-4.8 |
 
 The slowest search found takes 36 ms on 15 million documents (`brake brake p`).
-[Other routes](../journal/other-routes.md) took at most 17 ms on 1.5 million documents or a million
+[Other routes](other-routes.md) took at most 17 ms on 1.5 million documents or a million
 tasks, and deleting 222,723 documents by filter took 42 ms.
 
 ## 60 million documents in 40 indexes
@@ -120,7 +122,7 @@ twelve 300 MB tasks and these faults:
 | About 3,000 | A host is destroyed and replaced with an empty one |
 | 3,500 | A follower is killed and restarted |
 
-![Search latency, replica lag and fresh nodes over the second hour](images/timeline.png)
+![Search latency, replica lag and fresh nodes over the second hour](images/first-release-timeline.png)
 
 The plot (`tools/lockstep-bench/timeline.gnuplot`) is the second hour as the generator with the highest
 p99 saw it. A node has no lag value while it is down or has no index. Ranges below cover the generators.
@@ -174,12 +176,12 @@ searches/s. Only the connections that the joining node opened were throttled.
 | Leader paused; cut off | 1 s | 693-723; 686-770 ms | The same |
 | Small task with a 4.8 ms round trip: acknowledged p99; visible p50 and p99 | 25; 15 and 100 ms | 23-24; **21-22** and 24-28 ms | `time_writes --link-delay-ms 1 --sync-delay-ms 1 --writers follower --writes-per-minute 400` |
 | The same with 15 replicas | Within 20% | 24-25; 25 and 28-33 ms | And `--read-replicas 10` |
-| Acknowledged p99 with one slow disk or a distant follower | | At most 23 ms | [One run each](../journal/small-writes.md) |
+| Acknowledged p99 with one slow disk or a distant follower | | At most 23 ms | [One run each](small-writes.md) |
 | The same with the leader 100 ms away | | 1.1 s, until it hands over | The same |
 | 300 MB price list into 12 million documents, 8 idle cores | 3 s | 2.5-3.2 s in six runs | A timed `PUT`, from its last byte, data in tmpfs |
 | Peak heap with four 300 MB uploads at once | 4 GiB | 1.1 GiB | `RssAnon` |
 | A new stop word; a new filterable attribute | | 45 s; 9.8 s, with search p99 8.6 ms | 12 million documents, 2,400 searches/s, one run |
-| Goodput at twice the capacity; with one retry of each refusal | 90% | 100, **85** and 90%; **76-79%** | [Two cores](../journal/http-search-path.md) |
+| Goodput at twice the capacity; with one retry of each refusal | 90% | 100, **85** and 90%; **76-79%** | [Two cores](http-search-path.md) |
 
 A CSV price list with 12 million rows takes 2.2 GiB of heap, so beside a merge at 60 million documents
 it may exceed 4 GiB.
@@ -197,4 +199,4 @@ from four generators, in steps of 15-45 s (`d78fcc9`). Ten of the 15 replicas ar
 | Three sites 30 ms apart, with generators near every site | | Search p99 7-11 ms; acknowledgement p50 100 ms |
 | The leader's site of two nodes is destroyed | | Slowest acknowledgement 1.07 s; no failed or stale search |
 
-[Verification](verification.md) has the results for broken promises.
+[Verification](../docs/verification.md) has the results for broken promises.
