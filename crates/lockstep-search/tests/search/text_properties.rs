@@ -360,6 +360,11 @@ fn searches_across_long_deleted_runs_equal_the_model() {
 #[test]
 #[ignore = "takes minutes; reaches batches that span more than 65,536 documents"]
 fn searches_of_very_large_indexes_equal_the_model() {
-    (0..4).for_each(|seed| check_history(seed, 200_000, 40));
-    (100..200).for_each(|seed| check_history(seed, 5000, 40));
+    std::thread::scope(|scope| {
+        for seed in 0..4 {
+            scope.spawn(move || check_history(seed, 200_000, 40));
+            let small_seeds = 100 + seed * 25..125 + seed * 25;
+            scope.spawn(|| small_seeds.for_each(|seed| check_history(seed, 5000, 40)));
+        }
+    });
 }
