@@ -149,6 +149,9 @@ pub async fn wait_for_convergence(clients: &[Client]) -> Result<()> {
         for client in clients {
             let name = &client.name;
             client.get_json("/health/fresh").await?;
+            // A queued write can be registered after its client has given up.
+            let queue = &client.get_json("/cluster").await?["writeQueue"];
+            ensure!(queue[0].is_null(), "{name} lists the queued writes {queue}");
             let newest = &client.get_json("/tasks?limit=1").await?["results"][0];
             ensure!(newest.is_null() || is_task_finished(newest), "{name} lists {newest}");
             let state = client.get_json("/cluster/digest").await?;

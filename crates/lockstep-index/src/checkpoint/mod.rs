@@ -34,6 +34,8 @@ struct Retention {
     /// Checkpoints that a restart may load: one that failed to load, and those whose commit failed.
     unconfirmed: Vec<Arc<Checkpoint>>,
     transfer_target: Option<Checkpoint>,
+    /// Whether the last load could read which files the stored checkpoint names.
+    knows_stored_files: bool,
     /// `false` until a checkpoint is loaded or committed, or a transfer has a target and the files
     /// of the stored checkpoint are known. Until then any file may be needed.
     may_delete_files: bool,
@@ -198,10 +200,14 @@ impl Checkpointer {
         policy: &MergePolicy,
     ) -> io::Result<Option<AppliedPosition>> {
         let _guard = self.commit_lock.lock();
-        self.retention.lock().may_delete_files = false;
+        let mut retention = self.retention.lock();
+        (retention.may_delete_files, retention.knows_stored_files) = (false, false);
+        drop(retention);
         let result = self.read_committed_checkpoint().and_then(|checkpoint| {
             let Some(checkpoint) = checkpoint.map(Arc::new) else { return Ok(Version::default()) };
-            self.retention.lock().unconfirmed = vec![checkpoint.clone()];
+            let mut retention = self.retention.lock();
+            (retention.unconfirmed, retention.knows_stored_files) = (vec![checkpoint.clone()], true);
+            drop(retention);
             if migration::needs_migration(&checkpoint) {
                 return self.migrate_checkpoint(&checkpoint, policy);
             }
@@ -230,7 +236,7 @@ impl Checkpointer {
         let mut retention = self.retention.lock();
         retention.transfer_target = Some(checkpoint.clone());
         retention.may_delete_files |=
-            !retention.unconfirmed.is_empty() || self.publisher.get_version().is_some();
+            retention.knows_stored_files || self.publisher.get_version().is_some();
         drop(retention);
         self.downloads.delete_downloads_except(&checkpoint.files)?;
         let find_missing_part =

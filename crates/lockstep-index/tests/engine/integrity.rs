@@ -111,6 +111,31 @@ fn a_damaged_file_stays_and_keeps_serving_until_it_is_replaced() {
 }
 
 #[test]
+fn a_failed_transfer_deletes_no_file_of_an_unreadable_checkpoint() {
+    let (source, engine) = (TestEngine::new(), create_engine(StorageLimits::default()));
+    source.apply_task(create_documents(0..3));
+    let (target, position) = (source.commit_checkpoint(), engine.commit_checkpoint().position);
+    let engine = engine.reopen();
+    let path = engine.directory.path().join("checkpoint");
+    let content = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(engine.engine.load_committed_state(), Err(EngineError::Io(_))));
+        for (file, _) in engine.engine.set_transfer_target(&target).unwrap() {
+            let bytes = source.engine.read_file_range(file, 0, file.size_bytes as _).unwrap();
+            engine.engine.append_to_download(file, 0, &bytes).unwrap();
+        }
+        assert!(matches!(engine.engine.install_checkpoint(&target), Err(EngineError::Io(_))));
+    }
+    // The collector runs once a second.
+    std::thread::sleep(Duration::from_millis(1500));
+    fs::remove_dir(&path).unwrap();
+    fs::write(&path, content).unwrap();
+    assert_eq!(engine.engine.load_committed_state().unwrap(), Some(position));
+}
+
+#[test]
 fn a_replaced_file_does_not_make_its_old_map_intact() {
     let engine = create_engine(StorageLimits { max_heap_section_bytes: 0, ..Default::default() });
     engine.try_apply_batch(&[create_documents(0..24), create_documents(24..48)]).unwrap();

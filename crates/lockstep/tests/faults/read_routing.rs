@@ -122,6 +122,8 @@ async fn damaged_document_in_an_open_file_is_served_by_a_peer_and_repaired() -> 
     assert_ne!(response.parse_header("Lockstep-Node"), Some(client.name.clone()));
     assert!(response.into_success()?["results"] == parts);
     wait_for_status_number(&cluster, 0, INSTALLED_SNAPSHOTS, |count| count == 1).await?;
+    // The peer's checkpoint can precede the task, which the node then replays.
+    wait_for_convergence(&cluster.list_clients()).await?;
     assert!(
         read_with_mode(&client, &listing_path, Some("local")).await?.into_success()?["results"]
             == parts
@@ -139,7 +141,8 @@ async fn node_keeps_its_file_after_sigbus_and_repairs_it() -> Result<()> {
     let task_uid = client.run_task(Method::POST, DOCUMENTS_PATH, &parts).await?;
     wait_for_status_number(&cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid)
         .await?;
-    wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |floor| floor > 0).await?;
+    // A node that still has the payload would rebuild its files from the log.
+    wait_for_status_number(&cluster, 0, "/payloadStore/bytes", |bytes| bytes == 0).await?;
     let files = cluster.list_files(0, "indexes");
     let large_files = Vec::from_iter(files.iter().filter(|(_, size_bytes)| *size_bytes > 1 << 20));
     for (path, _) in &large_files {
