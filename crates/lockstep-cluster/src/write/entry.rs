@@ -23,6 +23,8 @@ pub(super) type Outcome = Result<WriteStatus, AttemptError>;
 pub(super) struct Arrival {
     pub submission: Submission,
     pub cost: TaskCost,
+    /// Whether the client may have given up since the submitter checked it.
+    pub is_late: bool,
     /// On the boot clock.
     pub arrived_at: Duration,
     pub deadline: Instant,
@@ -66,6 +68,8 @@ pub(super) struct Work {
     /// `None` for a write that an earlier leader listed, until it is submitted again.
     pub submission: Option<Arc<Submission>>,
     pub intent: Intent,
+    /// Set for a late write, until an attempt arrives that was sent after the write was listed.
+    pub needs_confirmation: bool,
     pub cost: TaskCost,
     pub listing: Listing,
     pub stage: Stage,
@@ -89,6 +93,7 @@ impl Entry {
         let work = Work {
             submission: None,
             intent: Intent::Register,
+            needs_confirmation: false,
             cost: TaskCost::Small,
             listing: Listing::Unlisted,
             stage: Stage::Ready,
@@ -111,7 +116,7 @@ impl Entry {
     }
 
     pub fn record_arrival(&mut self, arrival: Arrival, close_at: Instant) {
-        let Arrival { submission, cost, arrived_at, deadline, responder } = arrival;
+        let Arrival { submission, cost, is_late, arrived_at, deadline, responder } = arrival;
         let work = &mut self.work;
         if submission.is_heartbeat && work.submission.is_none() {
             return drop(responder.send(Ok(WriteStatus::Incomplete)));
@@ -123,13 +128,21 @@ impl Entry {
         if work.submission.is_none() || work.intent == Intent::Hold {
             work.intent = submission.intent;
         }
+        if work.needs_confirmation && submission.is_queued {
+            work.needs_confirmation = false;
+            if submission.is_abandoned {
+                work.intent = Intent::Abandon;
+            }
+        }
         if work.submission.is_none() {
+            work.needs_confirmation = is_late;
             let operation = submission.get_index_operation();
             let has_write_set = operation.is_some_and(|operation| operation.has_write_set());
             let upload = submission.upload.as_ref();
             self.position.scope =
                 Scope::new(submission.record.operation.task_type(), has_write_set);
             self.position.is_slow = cost != TaskCost::Small
+                || is_late
                 || work.listing != Listing::Unlisted
                 || work.intent != Intent::Register
                 || upload.is_some_and(|upload| upload.get_inline_content().is_none());
@@ -192,6 +205,7 @@ impl Work {
     pub fn build_record(&self, timestamp: TimestampMicros) -> Option<RegisterTask> {
         let is_ready = matches!(self.stage, Stage::Ready)
             && self.intent == Intent::Register
+            && !self.needs_confirmation
             // The fence behind this write holds only if the write is really in the queue.
             && matches!(self.listing, Listing::Unlisted | Listing::Listed);
         let submission = self.submission.as_ref().filter(|_| is_ready)?;

@@ -36,7 +36,6 @@ pub(super) struct Submission {
     pub is_heartbeat: bool,
     /// If set, the write continues only if it is already in the queue or in the log.
     pub is_abandoned: bool,
-    pub is_first_attempt: bool,
     /// When the first attempt of this term was sent, on the leader's clock.
     pub first_sent_at: Option<BootTimestamp>,
 }

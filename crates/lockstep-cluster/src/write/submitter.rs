@@ -90,7 +90,6 @@ impl LeaderRequest for SubmitTask {
         first_attempt.take_if(|(term, time)| {
             *term != view.term || now.is_some_and(|now| now.process_id != time.process_id)
         });
-        self.submission.is_first_attempt = first_attempt.is_none();
         *first_attempt = first_attempt.or(now.map(|now| (view.term, now)));
         self.submission.first_sent_at = first_attempt.map(|(_, time)| time);
         self.submission.is_abandoned = self.is_abandoned(writer);
@@ -139,7 +138,6 @@ impl SubmitTask {
             is_queued: false,
             is_heartbeat: false,
             is_abandoned: false,
-            is_first_attempt: true,
             first_sent_at: None,
         };
         Ok(Self {

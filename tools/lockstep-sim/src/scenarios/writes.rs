@@ -290,38 +290,19 @@ fn new_leader_stores_the_payloads_of_a_long_queue_a_few_at_a_time() {
 
 #[test]
 fn write_is_refused_if_its_client_disconnects_while_the_network_holds_it() {
-    run_scenario(|simulation, leader, followers| {
-        for (is_disconnected, expected) in [(true, Err(ErrorCode::NoQuorum)), (false, Ok(1))] {
-            simulation
-                .router
-                .lock()
-                .link_delays
-                .insert((followers[0], leader), Duration::from_secs(1));
-            let request = create_request();
-            let flag = request.client.is_disconnected.clone();
-            let write = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
-            simulation.run_steps(WRITE_DURATION, |_| {});
-            simulation.router.lock().link_delays.clear();
-            flag.store(is_disconnected, Ordering::Relaxed);
-            assert_eq!(simulation.wait_for_uid(&write), expected);
-        }
-    });
-}
-
-#[test]
-fn write_is_refused_after_two_seconds_of_failed_attempts_on_one_leader() {
-    run_scenario(|simulation, leader, followers| {
-        simulation
-            .router
-            .lock()
-            .link_delays
-            .insert((followers[0], leader), Duration::from_millis(1050));
-        let write = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
-        // Both attempts are under way by now. A lasting delay would make the leader hand over.
-        simulation.run_steps(Duration::from_millis(1250), |_| {});
-        simulation.router.lock().link_delays.clear();
-        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
-        assert_eq!(simulation.find_leader(), Some(leader));
-        simulation.assert_task_count_stays(1);
-    });
+    for delay in [400, 1000].map(Duration::from_millis) {
+        run_scenario(|simulation, leader, followers| {
+            for (is_disconnected, expected) in [(true, Err(ErrorCode::NoQuorum)), (false, Ok(1))] {
+                simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+                let request = create_request();
+                let flag = request.client.is_disconnected.clone();
+                let write = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+                simulation.run_steps(delay / 2, |_| {});
+                simulation.router.lock().link_delays.clear();
+                flag.store(is_disconnected, Ordering::Relaxed);
+                assert_eq!(simulation.wait_for_uid(&write), expected, "delay {delay:?}");
+            }
+            simulation.assert_task_count_stays(2);
+        });
+    }
 }

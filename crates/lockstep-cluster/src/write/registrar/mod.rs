@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::session::Session;
 use super::entry::{Arrival, Outcome};
-use super::messages::{Submission, WriteStatus, get_poll_interval};
+use super::messages::{Intent, Submission, WriteStatus, get_poll_interval};
 use super::pause::{MAX_PAUSE, PauseDetector};
 use crate::apply::{Preparer, TaskCost};
 use crate::consensus::ConsensusError;
@@ -23,9 +23,9 @@ use crate::replica::ReplicaContext;
 use crate::retention::RetentionPlanner;
 use crate::{ClusterConfig, ReplicaComponents};
 
-/// An attempt that took longer than this has to be repeated, which makes its submitter check again
-/// whether the client is still waiting.
-const MAX_UNCONFIRMED_DELAY: Duration = Duration::from_millis(500);
+/// The client of a write that took longer than this to arrive may have given up meanwhile. Such a
+/// write takes its position, and is registered once its submitter has checked the client again.
+const MAX_UNCONFIRMED_DELAY: Duration = Duration::from_millis(200);
 
 /// The payload ids that this process has issued. A restarted process never resumes its term.
 #[derive(Default)]
@@ -122,6 +122,7 @@ impl Registrar {
     ) -> Outcome {
         let ReplicaContext { consensus, clock, .. } = &*self.context;
         let arrived_at = self.context.get_time();
+        let mut is_late = false;
         if !submission.is_queued {
             let Some(delay) = submission.first_sent_at.and_then(|time| clock.measure_delay(time))
             else {
@@ -130,14 +131,7 @@ impl Registrar {
                 ));
             };
             submission.is_abandoned |= delay > MAX_PAUSE;
-            if submission.is_first_attempt
-                && !submission.is_abandoned
-                && delay > MAX_UNCONFIRMED_DELAY
-            {
-                return Err(AttemptError::from_transient_cause(
-                    "the request reached the leader late",
-                ));
-            }
+            is_late = delay > MAX_UNCONFIRMED_DELAY && submission.intent == Intent::Register;
         }
         let (request_id, key) = (submission.request_id, submission.record.idempotency_key);
         let cost = match submission.get_index_operation().zip(submission.upload.as_ref()) {
@@ -145,7 +139,7 @@ impl Registrar {
             None => TaskCost::Small,
         };
         let (responder, mut response) = oneshot::channel();
-        let arrival = Arrival { submission, cost, arrived_at, deadline, responder };
+        let arrival = Arrival { submission, cost, is_late, arrived_at, deadline, responder };
         self.sender.send(arrival).map_err(|_| AttemptError::NotLeader)?;
         let outcome = loop {
             if let Ok(outcome) = timeout(get_poll_interval(&self.config), &mut response).await {

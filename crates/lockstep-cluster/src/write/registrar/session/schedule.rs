@@ -168,6 +168,9 @@ impl<'a> Session<'a> {
             _ => {}
         }
         let work = &mut self.entries[offset].work;
+        if work.needs_confirmation && work.listing == Listing::Listed {
+            work.send_outcome(&Ok(WriteStatus::Queued));
+        }
         if is_first && work.intent == Intent::Hold && work.listing == Listing::Listed {
             let uid = self.registrar.context.consensus.read_state(|state| state.last_task_uid());
             work.send_outcome(&Ok(WriteStatus::Held(uid)));
