@@ -105,3 +105,16 @@ descriptions, by id. With a leader it does not, so a second copy of a running no
 That change introduced a hang, found by starting a node on a new port while another joined. After a
 membership entry the leader waited for its view to equal the log's records, which it never did while
 the view held a newer address. It now compares only ids.
+
+## A failed transfer deleted the files of an unreadable checkpoint
+
+A node that cannot read its checkpoint file tries a peer's every 30 s. The engine took any unconfirmed
+checkpoint as proof that it knew the stored one's files, but a failed commit also leaves one. So the
+second attempt deleted intact files. A fault test found it only on a loaded machine, where it ran long
+enough for two attempts. The engine now records whether the last load could read the checkpoint.
+
+## A restarted node deleted damaged files that it could not rebuild
+
+With no peer in reach, a node deletes a corrupt index if the whole log is retained. Just after a restart
+its task state lacked the entry that had released the first payloads, so it took them for present. It
+now waits until it has applied its whole log.

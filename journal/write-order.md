@@ -80,7 +80,7 @@ grows by 1 ms for each unfinished batch, and acknowledgements wait up to 50 ms w
 share of each change was not measured. A 429 was rejected, because the burst cannot be told from the
 price change.
 
-## Open: a write in transit outlives its client
+## A write in transit outlived its client
 
 On separate hosts at `ca6c7e0`, one follower's outgoing packets had 300-500 ms of delay and 5% loss for
 18 s. Three writes to it had no idempotency key, timed out after 3 s, and were registered behind a
@@ -99,7 +99,13 @@ leader accepts a first attempt for 500 ms, and a repeated one until 2 s after th
 restarts those 2 s, and the leadership moved while the last two writes were pending. The checker allows
 250 ms.
 
-| Option, none of them built | Effect |
+| Option | Effect |
 | --- | --- |
 | Lower both limits | Narrows the window, and refuses more writes on slow links |
 | Confirm after positioning: a late attempt first takes its position in the queue, where it blocks conflicting writes. The submitter then checks the connection again, and confirms or withdraws it | Closes the window for every attempt that is confirmed, because a write sent after a later close queues behind it. It costs those attempts a round trip, and a slow submitter then delays conflicting writes |
+
+The second option is built, for every attempt that arrives over 200 ms after the term's first one was
+sent. It replaces the rule that a late first attempt is repeated. Confirming every write would remove
+the last 200 ms, but add a log entry and a round trip to each acknowledgement. The need for a
+confirmation is not in the log, so a new leader registers such a write without one. Logging it in
+`QueueWrite` would close that case.

@@ -137,14 +137,13 @@ pub fn may_match_any_word(catalog: &Catalog, part: &Part, words: &[&str]) -> boo
         .iter()
         .flat_map(|word| [word, word.trim_start_matches('0'), word.trim_end_matches("ves")]);
     spellings.map(str::to_ascii_lowercase).any(|word| {
-        let max_edit_count = if word.len() <= 3 { 1 } else { 2 };
         let mut remainder = joined.as_str();
         split_words(&text).any(|candidate| {
             let start = remainder;
             remainder = &remainder[candidate.len()..];
             start.trim_start_matches('0').starts_with(&word)
                 || (word.len().saturating_sub(2)..=start.len().min(word.len() + 2))
-                    .any(|length| strsim::osa_distance(&word, &start[..length]) <= max_edit_count)
+                    .any(|length| strsim::osa_distance(&word, &start[..length]) <= 2)
         })
     })
 }

@@ -90,7 +90,8 @@ fn check_rejects_old_prices_deleted_parts_and_missing_or_unrelated_hits() {
     assert!(!is_accepted(&[get_part(4, 9)], 10, None));
     assert!(!is_accepted(&[get_part(4, 10)], 11, None));
     assert!(!is_accepted(&[], 10, None));
-    assert!(!is_accepted(&[get_part(4, 9), get_part(5, 9)], 9, None));
+    let unrelated = (5..).map(|id| get_part(id, 9)).find(|part| part.brand != get_part(4, 9).brand);
+    assert!(!is_accepted(&[get_part(4, 9), unrelated.unwrap()], 9, None));
 }
 
 #[test]

@@ -94,7 +94,11 @@ impl Restorer {
                 result => return Ok(result?),
             }
         }
-        if self.context.consensus.read_state(|state| state.get_replay_batch(0).is_none()) {
+        // After a restart, an entry that released payloads can be in the log but not applied again.
+        let log = self.context.consensus.get_log_status();
+        if log.applied_index < log.last_index
+            || self.context.consensus.read_state(|state| state.get_replay_batch(0).is_none())
+        {
             return Err(no_source);
         }
         self.state.withdraw_state().await?;

@@ -54,6 +54,7 @@ async fn search_until(client: &Client, is_finished: impl Fn(&Value) -> bool) -> 
 }
 
 #[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
 async fn isolated_node_shows_no_deleted_part_and_three_nodes_may_fail() -> Result<()> {
     let mut cluster = Cluster::start(create_options()).await?;
     let (_haproxy, proxy) = start_haproxy(&cluster).await?;
@@ -89,6 +90,7 @@ async fn isolated_node_shows_no_deleted_part_and_three_nodes_may_fail() -> Resul
 }
 
 #[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
 async fn writes_that_time_out_behind_haproxy_undo_no_later_write() -> Result<()> {
     let mut cluster = Cluster::start(create_options()).await?;
     let (_haproxy, proxy) = start_haproxy(&cluster).await?;

@@ -290,19 +290,21 @@ fn new_leader_stores_the_payloads_of_a_long_queue_a_few_at_a_time() {
 
 #[test]
 fn write_is_refused_if_its_client_disconnects_while_the_network_holds_it() {
-    for delay in [400, 1000].map(Duration::from_millis) {
-        run_scenario(|simulation, leader, followers| {
-            for (is_disconnected, expected) in [(true, Err(ErrorCode::NoQuorum)), (false, Ok(1))] {
-                simulation.router.lock().link_delays.insert((followers[0], leader), delay);
-                let request = create_request();
-                let flag = request.client.is_disconnected.clone();
-                let write = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
-                simulation.run_steps(delay / 2, |_| {});
-                simulation.router.lock().link_delays.clear();
-                flag.store(is_disconnected, Ordering::Relaxed);
-                assert_eq!(simulation.wait_for_uid(&write), expected, "delay {delay:?}");
-            }
-            simulation.assert_task_count_stays(2);
-        });
-    }
+    run_scenario(|simulation, leader, followers| {
+        let refused = Err(ErrorCode::NoQuorum);
+        for (delay_ms, is_disconnected, expected) in
+            [(400, true, refused), (400, false, Ok(1)), (1000, true, refused), (1000, false, Ok(2))]
+        {
+            let delay = Duration::from_millis(delay_ms);
+            simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+            let request = create_request();
+            let flag = request.client.is_disconnected.clone();
+            let write = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+            simulation.run_steps(WRITE_DURATION, |_| {});
+            simulation.router.lock().link_delays.clear();
+            flag.store(is_disconnected, Ordering::Relaxed);
+            assert_eq!(simulation.wait_for_uid(&write), expected, "delay {delay:?}");
+        }
+        simulation.assert_task_count_stays(3);
+    });
 }
