@@ -47,5 +47,5 @@ columns is on disk, and a record is decoded when it is used. A column costs abou
 
 ## Remaining costs
 
-Counts of element values for a selector (the makes of a year) read the postings of all satisfying elements and are
-not cached: 9.6 ms on average at 3 million documents. Facets under `distinct` read every match.
+Counts of element values for a selector (the makes of a year) read the postings of all satisfying elements: 9.6 ms
+on average at 3 million documents. [They are now cached](catalog-timings.md). Facets under `distinct` read every match.

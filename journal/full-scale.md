@@ -71,3 +71,32 @@ These are estimates from the figures above.
 | Documents | A 167 GB index exceeds 32 GiB of page cache, and a search makes hundreds of dependent reads. With enough memory a search costs 3-5 times as much, and an empty node takes 16-23 minutes | Assign whole indexes to replica groups that follow one log, and route by index. Split an index by primary key only past about 30 million documents; ranking uses no corpus statistics, so results merge exactly |
 | Searches | 120,000/s at 0.6-1 ms need 70-120 busy cores, or 15-25 hosts. Every lease holder delays `FinishBatch`, and write latency already rises 40% at 15 replicas | Non-voting replicas fed through a relay tree, with lease reports aggregated on the way back |
 | Update bytes | A 300 MB task every 30 s, at 60-115 core-seconds each with its merge, makes every replica index most of the time. A node that is 40 minutes behind needs 23 GB of payloads, more than the disk budget | Index and merge on two replicas and copy the content-addressed files to the others, which took 96-139 s against 491 s for indexing |
+
+## The second release at 60 million documents
+
+[docs/performance.md](../docs/performance.md) has the figures of `1a9e70d` on one node, and of `ca6c7e0`
+on five hosts. 5,000 searches/s per core allows 200 µs for each, of which the kernel and HTTP take about
+20. The measured 1,100-1,320 allows 760-900 µs, of which a node with a p99 of 20 ms leaves a part idle.
+
+| Engine time of the mix | µs |
+| --- | --- |
+| 12 million documents in 40 new indexes | 151-154 |
+| 12 million in one index after 4,000 tasks | 565 |
+
+Traffic follows index size, so most searches go to indexes of several million documents. The engine
+alone was not timed on all 60 million. Text with facets is a quarter of the second row, and the exact
+count up to `maxTotalHits` a third of a text search. A profile of the server on 12 million documents in
+eight indexes was flat, except that the kernel cleared pages for 22% of the time while the caches grew.
+
+- **A first run failed at every rate.** It had 8 s of warm-up after a start, and offered `c223e1b` 24,000
+  searches/s, of which it served about 9,500. ea02804 served about 6,500 of 8,000. Its data directory
+  had 47 GB just after the load, with the spare files.
+- **Wrong guess:** that the caches were too small at 60 million ([row-table.md](row-table.md)).
+- **An earlier run on five hosts** (`c5db92f`, 200 s) had a p99 of 72 ms and 17,049 wrong answers: part
+  numbers were not found by a prefix that ended in a separator or in leading zeros.
+- **Small tasks wait for a feed for up to 11 s**, against a target of 3 s, because a busy node indexes the
+  feed with idle CPU time only. Raising its priority once a write waits for it was not tried.
+- **The migration's time at 60 million** is missing from the alternating runs: the new server ended
+  within a second on the old directory, and its log was not kept.
+- On five hosts the p99 rose from 10-14 ms with two nodes down to 18-24 ms after their return, and the
+  empty node took longer than in the first release, for a smaller index. Neither was traced.
