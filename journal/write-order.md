@@ -107,5 +107,5 @@ restarts those 2 s, and the leadership moved while the last two writes were pend
 The second option is built, for every attempt that arrives over 200 ms after the term's first one was
 sent. It replaces the rule that a late first attempt is repeated. Confirming every write would remove
 the last 200 ms, but add a log entry and a round trip to each acknowledgement. The need for a
-confirmation is not in the log, so a new leader registers such a write without one. Logging it in
-`QueueWrite` would close that case.
+confirmation is not in the log, and the first version let a new leader register such a write without
+one. The submitter now remembers its confirmation, and a new leader requires it of every queued write.

@@ -128,14 +128,17 @@ impl Entry {
         if work.submission.is_none() || work.intent == Intent::Hold {
             work.intent = submission.intent;
         }
+        if work.submission.is_none() {
+            // The log does not say whether a write reached an earlier leader late.
+            work.needs_confirmation = is_late || work.listing != Listing::Unlisted;
+        }
         if work.needs_confirmation && submission.is_queued {
             work.needs_confirmation = false;
-            if submission.is_abandoned {
+            if !submission.is_confirmed {
                 work.intent = Intent::Abandon;
             }
         }
         if work.submission.is_none() {
-            work.needs_confirmation = is_late;
             let operation = submission.get_index_operation();
             let has_write_set = operation.is_some_and(|operation| operation.has_write_set());
             let upload = submission.upload.as_ref();

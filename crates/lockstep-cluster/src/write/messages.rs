@@ -36,6 +36,8 @@ pub(super) struct Submission {
     pub is_heartbeat: bool,
     /// If set, the write continues only if it is already in the queue or in the log.
     pub is_abandoned: bool,
+    /// Whether the client was still waiting after a leader had answered that the write is queued.
+    pub is_confirmed: bool,
     /// When the first attempt of this term was sent, on the leader's clock.
     pub first_sent_at: Option<BootTimestamp>,
 }

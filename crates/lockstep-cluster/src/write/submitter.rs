@@ -138,6 +138,7 @@ impl SubmitTask {
             is_queued: false,
             is_heartbeat: false,
             is_abandoned: false,
+            is_confirmed: false,
             first_sent_at: None,
         };
         Ok(Self {
@@ -162,6 +163,7 @@ impl SubmitTask {
             if is_generated && !is_queued && self.is_abandoned(writer) {
                 return Err(build_abandoned_error());
             }
+            self.submission.is_confirmed |= is_queued && !self.is_abandoned(writer);
             let mut request = self.clone();
             request.submission.is_heartbeat = is_heartbeat;
             request.submission.upload.take_if(|_| is_heartbeat);

@@ -289,6 +289,23 @@ fn new_leader_stores_the_payloads_of_a_long_queue_a_few_at_a_time() {
 }
 
 #[test]
+fn late_write_of_a_disconnected_client_is_refused_by_the_next_leader() {
+    run_scenario(|simulation, leader, followers| {
+        let delay = Duration::from_millis(400);
+        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+        let request = create_request();
+        let flag = request.client.is_disconnected.clone();
+        let write = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+        simulation.run_steps(WRITE_DURATION, |_| {});
+        flag.store(true, Ordering::Relaxed);
+        // The write is then queued, and the attempt that withdraws it is in transit.
+        simulation.run_steps(WRITE_DURATION, |_| {});
+        simulation.crash_host(leader);
+        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
+    });
+}
+
+#[test]
 fn write_is_refused_if_its_client_disconnects_while_the_network_holds_it() {
     run_scenario(|simulation, leader, followers| {
         let refused = Err(ErrorCode::NoQuorum);
