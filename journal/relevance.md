@@ -92,3 +92,15 @@ document at 12 million, and the thresholds were raised again.
   common thresholds. The Python SDK's suite found both.
 - Part numbers were not found by a prefix that ends in a separator or in leading zeros. The benchmark's
   answer check found it.
+
+## Open: three differences from the model
+
+`searches_of_very_large_indexes_equal_the_model` took 18 minutes on 8 cores at `ca6c7e0`, and three of its
+eight threads failed, which skipped their remaining seeds. In each case the engine had hits that the model
+did not. It is not known which of the two is wrong.
+
+| Query | Other parameters | Difference |
+| --- | --- | --- |
+| `ab71270` | No `partNumberAttributes`; typos off in one attribute | Three more hits among the first 20 |
+| `arod for doabdo -"doabdo doabdo"` | `frequency`, a filter and a sort | Other hits among the first 20, and another order |
+| `cada caa ab a -"doabdos doabdo"` | A sort | 258 against 181 |
