@@ -97,6 +97,8 @@ eight indexes was flat, except that the kernel cleared pages for 22% of the time
 - **Small tasks wait for a feed for up to 11 s**, against a target of 3 s, because a busy node indexes the
   feed with idle CPU time only. Raising its priority once a write waits for it was not tried.
 - **The migration's time at 60 million** is missing from the alternating runs: the new server ended
-  within a second on the old directory, and its log was not kept.
+  within a second on the old directory, and its log was not kept. A repeat on another machine, with
+  107 GB free, migrated in 311 s and then answered 4,957 searches correctly. The first machine may have failed
+  the check of free space.
 - On five hosts the p99 rose from 10-14 ms with two nodes down to 18-24 ms after their return, and the
   empty node took longer than in the first release, for a smaller index. Neither was traced.

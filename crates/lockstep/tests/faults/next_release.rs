@@ -38,8 +38,8 @@ const EDITS: [(&str, &str, &str); 10] = [
     ("lockstep-types/src/versions.rs", "ANALYZER_VERSIONS: &[u32] = &[2", "$0, 3"),
     (
         "lockstep-index/src/segment/schema.rs",
-        "let tokenizer = Tokenizer::new(&settings.get_tokenizer_options());",
-        r#"let mut options = settings.get_tokenizer_options();
+        "let tokenizer = Tokenizer::new(&(&settings).into());",
+        r#"let mut options = crate::analysis::TokenizerOptions::from(&settings);
            options.non_separator_tokens.extend((analyzer_version >= 3).then(|| "+".into()));
            let tokenizer = Tokenizer::new(&options);"#,
     ),
