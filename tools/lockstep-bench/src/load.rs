@@ -1,4 +1,4 @@
-//! The initial load of the catalog, and timing of single bulk tasks on an idle system.
+//! The initial load of the catalog and the task history, and timing of single bulk tasks on an idle system.
 
 use std::time::Instant;
 
@@ -11,6 +11,7 @@ use crate::target::{Engine, Target, send_request};
 use crate::workload::{Catalog, Change};
 
 const CONCURRENT_TASK_COUNT: usize = 2;
+const CONCURRENT_HISTORY_TASK_COUNT: usize = 512;
 
 pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
     let start_time = Instant::now();
@@ -58,6 +59,23 @@ pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
         ))
         .await?;
     }
+    Ok(())
+}
+
+/// Sends `task_count` price changes of one document each to an index of their own.
+pub async fn fill_task_history(target: &Target, task_count: u64) -> Result<()> {
+    let start_time = Instant::now();
+    let submissions = futures::stream::iter(0..task_count).map(|number| async move {
+        let body = format!(r#"[{{"id":{},"price":{number}}}]"#, number % 10_000).into();
+        let path = "/indexes/history/documents?primaryKey=id";
+        target.submit_task(number, Method::PUT, path, &format!("history-{number}"), body).await
+    });
+    let last_task_uid = submissions
+        .buffer_unordered(CONCURRENT_HISTORY_TASK_COUNT)
+        .try_fold(0, async |uid, receipt| Ok(receipt.task_uid.max(uid)))
+        .await?;
+    target.wait_for_success(last_task_uid).await?;
+    println!("finished {task_count} tasks in {:.1} s", start_time.elapsed().as_secs_f64());
     Ok(())
 }
 

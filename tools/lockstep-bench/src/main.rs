@@ -9,7 +9,7 @@ use clap::Parser;
 use lockstep_bench::capacity::{CapacityOptions, measure_capacity};
 use lockstep_bench::compare::{CompareOptions, compare_servers};
 use lockstep_bench::driver::{Driver, DriverOptions};
-use lockstep_bench::load::{load_catalog, time_bulk_tasks};
+use lockstep_bench::load::{fill_task_history, load_catalog, time_bulk_tasks};
 use lockstep_bench::local_cluster::{LocalCluster, LocalClusterOptions};
 use lockstep_bench::relevance::{RelevanceOptions, measure_relevance};
 use lockstep_bench::stress::{StressOptions, run_stress};
@@ -55,6 +55,13 @@ enum Command {
     },
     /// Load the catalog into a running, empty system.
     Load(RemoteCatalog),
+    /// Fill a running cluster's task history with small tasks.
+    History {
+        #[command(flatten)]
+        target: TargetOptions,
+        #[arg(long, default_value_t = 1_000_000)]
+        tasks: u64,
+    },
     /// Load one catalog into two servers and compare their answers to the same searches.
     Compare(CompareOptions),
     /// Time bulk tasks on a loaded system. Its answers cannot be checked afterward.
@@ -160,6 +167,9 @@ fn main() -> Result<()> {
         Command::Generate { catalog, searches, .. } => print_workload(catalog, searches),
         Command::Load(remote) => {
             block_on(load_catalog(&Target::new(remote.target), remote.catalog))
+        }
+        Command::History { target, tasks } => {
+            block_on(fill_task_history(&Target::new(target), tasks))
         }
         Command::Compare(options) => block_on(compare_servers(options)),
         Command::Bulk(remote) => {
