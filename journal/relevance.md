@@ -93,14 +93,14 @@ document at 12 million, and the thresholds were raised again.
 - Part numbers were not found by a prefix that ends in a separator or in leading zeros. The benchmark's
   answer check found it.
 
-## Open: three differences from the model
+## Three differences from the model
 
-`searches_of_very_large_indexes_equal_the_model` took 18 minutes on 8 cores at `ca6c7e0`, and three of its
-eight threads failed, which skipped their remaining seeds. In each case the engine had hits that the model
-did not. It is not known which of the two is wrong.
+The first complete run of `searches_of_very_large_indexes_equal_the_model` failed in three of 104
+histories. The engine was wrong each time, in how it reads a query, and not in its scans.
 
-| Query | Other parameters | Difference |
-| --- | --- | --- |
-| `ab71270` | No `partNumberAttributes`; typos off in one attribute | Three more hits among the first 20 |
-| `arod for doabdo -"doabdo doabdo"` | `frequency`, a filter and a sort | Other hits among the first 20, and another order |
-| `cada caa ab a -"doabdos doabdo"` | A sort | 258 against 181 |
+| Query | Cause |
+| --- | --- |
+| `arod for doabdo -"doabdo doabdo"`; `cada caa ab a -"doabdos doabdo"` | A synonym key ran on into the negation, so `brake -disc` found `rotor`. A key could also begin in a negation, and a run of part number groups could cross one. All three now end at it |
+| `ab71270`, with `exactness` before `attributeRank` | Without `partNumberAttributes`, a code in `sku` was also a verbatim mention of itself in any spelling, so `AB0 71270` tied with `AB71270` |
+
+The generator put negations only at the end of a query, and now puts a third of them first.

@@ -271,6 +271,7 @@ impl Builder<'_> {
                     text.terms.get(last + 1).is_some_and(|next| next.first_token == index),
                 );
                 if text.terms[last].kind == TermKind::Phrase
+                    || text.is_negated(index)
                     || key.len() > synonyms.get_max_key_bytes()
                 {
                     break;
@@ -299,10 +300,8 @@ impl Builder<'_> {
     fn add_title(&mut self) {
         let text = self.text;
         if !text.terms.is_empty() {
-            let is_negated = |index| {
-                text.negations.iter().any(|it| (it.first_token..=it.last_token).contains(&index))
-            };
-            let tokens = text.tokens.iter().enumerate().filter(|(index, _)| !is_negated(*index));
+            let tokens =
+                text.tokens.iter().enumerate().filter(|(index, _)| !text.is_negated(*index));
             let mut key = String::new();
             write_title_key(tokens.map(|(_, token)| token.text), &mut key);
             let coverage = Coverage { is_whole_query: true, ..Coverage::default() };

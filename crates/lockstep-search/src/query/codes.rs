@@ -117,6 +117,7 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
     let (coverage, class) = (Coverage::from_span(0, 0), (Mention, Scope::ExceptPartNumbers));
     query.add_phrase(coverage, class, Phrase::from_tokens(text.tokens.iter()));
     if span.key.len() >= MIN_CODE_KEY_BYTES {
+        let class = (Mention, Scope::OtherAttributes);
         query.add_term(coverage, class, Namespace::Codes, format!("{}{CODE_END}", span.key), true);
     }
     Some(query)
@@ -175,6 +176,12 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
             if inner.iter().any(|term| term.kind == TermKind::Phrase) || !(is_run || is_part_number)
             {
                 continue;
+            }
+            // A negation ends a run of groups.
+            if (inner[0].first_token..inner[inner.len() - 1].first_token)
+                .any(|it| text.is_negated(it))
+            {
+                break;
             }
             let is_attached = |neighbor: Option<&Term>, max_letters: usize| {
                 neighbor.is_some_and(|term| {

@@ -82,6 +82,9 @@ pub enum Scope {
     All,
     /// See [`AttributeRole::names_parts`].
     PartNumbers,
+    /// The complement of [`Self::PartNumbers`].
+    OtherAttributes,
+    /// All except `partNumberAttributes`, which index few of their words.
     ExceptPartNumbers,
     TypoTolerant,
     Localized,
@@ -93,6 +96,7 @@ impl Scope {
         match self {
             Self::All => true,
             Self::PartNumbers => role.names_parts,
+            Self::OtherAttributes => !role.names_parts,
             Self::ExceptPartNumbers => !role.is_part_number,
             Self::TypoTolerant => role.allows_typos,
             Self::Localized => role.is_localized && !role.is_part_number,
@@ -261,6 +265,10 @@ impl<'a> QueryText<'a> {
         last: usize,
     ) -> impl Iterator<Item = lockstep_index::analysis::Token<'_>> + Clone {
         (first..=last).filter_map(|index| self.tokens.get(index))
+    }
+
+    fn is_negated(&self, token: usize) -> bool {
+        self.negations.iter().any(|term| (term.first_token..=term.last_token).contains(&token))
     }
 
     fn get_word(&self, token: usize) -> &str {

@@ -306,3 +306,33 @@ fn every_prefix_of_a_part_number_finds_it() {
         }
     }
 }
+
+#[test]
+fn negated_words_are_no_part_of_a_synonym_key_or_a_code() {
+    let synonyms = json!({"synonyms": {"brake disc": ["rotor"]}});
+    assert_hits(
+        &index_names(synonyms, &["Rotor", "Brake hose", "Slotted disc"]),
+        &[
+            ("brake -disc", &["Brake hose"]),
+            ("brake -\"discs only\"", &["Brake hose"]),
+            ("-brake disc", &["Slotted disc"]),
+        ],
+    );
+    let settings = json!({"partNumberAttributes": ["sku"]});
+    let engine = TestEngine::with_index(settings, json!([{"id": 1, "sku": "123-XY-456"}]));
+    for (query, expected) in [("123 xy 456", &[1][..]), ("123 -xy 456", &[])] {
+        let response = engine.run_search(json!({"q": query})).unwrap();
+        assert_eq!(get_ids(&response["hits"]), expected, "{query}");
+    }
+}
+
+#[test]
+fn a_respelled_part_number_is_no_verbatim_mention() {
+    let settings = json!({"rankingRules": ["words", "exactness", "price:asc", "attributeRank"]});
+    let documents = json!([
+        {"id": 1, "name": "Hose", "sku": "AB0 71270", "price": 1},
+        {"id": 2, "name": "Hose", "sku": "AB71270", "price": 2},
+    ]);
+    let response = TestEngine::with_index(settings, documents).run_search(json!({"q": "ab71270"}));
+    assert_eq!(get_ids(&response.unwrap()["hits"]), [2, 1]);
+}

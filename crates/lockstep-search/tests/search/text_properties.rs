@@ -1,6 +1,7 @@
 //! Seeded random searches equal the brute-force model, whatever the segment layout.
 
 use std::collections::HashMap;
+use std::sync::Mutex;
 
 use itertools::Itertools;
 use lockstep_bench::workload::Random;
@@ -157,7 +158,12 @@ fn create_request(query: &ModelQuery) -> Value {
                 if *is_phrase { format!("\"{text}\"") } else { text.clone() }
             },
         );
-    let text = terms.chain(query.negation.iter().map(|text| format!("-\"{text}\""))).join(" ");
+    let mut text = terms.collect_vec().join(" ");
+    match &query.negation {
+        Some(words) if words.len() % 3 == 0 => text = format!("-\"{words}\" {text}"),
+        Some(words) => text = format!("{text} -\"{words}\""),
+        None => {}
+    }
     let mut request = json!({
         "q": if query.ends_with_prefix { text } else { text + " " },
         "attributesToRetrieve": ["id"],
@@ -360,11 +366,17 @@ fn searches_across_long_deleted_runs_equal_the_model() {
 #[test]
 #[ignore = "takes minutes; reaches batches that span more than 65,536 documents"]
 fn searches_of_very_large_indexes_equal_the_model() {
+    let histories = (0..4).map(|seed| (seed, 200_000)).chain((100..200).map(|seed| (seed, 5000)));
+    let histories = Mutex::new(histories);
+    let take_history = || histories.lock().unwrap().next();
     std::thread::scope(|scope| {
-        for seed in 0..4 {
-            scope.spawn(move || check_history(seed, 200_000, 40));
-            let small_seeds = 100 + seed * 25..125 + seed * 25;
-            scope.spawn(|| small_seeds.for_each(|seed| check_history(seed, 5000, 40)));
+        for _ in 0..8 {
+            scope.spawn(|| {
+                while let Some((seed, document_count)) = take_history() {
+                    println!("seed {seed}, {document_count} documents");
+                    check_history(seed, document_count, 40);
+                }
+            });
         }
     });
 }
