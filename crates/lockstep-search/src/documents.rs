@@ -7,7 +7,7 @@ use lockstep_index::filter::WorkScale;
 use lockstep_index::{IndexView, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
-use crate::hits::{AttributeSet, write_attributes};
+use crate::hits::{AttributeSet, AttributeWriter};
 use crate::json::{write_member, write_separator};
 use crate::paging::{count_below, count_candidates, find_page};
 use crate::response_size::check_response_size;
@@ -29,14 +29,11 @@ pub fn get_document(
     let mut buffer = Vec::new();
     let document =
         index.segments()[address.segment_index].read_document(address.ordinal, &mut buffer);
-    write_attributes(
-        document,
-        [
-            AttributeSet::ALL.exclude(&request.excluded),
-            AttributeSet::new(request.fields.as_deref()),
-        ],
-        output,
-    );
+    let attribute_sets = [
+        AttributeSet::ALL.exclude(&request.excluded),
+        AttributeSet::new(request.fields.as_deref()),
+    ];
+    AttributeWriter::new(attribute_sets).write_document(document, output);
     Ok(())
 }
 
@@ -83,13 +80,13 @@ pub fn fetch_documents(
         AttributeSet::ALL.exclude(&request.excluded),
         AttributeSet::new(request.fields.as_deref()),
     ];
-    let mut buffer = Vec::new();
+    let (mut writer, mut buffer) = (AttributeWriter::new(attribute_sets), Vec::new());
     output.extend_from_slice(br#"{"results":["#);
     for documents in page.chunks(SegmentView::PREFETCH_BATCH_LENGTH) {
         SegmentView::prefetch_documents(documents.iter().copied());
         for &(segment, ordinal) in documents {
             write_separator(output);
-            write_attributes(segment.read_document(ordinal, &mut buffer), attribute_sets, output);
+            writer.write_document(segment.read_document(ordinal, &mut buffer), output);
             check_response_size(output)?;
         }
     }

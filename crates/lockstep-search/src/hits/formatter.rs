@@ -2,17 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_index::{IndexView, is_path_within, iterate_members, unescape_string};
+use lockstep_index::{IndexView, is_path_within, unescape_string};
 use serde::Serialize;
 
 use super::crop::{MAX_MATCH_COUNT, find_crop_piece, find_crop_range};
-use super::matcher::Matcher;
+use super::matcher::{AttributeCell, Matcher};
 use super::projection::{AttributeSet, Coverage, Projection};
 use crate::json::{write_key, write_separator, write_value};
 use crate::request::HitOptions;
 use crate::response_size::reserve_response_bytes;
 
 const DEFAULT_CROP_LENGTH: usize = 10;
+
+/// How the values at one path are formatted.
+pub(super) struct FormatRule {
+    highlighted: Coverage,
+    crop_length: Option<usize>,
+    attribute: AttributeCell,
+}
 
 /// Highlights and crops strings, and writes numbers as strings.
 pub(super) struct Formatter<'a> {
@@ -82,23 +89,21 @@ impl<'a> Formatter<'a> {
         Some(self.crop_lengths[position]).filter(|&length| length > 0)
     }
 
-    /// Writes the content of a JSON string, given its `escaped` text.
+    /// Writes the content of a JSON string, given its `escaped` and its unescaped `text`.
     fn write_formatted(
         &mut self,
-        path: &str,
-        escaped: &str,
-        is_highlighted: bool,
-        crop_length: Option<usize>,
+        (path, rule): (&str, &FormatRule),
+        (escaped, text): (&str, &str),
         output: &mut Vec<u8>,
     ) {
-        let text = &*unescape_string(escaped);
+        let attribute = (path, &rule.attribute);
         let write_text = |piece: &str, output: &mut Vec<u8>| match text.len() == escaped.len() {
             true => output.extend_from_slice(piece.as_bytes()),
             false => write_escaped(piece, output),
         };
-        let range = crop_length.map_or(0..text.len(), |length| {
+        let range = rule.crop_length.map_or(0..text.len(), |length| {
             let mut matches = Vec::new();
-            self.matcher.visit_matches(path, text, |found| {
+            self.matcher.visit_matches(attribute, text, |found| {
                 matches.push(found);
                 matches.len() < MAX_MATCH_COUNT
             });
@@ -112,8 +117,8 @@ impl<'a> Formatter<'a> {
         if range.start > 0 {
             output.extend_from_slice(crop_marker);
         }
-        if is_highlighted {
-            self.matcher.visit_matches(path, text, |found| {
+        if rule.highlighted == Coverage::Full {
+            self.matcher.visit_matches(attribute, text, |found| {
                 let (start, end) = (found.start.max(offset), found.end.min(range.end));
                 if start < end {
                     for (piece, tag) in [(offset..start, pre_tag), (start..end, post_tag)] {
@@ -151,32 +156,41 @@ fn get_scalar_text(json: &str) -> Option<&str> {
 }
 
 impl Projection for Formatter<'_> {
-    fn is_unchanged(&self, path: &str, json: &str) -> bool {
-        let is_string = |json: &str| json.starts_with('"');
-        self.highlighted.get_coverage(path) == Coverage::None
-            && self.get_crop_length(path).is_none()
-            && (is_string(json) || (json.starts_with('[') && iterate_members(json).all(is_string)))
+    type Rule = FormatRule;
+
+    fn create_rule(&self, path: &str) -> (Coverage, FormatRule) {
+        let highlighted = self.highlighted.get_coverage(path);
+        let cropped = AttributeSet::new(Some(&self.cropped_names)).get_coverage(path);
+        let coverage = self.retrieved.get_coverage(path).max(highlighted).max(cropped);
+        let crop_length = self.get_crop_length(path);
+        (
+            coverage.min(self.displayed.get_coverage(path)),
+            FormatRule { highlighted, crop_length, attribute: AttributeCell::new() },
+        )
     }
 
-    fn get_coverage(&self, path: &str) -> Coverage {
-        let mut coverage = self.retrieved.get_coverage(path);
-        if coverage != Coverage::Full {
-            let cropped = AttributeSet::new(Some(&self.cropped_names));
-            coverage =
-                coverage.max(self.highlighted.get_coverage(path)).max(cropped.get_coverage(path));
-        }
-        coverage.min(self.displayed.get_coverage(path))
+    #[inline]
+    fn is_unchanged(rule: &FormatRule, json: &str) -> bool {
+        rule.highlighted == Coverage::None && rule.crop_length.is_none() && json.starts_with('"')
     }
 
-    fn write_selected(&mut self, path: &str, _: &[usize], json: &str, output: &mut Vec<u8>) {
+    #[inline]
+    fn write_scalar(
+        &mut self,
+        (path, rule): (&str, &FormatRule),
+        _: &[usize],
+        json: &str,
+        output: &mut Vec<u8>,
+    ) {
         let Some(escaped) = get_scalar_text(json) else {
             return output.extend_from_slice(json.as_bytes());
         };
-        let is_highlighted = self.highlighted.get_coverage(path) == Coverage::Full;
-        let crop_length = self.get_crop_length(path);
         output.push(b'"');
-        if (is_highlighted || crop_length.is_some()) && reserve_response_bytes(output.len()) {
-            self.write_formatted(path, escaped, is_highlighted, crop_length, output);
+        let is_changed = rule.crop_length.is_some()
+            || (rule.highlighted == Coverage::Full
+                && self.matcher.may_match((path, &rule.attribute), escaped));
+        if is_changed && reserve_response_bytes(output.len()) {
+            self.write_formatted((path, rule), (escaped, &unescape_string(escaped)), output);
         } else {
             output.extend_from_slice(escaped.as_bytes());
         }
@@ -218,17 +232,26 @@ impl PositionCollector<'_> {
 }
 
 impl Projection for PositionCollector<'_> {
-    fn is_unchanged(&self, _: &str, _: &str) -> bool {
+    type Rule = AttributeCell;
+
+    fn create_rule(&self, path: &str) -> (Coverage, AttributeCell) {
+        (self.displayed.get_coverage(path), AttributeCell::new())
+    }
+
+    fn is_unchanged(_: &AttributeCell, _: &str) -> bool {
         false
     }
 
-    fn get_coverage(&self, path: &str) -> Coverage {
-        self.displayed.get_coverage(path)
-    }
-
-    fn write_selected(&mut self, path: &str, array_indexes: &[usize], json: &str, _: &mut Vec<u8>) {
-        let Some(escaped) = get_scalar_text(json) else { return };
-        self.matcher.visit_matches(path, &unescape_string(escaped), |found| {
+    fn write_scalar(
+        &mut self,
+        attribute @ (path, _): (&str, &AttributeCell),
+        array_indexes: &[usize],
+        json: &str,
+        _: &mut Vec<u8>,
+    ) {
+        let may_match = |escaped: &&str| self.matcher.may_match(attribute, escaped);
+        let Some(escaped) = get_scalar_text(json).filter(may_match) else { return };
+        self.matcher.visit_matches(attribute, &unescape_string(escaped), |found| {
             let positions = self.positions.entry(path.to_owned()).or_insert_with(|| vec![b'[']);
             let (start, length, previous_bytes) =
                 (found.start, found.end - found.start, positions.len());

@@ -1,5 +1,6 @@
 //! Finds the matches of a query in a text, for highlighting, cropping and match positions.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 
 use lockstep_index::IndexView;
@@ -11,7 +12,7 @@ use lockstep_index::analysis::{
 use lockstep_index::text::TypoAutomaton;
 use lockstep_types::{WorkContext, WorkError};
 
-use super::prefilter::TokenStarts;
+use super::prefilter::{Prefilter, TokenStarts};
 use crate::query::{Alternative, Pattern, Query, TermMask};
 
 /// A longer value is tokenized in pieces of about this size, which bounds the memory.
@@ -28,12 +29,16 @@ pub struct TextMatch {
     pub query_positions: TermMask,
 }
 
+type Matches = smallvec::SmallVec<[TextMatch; 8]>;
+
 /// What the settings say about the attribute that is being matched.
-struct Attribute {
-    path: String,
+pub(super) struct Attribute {
     role: AttributeRole,
     languages: Vec<Language>,
 }
+
+/// Most attributes have no match, so this is computed on first use.
+pub(super) type AttributeCell = OnceCell<Attribute>;
 
 pub struct Matcher<'a> {
     index: &'a IndexView,
@@ -42,12 +47,10 @@ pub struct Matcher<'a> {
     alternatives: Vec<(&'a Alternative, Option<TypoAutomaton>)>,
     /// The alternatives that match a whole value or its end.
     codes: Vec<&'a Alternative>,
-    starts: TokenStarts,
-    /// Whether `starts` applies to text that is not tokenized yet.
+    prefilter: Prefilter,
+    /// Whether `prefilter` applies to text that is not tokenized yet.
     is_text_plain: bool,
     has_variants: bool,
-    /// Documents repeat a few paths.
-    attributes: Vec<Attribute>,
     tokens: TokenList,
     buffer: String,
     work: &'a WorkContext,
@@ -77,7 +80,7 @@ impl<'a> Matcher<'a> {
         });
         let mut starts = TokenStarts::new();
         alternatives.iter().for_each(|alternative| starts.add_pattern(&alternative.pattern));
-        query.minor_words.iter().for_each(|word| starts.add_word(word, 2));
+        query.minor_words.iter().for_each(|word| starts.add_word(word, false));
         let has_variants = (alternatives.iter())
             .any(|it| matches!(it.pattern, Pattern::Term { namespace: Namespace::Variants, .. }));
         let settings = index.settings();
@@ -96,10 +99,9 @@ impl<'a> Matcher<'a> {
             minor_words: &query.minor_words,
             alternatives: alternatives.into_iter().map(|it| (it, create_automaton(it))).collect(),
             codes,
-            starts,
+            prefilter: starts.finish(),
             is_text_plain,
             has_variants,
-            attributes: Vec::new(),
             tokens: TokenList::default(),
             buffer: String::new(),
             work,
@@ -122,22 +124,39 @@ impl<'a> Matcher<'a> {
         self.work_result.is_ok()
     }
 
-    /// Calls `visit` with the matches in `text`, a value of the field `path`, until it returns
-    /// `false`. They are ordered and disjoint.
-    pub fn visit_matches(
+    /// Whether a value of `attribute`, given as the content of a JSON string, may have a match.
+    #[inline]
+    pub(super) fn may_match(&self, attribute: (&str, &AttributeCell), escaped: &str) -> bool {
+        let may_have_word = || !self.is_text_plain || self.prefilter.admit_text(escaped);
+        (!self.alternatives.is_empty() && may_have_word())
+            || (!self.codes.is_empty() && self.may_be_code(attribute, escaped))
+    }
+
+    /// Outside `partNumberAttributes`, a code matches only from the start of a value.
+    fn may_be_code(&self, attribute: (&str, &AttributeCell), escaped: &str) -> bool {
+        let role = self.load_attribute(attribute).role;
+        let first = escaped.bytes().find(|&byte| byte != b'0').filter(u8::is_ascii_alphanumeric);
+        let first = first.filter(|_| self.is_text_plain && !role.is_part_number);
+        let may_start = |key: &str| {
+            first.is_none_or(|first| key.as_bytes().first() == Some(&first.to_ascii_lowercase()))
+        };
+        escaped.len() <= MAX_WORD_BYTES
+            && self.codes.iter().any(|code| {
+                code.scope.contains(role)
+                    && matches!(&code.pattern, Pattern::Term { text, .. } if may_start(text))
+            })
+    }
+
+    /// Calls `visit` with the matches in `text`, a value of `attribute`, until it returns `false`.
+    /// They are ordered and disjoint.
+    pub(super) fn visit_matches(
         &mut self,
-        path: &str,
+        attribute: (&str, &AttributeCell),
         text: &str,
         mut visit: impl FnMut(TextMatch) -> bool,
     ) {
-        let may_be_code = !self.codes.is_empty() && text.len() <= MAX_WORD_BYTES;
-        if !may_be_code
-            && (self.alternatives.is_empty()
-                || (self.is_text_plain && !self.starts.admit_text(text)))
-        {
-            return;
-        }
-        let (mut start, mut matches) = (0, Vec::new());
+        let attribute = self.load_attribute(attribute);
+        let (mut start, mut matches) = (0, Matches::new());
         while start < text.len() {
             let mut end = text.floor_char_boundary(start + MAX_PIECE_BYTES);
             if end < text.len() {
@@ -146,7 +165,7 @@ impl<'a> Matcher<'a> {
             if !self.charge_tokenization(end - start) {
                 return;
             }
-            self.match_piece(path, &text[start..end], &mut matches);
+            self.match_piece(attribute, &text[start..end], &mut matches);
             let shift = |found: TextMatch| TextMatch {
                 start: start + found.start,
                 end: start + found.end,
@@ -159,33 +178,26 @@ impl<'a> Matcher<'a> {
         }
     }
 
-    fn find_attribute(&mut self, path: &str) -> usize {
-        const MAX_ATTRIBUTE_COUNT: usize = 64;
-        if let Some(index) = self.attributes.iter().position(|attribute| attribute.path == path) {
-            return index;
-        }
-        self.attributes.truncate(MAX_ATTRIBUTE_COUNT);
-        let settings = self.index.settings();
-        let languages =
-            settings.get_locales(path).iter().copied().filter_map(Language::from_locale);
-        self.attributes.push(Attribute {
-            path: path.to_owned(),
-            role: AttributeRole::new(settings, path, 1),
-            languages: languages.collect(),
-        });
-        self.attributes.len() - 1
+    #[inline]
+    fn load_attribute<'c>(&self, (path, cell): (&str, &'c AttributeCell)) -> &'c Attribute {
+        cell.get_or_init(|| {
+            let settings = self.index.settings();
+            let locales = settings.get_locales(path).iter().copied();
+            Attribute {
+                role: AttributeRole::new(settings, path, 1),
+                languages: locales.filter_map(Language::from_locale).collect(),
+            }
+        })
     }
 
-    fn match_piece(&mut self, path: &str, text: &str, matches: &mut Vec<TextMatch>) {
-        let attribute = self.find_attribute(path);
+    fn match_piece(&mut self, attribute: &Attribute, text: &str, matches: &mut Matches) {
         self.index.tokenizer().tokenize(text, &mut self.tokens);
-        let (attribute, mut buffer) =
-            (&self.attributes[attribute], std::mem::take(&mut self.buffer));
+        let mut buffer = std::mem::take(&mut self.buffer);
         let tests_all = self.has_variants && !attribute.languages.is_empty();
         let mut comparison_units = 0;
         for (index, token) in self.tokens.iter().enumerate() {
             let may_match = tests_all
-                || self.starts.admit_token(token.text)
+                || self.prefilter.admit_token(token.text)
                 || (self.has_variants && token.kind == TokenKind::Number && token.text.len() > 3);
             if !may_match || matches.last().is_some_and(|last| last.end > token.start) {
                 continue;

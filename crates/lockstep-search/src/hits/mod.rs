@@ -3,6 +3,7 @@
 mod crop;
 mod formatter;
 mod matcher;
+mod paths;
 mod prefilter;
 mod projection;
 
@@ -11,8 +12,8 @@ use lockstep_types::{ApiError, WorkContext};
 
 use self::formatter::{Formatter, PositionCollector};
 use self::matcher::Matcher;
-use self::projection::write_projection;
-pub(crate) use self::projection::{AttributeSet, write_attributes};
+use self::projection::Projector;
+pub(crate) use self::projection::{AttributeSet, AttributeWriter};
 use crate::json::{write_key, write_member, write_separator};
 use crate::ranking::{RankedHit, Ranking};
 use crate::request::HitOptions;
@@ -28,10 +29,9 @@ pub(crate) struct HitWriter<'a> {
     index: &'a IndexView,
     ranking: &'a Ranking<'a>,
     options: &'a HitOptions,
-    /// The displayed and the retrieved attributes.
-    attribute_sets: [AttributeSet<'a>; 2],
-    formatter: Option<Formatter<'a>>,
-    position_collector: Option<PositionCollector<'a>>,
+    attribute_writer: AttributeWriter<'a>,
+    formatter: Option<Projector<Formatter<'a>>>,
+    position_collector: Option<Projector<PositionCollector<'a>>>,
     document_buffer: Vec<u8>,
     work: &'a WorkContext,
 }
@@ -52,13 +52,16 @@ impl<'a> HitWriter<'a> {
             index,
             ranking,
             options,
-            attribute_sets,
-            formatter: Formatter::new(index, options, attribute_sets, create_matcher),
-            position_collector: options.show_matches_position.then(|| PositionCollector {
-                displayed,
-                matcher: create_matcher(),
-                positions: Default::default(),
-                size_bytes: 0,
+            attribute_writer: AttributeWriter::new(attribute_sets),
+            formatter: Formatter::new(index, options, attribute_sets, create_matcher)
+                .map(Projector::new),
+            position_collector: options.show_matches_position.then(|| {
+                Projector::new(PositionCollector {
+                    displayed,
+                    matcher: create_matcher(),
+                    positions: Default::default(),
+                    size_bytes: 0,
+                })
             }),
             document_buffer: Vec::new(),
             work,
@@ -74,23 +77,23 @@ impl<'a> HitWriter<'a> {
         let byte_units = READ_BYTE_UNITS + traversal_count * TRAVERSED_BYTE_UNITS;
         self.work.charge_units(document.len() as u64 * byte_units)?;
         write_separator(output);
-        write_attributes(document, self.attribute_sets, output);
+        self.attribute_writer.write_document(document, output);
         // Reopens the object.
         output.pop();
         if let Some(formatter) = &mut self.formatter {
             let member_start = output.len();
             write_key(output, "_formatted");
             let value_start = output.len();
-            write_projection(document, formatter, output);
-            formatter.matcher.check_work()?;
+            formatter.write_document(document, output);
+            formatter.projection.matcher.check_work()?;
             if &output[value_start..] == b"{}" {
                 output.truncate(member_start);
             }
         }
         if let Some(collector) = &mut self.position_collector {
-            write_projection(document, collector, &mut Vec::new());
-            collector.matcher.check_work()?;
-            collector.write_positions(output);
+            collector.write_document(document, &mut Vec::new());
+            collector.projection.matcher.check_work()?;
+            collector.projection.write_positions(output);
         }
         if self.options.show_ranking_score {
             write_member(output, "_rankingScore", &self.ranking.get_score(hit));

@@ -1,7 +1,8 @@
 //! Copies selected attributes of a stored document without parsing their values.
 
-use lockstep_index::{RawField, is_path_within, iterate_members};
+use lockstep_index::{is_path_within, iterate_members};
 
+use super::paths::{PathId, PathTable};
 use crate::ExcludedAttributes;
 use crate::json::write_separator;
 
@@ -34,12 +35,13 @@ impl<'a> AttributeSet<'a> {
         Self { excluded: Some(excluded).filter(|excluded| !excluded.is_empty()), ..self }
     }
 
-    /// Whether the value `json` at a covered `path` must be traversed to omit excluded attributes.
-    #[inline]
-    pub(super) fn may_exclude_nested(self, path: &str, json: &str) -> bool {
-        self.excluded.is_some_and(|excluded| {
-            json.starts_with(['{', '[']) && excluded.may_contain_nested(path)
-        })
+    fn is_complete(self) -> bool {
+        self.names.is_none() && self.excluded.is_none()
+    }
+
+    /// Whether a container at a covered `path` must be traversed to omit excluded attributes.
+    fn may_exclude_nested(self, path: &str) -> bool {
+        self.excluded.is_some_and(|excluded| excluded.may_contain_nested(path))
     }
 
     #[inline]
@@ -71,15 +73,18 @@ impl<'a> AttributeSet<'a> {
 
 /// Decides which values of a document are written, and how.
 pub(super) trait Projection {
-    fn get_coverage(&self, path: &str) -> Coverage;
+    /// What the projection needs to know about one path.
+    type Rule;
+
+    fn create_rule(&self, path: &str) -> (Coverage, Self::Rule);
 
     /// Whether the fully selected value `json` is copied, without a visit of its scalars.
-    fn is_unchanged(&self, path: &str, json: &str) -> bool;
+    fn is_unchanged(rule: &Self::Rule, json: &str) -> bool;
 
     /// Writes a scalar. `array_indexes` locate `json` in each of its enclosing arrays.
-    fn write_selected(
+    fn write_scalar(
         &mut self,
-        path: &str,
+        attribute: (&str, &Self::Rule),
         array_indexes: &[usize],
         json: &str,
         output: &mut Vec<u8>,
@@ -88,106 +93,116 @@ pub(super) trait Projection {
 
 /// Selects the attributes that both sets contain.
 impl Projection for [AttributeSet<'_>; 2] {
-    #[inline]
-    fn is_unchanged(&self, path: &str, json: &str) -> bool {
-        !self.iter().any(|set| set.may_exclude_nested(path, json))
+    /// Whether attributes nested in the path may be excluded.
+    type Rule = bool;
+
+    fn create_rule(&self, path: &str) -> (Coverage, bool) {
+        let coverage = self[0].get_coverage(path).min(self[1].get_coverage(path));
+        (coverage, self.iter().any(|set| set.may_exclude_nested(path)))
     }
 
     #[inline]
-    fn get_coverage(&self, path: &str) -> Coverage {
-        self[0].get_coverage(path).min(self[1].get_coverage(path))
+    fn is_unchanged(may_exclude_nested: &bool, _: &str) -> bool {
+        !may_exclude_nested
     }
 
-    #[inline]
-    fn write_selected(&mut self, _: &str, _: &[usize], json: &str, output: &mut Vec<u8>) {
+    fn write_scalar(&mut self, _: (&str, &bool), _: &[usize], json: &str, output: &mut Vec<u8>) {
         output.extend_from_slice(json.as_bytes());
     }
 }
 
-/// Writes the attributes of `document` that both `sets` contain.
-pub(crate) fn write_attributes(
-    document: &str,
-    mut sets: [AttributeSet<'_>; 2],
-    output: &mut Vec<u8>,
-) {
-    if sets.iter().all(|set| set.names.is_none() && set.excluded.is_none()) {
-        output.extend_from_slice(document.as_bytes());
-    } else {
-        write_projection(document, &mut sets, output);
+/// Writes the attributes that two sets both contain.
+pub(crate) struct AttributeWriter<'a>(Projector<[AttributeSet<'a>; 2]>);
+
+impl<'a> AttributeWriter<'a> {
+    pub fn new(sets: [AttributeSet<'a>; 2]) -> Self {
+        Self(Projector::new(sets))
+    }
+
+    #[inline]
+    pub fn write_document(&mut self, document: &str, output: &mut Vec<u8>) {
+        if self.0.projection.iter().all(|set| set.is_complete()) {
+            output.extend_from_slice(document.as_bytes());
+        } else {
+            self.0.write_document(document, output);
+        }
     }
 }
 
-pub(super) fn write_projection(
-    document: &str,
-    projection: &mut impl Projection,
-    output: &mut Vec<u8>,
-) {
-    Traversal { projection, array_indexes: Vec::new(), output }.write_object(None, document);
-}
-
-struct Traversal<'a, P> {
-    projection: &'a mut P,
+/// Applies a projection to documents.
+pub(super) struct Projector<P: Projection> {
+    pub projection: P,
+    paths: PathTable<(Coverage, P::Rule)>,
     array_indexes: Vec<usize>,
-    output: &'a mut Vec<u8>,
 }
 
-impl<P: Projection> Traversal<'_, P> {
+impl<P: Projection> Projector<P> {
+    pub fn new(projection: P) -> Self {
+        Self { projection, paths: PathTable::default(), array_indexes: Vec::new() }
+    }
+
+    pub fn write_document(&mut self, document: &str, output: &mut Vec<u8>) {
+        self.write_object(None, document, output);
+    }
+
     /// Returns whether any member was written.
-    fn write_object(&mut self, parent_path: Option<&str>, json: &str) -> bool {
-        self.output.push(b'{');
-        let content_start = self.output.len();
+    fn write_object(&mut self, parent: Option<PathId>, json: &str, output: &mut Vec<u8>) -> bool {
+        output.push(b'{');
+        let (content_start, mut previous) = (output.len(), None);
         for member in iterate_members(json) {
-            let Some(field) = RawField::from_member(member) else { break };
-            let path = match parent_path {
-                Some(parent_path) => format!("{parent_path}.{}", field.name()).into(),
-                None => field.name(),
+            let create_rule = |path: &str| self.projection.create_rule(path);
+            let Some((path, value)) = self.paths.find_path((parent, previous), member, create_rule)
+            else {
+                break;
             };
-            let coverage = self.projection.get_coverage(&path);
-            if coverage == Coverage::None {
-                continue;
+            let (coverage, rule) = self.paths.get_rule(path);
+            if *coverage != Coverage::None {
+                let member_start = output.len();
+                output.extend((member_start > content_start).then_some(b','));
+                if *coverage == Coverage::Full && P::is_unchanged(rule, value) {
+                    output.extend_from_slice(member.as_bytes());
+                } else {
+                    output.extend_from_slice(&member.as_bytes()[..member.len() - value.len()]);
+                    if !self.write_value(path, value, output) {
+                        output.truncate(member_start);
+                    }
+                }
             }
-            let member_start = self.output.len();
-            write_separator(self.output);
-            if coverage == Coverage::Full && self.projection.is_unchanged(&path, field.value) {
-                self.output.extend_from_slice(member.as_bytes());
-                continue;
-            }
-            self.output.extend_from_slice(&member.as_bytes()[..member.len() - field.value.len()]);
-            if !self.write_value(&path, coverage, field.value) {
-                self.output.truncate(member_start);
-            }
+            previous = self.paths.release_path(path);
         }
-        let has_members = self.output.len() > content_start;
-        self.output.push(b'}');
+        let has_members = output.len() > content_start;
+        output.push(b'}');
         has_members
     }
 
     /// Returns `false` if the caller must discard the output because nothing in `json` is selected.
     #[inline]
-    fn write_value(&mut self, path: &str, coverage: Coverage, json: &str) -> bool {
-        let is_full = coverage == Coverage::Full;
+    fn write_value(&mut self, path: PathId, json: &str, output: &mut Vec<u8>) -> bool {
+        let (coverage, rule) = self.paths.get_rule(path);
+        let is_full = *coverage == Coverage::Full;
         match json.as_bytes()[0] {
-            b'{' => return self.write_object(Some(path), json) || is_full,
-            b'[' => self.write_array(path, coverage, json),
+            b'{' => return self.write_object(Some(path), json, output) || is_full,
+            b'[' => self.write_array(path, json, output),
             _ if is_full => {
-                self.projection.write_selected(path, &self.array_indexes, json, self.output)
+                let attribute = (self.paths.get_dotted_path(path), rule);
+                self.projection.write_scalar(attribute, &self.array_indexes, json, output)
             }
             _ => return false,
         }
         true
     }
 
-    fn write_array(&mut self, path: &str, coverage: Coverage, json: &str) {
-        self.output.push(b'[');
+    fn write_array(&mut self, path: PathId, json: &str, output: &mut Vec<u8>) {
+        output.push(b'[');
         for (index, element) in iterate_members(json).enumerate() {
-            let element_start = self.output.len();
-            write_separator(self.output);
+            let element_start = output.len();
+            write_separator(output);
             self.array_indexes.push(index);
-            if !self.write_value(path, coverage, element) {
-                self.output.truncate(element_start);
+            if !self.write_value(path, element, output) {
+                output.truncate(element_start);
             }
             self.array_indexes.pop();
         }
-        self.output.push(b']');
+        output.push(b']');
     }
 }
