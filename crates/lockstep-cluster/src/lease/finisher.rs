@@ -180,6 +180,14 @@ impl BatchFinisher {
         .is_some_and(|session| session.is_some())
     }
 
+    /// Returns the members from which no lease request has reached this leader for a lease period.
+    pub fn list_absent_members(&self, view: &ClusterView) -> BTreeSet<NodeId> {
+        let list = |leader: &mut LeaderState, now| {
+            view.members.keys().copied().filter(|id| leader.members.is_absent(*id, now)).collect()
+        };
+        self.with_leader_state(view.term, list).unwrap_or_default()
+    }
+
     fn update_table(&self, update: impl FnOnce(&mut LeaseTable, Duration)) {
         if let Some(term) = self.context.consensus.get_view().get_leading_term() {
             self.with_leader_state(term, |leader, now| update(&mut leader.table, now));

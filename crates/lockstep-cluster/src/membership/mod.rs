@@ -6,6 +6,7 @@
 
 mod admission;
 mod handover;
+mod links;
 mod operator;
 mod version;
 mod voters;
@@ -28,7 +29,7 @@ impl Membership {
     pub fn start(node: &Arc<NodeContext>, tasks: &BackgroundTasks) -> Self {
         let voters = VoterChanges::register(node);
         let admissions = Admissions::register(node, voters.clone());
-        handover::register_handover_services(node);
+        links::register_link_services(node);
         node.leader_calls.register_service::<operator::RemoveMember>(&voters);
         node.leader_calls.register_service::<operator::TransferLeadership>(node);
         tasks.spawn_with(&admissions, async |admissions| admissions.run_admission_requests().await);

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::AbortHandle;
-use lockstep_tasks::{QueuedWrite, RegisterTask, RequestId};
+use lockstep_tasks::{QueuedWrite, RegisterTask, RequestId, build_closed_write_error};
 use lockstep_types::{ApiError, PayloadId, PayloadRef, TimestampMicros};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::messages::{Intent, Submission, WriteStatus};
+use super::messages::{Intent, Submission, WriteStatus, build_abandoned_error};
 use super::order::{Position, Scope};
 use crate::apply::TaskCost;
 use crate::leader_call::AttemptError;
@@ -115,30 +115,27 @@ impl Entry {
         entry
     }
 
-    pub fn record_arrival(&mut self, arrival: Arrival, close_at: Instant) {
+    /// Fails with the refusal of a write that its submitter or its client has given up.
+    pub fn record_arrival(&mut self, arrival: Arrival, close_at: Instant) -> Result<(), ApiError> {
         let Arrival { submission, cost, is_late, arrived_at, deadline, responder } = arrival;
         let work = &mut self.work;
-        if submission.is_heartbeat && work.submission.is_none() {
-            return drop(responder.send(Ok(WriteStatus::Incomplete)));
+        let is_first = work.submission.is_none();
+        if submission.is_heartbeat && is_first {
+            drop(responder.send(Ok(WriteStatus::Incomplete)));
+            return Ok(());
         }
         work.responders.retain(|responder| !responder.is_closed());
         work.responders.push(responder);
         work.close_at = close_at;
         // A delayed `Hold` must not undo the decision that ended it.
-        if work.submission.is_none() || work.intent == Intent::Hold {
+        if is_first || work.intent == Intent::Hold {
             work.intent = submission.intent;
         }
-        if work.submission.is_none() {
-            // The log does not say whether a write reached an earlier leader late.
-            work.needs_confirmation = is_late || work.listing != Listing::Unlisted;
-        }
-        if work.needs_confirmation && submission.is_queued {
-            work.needs_confirmation = false;
-            if !submission.is_confirmed {
-                work.intent = Intent::Abandon;
-            }
-        }
-        if work.submission.is_none() {
+        // The log does not say whether a write reached an earlier leader late.
+        work.needs_confirmation |= is_first && (is_late || work.listing != Listing::Unlisted);
+        let is_withdrawn = work.needs_confirmation && submission.is_queued && !submission.is_confirmed;
+        work.needs_confirmation &= !submission.is_queued;
+        if is_first {
             let operation = submission.get_index_operation();
             let has_write_set = operation.is_some_and(|operation| operation.has_write_set());
             let upload = submission.upload.as_ref();
@@ -156,6 +153,11 @@ impl Entry {
             (work.cost, work.arrived_at) = (cost, arrived_at);
             work.submission = Some(Arc::new(submission));
         }
+        if is_withdrawn {
+            work.intent = Intent::Abandon;
+            return Err(build_abandoned_error());
+        }
+        if work.intent == Intent::Abandon { Err(build_closed_write_error()) } else { Ok(()) }
     }
 }
 

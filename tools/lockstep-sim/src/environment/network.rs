@@ -47,6 +47,8 @@ pub struct Router {
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// The extra delay of each message, by source and destination.
     pub link_delays: BTreeMap<(usize, usize), Duration>,
+    /// The probability that a link loses a message, in addition to `conditions`.
+    pub link_losses: BTreeMap<(usize, usize), f64>,
     pub message_count: u64,
     random: SeededRandom,
     max_latency_millis: u64,
@@ -62,6 +64,7 @@ impl Router {
             conditions: LinkConditions::default(),
             blocked_links: BTreeSet::new(),
             link_delays: BTreeMap::new(),
+            link_losses: BTreeMap::new(),
             message_count: 0,
             max_latency_millis: random.choose_item(&[1, 6, 15]),
             random,
@@ -89,8 +92,9 @@ impl Router {
         {
             (self.now, source, destination, body).hash(&mut self.hasher);
         }
+        let link_loss = self.link_losses.get(&(source, destination)).copied().unwrap_or(0.0);
         if !self.blocked_links.contains(&(source, destination))
-            && !self.random.sample_bool(self.conditions.loss)
+            && !self.random.sample_bool(self.conditions.loss + link_loss)
         {
             let is_delayed = self.random.sample_bool(self.conditions.long_delay);
             return self.enqueue_message((source, destination), is_delayed, message);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{LEASE_DURATION, list_links, run_scenario};
+use super::{HOST_COUNT, LEASE_DURATION, list_links, run_scenario};
 use crate::simulation::Simulation;
 
 #[test]
@@ -69,6 +69,41 @@ fn distant_leader_hands_over_within_four_seconds() {
         assert!(duration < Duration::from_secs(4), "the handover took {duration:?}");
         simulation.time_completion(followers[0]);
         simulation.assert_normal_latency(followers[0], followers);
+    });
+}
+
+/// The delay changes every 100 ms, as retransmissions make it on a real link.
+#[test]
+fn follower_on_a_slow_or_lossy_link_causes_no_election() {
+    run_scenario(|simulation, leader, followers| {
+        let term = simulation.get_node(leader).consensus().get_view().term;
+        let links = Vec::from_iter(list_links(followers[0]).filter(|link| link.0 == followers[0]));
+        for (delay_range, loss) in [(300..900, 0.05), (0..1, 0.3)] {
+            simulation.router.lock().link_losses.extend(links.iter().map(|link| (*link, loss)));
+            for _ in 0..300 {
+                for link in &links {
+                    let delay = simulation.random.sample_millis(delay_range.clone());
+                    simulation.router.lock().link_delays.insert(*link, delay);
+                }
+                simulation.run_for_millis(100);
+            }
+            assert_eq!(simulation.get_node(leader).consensus().get_view().term, term);
+        }
+    });
+}
+
+#[test]
+fn leader_that_is_cut_off_from_one_follower_hands_over_once() {
+    run_scenario(|simulation, leader, followers| {
+        let term = simulation.get_node(leader).consensus().get_view().term;
+        let links = [(leader, followers[0]), (followers[0], leader)];
+        simulation.router.lock().blocked_links.extend(links);
+        let duration = simulation
+            .wait_until(|simulation| simulation.find_leader().is_some_and(|index| index != leader));
+        assert!(duration < Duration::from_secs(7), "the handover took {duration:?}");
+        simulation.run_for_millis(10_000);
+        assert!((0..HOST_COUNT).all(|index| simulation.is_fresh(index)));
+        assert_eq!(simulation.get_node(leader).consensus().get_view().term, term + 1);
     });
 }
 

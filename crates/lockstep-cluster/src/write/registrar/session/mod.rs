@@ -23,7 +23,7 @@ use crate::consensus::{Applied, ConsensusError};
 use crate::leader_call::AttemptError;
 use crate::write::batching::BatchPacer;
 use crate::write::entry::{Arrival, Entry, Listing, Outcome, Stage};
-use crate::write::messages::{Intent, WriteStatus, build_abandoned_error};
+use crate::write::messages::{WriteStatus, build_abandoned_error};
 use crate::write::order::{Scope, WriteSetState};
 
 /// How long a new leader waits for the submitter of a write that an earlier leader listed.
@@ -145,9 +145,8 @@ impl<'a> Session<'a> {
                 self.entries.len() - 1
             }
         };
-        self.entries[offset].record_arrival(arrival, close_at);
-        if self.entries[offset].work.intent == Intent::Abandon {
-            self.refuse_write(offset, build_closed_write_error());
+        if let Err(error) = self.entries[offset].record_arrival(arrival, close_at) {
+            self.refuse_write(offset, error);
         }
     }
 
