@@ -145,6 +145,7 @@ pub(super) struct Attempts<'a> {
     current: Option<CurrentAttempt>,
     pub is_any_overloaded: bool,
     pub unreachable_targets: BTreeSet<NodeId>,
+    pub unsuitable_targets: BTreeSet<NodeId>,
     pub failed_targets: BTreeSet<NodeId>,
 }
 
@@ -159,6 +160,7 @@ impl<'a> Attempts<'a> {
             current: None,
             is_any_overloaded: false,
             unreachable_targets: BTreeSet::new(),
+            unsuitable_targets: BTreeSet::new(),
             failed_targets: BTreeSet::new(),
         }
     }
@@ -246,7 +248,7 @@ impl<'a> Attempts<'a> {
             }
             Some(Err(Decline::Overloaded)) => self.is_any_overloaded = true,
             Some(Err(Decline::Failed)) => _ = self.failed_targets.insert(target),
-            Some(Err(Decline::Unsuitable)) => {}
+            Some(Err(Decline::Unsuitable)) => _ = self.unsuitable_targets.insert(target),
             None => _ = self.unreachable_targets.insert(target),
         }
         self.forwarder.avoid_target(target);

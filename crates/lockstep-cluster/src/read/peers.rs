@@ -18,6 +18,8 @@ use crate::lease::LeaseHolder;
 use crate::replica::{ReplicaContext, ReplicaState, count_batches, count_tasks};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// `PROBE_TIMEOUT` passes in this many steps, of which a stall of this process uses up only one.
+const PROBE_TIMEOUT_STEP_COUNT: u32 = 4;
 /// Exceeds `PROBE_TIMEOUT` plus the interval, so that the view has no gaps while a peer is silent.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(1);
 /// How long a node that has lost its log waits to learn its peers before it answers without them.
@@ -205,13 +207,24 @@ impl PeerMonitor {
         address: &str,
         sent_at: Duration,
     ) -> Result<(), CallError> {
-        let result =
-            self.context.call_with_reconnection(address, &PositionProbe, PROBE_TIMEOUT).await;
+        let result = tokio::select! {
+            biased;
+            result = self.context.call_with_reconnection(address, &PositionProbe, MAX_PROBE_AGE) => result,
+            () = wait_for_probe_timeout() => Err(CallError::Timeout(PROBE_TIMEOUT)),
+        };
         self.view.send_modify(|view| {
             if view.positions.get(&id).is_none_or(|(time, _)| *time <= sent_at) {
                 view.positions.insert(id, (sent_at, result.as_ref().ok().copied()));
             }
         });
         result.map(drop)
+    }
+}
+
+/// A node that was not running has no evidence that its peer is silent. Taking the timeout for that
+/// would let it answer stale beside a lease holder.
+async fn wait_for_probe_timeout() {
+    for _ in 0..PROBE_TIMEOUT_STEP_COUNT {
+        tokio::time::sleep(PROBE_TIMEOUT / PROBE_TIMEOUT_STEP_COUNT).await;
     }
 }

@@ -7,6 +7,7 @@ use lockstep_types::ErrorCode;
 use super::*;
 use crate::engine::ReadFault;
 use crate::model_search::Answer;
+use crate::searches::start_search;
 
 const FRESH: ReadOptions = ReadOptions { mode: ReadMode::Fresh, min_task: None };
 
@@ -182,6 +183,39 @@ fn node_that_is_cut_off_from_the_leader_forwards_to_the_others() {
         let links = [(leader, followers[0]), (followers[0], leader)];
         simulation.router.lock().blocked_links.extend(links);
         simulation.assert_fresh_searches(followers[0], 4000);
+    });
+}
+
+/// The node resumes after its probes' timeout, and just before their answers arrive.
+#[test]
+fn node_that_stalls_during_its_probes_waits_for_their_answers() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.pause_host(followers[0], 3000);
+        simulation.time_completion(leader);
+        simulation.wait_until(|simulation| simulation.now >= simulation.hosts[followers[0]].resume_at);
+        let links = list_links(followers[0]).filter(|(source, _)| *source == followers[0]);
+        simulation.router.lock().link_delays.extend(links.map(|link| (link, Duration::from_millis(700))));
+        simulation.run_for_millis(20);
+        simulation.router.lock().link_delays.clear();
+        simulation.pause_host(followers[0], 550);
+        simulation.assert_fresh_searches(followers[0], 1500);
+    });
+}
+
+#[test]
+fn search_waits_for_a_peer_that_holds_its_searches() {
+    run_scenario(|simulation, leader, followers| {
+        let (reader, holder) = (followers[0], followers[1]);
+        let links = list_links(reader).filter(|link| link.0 != holder && link.1 != holder);
+        simulation.router.lock().blocked_links.extend(links);
+        simulation.wait_until(|simulation| !simulation.is_fresh(reader));
+        simulation.get_process(holder).engine.set_batches_stalled(true);
+        simulation.time_completion(leader);
+        let search = start_search(simulation, &simulation.hosts[reader], Default::default());
+        simulation.run_for_millis(300);
+        simulation.get_process(holder).engine.set_batches_stalled(false);
+        simulation.wait_until(|_| search.get().is_some());
+        assert!(matches!(search.wait(), Ok(Answer { is_stale: false, .. })), "{search:?}");
     });
 }
 

@@ -32,6 +32,8 @@ pub(super) struct Route<'a, E> {
     /// When every known holder had first been tried in vain.
     exhausted_at: Option<Duration>,
     has_retried: bool,
+    /// When the newest probe was sent that a peer which declined the read has answered as fresh.
+    held_at: Option<Duration>,
 }
 
 impl<'a, E: ReadExecutor> Route<'a, E> {
@@ -52,6 +54,7 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
             attempts,
             exhausted_at: None,
             has_retried: false,
+            held_at: None,
         }
     }
 
@@ -128,6 +131,11 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
             self.has_retried = true;
             self.attempts.forget_ended_attempts();
         }
+        // Such a peer holds its searches for a moment, or its next probe shows that its lease ended.
+        let held_at = peers.get_last_fresh_time(&self.attempts.unsuitable_targets);
+        if std::mem::replace(&mut self.held_at, held_at).is_some_and(|time| Some(time) < held_at) {
+            self.attempts.forget_ended_attempts();
+        }
         let min_task = self.gate.get_remaining_min_task();
         let terms = ForwardTerms { requirement: Requirement::Fresh, min_task };
         if self.attempts.start_due_attempt(&targets, terms)
@@ -139,7 +147,7 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
             return Err(self.build_error());
         }
         self.exhausted_at.get_or_insert(context.get_time());
-        Ok(named_at.is_some() || !peers.ensure_recent_round())
+        Ok(named_at.or(held_at).is_some() || !peers.ensure_recent_round())
     }
 
     async fn try_stale_state(&mut self) -> StepResult<E> {
