@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use local::journal::decode_journal;
@@ -33,6 +33,7 @@ use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef, VerifiedPayload};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 pub use upload::{Upload, UploadDescriptor};
 
 #[derive(Clone, Debug)]
@@ -138,7 +139,7 @@ struct StoreState {
     uploads: Mutex<BTreeMap<messages::UploadId, Arc<relay::StagedUpload>>>,
     members: RwLock<Arc<Members>>,
     is_obsolete: RwLock<Arc<dyn Fn(PayloadId) -> bool + Send + Sync>>,
-    are_announcements_ignored: AtomicBool,
+    is_catching_up: watch::Sender<bool>,
     sent_bytes: AtomicU64,
 }
 
@@ -174,7 +175,7 @@ impl PayloadStore {
             uploads: Mutex::default(),
             members: RwLock::default(),
             is_obsolete: RwLock::new(Arc::new(|_| false)),
-            are_announcements_ignored: AtomicBool::new(false),
+            is_catching_up: watch::Sender::new(false),
             sent_bytes: AtomicU64::new(0),
         };
         let store = Self { state: Arc::new(state) };
@@ -209,10 +210,11 @@ impl PayloadStore {
         *self.state.is_obsolete.write() = Arc::new(is_obsolete);
     }
 
-    /// While set, this node copies an upload only once it is asked to store it, so that uploads
-    /// which the leader refuses do not occupy its link.
-    pub fn set_announcements_ignored(&self, are_ignored: bool) {
-        self.state.are_announcements_ignored.store(are_ignored, Ordering::Relaxed);
+    /// While set, this node copies an upload only if a majority cannot do without it, because a
+    /// snapshot or older payloads need its link. Setting it ends the copies in progress.
+    pub fn set_catching_up(&self, is_catching_up: bool) {
+        let update = |current: &mut bool| std::mem::replace(current, is_catching_up) != is_catching_up;
+        self.state.is_catching_up.send_if_modified(update);
     }
 
     /// Returns verified content. A missing or corrupt copy is first fetched, trying each peer once.

@@ -83,6 +83,8 @@ pub(crate) struct StorePayload {
     pub payload: PayloadRef,
     pub content: UploadContent,
     pub may_use_reserve: bool,
+    /// Whether the other members have had time to form a majority, and have not.
+    pub is_needed: bool,
     /// The non-voters to which the member passes the request on.
     pub relay_target_ids: Vec<NodeId>,
 }
@@ -92,6 +94,8 @@ pub(crate) enum StoreStatus {
     Durable,
     /// The member is still copying or syncing a staged upload.
     InProgress,
+    /// The member is catching up, and copies the upload only for a request with `is_needed`.
+    Deferred,
 }
 
 /// Repeats a call whose request or response was lost. An unreachable peer fails it at once.

@@ -3,6 +3,7 @@
 //! The leader is one member among the others: its own disk is never waited for by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 
 use lockstep_types::{NodeId, PayloadId, PayloadRef, VerifiedPayload};
@@ -40,11 +41,11 @@ impl PayloadStore {
             let relay_target_ids = share.filter(|_| index < relay_count).collect();
             let content = upload.content.clone();
             let request =
-                StorePayload { member_id, payload, content, may_use_reserve, relay_target_ids };
+                StorePayload { member_id, payload, content, may_use_reserve, is_needed: false, relay_target_ids };
             let (store, sender) = (self.clone(), sender.clone());
             // The task outlives this call, so that the minority receives the payload too.
             tokio::spawn(async move {
-                let result = store.store_on_member(&request).await;
+                let result = store.store_on_member(&request, sender.closed()).await;
                 if result.is_err() {
                     store.relay_request(&request);
                 }
@@ -74,12 +75,13 @@ impl PayloadStore {
         for &member_id in &request.relay_target_ids {
             let (store, content) = (self.clone(), request.content.clone());
             let request =
-                StorePayload { member_id, content, relay_target_ids: Vec::new(), ..*request };
-            tokio::spawn(async move { store.store_on_member(&request).await });
+                StorePayload { member_id, content, is_needed: false, relay_target_ids: Vec::new(), ..*request };
+            tokio::spawn(async move { store.store_on_member(&request, std::future::ready(())).await });
         }
     }
 
-    async fn store_on_member(&self, request: &StorePayload) -> Result<(), PayloadError> {
+    /// `decision` completes once the result no longer matters, and the result is then meaningless.
+    async fn store_on_member(&self, request: &StorePayload, decision: impl Future<Output = ()>) -> Result<(), PayloadError> {
         let (call_timeout, members) = (self.state.config.call_timeout, self.get_members());
         if members.local_id == Some(request.member_id) {
             self.relay_request(request);
@@ -87,12 +89,21 @@ impl PayloadStore {
         }
         let address =
             members.peer_addresses.get(&request.member_id).ok_or(PayloadError::Unavailable)?;
-        let mut request = request.clone();
-        while call_peer(self, address, &request, call_timeout).await? == StoreStatus::InProgress {
+        let (mut request, mut decision) = (request.clone(), pin!(decision));
+        loop {
+            match call_peer(self, address, &request, call_timeout).await? {
+                StoreStatus::Durable => return Ok(()),
+                StoreStatus::InProgress => {}
+                StoreStatus::Deferred => {
+                    if timeout(self.state.config.get_poll_interval(), &mut decision).await.is_ok() {
+                        return Ok(());
+                    }
+                    request.is_needed = true;
+                }
+            }
             request.relay_target_ids.clear();
             self.check_not_obsolete(request.payload.id)?;
         }
-        Ok(())
     }
 
     pub(crate) async fn handle_store(
@@ -107,6 +118,9 @@ impl PayloadStore {
         self.relay_request(&request);
         if let UploadContent::Inline(_) = request.content {
             return self.store_locally(request).await.map(|()| StoreStatus::Durable);
+        }
+        if *self.state.is_catching_up.borrow() && !request.is_needed {
+            return Ok(StoreStatus::Deferred);
         }
         let store = self.clone();
         let task = tokio::spawn(async move { store.store_locally(request).await });

@@ -116,10 +116,9 @@ pub(crate) async fn handle_announce(
     store: &PayloadStore,
     request: AnnounceUpload,
 ) -> Result<(), PayloadError> {
-    if store.state.are_announcements_ignored.load(Ordering::Relaxed) {
-        return Ok(());
+    if !*store.state.is_catching_up.borrow() {
+        join_upload(store, request);
     }
-    join_upload(store, request);
     Ok(())
 }
 
@@ -157,15 +156,21 @@ impl UploadCopy {
         writer: StagedWriter,
     ) -> Result<std::convert::Infallible, PayloadError> {
         let AnnounceUpload { upload_id, origin_address, chunk_bytes, .. } = &self.announcement;
-        download_file(writer, *chunk_bytes, &self.window, |offset| {
+        let mut catch_up = self.store.state.is_catching_up.subscribe();
+        let catch_up_start = async { while catch_up.changed().await.is_ok() && !*catch_up.borrow() {} };
+        let download = download_file(writer, *chunk_bytes, &self.window, |offset| {
             let copy = self.clone();
             async move {
                 let chunk = copy.fetch_chunk(offset).await?;
                 copy.upload.publish_chunk(offset, chunk.clone());
                 Ok(chunk)
             }
-        })
-        .await?;
+        });
+        tokio::select! {
+            biased;
+            result = download => result?,
+            () = catch_up_start => return Err(PayloadError::Transfer("the member is catching up".into())),
+        }
         let config = &self.store.state.config;
         let report = ReportUpload { upload_id: *upload_id };
         loop {

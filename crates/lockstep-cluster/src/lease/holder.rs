@@ -19,7 +19,7 @@ use super::messages::{
     SessionId,
 };
 use crate::replica::{
-    CatchUpStage, Progress, ReplicaContext, ReplicaState, Restore, count_batches, count_tasks,
+    Progress, ReplicaContext, ReplicaState, Restore, count_batches, count_tasks,
 };
 use crate::retention::RetentionPlanner;
 use crate::snapshot::SnapshotClient;
@@ -329,12 +329,7 @@ impl LeaseHolder {
         let requested_at = self.context.get_time();
         let retention = self.retention.build_report();
         let catch_up_stage = self.snapshots.get_catch_up_stage();
-        // New uploads would take the link from the older payloads and snapshots that come first.
-        let view = self.context.consensus.get_view();
-        let is_joining = !view.is_voter(view.node_id) && !self.is_fresh();
-        self.context
-            .payloads
-            .set_announcements_ignored(is_joining || catch_up_stage != CatchUpStage::Unassisted);
+        self.context.payloads.set_catching_up(self.snapshots.is_catching_up());
         let request = {
             let progress = self.state.get_progress();
             let can_use_lease = progress.has_verified_base() && !progress.is_shutting_down;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::replica::{
-    CatchUpStage, ReplicaContext, ReplicaState, count_tasks, get_retention_floor,
+    ReplicaContext, ReplicaState, count_tasks, get_retention_floor,
 };
 use crate::snapshot::SnapshotClient;
 
@@ -124,13 +124,13 @@ impl PayloadKeeper {
         payload: PayloadRef,
         large_permits: &Semaphore,
     ) {
-        let _permit = match payload.size_bytes >= MIN_LARGE_PAYLOAD_BYTES {
-            true => Some(large_permits.acquire().await),
-            false => None,
-        };
-        // A replica that struggles to catch up needs its link for the tasks that it has yet to apply.
-        if task_uid < count_tasks(self.state.get_position())
-            && self.snapshots.get_catch_up_stage() != CatchUpStage::Unassisted
+        let is_large = payload.size_bytes >= MIN_LARGE_PAYLOAD_BYTES;
+        let _permit = if is_large { Some(large_permits.acquire().await) } else { None };
+        // The link serves first the snapshot, which may make this payload unnecessary, and then the
+        // tasks that the replica has yet to apply.
+        let is_applied = task_uid < count_tasks(self.state.get_position());
+        if (is_large && self.snapshots.is_transferring())
+            || (is_applied && self.snapshots.is_catching_up())
         {
             return;
         }

@@ -62,6 +62,10 @@ impl CatchUpTracker {
         now < *reached_at + config.replay_progress_timeout
     }
 
+    pub fn has_completed_round(&self) -> bool {
+        self.previous_download_bytes.is_some()
+    }
+
     pub fn finish_catch_up(&mut self) {
         *self = Self { next_throttle_allowed_at: self.next_throttle_allowed_at, ..Self::default() };
     }

@@ -120,6 +120,15 @@ impl SnapshotClient {
         self.transfer.lock().clone()
     }
 
+    pub fn is_transferring(&self) -> bool {
+        self.transfer.lock().is_some()
+    }
+
+    /// Whether this replica is copying a snapshot, or has not been fresh since it installed one.
+    pub fn is_catching_up(&self) -> bool {
+        self.is_transferring() || self.catch_up.lock().has_completed_round()
+    }
+
     pub fn get_catch_up_stage(&self) -> CatchUpStage {
         self.catch_up.lock().get_stage(self.context.get_time())
     }

@@ -173,10 +173,7 @@ async fn replay_slower_than_the_update_stream_converges_through_newer_checkpoint
     let converge = async {
         wait_for_status_number(&cluster, node, INSTALLED_SNAPSHOTS, |count| count >= 2).await?;
         cluster.restore_disk(node)?;
-        // The stream exceeds the link, so the node follows it but cannot keep a read lease.
-        let last_uid = writer.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(1..2)).await?;
-        wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= last_uid)
-            .await?;
+        cluster.wait_until_fresh(&[node]).await?;
         is_converged.set(true);
         Ok(())
     };
