@@ -43,6 +43,10 @@ a node fewer searches.
   its round completed at once. It now waits up to 4 s for its membership.
 - In the simulator, a stopping leader answered stale because a round from before the cluster's first
   leases was still under 1 s old. A round now counts only if it began after the node's last grant.
+- The rule failed once more for a resumed node on an overloaded machine, and the history was not kept.
+  Reading the code showed two ways, each of which now has a simulator scenario. A probe's timeout could
+  pass while the node itself was not running, which counted as a silent peer. And a peer that declined
+  because it held its searches for a moment was not asked again. Which of them occurred is unknown.
 - A target that failed twice counted as two failed nodes, which turned a 503 into a 500.
 - In one of 14 random schedules, a follower's outbound bytes were held for 3.4 s. A write whose client
   had given up was delivered on healing, and followed a later deletion of the same id. A retry had

@@ -58,6 +58,25 @@ the search path has no new check.
 - The first model of holds kept requests and replies in transit, and had 62.6 million states. A
   request that may arrive at any time covers the same interleavings.
 
+## A lossy follower made the leader hand over
+
+On five hosts, a follower with 300-500 ms of delay and 5% loss moved the leadership three times in 75 s,
+and each election delayed `succeeded` by 2 s. The leader counted the voters that answered one probe within
+650 ms, and asked the others for their count. On such a link a probe fails about as often as it succeeds, so
+the best of three other voters usually won. Three checks in a row had to find a better voter, but not the
+same one, and not for the same cause.
+
+| Option | Verdict |
+| --- | --- |
+| A longer probe timeout | Moves the fault to a slower link |
+| Wait longer after each handover | The first handover is already one delay too many, and a real partial partition after a few elections would wait too |
+| Pass the lease table to the successor, so that a handover costs no lease period | Not built: it changes the lease protocol, and needless elections would remain |
+| **Two thresholds** | Chosen. The member has sent the leader no lease request for 2 s and fails its probes, and one voter gets three quick answers in each of three checks. A link between the thresholds counts for neither |
+
+The two comparisons (voters that a node can dial, members that can dial it) became one, because a probe that
+makes its receiver call back covers both directions. The price is that a real partial partition now ends
+after about 5 s instead of 2.5. Until then the member forwards its searches, and refuses writes.
+
 ## Measurements
 
 Five processes on one idle 8-core host, old and new alternately. "Starved" stops one follower for
