@@ -213,7 +213,8 @@ impl PayloadStore {
     /// While set, this node copies an upload only if a majority cannot do without it, because a
     /// snapshot or older payloads need its link. Setting it ends the copies in progress.
     pub fn set_catching_up(&self, is_catching_up: bool) {
-        let update = |current: &mut bool| std::mem::replace(current, is_catching_up) != is_catching_up;
+        let update =
+            |current: &mut bool| std::mem::replace(current, is_catching_up) != is_catching_up;
         self.state.is_catching_up.send_if_modified(update);
     }
 

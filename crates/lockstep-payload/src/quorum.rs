@@ -40,8 +40,14 @@ impl PayloadStore {
             let share = other_ids.iter().copied().skip(index).step_by(relay_count);
             let relay_target_ids = share.filter(|_| index < relay_count).collect();
             let content = upload.content.clone();
-            let request =
-                StorePayload { member_id, payload, content, may_use_reserve, is_needed: false, relay_target_ids };
+            let request = StorePayload {
+                member_id,
+                payload,
+                content,
+                may_use_reserve,
+                is_needed: false,
+                relay_target_ids,
+            };
             let (store, sender) = (self.clone(), sender.clone());
             // The task outlives this call, so that the minority receives the payload too.
             tokio::spawn(async move {
@@ -74,14 +80,25 @@ impl PayloadStore {
     fn relay_request(&self, request: &StorePayload) {
         for &member_id in &request.relay_target_ids {
             let (store, content) = (self.clone(), request.content.clone());
-            let request =
-                StorePayload { member_id, content, is_needed: false, relay_target_ids: Vec::new(), ..*request };
-            tokio::spawn(async move { store.store_on_member(&request, std::future::ready(())).await });
+            let request = StorePayload {
+                member_id,
+                content,
+                is_needed: false,
+                relay_target_ids: Vec::new(),
+                ..*request
+            };
+            tokio::spawn(
+                async move { store.store_on_member(&request, std::future::ready(())).await },
+            );
         }
     }
 
     /// `decision` completes once the result no longer matters, and the result is then meaningless.
-    async fn store_on_member(&self, request: &StorePayload, decision: impl Future<Output = ()>) -> Result<(), PayloadError> {
+    async fn store_on_member(
+        &self,
+        request: &StorePayload,
+        decision: impl Future<Output = ()>,
+    ) -> Result<(), PayloadError> {
         let (call_timeout, members) = (self.state.config.call_timeout, self.get_members());
         if members.local_id == Some(request.member_id) {
             self.relay_request(request);

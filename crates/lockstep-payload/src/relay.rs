@@ -157,7 +157,8 @@ impl UploadCopy {
     ) -> Result<std::convert::Infallible, PayloadError> {
         let AnnounceUpload { upload_id, origin_address, chunk_bytes, .. } = &self.announcement;
         let mut catch_up = self.store.state.is_catching_up.subscribe();
-        let catch_up_start = async { while catch_up.changed().await.is_ok() && !*catch_up.borrow() {} };
+        let catch_up_start =
+            async { while catch_up.changed().await.is_ok() && !*catch_up.borrow() {} };
         let download = download_file(writer, *chunk_bytes, &self.window, |offset| {
             let copy = self.clone();
             async move {

@@ -18,9 +18,7 @@ use super::messages::{
     HoldRequest, LeaseReply, LeaseRequest, LogWait, MAX_OUTCOMES_PER_MESSAGE, Release, Report,
     SessionId,
 };
-use crate::replica::{
-    Progress, ReplicaContext, ReplicaState, Restore, count_batches, count_tasks,
-};
+use crate::replica::{Progress, ReplicaContext, ReplicaState, Restore, count_batches, count_tasks};
 use crate::retention::RetentionPlanner;
 use crate::snapshot::SnapshotClient;
 

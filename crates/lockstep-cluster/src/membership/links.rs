@@ -163,7 +163,8 @@ pub(super) async fn list_better_connected_voters(
         (ids.iter().filter(|id| view.is_voter(**id)).count() as isize, ids.len() as isize)
     };
     let gains = comparisons.into_iter().flatten().map(|(id, good_ids, failed_ids)| {
-        let (gained, lost) = (count_members(&(&good_ids & &cut_off_ids)), count_members(&failed_ids));
+        let (gained, lost) =
+            (count_members(&(&good_ids & &cut_off_ids)), count_members(&failed_ids));
         ((gained.0 - lost.0, gained.1 - lost.1), id)
     });
     let gains = BTreeSet::from_iter(gains.filter(|(gain, _)| *gain > (0, 0)));

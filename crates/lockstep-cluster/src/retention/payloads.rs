@@ -10,9 +10,7 @@ use lockstep_types::{NodeId, PayloadId, PayloadRef, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::replica::{
-    ReplicaContext, ReplicaState, count_tasks, get_retention_floor,
-};
+use crate::replica::{ReplicaContext, ReplicaState, count_tasks, get_retention_floor};
 use crate::snapshot::SnapshotClient;
 
 /// Bounds the time for which a scan blocks the state machine.

@@ -133,7 +133,8 @@ impl Entry {
         }
         // The log does not say whether a write reached an earlier leader late.
         work.needs_confirmation |= is_first && (is_late || work.listing != Listing::Unlisted);
-        let is_withdrawn = work.needs_confirmation && submission.is_queued && !submission.is_confirmed;
+        let is_withdrawn =
+            work.needs_confirmation && submission.is_queued && !submission.is_confirmed;
         work.needs_confirmation &= !submission.is_queued;
         if is_first {
             let operation = submission.get_index_operation();

@@ -192,9 +192,14 @@ fn node_that_stalls_during_its_probes_waits_for_their_answers() {
     run_scenario(|simulation, leader, followers| {
         simulation.pause_host(followers[0], 3000);
         simulation.time_completion(leader);
-        simulation.wait_until(|simulation| simulation.now >= simulation.hosts[followers[0]].resume_at);
+        simulation
+            .wait_until(|simulation| simulation.now >= simulation.hosts[followers[0]].resume_at);
         let links = list_links(followers[0]).filter(|(source, _)| *source == followers[0]);
-        simulation.router.lock().link_delays.extend(links.map(|link| (link, Duration::from_millis(700))));
+        simulation
+            .router
+            .lock()
+            .link_delays
+            .extend(links.map(|link| (link, Duration::from_millis(700))));
         simulation.run_for_millis(20);
         simulation.router.lock().link_delays.clear();
         simulation.pause_host(followers[0], 550);
@@ -208,11 +213,12 @@ fn search_waits_for_a_peer_that_holds_its_searches() {
         let (reader, holder) = (followers[0], followers[1]);
         let links = list_links(reader).filter(|link| link.0 != holder && link.1 != holder);
         simulation.router.lock().blocked_links.extend(links);
-        simulation.wait_until(|simulation| !simulation.is_fresh(reader));
+        simulation.time_completion(leader);
+        assert!(!simulation.is_fresh(reader));
         simulation.get_process(holder).engine.set_batches_stalled(true);
         simulation.time_completion(leader);
         let search = start_search(simulation, &simulation.hosts[reader], Default::default());
-        simulation.run_for_millis(300);
+        simulation.run_for_millis(200);
         simulation.get_process(holder).engine.set_batches_stalled(false);
         simulation.wait_until(|_| search.get().is_some());
         assert!(matches!(search.wait(), Ok(Answer { is_stale: false, .. })), "{search:?}");

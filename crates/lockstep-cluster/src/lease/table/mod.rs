@@ -193,6 +193,8 @@ impl LeaseTable {
     /// says whether a session is behind, so that the result can change without a new report.
     pub fn plan_holds(&mut self, now: Duration) -> (Vec<HoldRequest>, bool) {
         let due_count = self.update_due_count(now);
+        // A batch that only a minority has published also becomes due without a report.
+        let awaited_count = due_count.max(self.agreed_counts.get_count(Duration::ZERO, now));
         let ReplicaConfig { hold_delay, max_hold_wait, max_lag_behind_majority, .. } = self.config;
         let batch_count = self.due_counts.get_count(hold_delay, now);
         let min_batch_count = self.due_counts.get_count(max_lag_behind_majority, now);
@@ -210,7 +212,7 @@ impl LeaseTable {
             if !(holds_lease || (session.probation.is_active(now) && is_present && !is_lagging)) {
                 continue;
             }
-            is_any_behind |= session.applied_batch_count < due_count;
+            is_any_behind |= session.applied_batch_count < awaited_count;
             let is_uncovered = session.count_covered_batches() < batch_count;
             match &mut session.pending_hold {
                 Some(hold) if hold.last_sent_at + max_hold_wait <= now => hold.last_sent_at = now,
