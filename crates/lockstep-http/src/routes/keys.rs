@@ -12,7 +12,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use uuid::Uuid;
 
-use super::tasks::respond_after_barrier;
+use super::tasks::{read_after_barrier, respond_after_barrier};
 use crate::Api;
 use crate::auth::{Access, Action, derive_key_value, grants_index_action, is_valid_action_pattern};
 use crate::config::MAX_KEY_BODY_BYTES;
@@ -157,8 +157,7 @@ fn find_key(api: &Api, uid_or_value: &str) -> ApiResult<ApiKey> {
 
 /// Resolves the key that a change targets, in the current state if a leader is reachable.
 async fn resolve_key_uid(api: &Api, uid_or_value: &str) -> ApiResult<String> {
-    api.pass_read_barrier().await;
-    Ok(find_key(api, uid_or_value)?.uid)
+    Ok(read_after_barrier(api, || find_key(api, uid_or_value)).await.1?.uid)
 }
 
 pub(super) async fn list_keys(api: &Api, request: &mut Request, access: &Access) -> ApiResult {

@@ -23,14 +23,33 @@ use crate::response::{
 use crate::timestamp::{DateTimeText, format_duration, format_timestamp};
 use crate::write::submit_task;
 
+/// Passes the read barrier, and returns whether it did with the result of `read`. A node that did
+/// not may lack a new task, batch or key, and so cannot report one as absent.
+pub(super) async fn read_after_barrier<T>(
+    api: &Api,
+    read: impl FnOnce() -> ApiResult<T>,
+) -> (bool, ApiResult<T>) {
+    use ErrorCode::{ApiKeyNotFound, BatchNotFound, ReplicaUnavailable, TaskNotFound};
+    let is_current = api.pass_read_barrier().await;
+    let result = read().map_err(|error| match error.code {
+        TaskNotFound | BatchNotFound | ApiKeyNotFound if !is_current => api_error!(
+            ReplicaUnavailable,
+            "{} This node cannot confirm that its state is current; retry, or ask another node.",
+            error.message
+        ),
+        _ => error,
+    });
+    (is_current, result)
+}
+
 /// Passes the read barrier, then answers with `render`'s result and the `Lockstep-Stale` header.
 pub(super) async fn respond_after_barrier<T: Serialize>(
     api: &Api,
     render: impl FnOnce() -> ApiResult<T>,
 ) -> ApiResult {
-    let is_current = api.pass_read_barrier().await;
+    let (is_current, result) = read_after_barrier(api, render).await;
     let mut response =
-        render().and_then(|json| respond_ok(&json)).unwrap_or_else(build_error_response);
+        result.and_then(|json| respond_ok(&json)).unwrap_or_else(build_error_response);
     set_stale_header(&mut response, !is_current);
     Ok(response)
 }
@@ -149,8 +168,7 @@ pub(super) async fn get_task_documents(
             "A task's documents require a key with `documents.get` and no `excludeAttributes`."
         ));
     }
-    api.pass_read_barrier().await;
-    find_task(api, uid, access)?;
+    read_after_barrier(api, || find_task(api, uid, access)).await.1?;
     let replay_task = api.node.read_state(|state| state.get_replay_tasks_from(uid).next().cloned());
     let build_missing_error =
         || api_error!(ErrorCode::TaskFileNotFound, "Task `{uid}` has no retained documents.");

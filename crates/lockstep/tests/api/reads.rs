@@ -63,6 +63,14 @@ async fn minority_refuses_writes_and_marks_reads_stale() -> Result<()> {
     let body = client.get_json(SEARCH_PATH).await?;
     assert_eq!((&body["stale"], &body["estimatedTotalHits"]), (&json!(true), &json!(3)));
     assert_eq!(client.get("/tasks").await?.parse_header("Lockstep-Stale"), Some(true));
+    client.get_json("/tasks/0").await?;
+    // A majority on the other side of a partition may have created any of these.
+    let key_path = "/keys/52c68755-0424-4699-8e37-197231fea38b";
+    for path in ["/tasks/99", "/tasks/99/documents", "/batches/99", key_path] {
+        assert_error(&client.get(path).await?, 503, "replica_unavailable");
+    }
+    let revocation = Response::receive(client.build_request(Method::DELETE, key_path)).await?;
+    assert_error(&revocation, 503, "replica_unavailable");
     assert_error(
         &client.send_json(Method::POST, DOCUMENTS_PATH, &json!([{"id": 4}])).await?,
         503,
