@@ -19,6 +19,7 @@ mod match_set;
 mod rules;
 mod scores;
 mod scoring;
+mod source_builder;
 mod sources;
 mod text_search;
 mod top_k;

@@ -4,18 +4,15 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use itertools::Itertools;
 use lockstep_codec::bitsets::{contains_bit, set_bits};
 use lockstep_codec::postings::PostingList;
 use lockstep_codec::sorted_arrays::{mark_members, merge_sorted, retain_values};
 use lockstep_index::SegmentView;
-use lockstep_index::analysis::{AttributeRole, Namespace};
+use lockstep_index::analysis::AttributeRole;
 use lockstep_index::scalars::ScalarMatch;
-use lockstep_index::text::{
-    ANY_FIELD, ANY_TITLE, Occurrence, TermRange, is_union_field, radix_sort_by_key,
-};
+use lockstep_index::text::{ANY_TITLE, radix_sort_by_key};
 
-use crate::query::{Alternative, Coverage, MatchKind, Pattern, Scope};
+use crate::query::{Coverage, MatchKind};
 
 /// A union of more sorted runs than this is sorted instead of merged.
 const MAX_MERGED_RUNS: usize = 4;
@@ -28,22 +25,6 @@ pub(super) struct Zone {
     pub rank: u8,
     pub title_length: u8,
     pub is_category: bool,
-}
-
-impl Zone {
-    const COUNT: usize = 48;
-    const INDEX_BITS: u32 = 6;
-
-    fn new(role: AttributeRole) -> Self {
-        Self { rank: role.rank, title_length: role.title_length, is_category: role.is_category }
-    }
-
-    fn get_index(self) -> u32 {
-        match self.title_length {
-            0 => 16 + 2 * u32::from(self.rank) + u32::from(self.is_category),
-            length => length.into(),
-        }
-    }
 }
 
 #[derive(Clone)]
@@ -82,12 +63,12 @@ pub(super) type RoleFinder<'a> = Rc<dyn Fn(&str) -> AttributeRole + 'a>;
 pub(super) struct SourceSet<'a> {
     pub view: &'a SegmentView,
     /// By field. `is_searched` also reflects the request.
-    roles: Arc<[AttributeRole]>,
+    pub roles: Arc<[AttributeRole]>,
     /// The same for a field outside the text section, by its name.
-    find_role: RoleFinder<'a>,
+    pub find_role: RoleFinder<'a>,
     pub sources: Vec<Source<'a>>,
-    ordinals: Vec<u32>,
-    scalars: Vec<ScalarMatch<'a>>,
+    pub ordinals: Vec<u32>,
+    pub scalars: Vec<ScalarMatch<'a>>,
 }
 
 impl<'a> SourceSet<'a> {
@@ -104,124 +85,6 @@ impl<'a> SourceSet<'a> {
             ordinals: Vec::new(),
             scalars: Vec::new(),
         }
-    }
-
-    fn find_zone(&self, field: u32, scope: Scope) -> Option<Zone> {
-        let role = self.roles[field as usize];
-        (role.is_searched && scope.contains(role)).then(|| Zone::new(role))
-    }
-
-    fn push_source(
-        &mut self,
-        alternative: &Alternative,
-        postings: Postings<'a>,
-        zone: Option<Zone>,
-        is_matched: bool,
-    ) {
-        let document_count = match &postings {
-            Postings::List(list) => list.document_count,
-            Postings::Decoded(range) => range.len() as u32,
-            Postings::Scalars(index) => self.scalars[*index].estimate_count(),
-        };
-        let Alternative { coverage, kind, .. } = *alternative;
-        self.sources.push(Source { postings, document_count, coverage, kind, zone, is_matched });
-    }
-
-    /// Adds the postings of `ranges`. `lists` and `occurrences` are empty before and after.
-    pub fn add_terms(
-        &mut self,
-        alternative: &Alternative,
-        ranges: impl IntoIterator<Item = TermRange>,
-        (occurrences, lists): (&mut Vec<Occurrence>, &mut Vec<PostingList<'a>>),
-    ) {
-        ranges
-            .into_iter()
-            .for_each(|terms| self.view.text().read_postings(terms, occurrences, lists));
-        let find_zone = |set: &Self, list: &PostingList<'_>| {
-            (!is_union_field(list.label.field))
-                .then(|| set.find_zone(list.label.field, alternative.scope))?
-        };
-        let are_unions_valid =
-            lists.iter().all(|list| !list.label.is_covered || find_zone(self, list).is_some());
-        for list in lists.drain(..) {
-            let zone = find_zone(self, &list);
-            if list.label.field == ANY_TITLE {
-                self.push_source(alternative, Postings::List(list), None, false);
-            } else if zone.is_some() || (list.label.field == ANY_FIELD && are_unions_valid) {
-                let is_matched = !(are_unions_valid && list.label.is_covered);
-                self.push_source(alternative, Postings::List(list), zone, is_matched);
-            }
-        }
-        self.add_occurrences(alternative, occurrences);
-    }
-
-    /// Adds the numbers and booleans outside the text section that match `alternative`.
-    pub fn add_scalars(&mut self, alternative: &Alternative) {
-        let Pattern::Term { namespace: Namespace::Words, ref text, is_prefix } =
-            alternative.pattern
-        else {
-            return;
-        };
-        // The whole word of a prefix is an alternative of its own.
-        for found in self.view.find_scalar_matches(text, is_prefix) {
-            let role = (self.find_role)(found.field_name);
-            if role.is_searched && alternative.scope.contains(role) {
-                self.scalars.push(found);
-                let postings = Postings::Scalars(self.scalars.len() - 1);
-                self.push_source(alternative, postings, Some(Zone::new(role)), true);
-            }
-        }
-    }
-
-    /// Adds `occurrences`, which are in any order, and clears them.
-    pub fn add_occurrences(
-        &mut self,
-        alternative: &Alternative,
-        occurrences: &mut Vec<Occurrence>,
-    ) {
-        if occurrences.is_empty() {
-            return;
-        }
-        assert!(
-            self.view.document_count() <= 1 << (u32::BITS - Zone::INDEX_BITS),
-            "a segment has at most 2^26 documents"
-        );
-        // Each key is an ordinal, and below it the index of its zone.
-        let (mut counts, mut zones) = ([0; Zone::COUNT], [Zone::default(); Zone::COUNT]);
-        let mut keys = Vec::with_capacity(occurrences.len());
-        for occurrence in occurrences.iter() {
-            if let Some(zone) = self.find_zone(occurrence.field, alternative.scope) {
-                let index = zone.get_index();
-                zones[index as usize] = zone;
-                counts[index as usize] += 1;
-                keys.push(occurrence.ordinal << Zone::INDEX_BITS | index);
-            }
-        }
-        radix_sort_by_key(&mut keys, |key| key >> Zone::INDEX_BITS);
-        let is_one_zone = counts.contains(&keys.len());
-        let mut end = self.ordinals.len();
-        let mut ranges = counts.map(|count| {
-            end += count;
-            end - count..end - count
-        });
-        self.ordinals.resize(end, 0);
-        let mut last_ordinals = [u32::MAX; Zone::COUNT];
-        for key in &keys {
-            let (ordinal, index) =
-                (key >> Zone::INDEX_BITS, *key as usize % (1 << Zone::INDEX_BITS));
-            if std::mem::replace(&mut last_ordinals[index], ordinal) != ordinal {
-                self.ordinals[ranges[index].end] = ordinal;
-                ranges[index].end += 1;
-            }
-        }
-        for (range, zone) in ranges.into_iter().zip(zones).filter(|(range, _)| !range.is_empty()) {
-            self.push_source(alternative, Postings::Decoded(range), Some(zone), is_one_zone);
-        }
-        if !is_one_zone && (alternative.coverage.terms != 0 || alternative.coverage.is_negated) {
-            self.ordinals.extend(keys.iter().map(|key| key >> Zone::INDEX_BITS).dedup());
-            self.push_source(alternative, Postings::Decoded(end..self.ordinals.len()), None, true);
-        }
-        occurrences.clear();
     }
 
     /// The sources that decide whether a document has a match whose coverage is selected.

@@ -7,7 +7,7 @@
 //! one contiguous range.
 
 use super::encoding::{prefetch_range, read_u32, read_varint, write_u32, write_varint};
-use super::suffix_filter::{FULL_FILTER, FilterKey};
+use super::suffix_filter::FULL_FILTER;
 use super::word_filter::WordKey;
 
 pub(super) const NO_COVER: u32 = u32::MAX;
@@ -319,7 +319,7 @@ impl<'a> Dictionary<'a> {
         prefetch_range(self.bytes, (node.pointer & !BUCKET_FLAG) as usize, length);
     }
 
-    /// One step of [`Self::find_terms`] and of [`Self::visit_prefix_terms`].
+    /// One step toward the term `key` under `node`, or with `is_prefix` all terms that start with it.
     #[inline(always)]
     pub fn advance_lookup(
         &self,
@@ -344,42 +344,17 @@ impl<'a> Dictionary<'a> {
         if let Some(range) = branch.get_own_term() {
             visit_prefix(key.len(), range);
         }
-        match branch.labels.binary_search(byte) {
-            Ok(index) => Lookup::Child(branch.get_child(index), branch.get_suffix_filter(index)),
-            Err(_) => Lookup::Finished(None),
+        match memchr::memchr(*byte, branch.labels) {
+            Some(index) => Lookup::Child(branch.get_child(index), branch.get_suffix_filter(index)),
+            None => Lookup::Finished(None),
         }
     }
 
-    /// Whether the word filter allows the term `key`, or with `is_prefix` one that starts with it.
+    /// Whether the filter of a shard of words allows the term `key`, or with `is_prefix` one that starts with it.
     #[inline]
     pub fn may_contain(&self, key: &[u8], is_prefix: bool) -> bool {
         !WordKey::is_testable(key.len(), is_prefix)
-            || WordKey::new(key).passes_filter(self.word_filter)
-    }
-
-    /// Finds the term `key` under the root `node`, or with `is_prefix` all terms that start with it.
-    #[inline]
-    pub fn find_terms(
-        &self,
-        mut node: Node,
-        mut key: &[u8],
-        is_prefix: bool,
-    ) -> Option<PostingsRange> {
-        if !self.may_contain(key, is_prefix) {
-            return None;
-        }
-        loop {
-            match self.advance_lookup(node, key, is_prefix, |_, _| {}) {
-                Lookup::Child(child, suffix_filter)
-                    if FilterKey::new(&key[1..], is_prefix).passes_filter(suffix_filter) =>
-                {
-                    (node, key) = (child, &key[1..])
-                }
-                Lookup::Child(..) => return None,
-                Lookup::Finished(range) => return range,
-            }
-            self.prefetch_node(node);
-        }
+            || WordKey::new(key).locate_bits().are_set(self.word_filter)
     }
 
     /// For each term under `node` that is a proper prefix of `key`, calls `visit` with the number of

@@ -8,7 +8,7 @@
 //! Terms are partitioned into *shards* by namespace and first byte. Shards are independent, so a
 //! build writes them in parallel and a merge holds a few at a time. A shard contains:
 //!
-//! - a Bloom filter of its words (`word_filter`);
+//! - a Bloom filter of its words or codes (`word_filter`);
 //! - a burst trie from terms to ranges of the next two arrays (`dictionary`);
 //! - the *inline occurrences* of rare terms, fixed-width and in term order, so that all rare
 //!   terms under a prefix are one sequential read;
@@ -53,7 +53,7 @@ pub use merge::{TextMergeInput, estimate_text_merge_heap, merge_text};
 pub use occurrence::{
     ANY_FIELD, ANY_TITLE, Field, Occurrence, is_union_field, radix_sort_by_key, sort_by_ordinal,
 };
-pub use prefetch::{TermLookup, find_all_terms};
+pub use prefetch::{TermKey, find_all_terms};
 pub use reader::TextReader;
 pub use runs::{TextRun, write_text};
 pub use term_range::TermRange;

@@ -6,56 +6,70 @@
 use super::dictionary::Lookup;
 use super::section::get_shard_number;
 use super::suffix_filter::FilterKey;
-use super::word_filter::WordKey;
+use super::word_filter::{FilterBits, WordKey};
 use super::{TermRange, TextReader};
 use crate::analysis::Namespace;
 
 /// More paths than this would evict each other before they are read.
 const MAX_CONCURRENT_LOOKUPS: usize = 256;
 
-/// The arguments of [`TextReader::find_terms`].
+/// A term, or all terms with a prefix, ready to be looked up in any segment.
 #[derive(Clone, Copy)]
-pub struct TermLookup<'a> {
-    pub reader: &'a TextReader,
-    pub namespace: Namespace,
-    pub text: &'a str,
-    pub is_prefix: bool,
+pub struct TermKey<'a> {
+    shard_number: u16,
+    is_prefix: bool,
+    suffix: &'a [u8],
+    /// `None` if the shard's filter cannot reject the key.
+    filter_bits: Option<FilterBits>,
 }
 
-/// Returns the result of [`TextReader::find_terms`] for each of `lookups`, and starts to load what
-/// [`TextReader::read_postings`] reads for it.
-pub fn find_all_terms(lookups: &[TermLookup<'_>]) -> Vec<Option<TermRange>> {
-    let mut results = vec![None; lookups.len()];
-    let mut pending = Vec::with_capacity(lookups.len().min(MAX_CONCURRENT_LOOKUPS));
-    for (first, chunk) in
-        (0..).step_by(MAX_CONCURRENT_LOOKUPS).zip(lookups.chunks(MAX_CONCURRENT_LOOKUPS))
-    {
-        for (index, lookup) in (first..).zip(chunk) {
-            if let Some((&first_byte, key)) = lookup.text.as_bytes().split_first()
-                && let Some((dictionary, root)) =
-                    lookup.reader.get_dictionary(get_shard_number(lookup.namespace, first_byte))
-            {
-                WordKey::new(key).prefetch_block(dictionary.word_filter);
-                dictionary.prefetch_node(root);
-                pending.push((index, dictionary, root, key));
+impl<'a> TermKey<'a> {
+    #[inline]
+    pub fn new(namespace: Namespace, text: &'a str, is_prefix: bool) -> Self {
+        // No term starts with a zero byte.
+        let (&first_byte, suffix) = text.as_bytes().split_first().unwrap_or((&0, &[]));
+        Self {
+            shard_number: get_shard_number(namespace, first_byte) as u16,
+            is_prefix,
+            suffix,
+            filter_bits: WordKey::from_term(namespace, suffix, is_prefix).map(WordKey::locate_bits),
+        }
+    }
+}
+
+/// Returns the terms of each of `lookups`, and starts to load their postings.
+pub fn find_all_terms<'a>(
+    mut lookups: impl Iterator<Item = (&'a TextReader, &'a TermKey<'a>)>,
+    lookup_count: usize,
+) -> Vec<Option<TermRange>> {
+    let mut results = vec![None; lookup_count];
+    let mut pending = Vec::with_capacity(lookup_count.min(MAX_CONCURRENT_LOOKUPS));
+    for first in (0..lookup_count).step_by(MAX_CONCURRENT_LOOKUPS) {
+        for (index, (reader, key)) in (first..first + MAX_CONCURRENT_LOOKUPS).zip(&mut lookups) {
+            if let Some((dictionary, root)) = reader.get_dictionary(key.shard_number.into()) {
+                match key.filter_bits {
+                    Some(bits) => bits.prefetch_block(dictionary.word_filter),
+                    None => dictionary.prefetch_node(root),
+                }
+                pending.push((index, reader, key, dictionary, root, key.suffix));
             }
         }
-        pending.retain(|(index, dictionary, _, key)| {
-            dictionary.may_contain(key, lookups[*index].is_prefix)
+        pending.retain(|(_, _, key, dictionary, ..)| {
+            key.filter_bits.is_none_or(|bits| bits.are_set(dictionary.word_filter))
         });
+        pending.iter().for_each(|(.., dictionary, root, _)| dictionary.prefetch_node(*root));
         while !pending.is_empty() {
-            pending.retain_mut(|(index, dictionary, node, key)| {
-                let TermLookup { reader, is_prefix, .. } = lookups[*index];
-                match dictionary.advance_lookup(*node, key, is_prefix, |_, _| {}) {
+            pending.retain_mut(|(index, reader, key, dictionary, node, rest)| {
+                match dictionary.advance_lookup(*node, rest, key.is_prefix, |_, _| {}) {
                     Lookup::Child(child, filter)
-                        if FilterKey::new(&key[1..], is_prefix).passes_filter(filter) =>
+                        if FilterKey::new(&rest[1..], key.is_prefix).passes_filter(filter) =>
                     {
                         dictionary.prefetch_node(child);
-                        (*node, *key) = (child, &key[1..]);
+                        (*node, *rest) = (child, &rest[1..]);
                         return true;
                     }
                     Lookup::Finished(Some(postings)) => {
-                        let terms = TermRange { shard_number: dictionary.shard_number, postings };
+                        let terms = TermRange { shard_number: key.shard_number, postings };
                         reader.prefetch_postings(terms);
                         results[*index] = Some(terms);
                     }

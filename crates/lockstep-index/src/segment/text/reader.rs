@@ -95,11 +95,8 @@ impl TextReader {
         text: &str,
         is_prefix: bool,
     ) -> Option<TermRange> {
-        let (&first_byte, suffix) = text.as_bytes().split_first()?;
-        let shard_number = get_shard_number(namespace, first_byte);
-        let (dictionary, root) = self.get_dictionary(shard_number)?;
-        let postings = dictionary.find_terms(root, suffix, is_prefix)?;
-        Some(TermRange { shard_number: shard_number as u16, postings })
+        let key = super::TermKey::new(namespace, text, is_prefix);
+        super::find_all_terms(std::iter::once((self, &key)), 1)[0]
     }
 
     /// Calls `visit` with each indexed word that is a proper prefix of `text`, and its byte length.
@@ -145,55 +142,51 @@ impl TextReader {
         search.visit_matches();
     }
 
-    /// Starts loading what [`Self::read_postings`] reads first.
+    /// Starts loading what [`Self::iterate_inline`] and [`Self::append_lists`] read first.
     #[inline]
     pub fn prefetch_postings(&self, terms: TermRange) {
         let PostingsRange { start, end, cover } = terms.postings;
-        if cover == NO_COVER
-            && let Some(shard) = self.get_shard(terms.shard_number as usize)
-        {
-            self.inline_format
-                .prefetch_occurrences(&self.bytes[shard.inline..], start.inline..end.inline);
-            if start.list < end.list {
-                prefetch_range(
-                    &self.bytes,
-                    shard.descriptors + start.list as usize * DESCRIPTOR_BYTES,
-                    (end.list - start.list) as usize * DESCRIPTOR_BYTES,
-                );
-            }
+        let shard = self.get_term_shard(terms);
+        if cover != NO_COVER {
+            return prefetch_range(&self.bytes, shard.covers + cover as usize, 64);
+        }
+        if start.inline < end.inline {
+            let bytes = &self.bytes[shard.inline..];
+            self.inline_format.prefetch_occurrences(bytes, start.inline..end.inline);
+        }
+        if start.list < end.list {
+            prefetch_range(
+                &self.bytes,
+                shard.descriptors + start.list as usize * DESCRIPTOR_BYTES,
+                (end.list - start.list) as usize * DESCRIPTOR_BYTES,
+            );
         }
     }
 
-    /// Reads the postings of `terms`: appends the inline occurrences, unsorted and without
-    /// positions, to `occurrences`, and the posting lists to `lists`.
+    /// The postings of `terms` that are in no list, unsorted and without positions.
     #[inline]
-    pub fn read_postings<'a>(
-        &'a self,
-        terms: TermRange,
-        occurrences: &mut Vec<Occurrence>,
-        lists: &mut Vec<PostingList<'a>>,
-    ) {
-        let shard = self.get_term_shard(terms);
+    pub fn iterate_inline(&self, terms: TermRange) -> impl ExactSizeIterator<Item = Occurrence> {
         let PostingsRange { start, end, cover } = terms.postings;
+        let indexes = if cover == NO_COVER { start.inline..end.inline } else { 0..0 };
+        self.inline_format
+            .iterate_occurrences(&self.bytes[self.get_term_shard(terms).inline..], indexes)
+    }
+
+    /// Appends the posting lists of `terms`.
+    #[inline]
+    pub fn append_lists<'a>(&'a self, terms: TermRange, lists: &mut Vec<PostingList<'a>>) {
+        let (shard, cover, first) = (self.get_term_shard(terms), terms.postings.cover, lists.len());
         if cover == NO_COVER {
-            let bytes = &self.bytes[shard.inline..];
-            self.inline_format.append_occurrences(bytes, start.inline..end.inline, occurrences);
-            lists.extend(self.iterate_lists(terms));
-        } else {
-            let first_list = lists.len();
-            lists.extend(read_cover(&self.bytes[shard.covers..], cover).map(
-                |(index, is_covered)| {
-                    let mut list = self.open_list(shard, index);
-                    list.label.is_covered = is_covered;
-                    list
-                },
-            ));
-            // The title union of a cover is its last list, and covers all its titles.
-            let has_title_union = lists.last().is_some_and(|last| last.label.field == ANY_TITLE);
-            lists[first_list..]
-                .iter_mut()
-                .for_each(|list| list.label.is_title_covered = has_title_union);
+            return lists.extend(self.iterate_lists(terms));
         }
+        lists.extend(read_cover(&self.bytes[shard.covers..], cover).map(|(index, is_covered)| {
+            let mut list = self.open_list(shard, index);
+            list.label.is_covered = is_covered;
+            list
+        }));
+        // The title union of a cover is its last list, and covers all its titles.
+        let has_title_union = lists.last().is_some_and(|last| last.label.field == ANY_TITLE);
+        lists[first..].iter_mut().for_each(|list| list.label.is_title_covered = has_title_union);
     }
 
     /// Appends the inline occurrences of `terms` with their positions.

@@ -104,8 +104,17 @@ impl InlineFormat {
         indexes: std::ops::Range<u32>,
         output: &mut Vec<Occurrence>,
     ) {
+        output.extend(self.iterate_occurrences(bytes, indexes));
+    }
+
+    #[inline]
+    pub fn iterate_occurrences(
+        self,
+        bytes: &[u8],
+        indexes: std::ops::Range<u32>,
+    ) -> impl ExactSizeIterator<Item = Occurrence> {
         let entry_bits = self.get_entry_bits();
-        output.extend(indexes.map(|index| {
+        indexes.map(move |index| {
             let bit_offset = index as usize * entry_bits;
             let entry = read_u64(bytes, bit_offset / 8) >> (bit_offset % 8);
             Occurrence {
@@ -113,7 +122,7 @@ impl InlineFormat {
                 field: (entry >> self.ordinal_bits & ((1 << self.field_bits) - 1)) as u32,
                 position: 0,
             }
-        }));
+        })
     }
 }
 

@@ -13,7 +13,7 @@ use crate::analysis::{MIN_PARTIAL_KEY_BYTES, Namespace, PAIR_SEPARATOR};
 
 const MAX_WORD_BUCKET_TERMS: usize = 12;
 /// Other terms get no typo search, so their buckets favor size over lookup time.
-const MAX_OTHER_BUCKET_TERMS: usize = 96;
+const MAX_OTHER_BUCKET_TERMS: usize = 40;
 
 /// A prefix gets a cover if its expansion cost exceeds this factor times the square root of the
 /// document count, which bounds query time while covers stay about two levels deep.
@@ -71,10 +71,9 @@ impl ShardWriter {
             return None;
         }
         let (root, _) = self.write_node(0..self.terms.len() - 1, 0);
-        let words = self.terms.windows(2).take_while(|_| self.namespace == Namespace::Words);
-        let word_filter = build_word_filter(
-            words.map(|pair| &self.term_bytes[pair[0].text_end..pair[1].text_end]),
-        );
+        let suffixes =
+            self.terms.windows(2).map(|pair| &self.term_bytes[pair[0].text_end..pair[1].text_end]);
+        let word_filter = build_word_filter(self.namespace, suffixes);
         Some(self.postings.finish(root, word_filter, self.dictionary))
     }
 

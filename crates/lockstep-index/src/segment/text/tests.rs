@@ -86,8 +86,8 @@ fn read_locations(reader: &TextReader, terms: Option<TermRange>) -> Vec<Location
 
 /// Checks that the lists by field have the documents of `locations`, and so do the uncovered lists.
 fn check_postings(reader: &TextReader, terms: TermRange, locations: &[Location]) {
-    let (mut occurrences, mut lists) = (Vec::new(), Vec::new());
-    reader.read_postings(terms, &mut occurrences, &mut lists);
+    let (occurrences, mut lists) = (Vec::from_iter(reader.iterate_inline(terms)), Vec::new());
+    reader.append_lists(terms, &mut lists);
     let mut by_field = BTreeSet::from_iter(occurrences.iter().map(|it| (it.ordinal, it.field)));
     let mut documents = BTreeSet::from_iter(occurrences.iter().map(|it| it.ordinal));
     for list in lists {

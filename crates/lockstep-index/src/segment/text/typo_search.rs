@@ -80,7 +80,7 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
         }
         let typo_count = state.get_max_typos();
         self.automaton.visit_continuations(state, |continuation, key| {
-            continuation.word_key.prefetch_block(dictionary.word_filter);
+            continuation.word_key.locate_bits().prefetch_block(dictionary.word_filter);
             self.root_lookups.push(PendingLookup { dictionary, node, key, typo_count });
         });
     }
@@ -104,7 +104,7 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
             let word_filter = self.nodes[probe.parent as usize].dictionary.word_filter;
             self.probes[passed_count] = probe;
             passed_count +=
-                usize::from(!probe.is_testable | probe.word_key.passes_filter(word_filter));
+                usize::from(!probe.is_testable | probe.word_key.locate_bits().are_set(word_filter));
         }
         for probe in &self.probes[..passed_count] {
             let PendingNode { dictionary, node, .. } = &self.nodes[probe.parent as usize];
@@ -208,7 +208,7 @@ impl<'a, Visit: FnMut(u16, PostingsRange, u8)> TypoSearch<'a, Visit> {
             });
             for child in iterate_bits(accepted).map(|index| first + index) {
                 let word_key = get_path(child).append(depth, continuation.word_key);
-                word_key.prefetch_block(dictionary.word_filter);
+                word_key.locate_bits().prefetch_block(dictionary.word_filter);
                 self.probes.push(PendingProbe {
                     key,
                     word_key,
