@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use crate::encoding::{get_index_bits, prefetch_range};
 use crate::kernels::{self, WINDOW_BITS, read_bits, read_window};
-use crate::packed::{PackedLayout, find_partition_point};
+use crate::packed::find_partition_point;
 
 pub(super) const SAMPLE_INTERVAL: u32 = 16;
 pub(super) const MAX_LOW_BITS: u32 = 24;
@@ -49,20 +49,38 @@ pub(super) fn write_ordinals(ordinals: &[u32], output: &mut Vec<u8>) -> u8 {
     samples.truncate(sample_count);
     (1..sample_count).for_each(|index| samples[index] = samples[index].max(samples[index - 1]));
 
-    write_array(get_index_bits(count as u32), samples.into_iter(), output);
+    write_array(get_index_bits(count as u32), &samples, output);
     output.extend_from_slice(&unary);
-    write_array(low_bits, ordinals.iter().map(|ordinal| ordinal & ((1 << low_bits) - 1)), output);
+    write_array(low_bits, ordinals, output);
     low_bits as u8
 }
 
-pub(super) fn write_array(
-    bits: u32,
-    values: impl ExactSizeIterator<Item = u32>,
-    output: &mut Vec<u8>,
-) {
-    let end = output.len() + (values.len() * bits as usize).div_ceil(8);
-    PackedLayout::write(output, (1 << bits) - 1, values.map(u64::from));
-    output.truncate(end);
+/// Appends the lowest `bits` of each of `values`, padded to a whole byte.
+pub(super) fn write_array(bits: u32, values: &[u32], output: &mut Vec<u8>) {
+    let (start, length) = (output.len(), (values.len() * bits as usize).div_ceil(8));
+    output.resize(start + length + 16, 0);
+    match bits {
+        0 => {}
+        1..=7 => pack_groups::<8>(bits, values, &mut output[start..]),
+        8..=14 => pack_groups::<4>(bits, values, &mut output[start..]),
+        15..=28 => pack_groups::<2>(bits, values, &mut output[start..]),
+        _ => pack_groups::<1>(bits, values, &mut output[start..]),
+    }
+    output.truncate(start + length);
+}
+
+/// Packs `LENGTH` values, which have at most [`WINDOW_BITS`] together, with each 8-byte store.
+#[inline(always)]
+fn pack_groups<const LENGTH: usize>(bits: u32, values: &[u32], output: &mut [u8]) {
+    let (groups, rest) = values.as_chunks::<LENGTH>();
+    let last_group = std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0));
+    let (mask, mut pending, mut bit) = ((1 << bits) - 1, 0, 0);
+    for group in groups.iter().chain([&last_group]) {
+        let packed = group.iter().rfold(0, |word, &value| word << bits | u64::from(value) & mask);
+        let (word, end) = (pending | packed << (bit % 8), bit + LENGTH * bits as usize);
+        output[bit / 8..][..8].copy_from_slice(&word.to_le_bytes());
+        (pending, bit) = (word >> ((end / 8 - bit / 8) * 8), end);
+    }
 }
 
 #[derive(Clone, Copy)]

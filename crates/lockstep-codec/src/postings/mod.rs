@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use self::elias_fano::{EliasFano, write_array, write_ordinals};
 use crate::bitsets::{append_set_bits, set_bits};
-use crate::encoding::{get_index_bits, prefetch_line, prefetch_range, read_u32, write_u32};
+use crate::encoding::{prefetch_line, prefetch_range, read_u32, write_u32};
 use crate::kernels::{self, CHUNK_LENGTH, PADDING_BYTES};
 use crate::sorted_arrays::mark_members;
 
@@ -53,38 +53,49 @@ impl PostingsWriter {
 
     /// `ordinals` ascend and are not empty. `positions` has an element for each, or is empty.
     pub fn write_list(&mut self, label: ListLabel, ordinals: &[u32], positions: &[u32]) {
-        self.write_body(label, ordinals, |body| {
+        let changes = ordinals.iter().zip(&ordinals[1..]).map(|(left, right)| left != right);
+        let document_count = 1 + changes.map(u32::from).sum::<u32>();
+        let sizes = [ordinals.len() as u32, document_count, ordinals[ordinals.len() - 1]];
+        self.write_body(label, sizes, |body| {
             let low_bits = write_ordinals(ordinals, body);
-            let position_bits = get_index_bits(positions.iter().max().map_or(0, |max| max + 1));
-            write_array(position_bits, positions.iter().copied(), body);
+            let used_bits = positions.iter().fold(0, |bits, position| bits | position);
+            let position_bits = u32::BITS - used_bits.leading_zeros();
+            write_array(position_bits, positions, body);
             [low_bits, position_bits as u8]
         });
     }
 
-    /// `ordinals` ascend and are not empty.
+    /// `ordinals` ascend, are distinct and are not empty.
     pub fn write_bitmap(&mut self, label: ListLabel, ordinals: &[u32]) {
-        self.write_body(label, ordinals, |body| {
-            let mut words = vec![0; ordinals[ordinals.len() - 1] as usize / 64 + 1];
-            set_bits(&mut words, 0, ordinals);
-            body.extend(words.into_iter().flat_map(u64::to_le_bytes));
+        let mut words = vec![0; ordinals[ordinals.len() - 1] as usize / 64 + 1];
+        set_bits(&mut words, 0, ordinals);
+        self.write_bitset(label, &words);
+    }
+
+    /// Like [`Self::write_bitmap`], for the set bits of `words`.
+    pub fn write_bitset(&mut self, label: ListLabel, words: &[u64]) {
+        let last_index = words.iter().rposition(|&word| word != 0).expect("a list is not empty");
+        let count = words.iter().map(|word| word.count_ones()).sum();
+        let last_ordinal = last_index as u32 * 64 + words[last_index].ilog2();
+        self.write_body(label, [count, count, last_ordinal], |body| {
+            body.extend(words[..=last_index].iter().flat_map(|word| word.to_le_bytes()));
             [0, 0]
         });
     }
 
-    /// `write` returns the numbers of low bits and position bits.
+    /// `sizes` are the entry count, the document count and the last ordinal. `write` returns the
+    /// numbers of low bits and position bits.
     fn write_body(
         &mut self,
         label: ListLabel,
-        ordinals: &[u32],
+        sizes: [u32; 3],
         write: impl FnOnce(&mut Vec<u8>) -> [u8; 2],
     ) {
         let start = self.bodies.len().saturating_sub(PADDING_BYTES);
         self.bodies.truncate(start);
         let [low_bits, position_bits] = write(&mut self.bodies);
         self.bodies.extend_from_slice(&[0; PADDING_BYTES]);
-        let document_count = 1 + ordinals.windows(2).filter(|pair| pair[0] != pair[1]).count();
-        let sizes = [start, ordinals.len(), document_count].map(|size| size as u32);
-        for value in sizes.into_iter().chain([ordinals[ordinals.len() - 1], label.field]) {
+        for value in [start as u32].into_iter().chain(sizes).chain([label.field]) {
             write_u32(&mut self.descriptors, value);
         }
         self.descriptors.extend([

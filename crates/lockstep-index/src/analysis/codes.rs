@@ -25,14 +25,25 @@ const MAX_CODE_TOKEN_COUNT: usize = 8;
 
 /// Appends the canonical form of the concatenation of the normalized `pieces`.
 pub fn canonicalize_code<'a>(pieces: impl Iterator<Item = &'a str>, output: &mut String) {
-    let mut is_inside_number = false;
-    let characters = pieces.flat_map(str::chars).filter(|character| character.is_alphanumeric());
-    for character in characters.take(MAX_KEY_CHARACTERS) {
-        if character != '0' || is_inside_number {
-            output.push(character);
-            is_inside_number = character.is_ascii_digit();
+    let (mut is_inside_number, mut character_count) = (false, 0);
+    for piece in pieces {
+        for character in piece.chars().filter(|&character| is_alphanumeric(character)) {
+            if character != '0' || is_inside_number {
+                output.push(character);
+                is_inside_number = character.is_ascii_digit();
+            }
+            character_count += 1;
+            if character_count == MAX_KEY_CHARACTERS {
+                return;
+            }
         }
     }
+}
+
+/// Unlike the method of `char`, this has no branch between ASCII letters and digits.
+#[inline]
+fn is_alphanumeric(character: char) -> bool {
+    character.is_ascii_alphanumeric() || !character.is_ascii() && character.is_alphanumeric()
 }
 
 /// Writes the first letters and digits of `pieces` with their zeros, up to the first that makes their
@@ -57,7 +68,12 @@ pub fn write_literal_head<'a>(pieces: impl Iterator<Item = &'a str>, output: &mu
 
 /// Appends two characters that tell spellings of one key apart, whatever their letter case.
 pub fn write_spelling_hash(spelling: &str, output: &mut String) {
-    write_hash(XxHash3_64::oneshot(spelling.to_ascii_lowercase().as_bytes()), 2, output);
+    let start = output.len();
+    output.push_str(spelling);
+    output[start..].make_ascii_lowercase();
+    let hash = XxHash3_64::oneshot(&output.as_bytes()[start..]);
+    output.truncate(start);
+    write_hash(hash, 2, output);
 }
 
 pub(super) fn write_hash(hash: u64, length: u32, output: &mut String) {
@@ -94,8 +110,11 @@ pub fn visit_code_keys(
     }
     let start_count = if is_part_number { MAX_PARTIAL_KEY_TOKEN_COUNT } else { 1 };
     for (index, token) in tokens.iter().enumerate().take(start_count) {
-        let inner_starts = token.text.match_indices(['.', '/', '-']).map(|(offset, _)| offset + 1);
-        for start in [0].into_iter().chain(inner_starts) {
+        let mut next_start = Some(0);
+        while let Some(start) = next_start {
+            let is_separator = |byte| matches!(byte, b'.' | b'/' | b'-');
+            next_start =
+                token.text[start..].bytes().position(is_separator).map(|it| start + it + 1);
             let rest = (index + 1..).map_while(|next| Some(tokens.get(next)?.text));
             key.clear();
             canonicalize_code([&token.text[start..]].into_iter().chain(rest), key);

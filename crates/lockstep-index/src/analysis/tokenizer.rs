@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use aho_corasick::{AhoCorasick, MatchKind};
+use encoding_rs::Encoding;
 use foldhash::HashSet;
 use unicode_normalization::char::is_combining_mark;
 
@@ -14,6 +15,9 @@ use super::numbers::{NumberForm, ends_with_whole_part, scan_number};
 
 /// Of a longer word or number, only this many bytes count.
 pub const MAX_WORD_BYTES: usize = 250;
+
+/// Follows the text during a scan, so that a window of this length can start at any of its bytes.
+const WINDOW_PADDING: &str = "________________";
 
 const MAX_TAG_BYTES: usize = 512;
 const INLINE_TAGS: &str = "a b big code em font i img mark s small span strong sub sup u";
@@ -255,18 +259,29 @@ impl Tokenizer {
     ) {
         let base = list.normalized.len();
         list.offsets.clear();
-        for (offset, character) in part.char_indices() {
-            if character.is_ascii() || self.0.non_separators.contains(&character) {
-                list.normalized.push(character.to_ascii_lowercase());
-            } else {
-                push_folded(
-                    character,
-                    &part[offset + character.len_utf8()..],
-                    &mut list.normalized,
-                );
+        let mut rest = part;
+        while !rest.is_empty() {
+            let offset = (part_offset + part.len() - rest.len()) as u32;
+            let mut characters = rest.chars();
+            match characters.next().filter(|character| !character.is_ascii()) {
+                Some(character) => {
+                    rest = characters.as_str();
+                    if self.0.non_separators.contains(&character) {
+                        list.normalized.push(character);
+                    } else {
+                        push_folded(character, rest, &mut list.normalized);
+                    }
+                    list.offsets.resize(list.normalized.len() - base, offset);
+                }
+                None => {
+                    let ascii;
+                    (ascii, rest) = rest.split_at(Encoding::ascii_valid_up_to(rest.as_bytes()));
+                    list.normalized.push_str(ascii);
+                    list.offsets.extend(offset..offset + ascii.len() as u32);
+                }
             }
-            list.offsets.resize(list.normalized.len() - base, (part_offset + offset) as u32);
         }
+        list.normalized[base..].make_ascii_lowercase();
         list.offsets.push((part_offset + part.len()) as u32);
         self.scan_tokens(base, list, |list, offset| list.offsets[offset] as usize);
     }
@@ -280,7 +295,19 @@ impl Tokenizer {
         locate: impl Fn(&TokenList, usize) -> usize,
     ) {
         let (length, mut start) = (list.normalized.len() - base, 0);
+        list.normalized.push_str(WINDOW_PADDING);
         while start < length {
+            let window = list.normalized.as_bytes()[base + start..].first_chunk();
+            if let Some((word_length, next_byte)) = window.and_then(find_ascii_word)
+                && self.0.non_separators.is_empty()
+            {
+                let end = start + word_length;
+                let bounds = [base + start, base + end, locate(list, start), locate(list, end)];
+                list.push_token(TokenKind::Word, bounds);
+                list.next_gap = if next_byte == b' ' { Gap::Space } else { Gap::None };
+                start = end + usize::from(next_byte == b' ');
+                continue;
+            }
             let text = &list.normalized[base..base + length];
             let bytes = text.as_bytes();
             let class = self.0.byte_classes[bytes[start] as usize];
@@ -322,6 +349,7 @@ impl Tokenizer {
             );
             start = end;
         }
+        list.normalized.truncate(base + length);
     }
 
     /// The end of the run of word characters that begins at `start`, if it contains a joiner.
@@ -336,6 +364,18 @@ impl Tokenizer {
             .take_while(|class| !matches!(class, ByteClass::Separator(_) | ByteClass::Contextual));
         run.clone().any(|class| class == ByteClass::Joiner).then(|| start + run.count())
     }
+}
+
+/// If `window` begins with lowercase ASCII letters and then another ASCII byte, returns their number
+/// and that byte. No branch depends on the length of the word.
+#[inline]
+fn find_ascii_word(window: &[u8; WINDOW_PADDING.len()]) -> Option<(usize, u8)> {
+    const ONES: u128 = u128::MAX / 255;
+    let bytes = u128::from_le_bytes(*window);
+    let mark_bytes_from = |bound: u8| (bytes & (ONES * 0x7F)) + ONES * u128::from(0x80 - bound);
+    let letters = mark_bytes_from(b'a') & !mark_bytes_from(b'z' + 1) & !bytes;
+    let length = (!letters & (ONES * 0x80)).trailing_zeros() as usize / 8;
+    window.get(length).filter(|next| length > 0 && next.is_ascii()).map(|&next| (length, next))
 }
 
 #[inline]

@@ -78,11 +78,11 @@ fn check_document_size(size_bytes: usize) -> Result<(), SyntaxError> {
 }
 
 fn decode_utf8(bytes: &[u8]) -> Result<&str, SyntaxError> {
-    if bytes.is_ascii() {
+    if bytes.len() < 64 && bytes.is_ascii() {
         // SAFETY: ASCII is UTF-8. For short records this check is faster than `from_utf8`.
         return Ok(unsafe { str::from_utf8_unchecked(bytes) });
     }
-    std::str::from_utf8(bytes).map_err(|error| {
+    simdutf8::compat::from_utf8(bytes).map_err(|error| {
         SyntaxError::new(
             error.valid_up_to(),
             format!("invalid bytes for the encoding ({ENCODING_HINT})"),

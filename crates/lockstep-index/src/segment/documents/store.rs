@@ -108,7 +108,9 @@ impl DocumentStore {
             Some(dictionary) => dictionary.decompress_text(record.body, &mut bytes),
             None => bytes.extend_from_slice(record.body),
         }
-        *document = String::from_utf8(bytes).expect("a verified document is UTF-8");
+        simdutf8::basic::from_utf8(&bytes).expect("a verified document is UTF-8");
+        // SAFETY: the bytes were just validated, several times as fast as `from_utf8` would.
+        *document = unsafe { String::from_utf8_unchecked(bytes) };
     }
 }
 

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use super::interner::TermInterner;
+use super::runs::RunWriter;
 use super::{Field, Occurrence, TextRun};
 use crate::analysis::{
     Gap, Language, TokenKind, TokenList, Tokenizer, ValueKind, classify_title_length,
@@ -23,7 +23,7 @@ struct Attribute {
     /// By title length, one plus the index of the field, or zero.
     field_numbers: Vec<u32>,
     /// The last document with a value, counted from 1, and the position of its next value.
-    next_position: (usize, u32),
+    next_position: (u32, u32),
 }
 
 pub struct TextBuilder<'a> {
@@ -36,10 +36,8 @@ pub struct TextBuilder<'a> {
     attribute_indexes: HashMap<String, usize>,
     attributes: Vec<Attribute>,
     fields: Vec<Field>,
-    terms: TermInterner,
-    /// In document order, with the term's identifier in place of the ordinal.
-    entries: Vec<Occurrence>,
-    document_ends: Vec<usize>,
+    run: RunWriter,
+    document_count: u32,
 }
 
 impl<'a> TextBuilder<'a> {
@@ -53,9 +51,8 @@ impl<'a> TextBuilder<'a> {
             attribute_indexes: HashMap::default(),
             attributes: Vec::new(),
             fields: Vec::new(),
-            terms: TermInterner::default(),
-            entries: Vec::new(),
-            document_ends: Vec::new(),
+            run: RunWriter::new(),
+            document_count: 0,
         }
     }
 
@@ -93,15 +90,15 @@ impl<'a> TextBuilder<'a> {
             };
             self.add_tokens(text, is_string, index, title_length);
         }
-        self.document_ends.push(self.entries.len());
+        self.document_count += 1;
     }
 
     pub fn count_occurrences(&self) -> usize {
-        self.entries.len()
+        self.run.record_count
     }
 
     pub fn finish(self) -> TextRun {
-        TextRun::new(self.fields, self.terms, &self.entries, &self.document_ends)
+        self.run.finish(self.fields, self.document_count)
     }
 
     /// Whether `text`, which `self.tokens` holds, has a word that is not part of a code or a URL.
@@ -155,7 +152,7 @@ impl<'a> TextBuilder<'a> {
     /// Adds the terms of `text`, which `self.tokens` holds.
     #[inline]
     fn add_tokens(&mut self, text: &str, is_string: bool, attribute: usize, title_length: u8) {
-        let Self { terms, entries, fields, .. } = self;
+        let Self { run, fields, .. } = self;
         let attribute = &mut self.attributes[attribute];
         let numbers = &mut attribute.field_numbers;
         numbers.resize(numbers.len().max(usize::from(title_length) + 1), 0);
@@ -170,7 +167,8 @@ impl<'a> TextBuilder<'a> {
             (.., 0) => ValueKind::Text,
             _ => ValueKind::Title,
         };
-        let (field, document_number) = (*number - 1, self.document_ends.len() + 1);
+        let (field, ordinal) = (*number - 1, self.document_count);
+        let document_number = ordinal + 1;
         let (last_document, next_position) = attribute.next_position;
         let last_position = visit_terms(
             (text, &self.tokens),
@@ -178,8 +176,11 @@ impl<'a> TextBuilder<'a> {
             if last_document == document_number { next_position } else { 0 },
             &mut self.key,
             |namespace, term, position| {
-                let ordinal = terms.intern_term(namespace, term.as_bytes());
-                entries.push(Occurrence { ordinal, field, position });
+                run.add_occurrence(
+                    namespace,
+                    term.as_bytes(),
+                    Occurrence { ordinal, field, position },
+                )
             },
         );
         attribute.next_position =

@@ -7,7 +7,9 @@ use std::io::{self, Write};
 
 use super::dictionary::{Offsets, PostingsRange, TermIterator};
 use super::field_groups::{FieldGroup, FieldGroups};
-use super::section::{SectionTables, Shard, get_namespace, write_section};
+use super::section::{
+    SectionTables, Shard, WINDOW_HEAP_BYTES, get_namespace, group_windows, write_section,
+};
 use super::shard_postings::MIN_LIST_LENGTH;
 use super::shard_writer::ShardWriter;
 use super::{Occurrence, TermRange, TextReader, is_union_field};
@@ -16,9 +18,6 @@ use crate::analysis::Namespace;
 
 /// Merging a shard takes about this many times its input bytes of heap.
 const HEAP_BYTES_PER_INPUT_BYTE: u64 = 3;
-
-/// Shards are merged at the same time while they need at most this much heap together.
-const WINDOW_HEAP_BYTES: u64 = 640 << 20;
 
 /// Inline occurrences that are mapped at a time, so that their cache misses overlap.
 const INLINE_BATCH_LENGTH: u32 = 512;
@@ -52,17 +51,7 @@ pub fn merge_text(
 ) -> io::Result<()> {
     let input_tables = Vec::from_iter(inputs.iter().map(|input| input.reader.get_fields()));
     let (tables, field_maps) = SectionTables::unite(document_count, &input_tables);
-    let (mut windows, mut free_bytes) = (Vec::<Vec<usize>>::new(), 0);
-    for (number, heap_bytes) in list_shards(inputs.iter().map(|input| input.reader)) {
-        match windows.last_mut().filter(|_| heap_bytes <= free_bytes) {
-            Some(window) => window.push(number),
-            None => {
-                windows.push(vec![number]);
-                free_bytes = WINDOW_HEAP_BYTES;
-            }
-        }
-        free_bytes = free_bytes.saturating_sub(heap_bytes);
-    }
+    let windows = group_windows(list_shards(inputs.iter().map(|input| input.reader)));
     write_section(
         &tables,
         windows,

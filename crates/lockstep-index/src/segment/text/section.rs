@@ -27,6 +27,9 @@ pub(super) fn get_namespace(shard_number: usize) -> Namespace {
 /// Offsets within a shard have 31 bits.
 const MAX_SHARD_PART_BYTES: usize = 1 << 31;
 
+/// Shards are built at the same time while they need at most this much heap together.
+pub(super) const WINDOW_HEAP_BYTES: u64 = 640 << 20;
+
 /// Smaller sections are written on the calling thread.
 const MIN_PARALLEL_DOCUMENT_COUNT: u32 = 500;
 
@@ -165,6 +168,22 @@ impl Footer {
             })?;
         postcard::from_bytes(footer).map_err(create_invalid_data_error)
     }
+}
+
+/// Divides ascending shard numbers, each with the heap that it needs, into windows.
+pub(super) fn group_windows(shards: impl IntoIterator<Item = (usize, u64)>) -> Vec<Vec<usize>> {
+    let (mut windows, mut free_bytes) = (Vec::<Vec<usize>>::new(), 0);
+    for (number, heap_bytes) in shards {
+        match windows.last_mut().filter(|_| heap_bytes <= free_bytes) {
+            Some(window) => window.push(number),
+            None => {
+                windows.push(vec![number]);
+                free_bytes = WINDOW_HEAP_BYTES;
+            }
+        }
+        free_bytes = free_bytes.saturating_sub(heap_bytes);
+    }
+    windows
 }
 
 /// Writes the ascending shard numbers of `windows`, and the footer. Builds the shards of one window

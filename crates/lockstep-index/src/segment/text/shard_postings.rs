@@ -176,11 +176,15 @@ impl ShardPostings {
         if is_useful { first } else { lengths.len() }
     }
 
+    /// Whether a list without positions is a bitmap.
+    fn is_dense(&self, field: u32, length: usize) -> bool {
+        let ratio = if is_union_field(field) { UNION_BITMAP_RATIO } else { FIELD_BITMAP_RATIO };
+        length * ratio >= self.document_count
+    }
+
     /// Returns the index of the list.
     fn write_list(&mut self, label: ListLabel, ordinals: &[u32], positions: &[u32]) -> u32 {
-        let ratio =
-            if is_union_field(label.field) { UNION_BITMAP_RATIO } else { FIELD_BITMAP_RATIO };
-        if positions.is_empty() && ordinals.len() * ratio >= self.document_count {
+        if positions.is_empty() && self.is_dense(label.field, ordinals.len()) {
             self.lists.write_bitmap(label, ordinals);
         } else {
             self.lists.write_list(label, ordinals, positions);
@@ -294,6 +298,12 @@ impl ShardPostings {
                 } else {
                     list.add_to_bitset(0, &mut words, &mut ordinals);
                 }
+            }
+            if self.is_dense(field, total)
+                && self.is_dense(field, words.iter().map(|word| word.count_ones() as usize).sum())
+            {
+                self.lists.write_bitset(ListLabel { field, ..ListLabel::default() }, &words);
+                return self.lists.get_list_count() - 1;
             }
             ordinals.clear();
             append_set_bits(&words, 0, usize::MAX, &mut ordinals);

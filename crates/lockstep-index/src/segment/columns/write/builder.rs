@@ -21,6 +21,9 @@ const PATH_BYTES: usize = 500;
 const VALUE_BYTES: usize = 160;
 const ENTRY_BYTES: usize = 24;
 
+/// Bounds the cache of a column whose integers are sparse.
+const MAX_CACHED_INTEGERS_PER_ENTRY: usize = 8;
+
 /// Accumulates the values of filterable, sortable and distinct fields.
 pub(crate) struct ColumnsBuilder<'a> {
     flattener: Flattener,
@@ -57,6 +60,8 @@ struct PathTargets {
 #[derive(Default)]
 struct ColumnBuilder {
     number_codes: HashMap<Number, u32>,
+    /// A cache of `number_codes` by the value of a small integer, in which zero is no entry.
+    integer_codes: Vec<u32>,
     string_codes: HashMap<CompactString, u32>,
     /// Pairs of an ordinal and a code.
     entries: Vec<(u32, u32)>,
@@ -273,20 +278,21 @@ impl ColumnBuilder {
         self.entries.push((ordinal, code));
     }
 
+    #[inline]
     fn intern_value(
         &mut self,
         context: &mut BuildContext,
         value: FlatValue,
         in_array: bool,
     ) -> u32 {
-        let next_code = self.get_code_count();
         match value {
-            FlatValue::Number(digits) => Number::parse(digits).map_or(OTHER_CODE, |number| {
-                *self.number_codes.entry(number).or_insert_with(|| {
-                    context.heap_bytes += VALUE_BYTES;
-                    next_code
-                })
-            }),
+            FlatValue::Number(digits) => {
+                let integer = parse_small_integer(digits).unwrap_or(usize::MAX);
+                match self.integer_codes.get(integer) {
+                    Some(&code @ 1..) => code,
+                    _ => self.intern_number(context, digits, integer),
+                }
+            }
             FlatValue::Bool(value) => {
                 self.intern_text(context, if value { "true" } else { "false" })
             }
@@ -299,6 +305,24 @@ impl ColumnBuilder {
             FlatValue::Null => NULL_CODE,
             FlatValue::EmptyArray | FlatValue::EmptyObject => EMPTY_CONTAINER_CODE,
         }
+    }
+
+    /// `integer` is the index of `digits` in `integer_codes`, which may be out of bounds.
+    fn intern_number(&mut self, context: &mut BuildContext, digits: &str, integer: usize) -> u32 {
+        let (Some(number), next_code) = (Number::parse(digits), self.get_code_count()) else {
+            return OTHER_CODE;
+        };
+        let code = *self.number_codes.entry(number).or_insert_with(|| {
+            context.heap_bytes += VALUE_BYTES;
+            next_code
+        });
+        if integer < self.entries.len() * MAX_CACHED_INTEGERS_PER_ENTRY {
+            let added_count = (integer + 1).saturating_sub(self.integer_codes.len());
+            context.heap_bytes += added_count * size_of::<u32>();
+            self.integer_codes.resize(self.integer_codes.len() + added_count, 0);
+            self.integer_codes[integer] = code;
+        }
+        code
     }
 
     fn intern_text(&mut self, context: &mut BuildContext, text: &str) -> u32 {
@@ -323,6 +347,15 @@ impl ColumnBuilder {
         values.iter().zip(0..).for_each(|(&(code, _), rank)| ranks[code as usize] = rank);
         BuiltColumn { entries: &self.entries, ordinal_map, values, ranks }
     }
+}
+
+/// Returns the value of a JSON number that consists of at most six digits.
+#[inline]
+fn parse_small_integer(digits: &str) -> Option<usize> {
+    let append_digit = |value: usize, byte: u8| {
+        byte.is_ascii_digit().then(|| value * 10 + usize::from(byte - b'0'))
+    };
+    (digits.len() <= 6).then(|| digits.bytes().try_fold(0, append_digit))?
 }
 
 struct BuiltColumn<'a> {

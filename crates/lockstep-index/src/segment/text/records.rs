@@ -1,0 +1,73 @@
+//! The occurrences of a chunk of documents in one shard, as a byte string in document order.
+//!
+//! A record is the length of the term's suffix, the suffix, and three varints: the distance from the
+//! previous record's ordinal, the field and the position.
+
+use lockstep_codec::encoding::{prefetch_line, read_u32, read_varint, write_varint};
+
+use super::Occurrence;
+
+/// A reader may load this many bytes from any offset within the records.
+pub(super) const PADDING_BYTES: usize = 16;
+
+/// Each record's offset depends on the previous record, so a cache miss would stall the reader.
+const PREFETCH_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct RecordWriter {
+    pub bytes: Vec<u8>,
+    pub record_count: usize,
+    last_ordinal: u32,
+}
+
+impl RecordWriter {
+    /// `suffix` has at most 255 bytes. Ordinals must not decrease.
+    #[inline]
+    pub fn append_record(&mut self, suffix: &[u8], occurrence: Occurrence) {
+        let Occurrence { ordinal, field, position } = occurrence;
+        let distance = ordinal - std::mem::replace(&mut self.last_ordinal, ordinal);
+        self.bytes.push(suffix.len() as u8);
+        self.bytes.extend_from_slice(suffix);
+        if distance | field | position < 0x80 {
+            self.bytes.extend_from_slice(&[distance as u8, field as u8, position as u8]);
+        } else {
+            for value in [distance, field, position] {
+                write_varint(&mut self.bytes, value);
+            }
+        }
+        self.record_count += 1;
+    }
+}
+
+/// The records of one writer, and how to translate their ordinals and fields.
+#[derive(Clone, Copy)]
+pub(super) struct Records<'a> {
+    /// The records and at least [`PADDING_BYTES`] more.
+    pub bytes: &'a [u8],
+    pub record_count: usize,
+    pub first_ordinal: u32,
+    pub field_map: &'a [u32],
+}
+
+impl<'a> Records<'a> {
+    /// Calls `visit` with the bytes from each suffix on, the length of the suffix, and the occurrence.
+    #[inline(always)]
+    pub fn visit_records(self, mut visit: impl FnMut(&'a [u8], usize, Occurrence)) {
+        let (bytes, mut offset, mut ordinal) = (self.bytes, 0, self.first_ordinal);
+        for _ in 0..self.record_count {
+            prefetch_line(bytes, offset + PREFETCH_BYTES);
+            let (start, length) = (offset + 1, usize::from(bytes[offset]));
+            offset = start + length;
+            let word = read_u32(bytes, offset);
+            let [distance, field, position] = if word & 0x80_8080 == 0 {
+                offset += 3;
+                [0, 8, 16].map(|shift| word >> shift & 0x7F)
+            } else {
+                [(); 3].map(|()| read_varint(bytes, &mut offset))
+            };
+            ordinal += distance;
+            let field = self.field_map[field as usize];
+            visit(&bytes[start..], length, Occurrence { ordinal, field, position });
+        }
+    }
+}
