@@ -6,6 +6,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Instant;
 
 use croaring::Bitmap;
 
@@ -88,8 +89,15 @@ impl Anchor {
             }
             None => None,
         };
+        let start_time = Instant::now();
         let count = updated_count.unwrap_or_else(|| self.documents.and_cardinality(segment.live()));
-        cache.insert(segment.document_count(), self.key, &Arc::new((current_id, count)), 0);
+        cache.insert(
+            segment.document_count(),
+            self.key,
+            &Arc::new((current_id, count)),
+            0,
+            start_time.elapsed(),
+        );
         count
     }
 
@@ -111,6 +119,7 @@ impl Anchor {
             None => None,
         };
         let codes = 0..column.get_code_count();
+        let start_time = Instant::now();
         let (counts, delta, documents) = match update {
             Some((counts, deleted)) => (counts, -1, deleted),
             None if self.key == AnchorKey::AllDocuments => {
@@ -125,7 +134,13 @@ impl Anchor {
         let mut table = CountTable { live_set_id, counts };
         adjust_counts(column, &documents, delta, &mut table.counts);
         let table = Arc::new(table);
-        cache.insert(segment.document_count(), key, &table, size_of_val(&*table.counts));
+        cache.insert(
+            segment.document_count(),
+            key,
+            &table,
+            size_of_val(&*table.counts),
+            start_time.elapsed(),
+        );
         table
     }
 }

@@ -4,10 +4,6 @@ use super::CacheKey;
 use crate::cache::SectionCache;
 use crate::segment::LiveSetId;
 
-/// Memory requests, in bytes per document of the segment.
-const LIVE_COUNT_BYTES: u64 = 1;
-const TABLE_BYTES: u64 = 23;
-
 /// Equal keys must denote equal sets for as long as the segment's columns live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AnchorKey {
@@ -19,9 +15,9 @@ pub enum AnchorKey {
 /// Each entry is exact for the live set that it names.
 #[derive(Default)]
 pub(super) struct AnchorStore {
-    pub live_counts: SectionCache<AnchorKey, (LiveSetId, u64), LIVE_COUNT_BYTES>,
+    pub live_counts: SectionCache<AnchorKey, (LiveSetId, u64)>,
     /// By anchor and column offset.
-    pub tables: SectionCache<(AnchorKey, usize), CountTable, TABLE_BYTES>,
+    pub tables: SectionCache<(AnchorKey, usize), CountTable>,
 }
 
 pub(super) struct CountTable {

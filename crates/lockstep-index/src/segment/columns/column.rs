@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use croaring::{Bitmap, Portable};
 
@@ -316,9 +317,17 @@ impl<'a> Column<'a> {
     ) -> Arc<CodeSet> {
         let (caches, cache_key) = (&self.owner.caches, (self.record.offset, key));
         caches.code_sets.get(&cache_key).unwrap_or_else(|| {
+            let start_time = Instant::now();
             let Some(codes) = resolve() else { return Arc::default() };
             let codes = Arc::new(codes.with_key(key));
-            caches.code_sets.insert(caches.document_count, cache_key, &codes, codes.count_bytes());
+            let (byte_count, saved_time) = (codes.count_bytes(), start_time.elapsed());
+            caches.code_sets.insert(
+                caches.document_count,
+                cache_key,
+                &codes,
+                byte_count,
+                saved_time,
+            );
             codes
         })
     }
@@ -348,10 +357,10 @@ impl<'a> Column<'a> {
         self.owner.caches.matches.get(&(self.record.offset, key))
     }
 
-    pub(super) fn cache_matches(&self, key: CacheKey, bitmap: Arc<Bitmap>) {
+    pub(super) fn cache_matches(&self, key: CacheKey, bitmap: Arc<Bitmap>, saved_time: Duration) {
         let caches = &self.owner.caches;
         let matches = Arc::new(MatchingDocuments::new(bitmap, self.layout().document_count));
         let (key, byte_count) = ((self.record.offset, key), matches.count_bytes());
-        caches.matches.insert(caches.document_count, key, &matches, byte_count);
+        caches.matches.insert(caches.document_count, key, &matches, byte_count, saved_time);
     }
 }

@@ -10,11 +10,6 @@ use super::rows::RowSetCache;
 use super::{CacheKey, CodeSet};
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
 
-/// Memory requests, in bytes per document of the section.
-const CODE_SET_BYTES: u64 = 2;
-const ELEMENT_COUNT_BYTES: u64 = 1;
-const DOCUMENT_SET_BYTES: u64 = 12;
-
 /// A set with more than one in this many documents also gets a bitset.
 const MAX_BITSET_RATIO: u64 = 32;
 
@@ -50,10 +45,10 @@ impl MatchingDocuments {
 pub(super) struct ColumnCaches {
     /// The number of documents that the section has values for.
     pub document_count: u32,
-    pub code_sets: SectionCache<(usize, CacheKey), CodeSet, CODE_SET_BYTES>,
-    pub matches: SectionCache<(usize, CacheKey), MatchingDocuments, DOCUMENT_SET_BYTES>,
-    pub bitmaps: SectionCache<(usize, u32), Bitmap, DOCUMENT_SET_BYTES>,
-    pub element_counts: SectionCache<(usize, CacheKey), [(u32, u32)], ELEMENT_COUNT_BYTES>,
+    pub code_sets: SectionCache<(usize, CacheKey), CodeSet>,
+    pub matches: SectionCache<(usize, CacheKey), MatchingDocuments>,
+    pub bitmaps: SectionCache<(usize, u32), Bitmap>,
+    pub element_counts: SectionCache<(usize, CacheKey), [(u32, u32)]>,
     pub anchors: AnchorStore,
     pub row_sets: RowSetCache,
 }

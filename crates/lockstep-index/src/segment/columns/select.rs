@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use croaring::Bitmap;
 use lockstep_codec::bitsets::set_bits;
@@ -106,6 +107,7 @@ impl Selection<'_> {
     /// Returns the selected documents, deleted ones included.
     pub fn find_documents(&self) -> Arc<Bitmap> {
         let Self { column, codes, .. } = *self;
+        let start_time = Instant::now();
         let documents = match &self.method {
             Method::ReadCache(documents) => return documents.clone(),
             Method::UniteBitmaps => self
@@ -127,7 +129,7 @@ impl Selection<'_> {
             }
         };
         if let Some(key) = codes.key {
-            column.cache_matches(key, documents.clone());
+            column.cache_matches(key, documents.clone(), start_time.elapsed());
             codes.reset_spent_cost();
         }
         documents

@@ -14,11 +14,6 @@ use super::{Occurrence, TermRange};
 use crate::analysis::AttributeRole;
 use crate::cache::SectionCache;
 
-/// Memory requests, in bytes per document of the section.
-const TERM_DOCUMENTS_BYTES: u64 = 52;
-const TYPO_MATCHES_BYTES: u64 = 12;
-const PHRASE_OCCURRENCES_BYTES: u64 = 12;
-
 /// The documents that match some combination of terms.
 pub struct TermDocuments {
     /// The ids of the section and of the terms. They stay the same when the entry is evicted and
@@ -34,10 +29,9 @@ pub(super) struct Caches {
     pub section_id: u64,
     /// With the hash of the settings that they follow from.
     pub roles: ArcSwapOption<(blake3::Hash, Arc<[AttributeRole]>)>,
-    pub term_documents: SectionCache<u128, TermDocuments, TERM_DOCUMENTS_BYTES>,
-    pub typo_matches: SectionCache<TypoKey, [(TermRange, u8)], TYPO_MATCHES_BYTES>,
-    pub phrase_occurrences:
-        SectionCache<Vec<(TermRange, u32)>, [Occurrence], PHRASE_OCCURRENCES_BYTES>,
+    pub term_documents: SectionCache<u128, TermDocuments>,
+    pub typo_matches: SectionCache<TypoKey, [(TermRange, u8)]>,
+    pub phrase_occurrences: SectionCache<Vec<(TermRange, u32)>, [Occurrence]>,
 }
 
 impl Caches {

@@ -3,8 +3,8 @@
 //! Reading a cached row costs a tenth of gathering it. An entry follows the segment's updates by
 //! gathering only the rows in changed pages, so at worst it costs as much as having no cache.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::Duration;
 
 use lockstep_codec::row_kernels::tally_field;
 use parking_lot::Mutex;
@@ -16,19 +16,28 @@ use crate::cache::SectionCache;
 use crate::columns::CacheKey;
 use crate::segment::LiveSetId;
 
-/// The memory request, in bytes per document of the segment.
-const ROW_SET_BYTES: u64 = 40;
-/// The number of remembered misses grows with the capacity of the cache.
-const DOCUMENTS_PER_REMEMBERED_MISS: u32 = 1024;
-const MIN_REMEMBERED_MISS_COUNT: u32 = 256;
+/// What a hit saves for each byte of the entry.
+const SAVED_NANOS_PER_BYTE: f32 = 0.4;
 /// Finding one deleted document in a set costs about as much as testing this many of its rows.
 const ROWS_PER_LOGGED_DELETE: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct RowSetCache {
-    entries: SectionCache<CacheKey, Mutex<Arc<CachedRows>>, ROW_SET_BYTES>,
-    /// Fingerprints of the keys that were recently not found.
-    misses: OnceLock<Box<[AtomicU32]>>,
+    entries: SectionCache<CacheKey, Mutex<Arc<CachedRows>>>,
+}
+
+impl RowSetCache {
+    fn insert_entry(
+        &self,
+        segment: &SegmentView,
+        key: CacheKey,
+        entry: &Arc<Mutex<Arc<CachedRows>>>,
+        rows: &CachedRows,
+    ) {
+        let byte_count = rows.rows.count_bytes();
+        let saved_time = Duration::from_nanos((byte_count as f32 * SAVED_NANOS_PER_BYTE) as u64);
+        self.entries.insert(segment.document_count(), key, entry, byte_count, saved_time);
+    }
 }
 
 /// The rows of a set of documents, deleted ones included.
@@ -81,26 +90,16 @@ impl CachedRows {
             }
             if !rows.rows.has_words(words) {
                 Arc::make_mut(&mut rows).rows.add_words(segment, words);
-                cache.entries.insert(
-                    segment.document_count(),
-                    key,
-                    &entry,
-                    rows.rows.count_bytes(),
-                );
+                cache.insert_entry(segment, key, &entry, &rows);
             }
             return Some(rows.clone());
         }
-        let misses = cache.misses.get_or_init(|| {
-            let count = segment.document_count() / DOCUMENTS_PER_REMEMBERED_MISS;
-            (0..count.max(MIN_REMEMBERED_MISS_COUNT)).map(|_| AtomicU32::new(0)).collect()
-        });
-        let (slot, fingerprint) = (key.0[0] as usize % misses.len(), key.0[1] as u32);
-        if misses[slot].swap(fingerprint, Relaxed) != fingerprint && !is_popular {
+        let min_request_count = if is_popular { 1 } else { 2 };
+        if !cache.entries.would_admit(&key, min_request_count, SAVED_NANOS_PER_BYTE) {
             return None;
         }
         let rows = Arc::new(Self::new(segment, list_ordinals()?, words));
-        let (entry, byte_count) = (Arc::new(Mutex::new(rows.clone())), rows.rows.count_bytes());
-        cache.entries.insert(segment.document_count(), key, &entry, byte_count);
+        cache.insert_entry(segment, key, &Arc::new(Mutex::new(rows.clone())), &rows);
         Some(rows)
     }
 
