@@ -7,7 +7,7 @@ use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_types::IndexEngine;
 
 use crate::ClusterConfig;
-use crate::apply::{Applier, Checkpointer, DigestVerifier, Preparer};
+use crate::apply::{Applier, Checkpointer, DigestVerifier, Preparer, ResultExchange};
 use crate::background_tasks::BackgroundTasks;
 use crate::clock::ClusterClock;
 use crate::consensus::Consensus;
@@ -86,6 +86,7 @@ impl ReplicaComponents {
         );
         let checkpointer = Checkpointer::new(context.clone(), state.clone());
         let verifier = DigestVerifier::new(context.clone(), state.clone());
+        let exchange = ResultExchange::new(context.clone(), state.clone());
         let inspector = Arc::new(Inspector {
             context: context.clone(),
             state,
@@ -102,6 +103,7 @@ impl ReplicaComponents {
         tasks.spawn_task(context.clock.clone().run_sampler());
         tasks.spawn_task(applier.clone().run());
         tasks.spawn_task(verifier.run());
+        tasks.spawn_task(exchange.run());
         tasks.spawn_task(peers.run());
         tasks.spawn_task(leases.clone().run_reporter());
         tasks.spawn_task(leases.clone().run_renewal());

@@ -1,10 +1,15 @@
 //! The one place where index versions are published.
+//!
+//! The version of a batch is first *staged*: later batches and background work build on it, while
+//! searches keep its predecessor until the cluster has confirmed its digest.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
+use lockstep_types::BatchUid;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{IndexView, SegmentView, Version};
@@ -14,7 +19,11 @@ const READER_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct VersionPublisher {
+    /// The last staged version, or else the served one.
     version: ArcSwapOption<Version>,
+    served_version: ArcSwapOption<Version>,
+    /// Oldest first. Locked while `served_version` changes.
+    staged_versions: Mutex<VecDeque<Arc<Version>>>,
     /// Held from reading the published version until its successor is published.
     update_lock: Mutex<()>,
 }
@@ -27,7 +36,21 @@ pub(crate) struct VersionUpdate<'a> {
 }
 
 impl VersionPublisher {
-    /// The published version, or `None` if there is no complete one. Lock-free.
+    /// The version that searches read, or `None` if there is no complete one. Lock-free.
+    pub fn get_served_version(&self) -> Option<Arc<Version>> {
+        self.served_version.load_full()
+    }
+
+    /// Gives searches the newest staged version up to the batch `last_uid`.
+    pub fn publish_batches(&self, last_uid: BatchUid) {
+        let mut staged = self.staged_versions.lock();
+        let count = staged.partition_point(|version| get_batch_uid(version) <= Some(last_uid));
+        if let Some(version) = staged.drain(..count).next_back() {
+            self.served_version.store(Some(version));
+        }
+    }
+
+    /// The newest version, which may be staged. Lock-free.
     pub fn get_version(&self) -> Option<Arc<Version>> {
         self.version.load_full()
     }
@@ -43,7 +66,14 @@ impl VersionPublisher {
     /// Publishes a version that does not descend from the current one.
     pub fn reset_version(&self, version: Option<Version>) {
         let _guard = self.update_lock.lock();
-        self.version.store(version.map(Arc::new));
+        let (version, mut staged) = (version.map(Arc::new), self.staged_versions.lock());
+        // Freeing them can take long, and `publish_batches` must not wait for that.
+        let _replaced = (
+            std::mem::take(&mut *staged),
+            self.served_version.swap(version.clone()),
+            self.version.swap(version),
+        );
+        drop(staged);
     }
 
     /// Changes the representation of `segment`, if the index `uid` still has it.
@@ -67,16 +97,13 @@ impl VersionPublisher {
 }
 
 impl VersionUpdate<'_> {
-    /// Returns the replaced version.
-    pub fn publish_version(self, version: Version) -> Arc<Version> {
-        let get_batch_uid = |version: &Version| version.position.map(|position| position.batch_uid);
-        assert!(
-            get_batch_uid(&version) >= get_batch_uid(&self.base),
-            "a successor cannot be older"
-        );
-        self.publisher.version.store(Some(Arc::new(version)));
+    /// Stages the version of the next batch.
+    pub fn stage_version(self, version: Version) {
+        assert!(get_batch_uid(&version) > get_batch_uid(&self.base), "a batch must be newer");
+        let version = Arc::new(version);
+        self.publisher.staged_versions.lock().push_back(version.clone());
+        self.publisher.version.store(Some(version));
         drop(self.guard);
-        self.base
     }
 
     /// Publishes another layout of the same documents. Returns the replaced version.
@@ -88,8 +115,19 @@ impl VersionUpdate<'_> {
         );
         let mut version = Version::clone(&self.base);
         version.indexes.insert(uid.to_owned(), Arc::new(index));
-        self.publish_version(version)
+        let version = Arc::new(version);
+        match self.publisher.staged_versions.lock().back_mut() {
+            Some(staged) => *staged = version.clone(),
+            None => self.publisher.served_version.store(Some(version.clone())),
+        }
+        self.publisher.version.store(Some(version));
+        drop(self.guard);
+        self.base
     }
+}
+
+fn get_batch_uid(version: &Version) -> Option<BatchUid> {
+    version.position.map(|position| position.batch_uid)
 }
 
 /// Frees `version` on this thread. A search would take milliseconds to free segments and caches.

@@ -119,7 +119,16 @@ pub trait IndexEngine: Send + Sync + 'static {
     fn discard_preparation(&self, payload_hash: Digest);
 
     /// Applies the next batch and publishes its version, without fsync. An error changes nothing.
-    fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError>;
+    fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
+        self.stage_batch(batch).inspect(|_| self.publish_batches(batch.uid))
+    }
+
+    /// Like `apply_batch`, but searches keep their version until `publish_batches`. Every other
+    /// method works on the staged version.
+    fn stage_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError>;
+
+    /// Publishes the staged batches up to `last_uid`. Does not block.
+    fn publish_batches(&self, last_uid: BatchUid);
 
     /// Writes and fsyncs the files of the published version without blocking `apply_batch`.
     /// Returns `None` before the first batch. A restart ignores it until `commit_checkpoint`.

@@ -4,14 +4,14 @@
 //! task, or a wrong payload or timestamp, changes both the state and its digest. Records are
 //! stored in content-addressed files, which makes snapshot transfers incremental.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use lockstep_runtime::{Disk, OpenMode};
 use lockstep_types::{
-    ApiError, AppliedPosition, BatchInput, BatchResult, Checkpoint, Digest, EngineError, ErrorCode,
+    ApiError, AppliedPosition, BatchInput, BatchResult, BatchUid, Checkpoint, Digest, EngineError, ErrorCode,
     IndexEngine, IndexFile, IndexOperation, TaskOutcome, TimestampMicros, VerifiedPayload,
     WriteSet,
 };
@@ -92,6 +92,7 @@ pub struct ModelEngine {
 #[derive(Default)]
 struct EngineState {
     version: Option<Arc<Version>>,
+    staged_versions: VecDeque<Arc<Version>>,
     max_published_task_count: u64,
     committed: Option<Arc<Checkpoint>>,
     live_checkpoints: Vec<Weak<Checkpoint>>,
@@ -172,13 +173,24 @@ impl ModelEngine {
     fn unload_state(&self) {
         let state = &mut *self.state.lock();
         (state.version, state.committed) = (None, None);
+        state.staged_versions.clear();
     }
 
-    fn publish_version(&self, version: Version) {
+    fn get_newest_version(&self) -> Option<Arc<Version>> {
+        let state = self.state.lock();
+        state.staged_versions.back().or(state.version.as_ref()).cloned()
+    }
+
+    fn reset_version(&self, version: Version) {
+        self.state.lock().staged_versions.clear();
+        self.publish_version(Arc::new(version));
+    }
+
+    fn publish_version(&self, version: Arc<Version>) {
         let state = &mut *self.state.lock();
         state.max_published_task_count =
             state.max_published_task_count.max(version.records.len() as u64);
-        state.version = Some(Arc::new(version));
+        state.version = Some(version);
     }
 
     fn read_records(&self, file: IndexFile) -> Result<Vec<Record>, EngineError> {
@@ -234,7 +246,7 @@ impl IndexEngine for ModelEngine {
         }
         let manifest = match self.disk.read_file(Path::new(MANIFEST_PATH)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                self.publish_version(Version::default());
+                self.reset_version(Version::default());
                 return Ok(None);
             }
             result => result?,
@@ -243,7 +255,7 @@ impl IndexEngine for ModelEngine {
         self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
         let checkpoint = self.track_checkpoint(decode_manifest(&manifest)?);
         self.state.lock().committed = Some(checkpoint.clone());
-        self.publish_version(self.read_version(&checkpoint)?);
+        self.reset_version(self.read_version(&checkpoint)?);
         Ok(Some(checkpoint.position))
     }
 
@@ -276,7 +288,7 @@ impl IndexEngine for ModelEngine {
         self.state.lock().preparations.remove(&payload_hash);
     }
 
-    fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
+    fn stage_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
         if self.state.lock().is_stalled {
             return Err(io::Error::other("the engine is stalled").into());
         }
@@ -287,7 +299,7 @@ impl IndexEngine for ModelEngine {
             self.state.lock().panic_count += 1;
             return Err(EngineError::Bug("model".into()));
         }
-        let version = self.get_version().expect("I3: a batch is applied without a version");
+        let version = self.get_newest_version().expect("I3: a batch is applied without a version");
         let Version { position, mut records } = Version::clone(&version);
         let expected_uid = position.map_or(0, |position| position.batch_uid + 1);
         assert_eq!(batch.uid, expected_uid, "I3: a batch is applied out of order");
@@ -314,12 +326,20 @@ impl IndexEngine for ModelEngine {
         }
         let task_uid = records.len() as u64 - 1;
         let position = AppliedPosition { batch_uid: batch.uid, task_uid, digest };
-        self.publish_version(Version { position: Some(position), records });
+        let version = Arc::new(Version { position: Some(position), records });
+        self.state.lock().staged_versions.push_back(version);
         Ok(BatchResult { position, outcomes })
     }
 
+    fn publish_batches(&self, last_uid: BatchUid) {
+        let is_included =
+            |version: &mut Arc<Version>| version.position.is_some_and(|at| at.batch_uid <= last_uid);
+        let take_next = || self.state.lock().staged_versions.pop_front_if(is_included);
+        std::iter::from_fn(take_next).for_each(|version| self.publish_version(version));
+    }
+
     fn create_checkpoint(&self) -> Result<Option<Arc<Checkpoint>>, EngineError> {
-        let version = self.get_version().unwrap_or_default();
+        let version = self.get_newest_version().unwrap_or_default();
         let Some(position) = version.position else { return Ok(None) };
         let mut files = Vec::new();
         for content in version.records.chunks(RECORDS_PER_FILE).map(encode_value) {
@@ -397,7 +417,7 @@ impl IndexEngine for ModelEngine {
         let version = self.read_version(checkpoint)?;
         self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
         self.commit_checkpoint(&self.track_checkpoint(checkpoint.clone()))?;
-        self.publish_version(version);
+        self.reset_version(version);
         self.state.lock().transfer_target.clear();
         self.state.lock().has_installed_snapshot = true;
         self.state.lock().index_fault.take_if(|fault| *fault == IndexFault::WrongPostings);

@@ -1,5 +1,5 @@
 //! Applies batches to the index engine in log order (I3). After a local error it retries or
-//! restores, and never skips (I4). No other task changes the published version.
+//! restores, and never skips (I4). Each result is staged, until `exchange` or `verifier` confirms it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -174,7 +174,8 @@ impl Applier {
         attempts: &Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
         let session_nonce = self.state.get_session_nonce();
-        match fetch_batch(&self.context, address, count_batches(self.state.get_position())).await {
+        let batch_uid = count_batches(self.state.get_progress().staged_position);
+        match fetch_batch(&self.context, address, batch_uid).await {
             Some(BatchCopy::Batch(batch)) => {
                 self.apply_within_attempt_limit(batch, session_nonce, attempts).await
             }
@@ -263,7 +264,7 @@ impl Applier {
         let result = self
             .context
             .call_engine(Priority::Foreground, move |engine| {
-                attempts.run_attempt(batch, || engine.apply_batch(&input))
+                attempts.run_attempt(batch, || engine.stage_batch(&input))
             })
             .await;
         let elapsed = self.context.get_time() - started_at;
@@ -278,9 +279,7 @@ impl Applier {
         self.state.update_progress(|progress| {
             let is_same_session = progress.session_nonce == session_nonce;
             if is_same_session {
-                if progress.position.replace(report.result.position).is_none() {
-                    self.state.update_serving_state(|state| state.can_serve = true);
-                }
+                progress.staged_position = Some(report.result.position);
                 progress.unverified_reports.push_back(report);
             }
             is_same_session

@@ -1,9 +1,10 @@
 //! Everything between the log and the index engine: preparing tasks, applying batches in order,
-//! comparing the results with the log, and checkpoints.
+//! comparing the results with those of peers and the log, and checkpoints.
 
 mod applier;
 mod attempts;
 mod checkpointer;
+mod exchange;
 mod peer_batches;
 mod preparer;
 mod restorer;
@@ -12,5 +13,6 @@ mod verifier;
 
 pub(crate) use applier::Applier;
 pub(crate) use checkpointer::Checkpointer;
+pub(crate) use exchange::ResultExchange;
 pub(crate) use preparer::{Preparer, TaskCost};
 pub(crate) use verifier::DigestVerifier;

@@ -31,7 +31,7 @@ pub(super) fn select_step(
     if progress.needs_replacement {
         return Some(Step::ReplaceUnreadableFiles);
     }
-    let uid = count_batches(progress.position);
+    let uid = count_batches(progress.staged_position);
     if uid < get_retention_floor(state) {
         return Some(Step::Transfer);
     }
@@ -75,7 +75,7 @@ mod tests {
                 let position =
                     AppliedPosition { batch_uid: uid, task_uid: uid, digest: Default::default() };
                 let result = BatchResult { position, outcomes: vec![Default::default()] };
-                progress.position = Some(position);
+                progress.staged_position = Some(position);
                 progress.unverified_reports.push_back(BatchReport { revision: 0, result });
             }
         }

@@ -16,8 +16,13 @@ enum Invalidation {
     TaskFailedByOperator,
 }
 
-/// Removes the results that the log confirms, and stops at the first that it contradicts.
-fn verify_progress(progress: &mut Progress, state: &TaskState) -> Result<(), Invalidation> {
+/// Publishes and removes the results that the log confirms, and stops at the first that it
+/// contradicts.
+fn verify_progress(
+    replica: &ReplicaState,
+    progress: &mut Progress,
+    state: &TaskState,
+) -> Result<(), Invalidation> {
     match progress.unverified_base.map(|base| verify_position(state, base)) {
         Some(DigestCheck::Matches) => progress.unverified_base = None,
         Some(DigestCheck::Differs) => return Err(Invalidation::DivergentCheckpoint),
@@ -31,8 +36,11 @@ fn verify_progress(progress: &mut Progress, state: &TaskState) -> Result<(), Inv
         match verify_position(state, position) {
             DigestCheck::Unfinished => break,
             DigestCheck::Differs => return Err(Invalidation::DivergentBatch(position.batch_uid)),
-            DigestCheck::Matches => progress.unverified_base = None,
-            DigestCheck::BelowFloor => {}
+            DigestCheck::Matches => {
+                progress.unverified_base = None;
+                replica.confirm_batches(progress, position);
+            }
+            DigestCheck::BelowFloor => _ = replica.publish_batches(progress, position),
         }
         progress.unverified_reports.pop_front();
     }
@@ -84,7 +92,7 @@ impl DigestVerifier {
         self.context.consensus.read_state(|state| {
             self.state.update_progress(|progress| {
                 let before = (progress.unverified_base, progress.unverified_reports.len());
-                result = verify_progress(progress, state);
+                result = verify_progress(&self.state, progress, state);
                 before != (progress.unverified_base, progress.unverified_reports.len())
             })
         });

@@ -163,7 +163,8 @@ impl LeaseHolder {
             let staleness = staleness.unwrap_or_else(|| self.estimate_staleness(position));
             Freshness {
                 stale: state.get_status(serving.session_nonce, position, now)
-                    != LeaseStatus::Usable,
+                    != LeaseStatus::Usable
+                    || count_batches(position) > serving.confirmed_batch_count,
                 staleness_ms: staleness.as_micros().div_ceil(1000) as u64,
             }
         })
@@ -182,8 +183,13 @@ impl LeaseHolder {
     }
 
     pub(crate) fn get_status(&self, position: Option<AppliedPosition>) -> LeaseStatus {
-        let session_nonce = self.state.get_serving_state().session_nonce;
-        self.lease_state.load().get_status(session_nonce, position, self.context.get_time())
+        let (serving, now) = (self.state.get_serving_state(), self.context.get_time());
+        match self.lease_state.load().get_status(serving.session_nonce, position, now) {
+            LeaseStatus::Usable if count_batches(position) > serving.confirmed_batch_count => {
+                LeaseStatus::Held
+            }
+            status => status,
+        }
     }
 
     /// Whether the node holds a read lease that is usable, or is held for a moment
@@ -240,7 +246,7 @@ impl LeaseHolder {
         let batches = progress.unverified_reports.iter().take_while(|report| {
             let has_room = outcome_count < MAX_OUTCOMES_PER_MESSAGE;
             outcome_count += report.result.outcomes.len();
-            has_room
+            has_room && report.result.position.batch_uid < count_batches(progress.position)
         });
         Report {
             applied_batch_count: count_batches(progress.position),

@@ -34,10 +34,12 @@ pub(crate) struct Progress {
     /// While this is set, the node serves no read and `position` is `None`.
     pub pending_restore: Option<Restore>,
     pub position: Option<AppliedPosition>,
+    /// The newest applied batch. It is ahead of `position` until its digest is confirmed.
+    pub staged_position: Option<AppliedPosition>,
     pub checkpoint: Option<AppliedPosition>,
     /// A checkpoint that was loaded from disk and is not yet compared with the log.
     pub unverified_base: Option<AppliedPosition>,
-    /// Results of the published batches that are not finished in the local log.
+    /// Results of the applied batches that are not finished in the local log.
     pub unverified_reports: VecDeque<BatchReport>,
     /// Whether index files are unreadable. The node serves on while it copies them from a peer.
     pub needs_replacement: bool,
@@ -50,6 +52,7 @@ impl Progress {
             session_nonce,
             pending_restore: Some(Restore::FromLocalCheckpoint),
             position: None,
+            staged_position: None,
             checkpoint: None,
             unverified_base: None,
             unverified_reports: VecDeque::new(),
@@ -71,6 +74,11 @@ impl Progress {
         })
     }
 
+    /// Whether this session has computed `position` for a batch that is not yet finished.
+    pub fn has_unverified_result(&self, position: AppliedPosition) -> bool {
+        self.unverified_reports.iter().rev().any(|report| report.result.position == position)
+    }
+
     pub fn count_checkpoint_batches(&self) -> u64 {
         count_batches(self.checkpoint.filter(|_| self.has_verified_base()))
     }
@@ -83,6 +91,8 @@ pub(crate) struct ServingState {
     pub session_started_at: Duration,
     /// `false` while the published version is absent, divergent, or empty and never yet fresh.
     pub can_serve: bool,
+    /// The batches whose digest a peer or the log has confirmed. A later version is never fresh.
+    pub confirmed_batch_count: u64,
     /// A copy from the task state, whose lock a search must not wait for.
     pub skipped_task_uids: Vec<Range<TaskUid>>,
 }
@@ -162,6 +172,30 @@ impl ReplicaState {
         });
     }
 
+    /// Publishes the staged batches up to `position`, whose digest is confirmed. Call it inside
+    /// `update_progress`. Returns whether anything changed.
+    pub fn confirm_batches(&self, progress: &mut Progress, position: AppliedPosition) -> bool {
+        let is_new = position.batch_uid >= self.get_serving_state().confirmed_batch_count;
+        if is_new {
+            self.update_serving_state(|state| state.confirmed_batch_count = position.batch_uid + 1);
+            self.publish_batches(progress, position);
+        }
+        is_new
+    }
+
+    /// Like [`Self::confirm_batches`] without a confirmation, so that the version is not fresh.
+    pub fn publish_batches(&self, progress: &mut Progress, position: AppliedPosition) -> bool {
+        assert!(position.batch_uid < count_batches(progress.staged_position), "it is not applied");
+        let is_new = position.batch_uid >= count_batches(progress.position);
+        if is_new {
+            self.context.engine.publish_batches(position.batch_uid);
+            if progress.position.replace(position).is_none() {
+                self.update_serving_state(|state| state.can_serve = true);
+            }
+        }
+        is_new
+    }
+
     /// Held while the engine's committed checkpoint is loaded, replaced or withdrawn.
     pub async fn lock_checkpoint(&self) -> tokio::sync::MutexGuard<'_, ()> {
         self.checkpoint_lock.lock().await
@@ -194,10 +228,13 @@ impl ReplicaState {
             progress.session_nonce = self.context.runtime.random.generate_u64();
             progress.unverified_reports.clear();
             update(progress);
+            progress.staged_position = progress.position;
             self.update_serving_state(|state| {
                 state.session_nonce = progress.session_nonce;
                 state.session_started_at = self.context.get_time();
                 state.can_serve = progress.position.is_some();
+                // A checkpoint gets no lease until the log has confirmed it.
+                state.confirmed_batch_count = count_batches(progress.position);
             });
         });
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use lockstep_runtime::Disk;
 use lockstep_runtime::system::SystemDisk;
 use lockstep_types::{
-    AppliedPosition, BatchInput, BatchResult, Checkpoint, Digest, ENGINE_VERSION, EngineError,
+    AppliedPosition, BatchInput, BatchResult, BatchUid, Checkpoint, Digest, ENGINE_VERSION, EngineError,
     IndexEngine, IndexFile, IndexOperation, MemoryBudget, TaskInput, VerifiedPayload, WriteSet,
 };
 use parking_lot::Mutex;
@@ -113,7 +113,7 @@ impl Engine {
 
     /// The published version, or `None` if there is no complete one. Lock-free.
     pub fn get_version(&self) -> Option<Arc<Version>> {
-        self.components.publisher.get_version()
+        self.components.publisher.get_served_version()
     }
 
     /// Returns once no merge is pending. For each merge that this call runs, `before_install` is
@@ -152,7 +152,7 @@ impl Engine {
     /// Verifies the files of the published version, and rebuilds its corrupt overlays.
     fn scrub_version(&self, verifies_documents: bool) -> io::Result<Option<AppliedPosition>> {
         let Components { files, publisher, checkpointer, preparer, .. } = &*self.components;
-        let Some(version) = self.get_version() else { return Ok(None) };
+        let Some(version) = publisher.get_version() else { return Ok(None) };
         let threads = PoolThreads::wait_for_spare_time(1, MAX_SPARE_TIME_TIMEOUT, || false);
         let corrupt_overlays = threads.create_pool("index-scrub")?.install(|| {
             // The documents are read through their maps, whose page faults read nothing ahead.
@@ -218,7 +218,7 @@ impl Engine {
         };
         version.position = Some(position);
         let has_pending_merges = version.has_pending_merges();
-        update.publish_version(version);
+        update.stage_version(version);
         if has_pending_merges {
             self.background.wake_small_merge_worker();
         }
@@ -254,7 +254,8 @@ impl IndexEngine for Engine {
     }
 
     fn estimate_task_bytes(&self, operation: &IndexOperation, payload: &VerifiedPayload) -> u64 {
-        estimate_input_bytes(&self.get_version().unwrap_or_default(), operation, payload)
+        let version = self.components.publisher.get_version().unwrap_or_default();
+        estimate_input_bytes(&version, operation, payload)
     }
 
     fn read_write_set(
@@ -262,7 +263,7 @@ impl IndexEngine for Engine {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<Option<WriteSet>, EngineError> {
-        let read = || read_write_set(&*self.get_version()?, operation, payload);
+        let read = || read_write_set(&*self.components.publisher.get_version()?, operation, payload);
         let is_small = get_payload_size(payload) < MIN_PARALLEL_PAYLOAD_BYTES;
         catch_failures(|| Ok(if is_small { read() } else { self.foreground_pool.install(read) }))
     }
@@ -271,11 +272,15 @@ impl IndexEngine for Engine {
         self.components.preparer.cache.discard_payload(payload_hash);
     }
 
-    fn apply_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
+    fn stage_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
         if let Some(cause) = self.components.suspected_corruption.lock().clone() {
             return Err(EngineError::Corrupt(cause));
         }
         catch_failures(|| self.apply_tasks(batch))
+    }
+
+    fn publish_batches(&self, last_uid: BatchUid) {
+        self.components.publisher.publish_batches(last_uid);
     }
 
     fn create_checkpoint(&self) -> Result<Option<Arc<Checkpoint>>, EngineError> {

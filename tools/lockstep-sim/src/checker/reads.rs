@@ -61,8 +61,8 @@ pub(super) fn check_search(
     }
 }
 
-/// Returns whether every record is the expected one. An injected divergence, or a task that an
-/// operator has failed since, may be visible until the node can know about it.
+/// Returns whether every record is the expected one. An injected divergence in a stale answer, or a
+/// task that an operator has failed since, may be visible until the node can know about it.
 fn check_records(
     checker: &Checker,
     node: &Node,
@@ -80,7 +80,9 @@ fn check_records(
         return true;
     };
     let is_injected = record.content.is_some_and(|hash| checker.injected_contents.contains(&hash));
-    if !is_injected {
+    if is_injected {
+        assert!(is_stale, "I15: a fresh search shows a wrong result of task {uid}");
+    } else {
         assert!(task.is_superseded_record(*record), "I14: task {uid} has the wrong effect");
         let is_allowed = is_stale || uid >= checker.history.finished_count;
         assert!(is_allowed, "P5: a fresh search shows task {uid}, which finished as failed");

@@ -3,7 +3,7 @@
 use lockstep_cluster::replica::ApplierPhase;
 
 use super::*;
-use crate::engine::IndexFault;
+use crate::engine::{IndexFault, compute_hash};
 
 #[test]
 fn errors_on_all_replicas_withdraw_no_state() {
@@ -156,5 +156,58 @@ fn corruption_in_the_same_batch_on_all_replicas_leaves_them_serving() {
         assert!(simulation.get_counters(leader).corruption_count < 10);
         (0..3).for_each(|index| simulation.set_index_fault(index, None));
         simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+    });
+}
+
+/// The checker fails a run in which a fresh search could show the wrong content.
+#[test]
+fn wrong_result_is_never_fresh_even_while_no_peer_can_contradict_it() {
+    run_cluster(3, |simulation, leader, followers| {
+        for stall_millis in [0, 1500] {
+            let wrong_content = compute_hash(&[stall_millis as u8]);
+            simulation.checker.lock().injected_contents.insert(wrong_content);
+            simulation.get_process(leader).engine.inject_divergence(wrong_content);
+            let set_stalled = |simulation: &Simulation, is_stalled| {
+                for index in followers {
+                    simulation.get_process(*index).engine.set_batches_stalled(is_stalled);
+                }
+            };
+            set_stalled(simulation, true);
+            let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+            simulation.assert_fresh_searches(leader, stall_millis + 10);
+            set_stalled(simulation, false);
+            simulation.wait_until(|simulation| {
+                simulation.is_finished(leader, task_uid)
+                    && simulation.is_fresh(leader)
+                    && simulation.count_published_tasks(leader) > task_uid
+            });
+            simulation.run_for_millis(3000);
+        }
+        assert_eq!(simulation.get_counters(leader).divergence_count, 2);
+    });
+}
+
+/// Two voters cannot outvote each other, so both recompute the batch.
+#[test]
+fn unconfirmed_results_reach_the_leader_and_their_tie_is_resolved() {
+    run_cluster(2, |simulation, leader, followers| {
+        let wrong_content = compute_hash(&[]);
+        simulation.checker.lock().injected_contents.insert(wrong_content);
+        simulation.get_process(followers[0]).engine.inject_divergence(wrong_content);
+        assert!(simulation.time_completion(leader) < 3 * LEASE_DURATION);
+    });
+}
+
+#[test]
+fn confirmation_passes_over_stalled_peers() {
+    run_scenario(|simulation, leader, followers| {
+        for index in &followers[..3] {
+            simulation.get_process(*index).engine.set_batches_stalled(true);
+        }
+        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        let duration = simulation.wait_until(|simulation| {
+            [leader, followers[3]].iter().all(|i| simulation.count_published_tasks(*i) > task_uid)
+        });
+        assert!(duration < WRITE_DURATION, "the task was visible after {duration:?}");
     });
 }

@@ -1,0 +1,185 @@
+//! Publishes a staged batch once a second replica has computed the same digest (I15).
+//!
+//! Each replica sends its result to the next one in a ring, which answers with its own as soon as it
+//! has one. That confirms both after one message, and costs the leader nothing. A replica that no
+//! peer confirms is confirmed by the log, when the batch finishes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lockstep_runtime::{Lane, Request};
+use lockstep_types::{AppliedPosition, BatchUid, NodeId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::consensus::ClusterView;
+use crate::replica::{
+    DigestCheck, Progress, ReplicaContext, ReplicaState, count_batches, verify_position,
+};
+
+/// The wait before further peers are asked. It doubles each time.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(4);
+/// The first hedge of one of five voters reaches all the others.
+const PEERS_PER_HEDGE: usize = 3;
+/// After this long an unconfirmed batch is published, but gives no fresh answer. Its result then
+/// reaches the leader, which resolves a tie, and a replica without peers can answer stale (P4).
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+struct CompareResult(AppliedPosition);
+
+impl Request for CompareResult {
+    /// Whether the receiver has computed the same result.
+    type Response = bool;
+    const SERVICE: &'static str = "replica.compare_result";
+    const LANE: Lane = Lane::Control;
+}
+
+/// The wait for a confirmation of the oldest unconfirmed batch.
+struct Wait {
+    batch_uid: BatchUid,
+    hedge_delay: Duration,
+    hedge_at: Instant,
+    /// When the batches up to this position are published without a confirmation.
+    deadline: (Instant, AppliedPosition),
+}
+
+impl Wait {
+    fn new(newest: AppliedPosition) -> Self {
+        let now = Instant::now();
+        Self {
+            batch_uid: newest.batch_uid,
+            hedge_delay: MIN_HEDGE_DELAY,
+            hedge_at: now + MIN_HEDGE_DELAY,
+            deadline: (now + CONFIRMATION_TIMEOUT, newest),
+        }
+    }
+}
+
+/// Returns the peers from `start_id` on, cyclically. A voter compares only with voters, so that no
+/// task waits for a read replica.
+fn iterate_peers<'a>(
+    view: &'a ClusterView,
+    own_name: &'a str,
+    start_id: NodeId,
+) -> impl Iterator<Item = NodeId> + 'a {
+    let is_voter = view.is_voter(view.node_id);
+    let rotated = view.members.range(start_id..).chain(view.members.range(..start_id));
+    let peers = rotated.filter(move |(_, member)| member.name != own_name).map(|(id, _)| *id);
+    peers.filter(move |id| !is_voter || view.is_voter(*id))
+}
+
+pub(crate) struct ResultExchange {
+    context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
+}
+
+impl ResultExchange {
+    pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Arc<Self> {
+        let exchange = Arc::new(Self { context, state });
+        exchange.context.register_service(&exchange, Self::handle_comparison);
+        exchange
+    }
+
+    async fn handle_comparison(self: Arc<Self>, CompareResult(position): CompareResult) -> bool {
+        let is_applied =
+            |progress: &Progress| count_batches(progress.staged_position) > position.batch_uid;
+        timeout(CONFIRMATION_TIMEOUT, self.state.watch_progress().wait_for(is_applied)).await.ok();
+        self.confirm_result(position)
+            || self.context.consensus.read_state(|state| verify_position(state, position))
+                == DigestCheck::Matches
+    }
+
+    /// Records that a peer has computed `position`. Returns whether this replica has too.
+    fn confirm_result(&self, position: AppliedPosition) -> bool {
+        let mut is_match = false;
+        self.state.update_progress(|progress| {
+            is_match = progress.has_unverified_result(position);
+            is_match && self.state.confirm_batches(progress, position)
+        });
+        is_match
+    }
+
+    /// Returns `peer_id` if that peer has confirmed `position`.
+    async fn compare_with_peer(&self, peer_id: NodeId, position: AppliedPosition) -> Option<NodeId> {
+        let view = self.context.consensus.get_view();
+        let (address, request) = (&view.members.get(&peer_id)?.address, CompareResult(position));
+        let call = self.context.endpoint.call(address, &request, self.context.config.lease_duration);
+        call.await.ok()?.then(|| {
+            self.confirm_result(position);
+            peer_id
+        })
+    }
+
+    /// Returns the newest result if it is unconfirmed, and the number of confirmed batches. The log
+    /// decides about a finished batch, so its result is not returned.
+    fn find_unconfirmed_result(&self) -> (Option<AppliedPosition>, u64) {
+        let newest = self.state.get_progress().unverified_reports.back().map(|r| r.result.position);
+        let confirmed_count = self.state.get_serving_state().confirmed_batch_count;
+        let is_unconfirmed = |newest: &AppliedPosition| {
+            newest.batch_uid >= confirmed_count
+                && self.context.consensus.read_state(|state| verify_position(state, *newest))
+                    == DigestCheck::Unfinished
+        };
+        (newest.filter(is_unconfirmed), confirmed_count)
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let mut progress = self.state.watch_progress();
+        let mut calls = FuturesUnordered::new();
+        let (mut wait, mut last_sent) = (None::<Wait>, None);
+        // The peer that is asked first. It changes when that one is slow or down.
+        let mut preferred_id = None;
+        let mut session_nonce = self.state.get_session_nonce();
+        loop {
+            let current_nonce = progress.borrow_and_update().session_nonce;
+            if std::mem::replace(&mut session_nonce, current_nonce) != current_nonce {
+                (wait, last_sent) = (None, None);
+            }
+            let (newest, confirmed_count) = self.find_unconfirmed_result();
+            wait.take_if(|wait| newest.is_none() || wait.batch_uid < confirmed_count);
+            if let Some(newest) = newest {
+                let (view, now) = (self.context.consensus.get_view(), Instant::now());
+                let wait = wait.get_or_insert_with(|| Wait::new(newest));
+                let mut start_id = preferred_id.unwrap_or(view.node_id);
+                let mut peer_count = usize::from(last_sent.replace(newest) != Some(newest));
+                if now >= wait.hedge_at {
+                    wait.hedge_delay = CONFIRMATION_TIMEOUT.min(wait.hedge_delay * 2);
+                    wait.hedge_at = now + wait.hedge_delay;
+                    (start_id, peer_count) = (start_id.wrapping_add(1), PEERS_PER_HEDGE);
+                }
+                let mut peers = iterate_peers(&view, &self.context.name, start_id).peekable();
+                // The result of the only voter is the one that the log will hold.
+                if peers.peek().is_none() && view.is_voter(view.node_id) {
+                    self.confirm_result(newest);
+                }
+                for peer_id in peers.take(peer_count) {
+                    preferred_id = Some(peer_id);
+                    calls.push(self.compare_with_peer(peer_id, newest));
+                }
+                let (deadline, overdue) = wait.deadline;
+                if now >= deadline {
+                    wait.deadline = (now + CONFIRMATION_TIMEOUT, newest);
+                    self.state.update_progress(|progress| {
+                        progress.has_unverified_result(overdue)
+                            && self.state.publish_batches(progress, overdue)
+                    });
+                }
+            }
+            let due_at = wait.as_ref().map(|wait| wait.hedge_at.min(wait.deadline.0));
+            tokio::select! {
+                biased;
+                Some(peer_id) = calls.next() => {
+                    // A later answer comes from a slower peer.
+                    if confirmed_count < self.state.get_serving_state().confirmed_batch_count {
+                        preferred_id = peer_id.or(preferred_id);
+                    }
+                }
+                _ = progress.changed() => {}
+                () = sleep_until(due_at.unwrap_or_else(Instant::now)), if due_at.is_some() => {}
+            }
+        }
+    }
+}
