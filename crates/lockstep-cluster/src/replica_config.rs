@@ -59,7 +59,8 @@ impl Default for ReplicaConfig {
             hold_delay: Duration::from_millis(20),
             max_hold_wait: Duration::from_millis(100),
             max_lag_behind_majority: Duration::from_secs(1),
-            max_lag_behind_agreement: Duration::from_secs(30),
+            // With the holds that follow, a task finishes within 30 s.
+            max_lag_behind_agreement: Duration::from_millis(29_800),
             finish_grouping_interval: Duration::from_millis(40),
             forward_timeout: Duration::from_millis(250),
             refuses_stale_reads: false,

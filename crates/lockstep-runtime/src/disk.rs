@@ -71,6 +71,15 @@ pub trait DiskFile: Send + Sync + 'static {
     }
 }
 
+/// Reports the writes of any process to the files of one directory. Its methods do not block.
+pub trait WriteWatcher: Send + Sync + 'static {
+    /// Whether a write has completed since the last `take_file_names`.
+    fn has_events(&self) -> bool;
+
+    /// The names of the files that were written since the last call, or `None` if some are unknown.
+    fn take_file_names(&self) -> Option<Vec<String>>;
+}
+
 /// The file system of one node.
 pub trait Disk: Send + Sync + 'static {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>>;
@@ -94,6 +103,17 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Returns the capacity of the file system that holds `path`.
     fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
+
+    /// Returns `None` if this file system reports no writes.
+    fn watch_writes(&self, _directory: &Path) -> io::Result<Option<Box<dyn WriteWatcher>>> {
+        Ok(None)
+    }
+
+    /// Passes a file's content to `on_read` as the device has it, whatever the page cache holds.
+    /// Fails with `Unsupported` if this file system cannot do that.
+    fn read_from_device(&self, _path: &Path, _on_read: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     fn remove_file_if_present(&self, path: &Path) -> io::Result<()> {
         match self.remove_file(path) {

@@ -13,7 +13,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use disk::{Disk, DiskFile, DiskSpace, MutableBytes, OpenMode};
+pub use disk::{Disk, DiskFile, DiskSpace, MutableBytes, OpenMode, WriteWatcher};
 pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
 use lockstep_types::TimestampMicros;
 pub use network::{Lane, MAX_MESSAGE_BYTES, Network, NetworkError, RequestHandler};

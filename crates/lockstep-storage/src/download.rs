@@ -100,7 +100,10 @@ impl Downloads {
         let result = if !is_complete {
             write_back_in_steps(&*file, completed_steps)
         } else if finish_file_id(&hasher) == id {
-            file.sync_data().and_then(|()| self.store.register_file(id, &path).map(drop))
+            let sync_result = file.sync_data();
+            // Closing a writable handle under the file's final name would count as a modification.
+            drop(file);
+            sync_result.and_then(|()| self.store.register_file(id, &path).map(drop))
         } else {
             Err(create_corruption_error(format!(
                 "download {} does not match its checksum",

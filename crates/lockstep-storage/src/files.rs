@@ -1,4 +1,4 @@
-//! The directory of index files: verification, durability and removal.
+//! The directory of index files: their registration, their removal and the space that they take.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -12,11 +12,10 @@ use lockstep_runtime::{Disk, OpenMode};
 use lockstep_types::{Digest, IndexFile, SharedBytes};
 use parking_lot::Mutex;
 
-use crate::content::{
-    ReadMode, finish_file_id, hash_content, populate_page_tables, write_back_in_steps,
-};
+use crate::StorageLimits;
+use crate::content::{ReadMode, populate_page_tables};
+use crate::modifications::Modifications;
 use crate::spare::{MIN_SPARE_BYTES, SpareFiles};
-use crate::{StorageLimits, create_corruption_error};
 
 const FILE_EXTENSION: &str = "index";
 const TEMPORARY_EXTENSION: &str = "tmp";
@@ -31,7 +30,7 @@ const FREE_SPACE_DIVISOR: u64 = 10;
 const MAX_FREE_SPACE_BYTES: u64 = 4 << 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Durability {
+pub(crate) enum Durability {
     Unsynced,
     /// The kernel may have marked pages as clean that it could not write, so another fsync alone
     /// would prove nothing.
@@ -43,9 +42,9 @@ enum Durability {
 pub struct StoredFile {
     pub id: IndexFile,
     map: SharedBytes,
-    durability: Mutex<Durability>,
+    pub(crate) durability: Mutex<Durability>,
     /// Whether the last verification found other content.
-    is_damaged: AtomicBool,
+    pub(crate) is_damaged: AtomicBool,
 }
 
 impl StoredFile {
@@ -72,6 +71,7 @@ struct Directory {
     /// Every complete file. `None` marks one from an earlier process that is not yet verified.
     files: Mutex<BTreeMap<Digest, Option<Arc<StoredFile>>>>,
     spares: Mutex<SpareFiles>,
+    modifications: Modifications,
     next_temporary_number: AtomicU64,
 }
 
@@ -81,7 +81,7 @@ pub struct FileStore {
     directory: Arc<Directory>,
     pub limits: StorageLimits,
     keeps_headroom: bool,
-    read_mode: ReadMode,
+    pub(crate) read_mode: ReadMode,
 }
 
 impl FileStore {
@@ -90,7 +90,7 @@ impl FileStore {
         let (mut files, mut spares, mut next_number) = (BTreeMap::new(), SpareFiles::default(), 0);
         for name in disk.list_directory(path)? {
             let file_path = path.join(&name);
-            if let Some(hash) = parse_file_name(&name, FILE_EXTENSION) {
+            if let Some(hash) = parse_stored_name(&name) {
                 files.insert(hash, None);
             } else if let Some((stem, TEMPORARY_EXTENSION)) = name.rsplit_once('.') {
                 let size_bytes = disk.open_file(&file_path, OpenMode::Read)?.get_size()?;
@@ -103,7 +103,12 @@ impl FileStore {
                 }
             }
         }
+        let watcher = disk.watch_writes(path).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot watch the index files; raise fs.inotify.max_user_instances");
+            None
+        });
         let directory = Directory {
+            modifications: Modifications::new(watcher),
             disk,
             path: path.to_owned(),
             files: Mutex::new(files),
@@ -140,6 +145,19 @@ impl FileStore {
 
     pub fn directory(&self) -> &Path {
         &self.directory.path
+    }
+
+    pub(crate) fn modifications(&self) -> &Modifications {
+        &self.directory.modifications
+    }
+
+    /// The mapped file `hash`, intact or not.
+    pub(crate) fn find_file(&self, hash: Digest) -> Option<Arc<StoredFile>> {
+        self.directory.files.lock().get(&hash)?.clone()
+    }
+
+    pub(crate) fn list_hashes(&self) -> Vec<Digest> {
+        self.directory.files.lock().keys().copied().collect()
     }
 
     pub fn get_path(&self, hash: Digest) -> PathBuf {
@@ -206,8 +224,7 @@ impl FileStore {
 
     /// The file `id`, if it is mapped and passed its last verification.
     pub fn find_intact_file(&self, id: IndexFile) -> Option<Arc<StoredFile>> {
-        let file = self.directory.files.lock().get(&id.hash)?.clone();
-        file.filter(|file| !file.is_damaged.load(Relaxed))
+        self.find_file(id.hash).filter(|file| !file.is_damaged.load(Relaxed))
     }
 
     /// Verifies and maps a file.
@@ -215,88 +232,6 @@ impl FileStore {
         self.verify_file(id, |_| {})?;
         let register = || Ok(self.register_file(id, &self.get_path(id.hash))?.0);
         self.find_intact_file(id).map_or_else(register, Ok)
-    }
-
-    /// Compares a file with its hash, and calls `on_read` with the size of each read. A missing or
-    /// different file is corruption.
-    pub fn verify_file(&self, id: IndexFile, mut on_read: impl FnMut(usize)) -> io::Result<()> {
-        // A verified copy may replace the file meanwhile, and must not take over the result.
-        let registered = self.directory.files.lock().get(&id.hash).cloned().flatten();
-        let problem = match self.disk().open_file(&self.get_path(id.hash), OpenMode::Read) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Some("is missing"),
-            handle => {
-                let hasher = hash_content(&*handle?, self.read_mode, |_, bytes| {
-                    on_read(bytes.len());
-                    Ok(())
-                })?;
-                (finish_file_id(&hasher) != id).then_some("does not match its checksum")
-            }
-        };
-        registered.inspect(|file| file.is_damaged.store(problem.is_some(), Relaxed));
-        problem.map_or(Ok(()), |problem| {
-            Err(create_corruption_error(format!("file {} {problem}", id.hash)))
-        })
-    }
-
-    /// Like [`Self::verify_file`], for the bytes that `file` maps. Those of a file that a verified
-    /// copy has replaced stay corrupt.
-    pub fn verify_mapped_file(
-        &self,
-        file: &StoredFile,
-        on_read: impl FnMut(usize),
-    ) -> io::Result<()> {
-        self.verify_file(file.id, on_read)?;
-        if file.is_damaged.load(Relaxed) {
-            return Err(create_corruption_error(format!(
-                "file {} has been replaced",
-                file.id.hash
-            )));
-        }
-        Ok(())
-    }
-
-    /// Verifies each distinct one of `files`.
-    pub fn verify_mapped_files(
-        &self,
-        files: impl Iterator<Item = Arc<StoredFile>>,
-    ) -> io::Result<()> {
-        let distinct_files = BTreeMap::from_iter(files.map(|file| (Arc::as_ptr(&file), file)));
-        distinct_files.values().try_for_each(|file| self.verify_mapped_file(file, |_| {}))
-    }
-
-    /// Lets a new copy replace the file `id`, which could not be read.
-    pub(crate) fn allow_replacement(&self, id: IndexFile) {
-        self.find_intact_file(id).inspect(|file| file.is_damaged.store(true, Relaxed));
-    }
-
-    /// Makes the content of `file` durable. Its directory entry needs `Disk::sync_directory`.
-    pub fn sync_file(&self, file: &StoredFile) -> io::Result<()> {
-        let create_error =
-            || create_corruption_error(format!("file {} failed verification", file.id.hash));
-        let path = self.get_path(file.id.hash);
-        if file.is_damaged.load(Relaxed) {
-            self.verify_mapped_file(file, |_| {})?;
-        }
-        let mut durability = file.durability.lock();
-        if *durability == Durability::SyncFailed {
-            // Writing the same bytes in place marks the pages as dirty again.
-            let handle = self.disk().open_file(&path, OpenMode::OpenOrCreate)?;
-            let hasher = hash_content(&*handle, ReadMode::Cached, |offset, bytes| {
-                handle.write_all_at(offset, bytes)
-            })?;
-            if finish_file_id(&hasher) != file.id {
-                file.is_damaged.store(true, Relaxed);
-                return Err(create_error());
-            }
-        }
-        if *durability != Durability::Synced {
-            let handle = self.disk().open_file(&path, OpenMode::Read)?;
-            *durability = Durability::SyncFailed;
-            write_back_in_steps(&*handle, 0..file.id.size_bytes)?;
-            handle.sync_data()?;
-            *durability = Durability::Synced;
-        }
-        Ok(())
     }
 
     /// Takes the files that are neither in use nor in `retained` out of the store. The returned
@@ -369,6 +304,10 @@ impl FileStore {
         }
         Ok(())
     }
+}
+
+pub(crate) fn parse_stored_name(name: &str) -> Option<Digest> {
+    parse_file_name(name, FILE_EXTENSION)
 }
 
 pub(crate) fn parse_file_name(name: &str, extension: &str) -> Option<Digest> {

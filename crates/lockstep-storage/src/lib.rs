@@ -8,9 +8,11 @@ mod download;
 mod error;
 mod files;
 mod limits;
+mod modifications;
 mod scratch;
 mod section;
 mod spare;
+mod verification;
 mod writer;
 
 pub use download::Downloads;

@@ -73,6 +73,8 @@ impl<'a> FileWriter<'a> {
             self.file.set_size(id.size_bytes)?;
             self.allocated_bytes = id.size_bytes;
         }
+        // Closing a writable handle under the file's final name would count as a modification.
+        self.file = self.store.disk().open_file(&self.path, OpenMode::Read)?;
         let (file, is_moved) = self.store.register_file(id, &self.path)?;
         self.is_registered = is_moved;
         Ok(file)

@@ -11,9 +11,9 @@ use std::sync::{Arc, Weak};
 
 use lockstep_runtime::{Disk, OpenMode};
 use lockstep_types::{
-    ApiError, AppliedPosition, BatchInput, BatchResult, BatchUid, Checkpoint, Digest, EngineError, ErrorCode,
-    IndexEngine, IndexFile, IndexOperation, TaskOutcome, TimestampMicros, VerifiedPayload,
-    WriteSet,
+    ApiError, AppliedPosition, BatchInput, BatchResult, BatchUid, Checkpoint, Digest, EngineError,
+    ErrorCode, IndexEngine, IndexFile, IndexOperation, TaskOutcome, TimestampMicros,
+    VerifiedPayload, WriteSet,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -332,8 +332,9 @@ impl IndexEngine for ModelEngine {
     }
 
     fn publish_batches(&self, last_uid: BatchUid) {
-        let is_included =
-            |version: &mut Arc<Version>| version.position.is_some_and(|at| at.batch_uid <= last_uid);
+        let is_included = |version: &mut Arc<Version>| {
+            version.position.is_some_and(|at| at.batch_uid <= last_uid)
+        };
         let take_next = || self.state.lock().staged_versions.pop_front_if(is_included);
         std::iter::from_fn(take_next).for_each(|version| self.publish_version(version));
     }

@@ -122,6 +122,12 @@ impl Disk for FaultyDisk {
     fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
         self.disk.get_space(path)
     }
+
+    fn read_from_device(&self, path: &Path, on_read: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        let image = self.disk.lock_image();
+        let content = image.get_durable_content(&path.to_string_lossy());
+        content.map(on_read).ok_or(io::ErrorKind::Unsupported.into())
+    }
 }
 
 impl FaultyDisk {
@@ -386,4 +392,16 @@ fn a_full_disk_refuses_preparations_and_merges_and_still_applies_a_deletion() {
     disk.disk.set_available_bytes(None);
     engine.run_pending_merges(|| {}).unwrap();
     assert!(!engine.get_version().unwrap().has_pending_merges());
+}
+
+#[test]
+fn the_scrub_repairs_damage_that_the_page_cache_hides() {
+    let disk = FaultyDisk::default();
+    let (engine, positions) = create_loaded_engine(&disk);
+    for file in &engine.get_committed_checkpoint().unwrap().files {
+        disk.disk.lock_image().flip_durable_bit(&format!("{DIRECTORY}/{}.index", file.hash));
+    }
+    engine.scrub_state().unwrap();
+    let disk = disk.end_process(Some(&SeededRandom::new(0)));
+    assert_recovery(&disk, &positions, positions.last().copied());
 }

@@ -103,10 +103,15 @@ impl ResultExchange {
     }
 
     /// Returns `peer_id` if that peer has confirmed `position`.
-    async fn compare_with_peer(&self, peer_id: NodeId, position: AppliedPosition) -> Option<NodeId> {
+    async fn compare_with_peer(
+        &self,
+        peer_id: NodeId,
+        position: AppliedPosition,
+    ) -> Option<NodeId> {
         let view = self.context.consensus.get_view();
         let (address, request) = (&view.members.get(&peer_id)?.address, CompareResult(position));
-        let call = self.context.endpoint.call(address, &request, self.context.config.lease_duration);
+        let call =
+            self.context.endpoint.call(address, &request, self.context.config.lease_duration);
         call.await.ok()?.then(|| {
             self.confirm_result(position);
             peer_id

@@ -69,6 +69,8 @@ pub struct Scrubber {
     unreadable_pass_count: tokio::sync::Mutex<u32>,
     pass_requested: Notify,
     has_failed_checksum: AtomicBool,
+    /// The last error of a read since the last requested pass.
+    last_logged_error: parking_lot::Mutex<Option<String>>,
 }
 
 impl Scrubber {
@@ -82,6 +84,7 @@ impl Scrubber {
             unreadable_pass_count,
             pass_requested,
             has_failed_checksum,
+            last_logged_error: Default::default(),
         });
         scrubber.context.register_service(&scrubber, Self::handle_scrub);
         scrubber.context.endpoint.register_service(async |Ping| ());
@@ -95,7 +98,11 @@ impl Scrubber {
 
     /// Starts a pass over the index files. Only that pass can withdraw the state.
     pub(crate) fn report_failed_read(&self, error: &EngineError) {
-        tracing::error!(%error, "a read failed; forwarding it and verifying the index");
+        // Every read fails while a modified file is being verified.
+        let message = Some(error.to_string());
+        if std::mem::replace(&mut *self.last_logged_error.lock(), message.clone()) != message {
+            tracing::error!(%error, "a read failed; forwarding it and verifying the index");
+        }
         self.state.update_counters(|counters| counters.failed_read_count += 1);
         self.has_failed_checksum.fetch_or(matches!(error, EngineError::Corrupt(_)), Relaxed);
         self.pass_requested.notify_one();
@@ -160,6 +167,7 @@ impl Scrubber {
             {
                 tracing::warn!(error, "the scrub failed");
             }
+            self.last_logged_error.lock().take();
             let idle_time = started_at.elapsed() * IDLE_TIME_PER_REQUESTED_PASS;
             sleep(idle_time.max(MIN_REQUESTED_PASS_INTERVAL)).await;
         }

@@ -38,6 +38,8 @@ pub(super) struct Submission {
     pub is_abandoned: bool,
     /// Whether the client was still waiting after a leader had answered that the write is queued.
     pub is_confirmed: bool,
+    /// The time from the request's arrival at the submitter until this attempt.
+    pub age: Duration,
     /// When the first attempt of this term was sent, on the leader's clock.
     pub first_sent_at: Option<BootTimestamp>,
 }

@@ -92,6 +92,7 @@ impl LeaderRequest for SubmitTask {
         });
         *first_attempt = first_attempt.or(now.map(|now| (view.term, now)));
         self.submission.first_sent_at = first_attempt.map(|(_, time)| time);
+        self.submission.age = writer.node.runtime.clock.get_boot_time() - self.arrived_at;
         self.submission.is_abandoned = self.is_abandoned(writer);
     }
 
@@ -139,6 +140,7 @@ impl SubmitTask {
             is_heartbeat: false,
             is_abandoned: false,
             is_confirmed: false,
+            age: Duration::ZERO,
             first_sent_at: None,
         };
         Ok(Self {

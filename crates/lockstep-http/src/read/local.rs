@@ -59,11 +59,11 @@ impl ReadExecutor for HttpRead<'_> {
                 let execute = execute.take().expect("a read is executed at most once on a node");
                 let context = ReadContext { api, request, access, version: &version, freshness };
                 let run = || {
-                    Ok(lockstep_search::limit_rendering_memory(&api.config.memory_budget, || {
+                    lockstep_search::limit_rendering_memory(&api.config.memory_budget, || {
                         execute(&context)
-                    }))
+                    })
                 };
-                match lockstep_index::catch_failures(run) {
+                match api.engine.run_checked_read(run) {
                     Ok(result) => (freshness, result),
                     Err(error) => return LocalOutcome::Failed(error),
                 }

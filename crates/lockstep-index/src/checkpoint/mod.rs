@@ -25,6 +25,18 @@ use crate::{MergePolicy, Version, migration};
 /// Holds the BLAKE3 hash of the rest of the file, the format version, and the committed checkpoint.
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 
+/// Whether the files that nothing refers to may be deleted.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Deletion {
+    /// Any file may be needed, because the stored checkpoint has not been read.
+    #[default]
+    Forbidden,
+    /// The files of the stored checkpoint are known, but it is not loaded. The others may be those
+    /// of an interrupted transfer.
+    AwaitingTransferTarget,
+    Allowed,
+}
+
 /// References to files other than those of versions.
 #[derive(Default)]
 struct Retention {
@@ -34,11 +46,7 @@ struct Retention {
     /// Checkpoints that a restart may load: one that failed to load, and those whose commit failed.
     unconfirmed: Vec<Arc<Checkpoint>>,
     transfer_target: Option<Checkpoint>,
-    /// Whether the last load could read which files the stored checkpoint names.
-    knows_stored_files: bool,
-    /// `false` until a checkpoint is loaded or committed, or a transfer has a target and the files
-    /// of the stored checkpoint are known. Until then any file may be needed.
-    may_delete_files: bool,
+    deletion: Deletion,
 }
 
 impl Retention {
@@ -46,7 +54,7 @@ impl Retention {
         self.issued.extend(checkpoint.as_ref().map(Arc::downgrade));
         self.committed = checkpoint;
         self.unconfirmed.clear();
-        self.may_delete_files = true;
+        self.deletion = Deletion::Allowed;
     }
 }
 
@@ -77,7 +85,7 @@ impl Checkpointer {
     pub fn delete_unused_files(&self) {
         let mut retention = self.retention.lock();
         retention.issued.retain(|checkpoint| checkpoint.strong_count() > 0);
-        if !retention.may_delete_files {
+        if retention.deletion != Deletion::Allowed {
             return;
         }
         let issued: Vec<_> = retention.issued.iter().filter_map(Weak::upgrade).collect();
@@ -108,6 +116,8 @@ impl Checkpointer {
 
     fn write_version(&self, version: &Version) -> io::Result<Option<Arc<Checkpoint>>> {
         let Some(position) = version.position else { return Ok(None) };
+        // A merge may have copied bytes that another program had changed.
+        self.files.verify_modified_files()?;
         let sections = list_sections(version);
         pack_sections(&self.files, &sections)?;
         let files = self.sync_files(&sections)?;
@@ -200,13 +210,12 @@ impl Checkpointer {
         policy: &MergePolicy,
     ) -> io::Result<Option<AppliedPosition>> {
         let _guard = self.commit_lock.lock();
-        let mut retention = self.retention.lock();
-        (retention.may_delete_files, retention.knows_stored_files) = (false, false);
-        drop(retention);
+        self.retention.lock().deletion = Deletion::Forbidden;
         let result = self.read_committed_checkpoint().and_then(|checkpoint| {
             let Some(checkpoint) = checkpoint.map(Arc::new) else { return Ok(Version::default()) };
             let mut retention = self.retention.lock();
-            (retention.unconfirmed, retention.knows_stored_files) = (vec![checkpoint.clone()], true);
+            retention.unconfirmed = vec![checkpoint.clone()];
+            retention.deletion = Deletion::AwaitingTransferTarget;
             drop(retention);
             if migration::needs_migration(&checkpoint) {
                 return self.migrate_checkpoint(&checkpoint, policy);
@@ -235,8 +244,9 @@ impl Checkpointer {
     ) -> io::Result<Vec<(IndexFile, u64)>> {
         let mut retention = self.retention.lock();
         retention.transfer_target = Some(checkpoint.clone());
-        retention.may_delete_files |=
-            retention.knows_stored_files || self.publisher.get_version().is_some();
+        if retention.deletion != Deletion::Forbidden || self.publisher.get_version().is_some() {
+            retention.deletion = Deletion::Allowed;
+        }
         drop(retention);
         self.downloads.delete_downloads_except(&checkpoint.files)?;
         let find_missing_part =

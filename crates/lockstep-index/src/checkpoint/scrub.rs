@@ -8,11 +8,22 @@ use std::time::{Duration, Instant};
 use super::Checkpointer;
 use super::manifest::list_sections;
 use crate::Version;
-use crate::storage::{FileStore, Section, create_corruption_error, is_corruption};
+use crate::storage::{FileStore, Section, StoredFile, create_corruption_error, is_corruption};
 use crate::totals::Totals;
 
 /// Bytes read between two sleeps.
 const THROTTLE_STEP_BYTES: usize = 1 << 20;
+
+/// Lists each file that holds or maps a section of `version` once.
+fn list_files(version: &Version) -> Vec<Arc<StoredFile>> {
+    let list_section_files = |section: &Arc<Section>| {
+        [section.get_location().map(|location| location.file), section.mapped_file.clone()]
+    };
+    let sections = list_sections(version);
+    let files = sections.iter().flat_map(list_section_files).flatten();
+    let files = BTreeMap::from_iter(files.map(|file| ((file.id, Arc::as_ptr(&file)), file)));
+    files.into_values().collect()
+}
 
 /// One pass over a version, at a limited rate.
 pub(crate) struct Scrubber {
@@ -50,16 +61,10 @@ impl Scrubber {
     ) -> io::Result<()> {
         // Both bindings keep their files from being deleted.
         let (store, committed) = (self.files.clone(), checkpointer.get_committed());
-        let list_files = |section: &Arc<Section>| {
-            [section.get_location().map(|location| location.file), section.mapped_file.clone()]
-        };
-        let sections = list_sections(version);
-        let files = sections.iter().flat_map(list_files).flatten();
-        let files = BTreeMap::from_iter(files.map(|file| ((file.id, Arc::as_ptr(&file)), file)));
         let mut other_ids =
             BTreeSet::from_iter(committed.iter().flat_map(|checkpoint| &checkpoint.files));
         let mut errors = Vec::new();
-        for file in files.values() {
+        for file in &list_files(version) {
             other_ids.remove(&file.id);
             errors.extend(store.verify_mapped_file(file, |size| self.throttle_reads(size)).err());
         }
@@ -67,6 +72,13 @@ impl Scrubber {
             errors.extend(store.verify_file(id, |size| self.throttle_reads(size)).err());
         }
         errors.into_iter().max_by_key(is_corruption).map_or(Ok(()), Err)
+    }
+
+    /// Finds damage that the page cache hides from [`Self::verify_files`].
+    pub fn repair_device_copies(&mut self, version: &Version) -> io::Result<()> {
+        let store = self.files.clone();
+        let mut files = list_files(version).into_iter();
+        files.try_for_each(|file| store.repair_device_copy(&file, |size| self.throttle_reads(size)))
     }
 
     /// Recomputes each index's part of the digest from its documents.

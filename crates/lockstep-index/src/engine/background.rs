@@ -32,6 +32,8 @@ impl BackgroundThreads {
         let mut background = Self { components: components.clone(), threads: Vec::new() };
         background.spawn_loop("index-collect", COLLECTION_INTERVAL, |components| {
             components.preparer.cache.discard_expired();
+            // Without searches, the events of this process's own writes would overflow their queue.
+            components.files.check_unmodified().ok();
             let result = catch_failures(|| {
                 components.checkpointer.refresh_checkpoint()?;
                 maintenance::map_packed_sections(&components.publisher)

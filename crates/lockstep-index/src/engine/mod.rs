@@ -13,8 +13,9 @@ use std::sync::Arc;
 use lockstep_runtime::Disk;
 use lockstep_runtime::system::SystemDisk;
 use lockstep_types::{
-    AppliedPosition, BatchInput, BatchResult, BatchUid, Checkpoint, Digest, ENGINE_VERSION, EngineError,
-    IndexEngine, IndexFile, IndexOperation, MemoryBudget, TaskInput, VerifiedPayload, WriteSet,
+    AppliedPosition, BatchInput, BatchResult, BatchUid, Checkpoint, Digest, ENGINE_VERSION,
+    EngineError, IndexEngine, IndexFile, IndexOperation, MemoryBudget, TaskInput, VerifiedPayload,
+    WriteSet,
 };
 use parking_lot::Mutex;
 use rayon::ThreadPool;
@@ -116,6 +117,16 @@ impl Engine {
         self.components.publisher.get_served_version()
     }
 
+    /// Runs `read` on a version of this engine, and classifies its failures. It also fails while
+    /// another program's write to an index file is unverified, which `verify_files` ends.
+    pub fn run_checked_read<T>(&self, read: impl FnOnce() -> T) -> Result<T, EngineError> {
+        catch_failures(|| {
+            self.components.files.check_unmodified()?;
+            let result = read();
+            self.components.files.check_unmodified().map(|()| result)
+        })
+    }
+
     /// Returns once no merge is pending. For each merge that this call runs, `before_install` is
     /// called between its build and its installation, so that a test can interleave batches.
     pub fn run_pending_merges(&self, mut before_install: impl FnMut()) -> Result<(), EngineError> {
@@ -146,6 +157,10 @@ impl Engine {
         let result = catch_failures(|| self.foreground_pool.install(|| operation(checkpointer)));
         preparer.cache.clear();
         *suspected_corruption.lock() = None;
+        if result.is_ok() {
+            // After an error, reads fail and start a scrub.
+            self.components.files.forget_damaged_files().ok();
+        }
         result
     }
 
@@ -153,6 +168,7 @@ impl Engine {
     fn scrub_version(&self, verifies_documents: bool) -> io::Result<Option<AppliedPosition>> {
         let Components { files, publisher, checkpointer, preparer, .. } = &*self.components;
         let Some(version) = publisher.get_version() else { return Ok(None) };
+        files.verify_modified_files()?;
         let threads = PoolThreads::wait_for_spare_time(1, MAX_SPARE_TIME_TIMEOUT, || false);
         let corrupt_overlays = threads.create_pool("index-scrub")?.install(|| {
             // The documents are read through their maps, whose page faults read nothing ahead.
@@ -161,6 +177,7 @@ impl Engine {
             scrubber.verify_files(checkpointer, &version)?;
             if verifies_documents {
                 scrubber.verify_documents(&version)?;
+                scrubber.repair_device_copies(&version)?;
             }
             io::Result::Ok(maintenance::find_corrupt_overlays(&version))
         })?;
@@ -263,7 +280,8 @@ impl IndexEngine for Engine {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<Option<WriteSet>, EngineError> {
-        let read = || read_write_set(&*self.components.publisher.get_version()?, operation, payload);
+        let read =
+            || read_write_set(&*self.components.publisher.get_version()?, operation, payload);
         let is_small = get_payload_size(payload) < MIN_PARALLEL_PAYLOAD_BYTES;
         catch_failures(|| Ok(if is_small { read() } else { self.foreground_pool.install(read) }))
     }

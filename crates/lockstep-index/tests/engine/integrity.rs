@@ -324,3 +324,38 @@ fn large_patch_layers_merge_outside_batches_and_the_newest_wins() {
     assert_eq!(count_large_files(), old_count - 1);
     assert!(list_documents(&engine.get_index()) == expected);
 }
+
+#[test]
+fn no_read_succeeds_between_a_foreign_write_and_the_verification_of_its_file() {
+    let engine = create_engine(StorageLimits { max_heap_section_bytes: 0, ..Default::default() });
+    engine.apply_task(create_documents(0..24));
+    let checkpoint = engine.commit_checkpoint();
+    let can_read = || engine.engine.run_checked_read(|| ()).is_ok();
+    assert!(can_read(), "the engine's own writes count as modifications");
+    for &id in &checkpoint.files {
+        let path = engine.directory.path().join(format!("{}.index", id.hash));
+        let bytes = fs::read(&path).unwrap();
+        let write_byte = |byte| {
+            fs::File::options().write(true).open(&path).unwrap().write_all_at(&[byte], 0).unwrap()
+        };
+        assert!(engine.engine.run_checked_read(|| write_byte(bytes[0])).is_err());
+        assert!(
+            engine
+                .engine
+                .run_checked_read(|| unreachable!())
+                .is_err_and(|error| matches!(error, EngineError::Io(_)))
+        );
+        engine.engine.verify_files().unwrap();
+        assert!(can_read());
+
+        write_byte(bytes[0] ^ 1);
+        assert!(matches!(engine.engine.create_checkpoint(), Err(EngineError::Corrupt(_))));
+        assert!(matches!(engine.engine.verify_files(), Err(EngineError::Corrupt(_))));
+        assert!(!can_read());
+        assert_eq!(engine.engine.set_transfer_target(&checkpoint).unwrap(), [(id, 0)]);
+        engine.engine.append_to_download(id, 0, &bytes).unwrap();
+        assert!(!can_read(), "the published version still maps the damaged file");
+        engine.engine.install_checkpoint(&checkpoint).unwrap();
+        assert!(can_read());
+    }
+}

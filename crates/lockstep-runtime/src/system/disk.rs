@@ -64,6 +64,32 @@ impl Disk for SystemDisk {
             available_bytes: statistics.f_bavail * statistics.f_frsize,
         })
     }
+
+    #[cfg(target_os = "linux")]
+    fn watch_writes(&self, directory: &Path) -> io::Result<Option<Box<dyn crate::WriteWatcher>>> {
+        Ok(Some(Box::new(super::write_watcher::InotifyWatcher::new(directory)?)))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_from_device(&self, path: &Path, on_read: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        use std::os::unix::fs::OpenOptionsExt;
+
+        /// A multiple of every sector size, as the offset and the address of a direct read must be.
+        const BLOCK_BYTES: usize = 256 << 10;
+        let convert_error = |error: io::Error| match error.kind() {
+            io::ErrorKind::InvalidInput => io::ErrorKind::Unsupported.into(),
+            _ => error,
+        };
+        let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(path);
+        let (file, mut buffer) = (file.map_err(convert_error)?, vec![0; 2 * BLOCK_BYTES]);
+        let padding = buffer.as_ptr().align_offset(BLOCK_BYTES);
+        let block = &mut buffer[padding..][..BLOCK_BYTES];
+        for offset in (0..file.metadata()?.len()).step_by(BLOCK_BYTES) {
+            let length = file.read_at(block, offset).map_err(convert_error)?;
+            on_read(&block[..length]);
+        }
+        Ok(())
+    }
 }
 
 struct SystemFile(File);

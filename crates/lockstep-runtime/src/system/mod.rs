@@ -8,6 +8,8 @@ mod resolver;
 mod server;
 mod thread_pool;
 mod tls;
+#[cfg(target_os = "linux")]
+mod write_watcher;
 
 use std::io;
 use std::sync::Arc;

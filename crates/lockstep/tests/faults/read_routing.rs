@@ -1,6 +1,8 @@
 //! What reads and health checks return on a node that is rejected, alone or damaged.
 
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use lockstep_verify::{Client, Cluster, Method, Response, wait_for_convergence, wait_until};
@@ -18,6 +20,13 @@ async fn read_with_mode(client: &Client, path: &str, mode: Option<&str>) -> Resu
         request = request.header("Lockstep-Read", mode);
     }
     Ok(Response::receive(request).await?)
+}
+
+/// Returns the path and the size of each index file of node 0. Nothing reads its spare files.
+fn list_index_files(cluster: &Cluster) -> Vec<(PathBuf, u64)> {
+    let mut files = cluster.list_files(0, "indexes");
+    files.retain(|(path, _)| path.extension().is_some_and(|extension| extension == "index"));
+    files
 }
 
 /// Returns `stale`, or the error code.
@@ -113,7 +122,7 @@ async fn damaged_document_in_an_open_file_is_served_by_a_peer_and_repaired() -> 
     wait_for_status_number(&cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid)
         .await?;
     // The stored documents are nearly all of these bytes.
-    let files = cluster.list_files(0, "indexes");
+    let files = list_index_files(&cluster);
     let (path, _) = files.iter().max_by_key(|(_, size_bytes)| *size_bytes).context("no file")?;
     (0..10).try_for_each(|seed| cluster.flip_bit(path, seed))?;
 
@@ -133,7 +142,40 @@ async fn damaged_document_in_an_open_file_is_served_by_a_peer_and_repaired() -> 
     cluster.verify_convergence().await
 }
 
-/// Truncating a mapped file has the effect of a read error on its pages.
+/// Columns and postings have no checksum of their own that a search could verify.
+#[tokio::test]
+async fn overwritten_column_changes_no_answer() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let client = cluster.get_client(0);
+    let settings = json!({"searchableAttributes": ["name"], "filterableAttributes": ["code"]});
+    client.run_task(Method::PATCH, "/indexes/catalog/settings", &settings).await?;
+    let build_part = |id: u128| json!({"id": id, "code": format!("{:x}", (id + 9).pow(8))});
+    let parts = Value::from_iter((0..40_000).map(build_part));
+    let task_uid = client.run_task(Method::POST, DOCUMENTS_PATH, &parts).await?;
+    wait_for_status_number(&cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid)
+        .await?;
+    let code = parts[39_000]["code"].as_str().context("no code")?;
+    let mut overwritten_count = 0;
+    for (path, _) in list_index_files(&cluster) {
+        let content = std::fs::read(&path)?;
+        if let Some(offset) = content.windows(code.len()).position(|text| text == code.as_bytes()) {
+            let file = std::fs::File::options().write(true).open(&path)?;
+            file.write_all_at(b"z", (offset + code.len() - 1) as u64)?;
+            overwritten_count += 1;
+        }
+    }
+    assert!(overwritten_count > 0);
+    let path = format!("/indexes/catalog/search?filter=code%3D%22{code}%22");
+    assert_eq!(client.get_json(&path).await?["hits"], json!([parts[39_000]]));
+    let search_locally =
+        async || read_with_mode(&client, &path, Some("local")).await?.into_success();
+    let answer = wait_until("the node has repaired itself", search_locally).await?;
+    assert_eq!(answer["hits"], json!([parts[39_000]]));
+    cluster.verify_convergence().await
+}
+
+/// Truncating a mapped file has the effect of a read error on its pages. It is done through another
+/// name, so that the node is not notified of it.
 #[tokio::test]
 async fn node_keeps_its_file_after_sigbus_and_repairs_it() -> Result<()> {
     let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
@@ -143,10 +185,13 @@ async fn node_keeps_its_file_after_sigbus_and_repairs_it() -> Result<()> {
         .await?;
     // A node that still has the payload would rebuild its files from the log.
     wait_for_status_number(&cluster, 0, "/payloadStore/bytes", |bytes| bytes == 0).await?;
-    let files = cluster.list_files(0, "indexes");
+    let files = list_index_files(&cluster);
     let large_files = Vec::from_iter(files.iter().filter(|(_, size_bytes)| *size_bytes > 1 << 20));
     for (path, _) in &large_files {
-        std::fs::File::options().write(true).open(path)?.set_len(4096)?;
+        let link_path = cluster.get_data_directory(0).join("link");
+        std::fs::hard_link(path, &link_path)?;
+        std::fs::File::options().write(true).open(&link_path)?.set_len(4096)?;
+        std::fs::remove_file(link_path)?;
     }
     let listing_path = format!("{DOCUMENTS_PATH}?limit=20000");
     assert!(read_with_mode(&client, &listing_path, None).await.is_err());

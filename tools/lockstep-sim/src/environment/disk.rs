@@ -125,6 +125,12 @@ impl DiskImage {
         Some(path)
     }
 
+    /// Flips a bit of `path` on the device, and not in the page cache.
+    #[cfg(test)]
+    pub fn flip_durable_bit(&mut self, path: &str) {
+        self.files.get_mut(&self.names[path]).expect("it has a name").durable_content[0] ^= 1;
+    }
+
     /// Returns the path and the content of each file under `directory`, at any depth.
     pub fn list_files(&self, directory: &str) -> impl Iterator<Item = (&str, &[u8])> {
         let names = self.names.iter().filter(move |(path, _)| path.starts_with(directory));

@@ -325,3 +325,21 @@ fn write_is_refused_if_its_client_disconnects_while_the_network_holds_it() {
         simulation.assert_task_count_stays(3);
     });
 }
+
+/// A client's timeout can end at any moment, also while a fast link carries its old request.
+#[test]
+fn old_write_is_refused_if_its_client_disconnects_during_a_short_transit() {
+    run_scenario(|simulation, leader, followers| {
+        let delay = Duration::from_millis(60);
+        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+        for (is_disconnected, expected) in [(true, Err(ErrorCode::NoQuorum)), (false, Ok(1))] {
+            let mut request = create_request();
+            request.client.request_age = Duration::from_millis(500);
+            let flag = request.client.is_disconnected.clone();
+            let write = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+            simulation.run_steps(delay / 2, |_| {});
+            flag.store(is_disconnected, Ordering::Relaxed);
+            assert_eq!(simulation.wait_for_uid(&write), expected);
+        }
+    });
+}

@@ -22,7 +22,9 @@ fn block_on(node_ids: &[NodeId]) -> Result<u8, FinishBlocker> {
 
 impl Fixture {
     fn new(start_ms: u64) -> Self {
-        let mut table = LeaseTable::new(ReplicaConfig::default(), 0, LEASE_DURATION);
+        let max_lag_behind_agreement = Duration::from_secs(30);
+        let config = ReplicaConfig { max_lag_behind_agreement, ..ReplicaConfig::default() };
+        let mut table = LeaseTable::new(config, 0, LEASE_DURATION);
         table.observe_log(0, 5, Duration::ZERO);
         Self { table, now: Duration::from_millis(start_ms) }
     }

@@ -23,7 +23,7 @@ use crate::replica::ReplicaContext;
 use crate::retention::RetentionPlanner;
 use crate::{ClusterConfig, ReplicaComponents};
 
-/// The client of a write that took longer than this to arrive may have given up meanwhile. Such a
+/// A client may have given up on a write that is older than this when it reaches the leader. Such a
 /// write takes its position, and is registered once its submitter has checked the client again.
 const MAX_UNCONFIRMED_DELAY: Duration = Duration::from_millis(200);
 
@@ -131,7 +131,8 @@ impl Registrar {
                 ));
             };
             submission.is_abandoned |= delay > MAX_PAUSE;
-            is_late = delay > MAX_UNCONFIRMED_DELAY && submission.intent == Intent::Register;
+            is_late = submission.age + delay > MAX_UNCONFIRMED_DELAY
+                && submission.intent == Intent::Register;
         }
         let (request_id, key) = (submission.request_id, submission.record.idempotency_key);
         let cost = match submission.get_index_operation().zip(submission.upload.as_ref()) {
