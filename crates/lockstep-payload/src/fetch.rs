@@ -84,7 +84,7 @@ async fn download_payload(
     let reserve_bytes = config.disk_reserve_bytes / 2;
     if compute_hash(&prefix) == payload.hash {
         let content = VerifiedPayload { hash: payload.hash, bytes: Arc::new(prefix) };
-        return lock.write_file(content, reserve_bytes).await;
+        return lock.write_small_payload(content, reserve_bytes).await;
     }
     let writer = StagedWriter::new(store.state.files.clone(), payload.size_bytes, reserve_bytes);
     let file = writer.file.clone();

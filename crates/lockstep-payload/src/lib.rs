@@ -265,6 +265,13 @@ impl PayloadStore {
         self.state.files.get_durable_hash(id).is_some()
     }
 
+    /// Whether reading `id` will probably need no peer. Its write may still be in progress.
+    pub fn has_local_copy(&self, id: PayloadId) -> bool {
+        let files = &self.state.files;
+        let is_pending = files.pending_writes.lock().contains_key(&id);
+        is_pending || files.contains_file(id)
+    }
+
     /// Returns the id and the size in bytes of each local payload, in id order.
     pub fn list_payloads(&self) -> Vec<(PayloadId, u64)> {
         self.state.files.list_files()
@@ -276,10 +283,17 @@ impl PayloadStore {
         self.state.files.mark_reusable(id);
     }
 
-    /// Deletes local payloads. Absent ids are skipped. A power loss may undo a deletion.
+    /// Deletes local payloads. Absent ids are skipped. A power loss may undo a deletion. A reusable
+    /// file is left for a later call while its staged copy links it, which lasts a few seconds.
     pub async fn delete_payloads(&self, ids: Vec<PayloadId>) -> Result<(), PayloadError> {
         for id in ids {
-            if self.state.files.contains_file(id) {
+            let is_staged = |file_use| {
+                let uploads = self.state.uploads.lock();
+                uploads.values().any(|upload| Arc::ptr_eq(&upload.file.file_use, &file_use))
+            };
+            if self.state.files.contains_file(id)
+                && !self.state.files.get_reusable_file(id).is_some_and(is_staged)
+            {
                 self.state.files.lock_file(id).await.delete_file().await?;
             }
         }

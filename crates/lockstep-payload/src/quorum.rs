@@ -165,9 +165,6 @@ impl PayloadStore {
                 }
                 let content = VerifiedPayload { hash: payload.hash, bytes: Arc::new(bytes) };
                 lock.publish_pending_write(content.clone());
-                let _permit = timeout(config.call_timeout, files.write_permits.acquire())
-                    .await
-                    .map_err(|_| PayloadError::Io("the disk's write queue is full".into()))?;
                 let reserve_bytes =
                     if request.may_use_reserve { 0 } else { config.disk_reserve_bytes };
                 lock.write_small_payload(content, reserve_bytes).await

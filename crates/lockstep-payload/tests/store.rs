@@ -299,6 +299,42 @@ async fn full_journal_falls_back_to_files_until_a_slot_is_free() {
 }
 
 #[tokio::test]
+async fn concurrent_payloads_share_a_slot_until_all_are_deleted() {
+    let cluster = Cluster::start_with_journal(2, 8).await;
+    let member = &cluster.members[0];
+    let contents = Vec::from_iter((1..=200).map(generate_content));
+    let stores = contents.iter().map(|content| cluster.store_everywhere(content));
+    let mut payloads = futures::future::join_all(stores).await;
+    let kept = payloads.pop().unwrap();
+    let read_journal = || fs::read(member.directory.with_extension("journal")).unwrap();
+    assert_eq!(lockstep_payload::decode_journal(&read_journal()).count(), 200);
+
+    let ids = payloads.iter().map(|payload| payload.id).collect();
+    member.store.delete_payloads(ids).await.unwrap();
+    for size_bytes in 16_000..16_010 {
+        cluster.store_everywhere(&generate_content(size_bytes)).await;
+    }
+    let has_record = lockstep_payload::decode_journal(&read_journal())
+        .any(|record| record == (kept.id, &contents[199][..]));
+    assert!(has_record || member.get_path(kept).exists());
+}
+
+#[tokio::test]
+async fn member_that_catches_up_copies_only_an_upload_that_a_majority_needs() {
+    let cluster = Cluster::start(VOTER_COUNT).await;
+    let last = &cluster.members[VOTER_COUNT as usize - 1];
+    last.store.set_catching_up(true);
+    let upload = cluster.stage_content(&generate_content(10 * CHUNK_BYTES)).await;
+    cluster.store_upload(create_id(1), &upload).await.unwrap();
+    assert_eq!(last.store.get_usage(), Default::default());
+
+    let voter_sets = [[0, VOTER_COUNT - 1].into()];
+    let store = &cluster.members[0].store;
+    store.store_on_majority(create_id(2), &upload.descriptor, &voter_sets, false).await.unwrap();
+    assert_eq!(last.store.list_payloads(), [(create_id(2), 10 * CHUNK_BYTES as u64)]);
+}
+
+#[tokio::test]
 async fn failed_body_leaves_no_file() {
     let cluster = Cluster::start(3).await;
     let expected = ApiError::new(ErrorCode::MalformedPayload, "invalid JSON");
@@ -335,8 +371,9 @@ async fn deleted_file_is_overwritten_only_once_nothing_maps_it() {
     let spare_directory = member.directory.with_added_extension("spare");
     let get_inode = |payload| fs::metadata(member.get_path(payload)).unwrap().ino();
     let delete_payload = async |payload: PayloadRef| {
-        cluster.wait_for_empty_staging().await;
         member.store.mark_reusable(payload.id);
+        member.store.delete_payloads(vec![payload.id]).await.unwrap();
+        cluster.wait_for_empty_staging().await;
         member.store.delete_payloads(vec![payload.id]).await.unwrap();
         fs::read_dir(&spare_directory).unwrap().count()
     };

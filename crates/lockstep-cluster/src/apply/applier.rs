@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lockstep_payload::PayloadError;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{ReplayTask, TaskState};
-use lockstep_types::{BatchInput, BatchUid, EngineError, TaskInput, TaskUid};
+use lockstep_types::{BatchInput, BatchUid, EngineError, PayloadRef, TaskInput, TaskUid};
 use parking_lot::Mutex;
 
 use super::Preparer;
@@ -297,7 +297,8 @@ impl Applier {
         let enqueued_at = task.get_effective_time();
         let ReplayTask { uid, operation, payload, .. } = task;
         let payload = payload.filter(|_| operation.is_some());
-        if let Some(payload) = payload.filter(|_| is_finished) {
+        let is_missing = |payload: &PayloadRef| !self.context.payloads.has_local_copy(payload.id);
+        if let Some(payload) = payload.filter(|payload| is_finished && is_missing(payload)) {
             let fetch = tokio::time::timeout(
                 self.context.config.replay_progress_timeout,
                 self.context.payloads.repair_payload(payload),

@@ -3,32 +3,77 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lockstep_runtime::{Disk, OpenMode, Priority};
 use lockstep_types::{Digest, PayloadId, PayloadRef, VerifiedPayload};
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::staging::StagedFile;
 use super::{Entry, PayloadFiles, check_space, read_and_verify, select_priority};
 use crate::PayloadError;
+
+/// With more slots in use, the journal's writes become rarer, so that each fills its slots better.
+const MAX_UNPACED_SLOT_COUNT: usize = 256;
+const GROUP_INTERVAL_PER_SLOT: Duration = Duration::from_micros(20);
 
 /// The exclusive right to create or delete the file of one id. Each blocking job holds a
 /// reference, so canceling its caller does not release the lock early.
 pub(crate) struct FileLock {
     files: Arc<PayloadFiles>,
     id: PayloadId,
-    _guard: OwnedMutexGuard<()>,
+    guard: OwnedMutexGuard<()>,
+}
+
+/// A payload that waits for the next write to the journal.
+pub(crate) struct QueuedRecord {
+    lock: Arc<FileLock>,
+    content: VerifiedPayload,
+    reserve_bytes: u64,
+    /// Dropped after the write, whether or not that has stored the record.
+    _responder: oneshot::Sender<()>,
+}
+
+/// Writes the queued records in groups, until `queue` closes.
+pub(super) async fn run_journal_writer(mut queue: mpsc::Receiver<QueuedRecord>) {
+    let mut group = Vec::new();
+    while queue.recv_many(&mut group, usize::MAX).await > 0 {
+        let (files, started_at) = (group[0].lock.files.clone(), Instant::now());
+        let (runtime, group) = (files.runtime.clone(), std::mem::take(&mut group));
+        let write_group = move || {
+            let disk = &*files.runtime.disk;
+            let fitting = group.iter().filter(|record| {
+                let size_bytes = (*record.content.bytes).as_ref().len() as u64;
+                check_space(disk, &files.directory, size_bytes, record.reserve_bytes).is_ok()
+            });
+            let records = fitting.map(|record| (record.lock.id, &record.content));
+            if let Err(error) = files.journal.write_records(disk, records) {
+                tracing::debug!(%error, "cannot write the payload journal");
+            }
+            files.journal.count_used_slots()
+        };
+        let used_count = runtime.run_blocking(Priority::Foreground, write_group).await;
+        if let Some(excess_count) = used_count.checked_sub(MAX_UNPACED_SLOT_COUNT) {
+            sleep_until(started_at + GROUP_INTERVAL_PER_SLOT * excess_count as u32).await;
+        }
+    }
 }
 
 impl Drop for FileLock {
     fn drop(&mut self) {
         self.files.pending_writes.lock().remove(&self.id);
+        // A waiter takes its reference under the same lock.
+        let mut locks = self.files.locks.lock();
+        if Arc::strong_count(OwnedMutexGuard::mutex(&self.guard)) == 2 {
+            locks.remove(&self.id);
+        }
     }
 }
 
 impl FileLock {
     pub fn new(files: Arc<PayloadFiles>, id: PayloadId, guard: OwnedMutexGuard<()>) -> Self {
-        Self { files, id, _guard: guard }
+        Self { files, id, guard }
     }
 
     /// Serves reads from `content` until the lock is released.
@@ -42,17 +87,20 @@ impl FileLock {
         content: VerifiedPayload,
         reserve_bytes: u64,
     ) -> Result<(), PayloadError> {
-        let record = content.clone();
-        let write_record = self.run_job(Priority::Foreground, move |lock, disk, _| {
-            let size_bytes = (*record.bytes).as_ref().len() as u64;
-            check_space(disk, &lock.files.directory, size_bytes, reserve_bytes)?;
-            lock.files.journal.write_record(disk, lock.id, &record)
-        });
-        if write_record.await != Ok(true) {
-            return self.write_file(content, reserve_bytes).await;
+        let queue_error = || PayloadError::Io("the disk's write queue is full".into());
+        if self.files.journal.has_room_for(&content) {
+            let (responder, completion) = oneshot::channel();
+            let record = QueuedRecord { lock: self.clone(), content: content.clone(), reserve_bytes, _responder: responder };
+            self.files.journal_queue.try_send(record).map_err(|_| queue_error())?;
+            completion.await.unwrap_or_default();
         }
-        tokio::spawn(self.files.clone().evict_from_journal(self.id));
-        Ok(())
+        if self.files.journal.get_content(self.id).is_some() {
+            tokio::spawn(self.files.clone().evict_from_journal(self.id));
+            return Ok(());
+        }
+        let permit = timeout(self.files.write_queue_timeout, self.files.write_permits.acquire());
+        let _permit = permit.await.map_err(|_| queue_error())?;
+        self.write_file(content, reserve_bytes).await
     }
 
     /// Keeps an intact file from before a restart, and replaces any other.

@@ -4,10 +4,11 @@
 //! takes an inode, a block and two fsyncs. Most payloads are deleted within seconds and never get
 //! a file. The others move to one, which frees their slot.
 //!
-//! A record is a checksum, the id's term and sequence, the content's length and the content. A freed
-//! slot keeps its record, so a restart can bring back a deleted payload, which is then deleted again.
+//! A record is a checksum, the id's term and sequence, the content's length and the content. The
+//! records of one fsync share slots, and a slot is free once all of its records are deleted. A freed
+//! slot keeps them, so a restart can bring back a deleted payload, which is then deleted again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 use lockstep_runtime::{Disk, OpenMode};
 use lockstep_types::versions::PAYLOAD_STORE;
-use lockstep_types::{PayloadId, VerifiedPayload};
+use lockstep_types::{Digest, PayloadId, VerifiedPayload};
 use parking_lot::Mutex;
 
 use super::check_space;
@@ -27,9 +28,33 @@ const HEADER_BYTES: usize = blake3::OUT_LEN + 8 + 8 + 4;
 
 pub(crate) struct Journal {
     path: PathBuf,
-    free_slots: Mutex<VecDeque<usize>>,
+    slots: Mutex<Slots>,
+}
+
+#[derive(Default)]
+struct Slots {
+    free_indexes: VecDeque<usize>,
+    /// By slot index, for each slot in use.
+    record_counts: BTreeMap<usize, usize>,
     /// The slot index and the content of each durable record.
-    records: Mutex<BTreeMap<PayloadId, (usize, VerifiedPayload)>>,
+    records: BTreeMap<PayloadId, (usize, VerifiedPayload)>,
+}
+
+impl Slots {
+    /// Copies `bytes`, which may be a slice of a much larger buffer.
+    fn insert_record(&mut self, slot_index: usize, id: PayloadId, hash: Digest, bytes: &[u8]) {
+        if let btree_map::Entry::Vacant(entry) = self.records.entry(id) {
+            entry.insert((slot_index, VerifiedPayload { hash, bytes: Arc::new(bytes.to_vec()) }));
+            *self.record_counts.entry(slot_index).or_default() += 1;
+        }
+    }
+
+    fn free_slot_if_empty(&mut self, slot_index: usize) {
+        if self.record_counts.get(&slot_index).is_none_or(|count| *count == 0) {
+            self.record_counts.remove(&slot_index);
+            self.free_indexes.push_back(slot_index);
+        }
+    }
 }
 
 impl Journal {
@@ -62,67 +87,104 @@ impl Journal {
                 disk.read_file(&path)?
             }
         };
-        let (mut free_slots, mut records) = (VecDeque::new(), BTreeMap::new());
+        let mut slots = Slots::default();
         for (slot_index, slot) in content.chunks_exact(SLOT_BYTES).enumerate() {
-            match decode_record(slot).filter(|(id, _)| !records.contains_key(id)) {
-                Some((id, bytes)) => {
-                    let (hash, bytes) = (compute_hash(bytes), Arc::new(bytes.to_vec()));
-                    records.insert(id, (slot_index, VerifiedPayload { hash, bytes }));
-                }
-                None => free_slots.push_back(slot_index),
+            for (id, bytes) in decode_slot(slot) {
+                slots.insert_record(slot_index, id, compute_hash(bytes), bytes);
             }
+            slots.free_slot_if_empty(slot_index);
         }
-        Ok(Self { path, free_slots: free_slots.into(), records: records.into() })
+        Ok(Self { path, slots: slots.into() })
     }
 
     pub fn get_content(&self, id: PayloadId) -> Option<VerifiedPayload> {
-        Some(self.records.lock().get(&id)?.1.clone())
+        Some(self.slots.lock().records.get(&id)?.1.clone())
     }
 
     /// Returns the id and the size in bytes of each payload.
     pub fn list_records(&self) -> Vec<(PayloadId, u64)> {
-        let get_size = |content: &VerifiedPayload| (*content.bytes).as_ref().len() as u64;
-        self.records.lock().iter().map(|(id, (_, content))| (*id, get_size(content))).collect()
+        let slots = self.slots.lock();
+        let records = slots.records.iter();
+        records.map(|(id, (_, content))| (*id, get_bytes(content).len() as u64)).collect()
     }
 
-    /// Stores `content` durably. Returns `false` if it is too large or no slot is free. Blocks.
-    pub fn write_record(
+    pub fn count_used_slots(&self) -> usize {
+        self.slots.lock().record_counts.len()
+    }
+
+    /// Whether a slot is free, and large enough for `content`.
+    pub fn has_room_for(&self, content: &VerifiedPayload) -> bool {
+        HEADER_BYTES + get_bytes(content).len() <= SLOT_BYTES
+            && !self.slots.lock().free_indexes.is_empty()
+    }
+
+    /// Durably stores those of `records` for which there is room, with one fsync. Blocks.
+    pub fn write_records<'a>(
         &self,
         disk: &dyn Disk,
-        id: PayloadId,
-        content: &VerifiedPayload,
-    ) -> io::Result<bool> {
-        let bytes = (*content.bytes).as_ref();
-        if HEADER_BYTES + bytes.len() > SLOT_BYTES {
-            return Ok(false);
-        }
-        let Some(slot_index) = self.free_slots.lock().pop_front() else { return Ok(false) };
-        let write_slot = || {
-            // Linux reports a writeback error once for each descriptor, so writers share none.
-            let file = disk.open_file(&self.path, OpenMode::OpenOrCreate)?;
-            let offset = (slot_index * SLOT_BYTES) as u64;
-            if file.get_size()? < offset + SLOT_BYTES as u64 {
-                return Err(io::Error::other("the payload journal was truncated or removed"));
+        records: impl Iterator<Item = (PayloadId, &'a VerifiedPayload)>,
+    ) -> io::Result<()> {
+        let (mut buffers, mut placements) = (Vec::<(usize, Vec<u8>)>::new(), Vec::new());
+        for (id, content) in records {
+            let record = encode_record(id, get_bytes(content));
+            match buffers.last_mut() {
+                Some((_, buffer)) if buffer.len() + record.len() <= SLOT_BYTES => buffer.extend(record),
+                _ if record.len() > SLOT_BYTES => continue,
+                _ => match self.slots.lock().free_indexes.pop_front() {
+                    Some(slot_index) => buffers.push((slot_index, record)),
+                    None => continue,
+                },
             }
-            file.write_all_at(offset, &encode_record(id, bytes))?;
-            file.sync_data()
+            placements.push((buffers[buffers.len() - 1].0, id, content));
+        }
+        let result = self.write_slots(disk, &buffers);
+        let mut slots = self.slots.lock();
+        for (slot_index, id, content) in placements.into_iter().filter(|_| result.is_ok()) {
+            slots.insert_record(slot_index, id, content.hash, get_bytes(content));
+        }
+        buffers.iter().for_each(|(slot_index, _)| slots.free_slot_if_empty(*slot_index));
+        result
+    }
+
+    fn write_slots(&self, disk: &dyn Disk, buffers: &[(usize, Vec<u8>)]) -> io::Result<()> {
+        let Some(last_index) = buffers.iter().map(|(slot_index, _)| slot_index).max() else {
+            return Ok(());
         };
-        write_slot().inspect_err(|_| self.free_slots.lock().push_back(slot_index))?;
-        // A copy, because `content` may be a slice of a much larger buffer.
-        let content = VerifiedPayload { hash: content.hash, bytes: Arc::new(bytes.to_vec()) };
-        self.records.lock().insert(id, (slot_index, content));
-        Ok(true)
+        let file = disk.open_file(&self.path, OpenMode::OpenOrCreate)?;
+        if file.get_size()? < ((last_index + 1) * SLOT_BYTES) as u64 {
+            return Err(io::Error::other("the payload journal was truncated or removed"));
+        }
+        for (slot_index, buffer) in buffers {
+            file.write_all_at((slot_index * SLOT_BYTES) as u64, buffer)?;
+        }
+        file.sync_data()
     }
 
     pub fn remove_record(&self, id: PayloadId) {
-        let record = self.records.lock().remove(&id);
-        self.free_slots.lock().extend(record.map(|(slot_index, _)| slot_index));
+        let mut slots = self.slots.lock();
+        if let Some((slot_index, _)) = slots.records.remove(&id) {
+            slots.record_counts.entry(slot_index).and_modify(|count| *count -= 1);
+            slots.free_slot_if_empty(slot_index);
+        }
     }
+}
+
+fn get_bytes(content: &VerifiedPayload) -> &[u8] {
+    (*content.bytes).as_ref()
 }
 
 /// Returns the id and the content of each intact record in the bytes of a journal file.
 pub fn decode_journal(content: &[u8]) -> impl Iterator<Item = (PayloadId, &[u8])> {
-    content.chunks_exact(SLOT_BYTES).filter_map(decode_record)
+    content.chunks_exact(SLOT_BYTES).flat_map(decode_slot)
+}
+
+/// Ends at the first record that is not intact.
+fn decode_slot(mut slot: &[u8]) -> impl Iterator<Item = (PayloadId, &[u8])> {
+    std::iter::from_fn(move || {
+        let (id, content) = decode_record(slot)?;
+        slot = &slot[HEADER_BYTES + content.len()..];
+        Some((id, content))
+    })
 }
 
 fn compute_checksum(body: &[u8]) -> [u8; blake3::OUT_LEN] {
@@ -143,7 +205,7 @@ fn encode_record(id: PayloadId, content: &[u8]) -> Vec<u8> {
 }
 
 fn decode_record(slot: &[u8]) -> Option<(PayloadId, &[u8])> {
-    let mut fields = &slot[blake3::OUT_LEN..];
+    let mut fields = slot.get(blake3::OUT_LEN..).filter(|_| slot.len() >= HEADER_BYTES)?;
     let id = PayloadId { term: fields.get_u64_le(), sequence: fields.get_u64_le() };
     let length = fields.get_u32_le() as usize;
     let content = fields.get(..length)?;

@@ -21,9 +21,9 @@ use lockstep_runtime::{Disk, DiskFile, OpenMode, Priority, Runtime};
 use lockstep_types::versions::PAYLOAD_STORE;
 use lockstep_types::{Digest, PayloadId, PayloadRef, SharedBytes, VerifiedPayload};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 
-use self::file_lock::FileLock;
+use self::file_lock::{FileLock, QueuedRecord, run_journal_writer};
 use self::journal::Journal;
 use self::spares::{SpareFiles, create_empty_directory};
 use crate::{PayloadConfig, compute_hash};
@@ -34,6 +34,8 @@ const STAGING_DIRECTORY: &str = "staging";
 const MAX_COPIED_BYTES: u64 = 8 << 20;
 /// Bounds the threads that a slow disk can occupy.
 const MAX_CONCURRENT_WRITES: usize = 32;
+/// Bounds the memory that a blocked disk can occupy.
+const MAX_QUEUED_RECORD_COUNT: usize = 4096;
 /// The reserve never exceeds this fraction of the disk, so that a small disk stays usable.
 const MAX_RESERVE_DIVISOR: u64 = 8;
 /// Payloads up to this size leave only a part of the reserve, so that price changes outlast feeds.
@@ -46,11 +48,14 @@ pub(crate) struct PayloadFiles {
     pub entries: Mutex<BTreeMap<PayloadId, Entry>>,
     /// A payload that moves to a file enters `entries` before it leaves this, so read this first.
     pub journal: Journal,
+    journal_queue: mpsc::Sender<QueuedRecord>,
     journal_residence: Duration,
     /// The content of small payloads whose write is in progress, so that reads need not wait.
     pub pending_writes: Mutex<BTreeMap<PayloadId, VerifiedPayload>>,
-    locks: Mutex<BTreeMap<PayloadId, Weak<tokio::sync::Mutex<()>>>>,
-    pub write_permits: Semaphore,
+    /// The last holder of a lock removes it.
+    locks: Mutex<BTreeMap<PayloadId, Arc<tokio::sync::Mutex<()>>>>,
+    write_permits: Semaphore,
+    write_queue_timeout: Duration,
     pub spares: SpareFiles,
 }
 
@@ -96,7 +101,11 @@ impl PayloadFiles {
             ))
         };
         let (entries, spares, journal) = runtime.run_blocking(Priority::Foreground, scan).await?;
+        let (journal_queue, queued_records) = mpsc::channel(MAX_QUEUED_RECORD_COUNT);
+        tokio::spawn(run_journal_writer(queued_records));
         let files = Arc::new(Self {
+            journal_queue,
+            write_queue_timeout: config.call_timeout,
             runtime,
             directory,
             entries: Mutex::new(entries),
@@ -135,6 +144,10 @@ impl PayloadFiles {
         }
     }
 
+    pub fn get_reusable_file(&self, id: PayloadId) -> Option<FileUse> {
+        self.entries.lock().get(&id).filter(|entry| entry.is_reusable)?.file_use.clone()
+    }
+
     pub fn contains_file(&self, id: PayloadId) -> bool {
         self.journal.get_content(id).is_some() || self.entries.lock().contains_key(&id)
     }
@@ -165,13 +178,7 @@ impl PayloadFiles {
     }
 
     pub async fn lock_file(self: &Arc<Self>, id: PayloadId) -> Arc<FileLock> {
-        let mutex = {
-            let mut locks = self.locks.lock();
-            locks.retain(|_, mutex| mutex.strong_count() > 0);
-            let mutex = locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
-            locks.insert(id, Arc::downgrade(&mutex));
-            mutex
-        };
+        let mutex = self.locks.lock().entry(id).or_default().clone();
         Arc::new(FileLock::new(self.clone(), id, mutex.lock_owned().await))
     }
 

@@ -29,6 +29,11 @@ use crate::write::order::{Scope, WriteSetState};
 /// How long a new leader waits for the submitter of a write that an earlier leader listed.
 const RESUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A pass visits every write. With more writes than this, passes are spaced, which leaves the
+/// executor to heartbeats and lets more writes share a log append.
+const MAX_UNPACED_ENTRY_COUNT: usize = 64;
+const PASS_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(5);
+
 /// What a log entry was appended for.
 enum Proposal {
     Queue(RequestId),
@@ -91,6 +96,9 @@ impl<'a> Session<'a> {
         loop {
             let delay = self.schedule_writes();
             self.append_commands().await?;
+            if self.entries.len() > MAX_UNPACED_ENTRY_COUNT {
+                sleep(PASS_INTERVAL_PER_ENTRY * self.entries.len() as u32).await;
+            }
             tokio::select! {
                 biased;
                 Some((proposal, result)) = self.proposals.next() => {
