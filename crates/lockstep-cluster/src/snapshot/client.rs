@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use lockstep_runtime::{Endpoint, Priority};
+use lockstep_runtime::Priority;
 use lockstep_types::{Checkpoint, EngineError, IndexFile};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -58,7 +58,7 @@ struct Source {
 
 /// State that the chunk requests of one round share.
 struct ChunkReader {
-    endpoint: Endpoint,
+    context: Arc<ReplicaContext>,
     permits: Semaphore,
     chunk_bytes: AtomicU64,
 }
@@ -71,7 +71,8 @@ impl ChunkReader {
     ) -> Result<Bytes, String> {
         let _permit = self.permits.acquire().await;
         let started_at = Instant::now();
-        let response = self.endpoint.call(&address, &request, CALL_TIMEOUT).await;
+        // A new connection can time out behind the chunks that saturate the link.
+        let response = self.context.call_with_reconnection(&address, &request, CALL_TIMEOUT).await;
         let bytes = response.map_err(|error| error.to_string())??;
         if bytes.len() as u64 != request.length {
             return Err(format!("received {} bytes, expected {}", bytes.len(), request.length));
@@ -279,7 +280,7 @@ impl SnapshotClient {
         let round = &Round {
             sources,
             reader: Arc::new(ChunkReader {
-                endpoint: self.context.endpoint.clone(),
+                context: self.context.clone(),
                 permits: Semaphore::new(CONCURRENT_CHUNKS),
                 chunk_bytes: MIN_CHUNK_BYTES.into(),
             }),

@@ -90,7 +90,12 @@ impl FileLock {
         let queue_error = || PayloadError::Io("the disk's write queue is full".into());
         if self.files.journal.has_room_for(&content) {
             let (responder, completion) = oneshot::channel();
-            let record = QueuedRecord { lock: self.clone(), content: content.clone(), reserve_bytes, _responder: responder };
+            let record = QueuedRecord {
+                lock: self.clone(),
+                content: content.clone(),
+                reserve_bytes,
+                _responder: responder,
+            };
             self.files.journal_queue.try_send(record).map_err(|_| queue_error())?;
             completion.await.unwrap_or_default();
         }

@@ -128,7 +128,9 @@ impl Journal {
         for (id, content) in records {
             let record = encode_record(id, get_bytes(content));
             match buffers.last_mut() {
-                Some((_, buffer)) if buffer.len() + record.len() <= SLOT_BYTES => buffer.extend(record),
+                Some((_, buffer)) if buffer.len() + record.len() <= SLOT_BYTES => {
+                    buffer.extend(record)
+                }
                 _ if record.len() > SLOT_BYTES => continue,
                 _ => match self.slots.lock().free_indexes.pop_front() {
                     Some(slot_index) => buffers.push((slot_index, record)),
