@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 
 use charabia::segmenter::{GermanSegmenter, Segmenter};
+use compact_str::CompactString;
 use rust_stemmers::{Algorithm, Stemmer};
+use smallvec::SmallVec;
 
 use super::normalize_text;
 use crate::Locale;
@@ -28,17 +30,22 @@ const PLURAL_ENDINGS: [(&str, &str); 10] = [
 ];
 
 /// The words that are an English plural of `word`, or that it is a plural of. Most do not exist.
-pub fn list_plural_forms(word: &str) -> impl Iterator<Item = String> {
+pub fn list_plural_forms(word: &str) -> impl Iterator<Item = CompactString> {
     let is_english = word.bytes().all(|byte| byte.is_ascii_lowercase());
-    let endings = PLURAL_ENDINGS.into_iter().filter(move |_| is_english);
-    endings.flat_map(move |(singular, plural)| {
-        [(singular, plural), (plural, singular)].into_iter().filter_map(move |(from, to)| {
-            let stem = word.strip_suffix(from)?;
-            let is_double_s = plural == "s" && stem.ends_with('s');
-            (stem.len() + plural.len() >= MIN_PLURAL_LENGTH && !is_double_s)
-                .then(|| [stem, to].concat())
-        })
-    })
+    let mut forms = SmallVec::<[CompactString; 4]>::new();
+    for &(singular, plural) in if is_english { &PLURAL_ENDINGS[..] } else { &[] } {
+        for (from, to) in [(singular, plural), (plural, singular)] {
+            // Comparing the last bytes first avoids most calls of `memcmp`.
+            if (from.is_empty() || from.as_bytes().last() == word.as_bytes().last())
+                && let Some(stem) = word.strip_suffix(from)
+                && stem.len() + plural.len() >= MIN_PLURAL_LENGTH
+                && !(plural == "s" && stem.ends_with('s'))
+            {
+                forms.push(CompactString::new(stem) + to);
+            }
+        }
+    }
+    forms.into_iter()
 }
 
 /// Appends a form of `word` that its regular English singular and plural share.

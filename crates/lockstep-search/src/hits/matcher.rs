@@ -40,11 +40,33 @@ pub(super) struct Attribute {
 /// Most attributes have no match, so this is computed on first use.
 pub(super) type AttributeCell = OnceCell<Attribute>;
 
+/// An alternative that matches tokens.
+struct WordAlternative<'a> {
+    alternative: &'a Alternative,
+    automaton: Option<Box<TypoAutomaton>>,
+    /// The byte with which its first token starts, if only one can.
+    first_byte: Option<u8>,
+}
+
+impl<'a> WordAlternative<'a> {
+    fn new(alternative: &'a Alternative) -> Self {
+        let (automaton, first_word) = match &alternative.pattern {
+            Pattern::Typos { word, is_prefix, typo_count } => {
+                (TypoAutomaton::new(word, *typo_count, *is_prefix).map(Box::new), "")
+            }
+            Pattern::Term { namespace: Namespace::Variants, .. } => (None, ""),
+            Pattern::Term { text, .. } | Pattern::Split(text) => (None, &**text),
+            Pattern::Phrase(phrase) => (None, &*phrase.words[0].0),
+        };
+        Self { alternative, automaton, first_byte: first_word.bytes().next() }
+    }
+}
+
 pub struct Matcher<'a> {
     index: &'a IndexView,
     minor_words: &'a [String],
     /// In order of precedence.
-    alternatives: Vec<(&'a Alternative, Option<TypoAutomaton>)>,
+    alternatives: Vec<WordAlternative<'a>>,
     /// The alternatives that match a whole value or its end.
     codes: Vec<&'a Alternative>,
     prefilter: Prefilter,
@@ -88,16 +110,10 @@ impl<'a> Matcher<'a> {
             && [&settings.separator_tokens, &settings.non_separator_tokens, &settings.dictionary]
                 .iter()
                 .all(|it| it.is_empty());
-        let create_automaton = |alternative: &Alternative| match &alternative.pattern {
-            Pattern::Typos { word, is_prefix, typo_count } => {
-                TypoAutomaton::new(word, *typo_count, *is_prefix)
-            }
-            _ => None,
-        };
         Self {
             index,
             minor_words: &query.minor_words,
-            alternatives: alternatives.into_iter().map(|it| (it, create_automaton(it))).collect(),
+            alternatives: alternatives.into_iter().map(WordAlternative::new).collect(),
             codes,
             prefilter: starts.finish(),
             is_text_plain,
@@ -129,22 +145,22 @@ impl<'a> Matcher<'a> {
     pub(super) fn may_match(&self, attribute: (&str, &AttributeCell), escaped: &str) -> bool {
         let may_have_word = || !self.is_text_plain || self.prefilter.admit_text(escaped);
         (!self.alternatives.is_empty() && may_have_word())
-            || (!self.codes.is_empty() && self.may_be_code(attribute, escaped))
+            || (!self.codes.is_empty()
+                && escaped.len() <= MAX_WORD_BYTES
+                && self.may_be_code(self.load_attribute(attribute).role, escaped))
     }
 
     /// Outside `partNumberAttributes`, a code matches only from the start of a value.
-    fn may_be_code(&self, attribute: (&str, &AttributeCell), escaped: &str) -> bool {
-        let role = self.load_attribute(attribute).role;
-        let first = escaped.bytes().find(|&byte| byte != b'0').filter(u8::is_ascii_alphanumeric);
+    fn may_be_code(&self, role: AttributeRole, text: &str) -> bool {
+        let first = text.bytes().find(|&byte| byte != b'0').filter(u8::is_ascii_alphanumeric);
         let first = first.filter(|_| self.is_text_plain && !role.is_part_number);
         let may_start = |key: &str| {
             first.is_none_or(|first| key.as_bytes().first() == Some(&first.to_ascii_lowercase()))
         };
-        escaped.len() <= MAX_WORD_BYTES
-            && self.codes.iter().any(|code| {
-                code.scope.contains(role)
-                    && matches!(&code.pattern, Pattern::Term { text, .. } if may_start(text))
-            })
+        self.codes.iter().any(|code| {
+            code.scope.contains(role)
+                && matches!(&code.pattern, Pattern::Term { text: key, .. } if may_start(key))
+        })
     }
 
     /// Calls `visit` with the matches in `text`, a value of `attribute`, until it returns `false`.
@@ -202,18 +218,22 @@ impl<'a> Matcher<'a> {
             if !may_match || matches.last().is_some_and(|last| last.end > token.start) {
                 continue;
             }
-            let mut alternatives =
-                self.alternatives.iter().filter(|(it, _)| it.scope.contains(attribute.role));
-            let found = alternatives.find_map(|(alternative, automaton)| {
-                comparison_units += get_comparison_units(&alternative.pattern);
-                let end = self.match_pattern(
-                    (&alternative.pattern, automaton),
-                    (text, attribute),
-                    index,
-                    &mut buffer,
-                )?;
-                Some((end, alternative.coverage.terms))
+            let mut alternatives = self.alternatives.iter().filter(|it| {
+                it.first_byte.is_none_or(|byte| byte == token.text.as_bytes()[0])
+                    && it.alternative.scope.contains(attribute.role)
             });
+            comparison_units += self.alternatives.len() as u64;
+            let found =
+                alternatives.find_map(|WordAlternative { alternative, automaton, .. }| {
+                    comparison_units += get_comparison_units(&alternative.pattern);
+                    let end = self.match_pattern(
+                        (&alternative.pattern, automaton.as_deref()),
+                        (text, attribute),
+                        index,
+                        &mut buffer,
+                    )?;
+                    Some((end, alternative.coverage.terms))
+                });
             let minor =
                 || self.minor_words.iter().any(|word| word == token.text).then_some((token.end, 0));
             let Some((end, query_positions)) =
@@ -228,7 +248,9 @@ impl<'a> Matcher<'a> {
                 _ => matches.push(TextMatch { start: token.start, end, query_positions }),
             }
         }
-        if let Some(found) = self.match_code(text, attribute.role, &mut buffer) {
+        if self.may_be_code(attribute.role, text)
+            && let Some(found) = self.match_code(text, attribute.role, &mut buffer)
+        {
             let matched_terms =
                 matches.iter().fold(0, |terms, other| terms | other.query_positions);
             if found.query_positions & !matched_terms != 0 {
@@ -243,7 +265,7 @@ impl<'a> Matcher<'a> {
     /// Returns the end of the match that starts at token `index` of `text`.
     fn match_pattern(
         &self,
-        (pattern, automaton): (&Pattern, &Option<TypoAutomaton>),
+        (pattern, automaton): (&Pattern, Option<&TypoAutomaton>),
         (text, attribute): (&str, &Attribute),
         index: usize,
         buffer: &mut String,
@@ -256,12 +278,13 @@ impl<'a> Matcher<'a> {
                     .then(|| find_prefix_end(text, token, term, buffer))
             }
             Pattern::Term { namespace: Namespace::Pairs, text: key, is_prefix } => {
-                let next = get_next()?;
+                let second = &key[key.bytes().position(|byte| byte == b' ')? + 1..];
+                let next =
+                    get_next().filter(|it| it.text.bytes().next() == second.bytes().next())?;
                 buffer.clear();
                 write_pair_key(token.text, next.text, buffer);
-                let (_, digits) =
-                    key.split_once(' ').filter(|_| is_match(buffer, key, *is_prefix))?;
-                Some(find_prefix_end(text, next, digits, buffer))
+                is_match(buffer, key, *is_prefix)
+                    .then(|| find_prefix_end(text, next, second, buffer))
             }
             Pattern::Term { text: term, is_prefix, .. } => {
                 let mut end = None;
@@ -296,7 +319,7 @@ impl<'a> Matcher<'a> {
                 get_next().filter(|next| next.text == rest).map(|next| next.end)
             }
             Pattern::Typos { word, is_prefix, .. } => {
-                automaton.as_ref()?.count_typos(token.text)?;
+                automaton?.count_typos(token.text)?;
                 Some(if *is_prefix {
                     find_prefix_end(text, token, word, buffer)
                 } else {
@@ -315,7 +338,6 @@ impl<'a> Matcher<'a> {
     ) -> Option<TextMatch> {
         let mut best: Option<(&str, TermMask, usize)> = None;
         let codes = self.codes.iter().filter(|code| code.scope.contains(role));
-        codes.clone().next()?;
         visit_code_keys(&self.tokens, role.is_part_number, buffer, |key, token, is_whole| {
             key.extend(is_whole.then_some(CODE_END));
             for code in codes.clone() {
@@ -334,7 +356,7 @@ impl<'a> Matcher<'a> {
             && write_literal_head(self.tokens.iter().map(|token| token.text), buffer);
         let find_head = || {
             codes.clone().filter(|_| has_head).find_map(|code| match &code.pattern {
-                Pattern::Term { text: head, .. } if buffer.starts_with(head) => {
+                Pattern::Term { text: head, .. } if buffer.starts_with(&**head) => {
                     Some((head.len(), code.coverage.terms))
                 }
                 _ => None,

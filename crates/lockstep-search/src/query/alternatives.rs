@@ -1,5 +1,6 @@
 //! Lists the forms in which a document may have the words of a query.
 
+use compact_str::CompactString;
 use lockstep_index::TypoTolerance;
 use lockstep_index::analysis::{
     Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, SynonymMap, TokenKind,
@@ -26,7 +27,7 @@ struct Builder<'a> {
 
 pub(super) fn build_query(text: &QueryText<'_>) -> Query {
     let query = Query {
-        alternatives: Vec::with_capacity(text.terms.len() * 8),
+        alternatives: Vec::with_capacity(text.terms.len() * 12 + 4),
         term_count: text.terms.len(),
         minor_words: text.minor_words.clone(),
         ..Query::default()
@@ -129,7 +130,7 @@ impl Builder<'_> {
         if character_count > 1
             && (MIN_SPLIT_PART_BYTES + 1..=MAX_SPLIT_WORD_LENGTH).contains(&word.len())
         {
-            let pattern = Pattern::Split(word.to_owned());
+            let pattern = Pattern::Split(word.into());
             query.alternatives.push(Alternative {
                 pattern,
                 kind: OneTypo,
@@ -142,7 +143,7 @@ impl Builder<'_> {
         if max_typos > 0 {
             query.typo_candidates.push(TypoCandidate {
                 term: index,
-                word: word.to_owned(),
+                word: word.into(),
                 is_prefix,
                 max_typos,
             });
@@ -234,7 +235,7 @@ impl Builder<'_> {
                     TermKind::Code | TermKind::Phrase => false,
                 }
         };
-        let mut joined = String::new();
+        let mut joined = CompactString::default();
         for (last, term) in terms.iter().enumerate().skip(first).take(MAX_JOINED_TERM_COUNT) {
             let is_adjacent = term.first_token == terms[first].first_token + (last - first);
             if !is_joinable(term) || !is_adjacent || (last > first && term.gap == Gap::Hard) {
@@ -245,7 +246,7 @@ impl Builder<'_> {
                 let (coverage, class) =
                     (Coverage::from_span(first, last), (OneTypo, Scope::TypoTolerant));
                 let is_prefix = term.is_prefix && term.kind == TermKind::Word;
-                self.query.add_term(coverage, class, Namespace::Words, &joined, is_prefix);
+                self.query.add_term(coverage, class, Namespace::Words, joined.clone(), is_prefix);
                 for singular in list_plural_forms(&joined).filter(|form| form.len() < joined.len())
                 {
                     self.query.add_term(coverage, class, Namespace::Words, singular, false);
@@ -279,7 +280,7 @@ impl Builder<'_> {
                 SynonymMap::extend_key(&mut key, token.text);
                 if index >= text.terms[last].last_token {
                     let stem = &key[..key.len() - token.text.len()];
-                    let keys = list_plural_forms(token.text).map(|form| [stem, &form].concat());
+                    let keys = list_plural_forms(token.text).map(|form| [stem, &*form].concat());
                     for key in keys.chain([key.clone()]) {
                         found.extend(
                             synonyms.get_alternatives(&key).iter().map(|phrase| (last, phrase)),
@@ -302,7 +303,7 @@ impl Builder<'_> {
         if !text.terms.is_empty() {
             let tokens =
                 text.tokens.iter().enumerate().filter(|(index, _)| !text.is_negated(*index));
-            let mut key = String::new();
+            let mut key = String::with_capacity(text.text.len() + 8);
             write_title_key(tokens.map(|(_, token)| token.text), &mut key);
             let coverage = Coverage { is_whole_query: true, ..Coverage::default() };
             self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Titles, key, false);

@@ -7,6 +7,7 @@ use lockstep_index::analysis::{
     CODE_END, Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, canonicalize_code,
     is_code_token, write_literal_head, write_spelling_hash,
 };
+use smallvec::SmallVec;
 
 use super::MatchKind::*;
 use super::{Coverage, Query, QueryText, Scope, Term, TermKind};
@@ -32,7 +33,7 @@ impl<'a> Span<'a> {
     fn new(text: &'a QueryText<'_>, first: usize, last: usize) -> Self {
         let tokens =
             text.iterate_tokens(text.terms[first].first_token, text.terms[last].last_token);
-        let mut key = String::new();
+        let mut key = String::with_capacity(24);
         canonicalize_code(tokens.clone().map(|token| token.text), &mut key);
         let mut literal = String::new();
         let has_zeros = key.len() < MIN_PARTIAL_KEY_BYTES
@@ -53,7 +54,9 @@ impl<'a> Span<'a> {
     }
 
     fn add_whole_keys(&self, scope: Scope, has_part_numbers: bool, query: &mut Query) {
-        let mut term = format!("{}{CODE_END}", self.key);
+        let mut term = String::with_capacity(self.key.len() + 8);
+        term.push_str(&self.key);
+        term.push(CODE_END);
         query.add_term(self.coverage, (RespelledCode, scope), Namespace::Codes, &term, true);
         if has_part_numbers {
             write_spelling_hash(self.spelling, &mut term);
@@ -111,14 +114,16 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
         return None;
     }
     span.coverage = Coverage { is_whole_query: true, ..Coverage::from_span(0, 0) };
-    let mut query = Query { term_count: 1, ..Query::default() };
+    let mut query =
+        Query { alternatives: Vec::with_capacity(8), term_count: 1, ..Query::default() };
     span.add_whole_keys(Scope::PartNumbers, has_part_numbers, &mut query);
     span.add_partial_keys(Scope::PartNumbers, has_part_numbers, &mut query);
     let (coverage, class) = (Coverage::from_span(0, 0), (Mention, Scope::ExceptPartNumbers));
     query.add_phrase(coverage, class, Phrase::from_tokens(text.tokens.iter()));
     if span.key.len() >= MIN_CODE_KEY_BYTES {
         let class = (Mention, Scope::OtherAttributes);
-        query.add_term(coverage, class, Namespace::Codes, format!("{}{CODE_END}", span.key), true);
+        span.key.push(CODE_END);
+        query.add_term(coverage, class, Namespace::Codes, span.key, true);
     }
     Some(query)
 }
@@ -163,7 +168,8 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
         }
         None => true,
     };
-    let boundaries = Vec::from_iter((0..=terms.len()).filter(|&index| is_boundary(index)));
+    let boundaries =
+        SmallVec::<[usize; 16]>::from_iter((0..=terms.len()).filter(|&index| is_boundary(index)));
     for (start_index, &first) in boundaries.iter().enumerate() {
         for (group_count, &end) in (1..).zip(&boundaries[start_index + 1..]) {
             let (inner, before, after) =

@@ -10,6 +10,7 @@ mod parser;
 #[cfg(test)]
 mod tests;
 
+use compact_str::CompactString;
 use lockstep_index::analysis::{
     AttributeRole, Gap, Language, Namespace, Phrase, SynonymMap, TokenList, Tokenizer,
 };
@@ -36,15 +37,15 @@ pub fn iterate_terms(mut terms: TermMask) -> impl Iterator<Item = usize> {
 pub enum Pattern {
     Term {
         namespace: Namespace,
-        text: String,
+        text: CompactString,
         is_prefix: bool,
     },
     Phrase(Phrase),
     /// Any two adjacent words that form this one, if one has [`MIN_SPLIT_PART_BYTES`].
-    Split(String),
+    Split(CompactString),
     /// The words at exactly this edit distance.
     Typos {
-        word: String,
+        word: CompactString,
         is_prefix: bool,
         typo_count: u8,
     },
@@ -135,7 +136,7 @@ pub struct Alternative {
 #[derive(Clone, Debug)]
 pub struct TypoCandidate {
     pub term: usize,
-    pub word: String,
+    pub word: CompactString,
     pub is_prefix: bool,
     pub max_typos: u8,
 }
@@ -286,7 +287,7 @@ impl Query {
         coverage: Coverage,
         (kind, scope): (MatchKind, Scope),
         namespace: Namespace,
-        text: impl Into<String>,
+        text: impl Into<CompactString>,
         is_prefix: bool,
     ) {
         let pattern = Pattern::Term { namespace, text: text.into(), is_prefix };
@@ -297,13 +298,13 @@ impl Query {
         &mut self,
         coverage: Coverage,
         (kind, scope): (MatchKind, Scope),
-        mut phrase: Phrase,
+        phrase: Phrase,
     ) {
-        let pattern = match &mut phrase.words[..] {
+        let pattern = match &phrase.words[..] {
             [] => return,
             [(word, _)] => Pattern::Term {
                 namespace: Namespace::Words,
-                text: std::mem::take(word),
+                text: word.as_str().into(),
                 is_prefix: false,
             },
             _ => Pattern::Phrase(phrase),

@@ -11,14 +11,16 @@ use onpair::{Dictionary as _, DictionaryView};
 use parking_lot::Mutex;
 
 use super::token_matcher::{MAX_CODE_BITS, MAX_TOKEN_BYTES, TokenMatcher, Window, truncate_window};
-use lockstep_codec::encoding::{prefetch_line, read_u64};
+use lockstep_codec::encoding::prefetch_line;
 use smallvec::SmallVec;
 
 /// Texts that are compressed at a time, so that their cache misses overlap.
 const LANE_COUNT: usize = 8;
 
-/// Codes that are unpacked at a time. A multiple of 8, so that they fill whole bytes.
-const CODE_BATCH_LENGTH: usize = 128;
+/// Codes whose text is reserved at a time. A multiple of 8, so that they fill whole bytes.
+const CODE_BATCH_LENGTH: usize = 1024;
+/// An 8-byte read at any bit offset holds this many codes.
+const CODES_PER_WINDOW: usize = 56 / MAX_CODE_BITS as usize;
 
 pub(crate) struct Dictionary {
     /// Padded to a fixed stride, so that a token's address needs no load.
@@ -166,8 +168,8 @@ impl Dictionary {
             text.as_rchunks().1.iter().rev(),
         );
         let (matcher, mut packer) = (self.get_matcher(), CodePacker::new(self.code_bits, output));
-        let mut codes = SmallVec::<[u16; CODE_BATCH_LENGTH]>::new();
-        self.visit_codes(old_codes, |batch| codes.extend_from_slice(batch));
+        let mut codes = SmallVec::<[u16; 128]>::new();
+        self.visit_codes(old_codes, |code| codes.push(code));
         let (mut old_codes, mut offset) = (codes.iter().copied(), 0);
         while offset + MAX_TOKEN_BYTES <= prefix_length
             && let Some(code) = old_codes.next()
@@ -191,49 +193,48 @@ impl Dictionary {
         packer.finish();
     }
 
-    /// Calls `visit` with each batch of the codes in `bytes`.
+    /// Calls `visit` with each of the codes in `bytes`.
     #[inline(always)]
-    fn visit_codes(&self, bytes: &[u8], mut visit: impl FnMut(&[u16])) {
-        let (code_bits, mask) =
-            (self.code_bits.min(MAX_CODE_BITS.into()), (1 << self.code_bits) - 1);
-        let (mut padded, mut codes) = ([0; CODE_BATCH_LENGTH * 2], [0; CODE_BATCH_LENGTH]);
-        for batch in bytes.chunks(CODE_BATCH_LENGTH / 8 * code_bits) {
-            padded[..batch.len()].copy_from_slice(batch);
-            let count = batch.len() * 8 / code_bits;
-            for (group, index) in codes.as_chunks_mut::<4>().0.iter_mut().zip((0..count).step_by(4))
-            {
-                let window = read_u64(&padded, index * code_bits / 8) >> (index * code_bits % 8);
-                *group = std::array::from_fn(|index| (window >> (index * code_bits)) as u16 & mask);
+    fn visit_codes(&self, bytes: &[u8], mut visit: impl FnMut(u16)) {
+        let (code_bits, mask) = (self.code_bits, (1 << self.code_bits) - 1);
+        let mut bit = 0;
+        while let Some(chunk) = bytes[bit / 8..].first_chunk() {
+            let mut window = u64::from_le_bytes(*chunk) >> (bit % 8);
+            for _ in 0..CODES_PER_WINDOW {
+                visit(window as u16 & mask);
+                window >>= code_bits;
             }
-            visit(&codes[..count]);
+            bit += CODES_PER_WINDOW * code_bits;
+        }
+        let rest = bytes[bit / 8..].iter().rfold(0, |rest, &byte| rest << 8 | u64::from(byte));
+        let mut window = rest >> (bit % 8);
+        while bit + code_bits <= bytes.len() * 8 {
+            visit(window as u16 & mask);
+            (window, bit) = (window >> code_bits, bit + code_bits);
         }
     }
 
     /// Appends the text whose compressed form is `bytes` to `output`.
     pub fn decompress_text(&self, bytes: &[u8], output: &mut Vec<u8>) {
         let (tokens, token_lengths) = (&self.tokens[..], &self.token_lengths[..self.tokens.len()]);
-        self.visit_codes(bytes, |codes| {
-            output.reserve(codes.len() * MAX_TOKEN_BYTES);
+        for batch in bytes.chunks(CODE_BATCH_LENGTH / 8 * self.code_bits) {
+            output.reserve(CODE_BATCH_LENGTH.min(batch.len()) * MAX_TOKEN_BYTES);
             let (text, mut length) = (output.spare_capacity_mut(), 0);
-            for &code in codes {
-                text[length..][..MAX_TOKEN_BYTES].write_copy_of_slice(&tokens[usize::from(code)]);
+            self.visit_codes(batch, |code| {
+                text[length..length + MAX_TOKEN_BYTES]
+                    .write_copy_of_slice(&tokens[usize::from(code)]);
                 length += usize::from(token_lengths[usize::from(code)]);
-            }
+            });
             // SAFETY: `open` accepts no token that is longer than the `MAX_TOKEN_BYTES` bytes that
             // were written for it, and the lengths are on the heap.
             unsafe { output.set_len(output.len() + length) };
-        });
+        }
     }
 
     /// Starts loading the tokens of the compressed text `bytes`, which need not be valid.
     #[inline]
     pub fn prefetch_tokens(&self, bytes: &[u8]) {
-        self.visit_codes(bytes, |codes| {
-            for &code in codes {
-                prefetch_line(&self.tokens, code.into());
-                prefetch_line(&self.token_lengths, code.into());
-            }
-        });
+        self.visit_codes(bytes, |code| prefetch_line(&self.tokens, code.into()));
     }
 }
 
