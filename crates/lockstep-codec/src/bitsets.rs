@@ -50,6 +50,32 @@ fn count_portably(words: &mut [u64], digits: &mut [u64], survivors: &mut [u64]) 
     survivors.iter_mut().zip(words).for_each(|(survivor, word)| *survivor &= std::mem::take(word));
 }
 
+/// Clears the bits of `survivors` that are clear in `words`, and then clears `words`. Returns the number
+/// of bits that remain set.
+pub fn intersect_bitsets(words: &mut [u64], survivors: &mut [u64]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512vpopcntdq") {
+        // SAFETY: the processor has the feature that the function enables.
+        return unsafe { intersect_with_avx512(words, survivors) };
+    }
+    intersect_portably(words, survivors)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512vpopcntdq")]
+fn intersect_with_avx512(words: &mut [u64], survivors: &mut [u64]) -> u64 {
+    intersect_portably(words, survivors)
+}
+
+#[inline(always)]
+fn intersect_portably(words: &mut [u64], survivors: &mut [u64]) -> u64 {
+    let intersect_word = |(survivor, word): (&mut u64, &mut u64)| {
+        *survivor &= std::mem::take(word);
+        u64::from(survivor.count_ones())
+    };
+    survivors.iter_mut().zip(words).map(intersect_word).sum()
+}
+
 /// Appends `first_ordinal` plus the index of each set bit to `output`, until it has at least
 /// `max_length` elements.
 pub fn append_set_bits(
@@ -161,6 +187,14 @@ mod tests {
             let mut words = vec![0; word_count];
             set_bits(&mut words, 128, &expected);
             assert!(expected.iter().all(|ordinal| contains_bit(&words, ordinal - 128)));
+
+            for intersect in [intersect_bitsets, intersect_portably] {
+                let (mut cleared, mut survivors) = (words.clone(), vec![u32::MAX.into(); word_count]);
+                let count = expected.iter().filter(|&ordinal| ordinal % 64 < 32).count();
+                assert_eq!(intersect(&mut cleared, &mut survivors), count as u64);
+                assert!(survivors.into_iter().eq(words.iter().map(|word| word << 32 >> 32)));
+                assert!(cleared.iter().all(|&word| word == 0));
+            }
 
             let max_length = 1 << random.random_range(0..16);
             let (mut selected, mut portable) = (Vec::new(), Vec::new());

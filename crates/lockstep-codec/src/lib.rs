@@ -7,6 +7,9 @@
 pub mod bitsets;
 pub mod encoding;
 pub mod kernels;
+#[cfg(target_arch = "x86_64")]
+mod lanes;
+pub mod marks;
 pub mod packed;
 pub mod postings;
 pub mod row_kernels;

@@ -23,7 +23,7 @@ pub fn mark_members(values: &[u32], members: &[u32], marks: &mut [u32], mark: u3
         return;
     }
     #[cfg(target_arch = "x86_64")]
-    if avx512::is_available() {
+    if crate::lanes::is_available() {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { avx512::mark_members(values, members, marks, mark) };
     } else if is_x86_feature_detected!("avx2") {
@@ -111,7 +111,7 @@ pub fn merge_sorted(mut long: &[u32], short: &[u32], output: &mut Vec<u32>) {
         return output.extend_from_slice(long);
     }
     #[cfg(target_arch = "x86_64")]
-    if avx512::is_available() {
+    if crate::lanes::is_available() {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { avx512::merge_sorted(long, short, output) };
     }
@@ -138,37 +138,19 @@ mod avx512 {
     use std::arch::x86_64::*;
 
     use super::get_padded;
-
-    #[inline]
-    pub fn is_available() -> bool {
-        is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt")
-    }
-
-    /// The mask of the first `length` lanes.
-    #[inline(always)]
-    fn mask_lanes(length: usize) -> u16 {
-        ((1u32 << length.min(16)) - 1) as u16
-    }
+    use crate::lanes::{load_lanes, splat, store_marks};
 
     /// The 16 values from `start` on, with `u32::MAX` beyond the end.
     #[inline]
     #[target_feature(enable = "avx512f")]
     fn load_padded(values: &[u32], start: usize) -> __m512i {
-        let pointer = values.as_ptr().wrapping_add(start);
-        if start + 16 <= values.len() {
-            // SAFETY: the elements are in bounds, and the load needs no alignment.
-            return unsafe { _mm512_loadu_si512(pointer.cast()) };
-        }
-        let mask = mask_lanes(values.len().saturating_sub(start));
-        // SAFETY: `mask` limits the load to the elements of `values`.
-        unsafe { _mm512_mask_loadu_epi32(_mm512_set1_epi32(-1), mask, pointer.cast()) }
+        load_lanes(values, start, u32::MAX)
     }
 
     /// Each step is a binary search for 16 values among 32 members, in registers.
     #[target_feature(enable = "avx512f")]
     pub fn mark_members(values: &[u32], members: &[u32], marks: &mut [u32], mark: u32) {
         assert_eq!(values.len(), marks.len());
-        let splat = |value: usize| _mm512_set1_epi32(value as i32);
         let (mut value_start, mut member_start) = (0, 0);
         while value_start < values.len() && member_start < members.len() {
             let searched = load_padded(values, value_start);
@@ -182,16 +164,7 @@ mod avx512 {
                 indexes = _mm512_mask_mov_epi32(indexes, is_after, next);
             }
             let found = _mm512_permutex2var_epi32(low, indexes, high);
-            let is_value = _mm512_cmpneq_epu32_mask(searched, _mm512_set1_epi32(-1));
-            let mask = _mm512_mask_cmpeq_epu32_mask(is_value, found, searched);
-            // SAFETY: `mask` excludes the padding, and `marks` is as long as `values`.
-            unsafe {
-                _mm512_mask_storeu_epi32(
-                    marks.as_mut_ptr().add(value_start).cast(),
-                    mask,
-                    splat(mark as usize),
-                )
-            };
+            store_marks(marks, value_start, _mm512_cmpeq_epu32_mask(found, searched), mark);
             let is_done =
                 get_padded(values, value_start + 15) <= get_padded(members, member_start + 31);
             value_start += usize::from(is_done) * 16;

@@ -87,9 +87,9 @@ fn pack_groups<const LENGTH: usize>(bits: u32, values: &[u32], output: &mut [u8]
 pub(super) struct EliasFano<'a> {
     /// The body, and whatever follows it.
     pub bytes: &'a [u8],
-    unary_offset: usize,
-    lows_offset: usize,
-    sample_bits: u8,
+    pub unary_offset: usize,
+    pub lows_offset: usize,
+    pub sample_bits: u8,
     pub low_bits: u8,
     pub last_ordinal: u32,
     entry_count: u32,

@@ -8,21 +8,25 @@ mod elias_fano;
 mod probe;
 #[cfg(test)]
 mod tests;
+#[cfg(target_arch = "x86_64")]
+mod vector_probe;
 
 use std::ops::Range;
 
 use self::elias_fano::{EliasFano, write_array, write_ordinals};
 use crate::bitsets::{append_set_bits, set_bits};
-use crate::encoding::{prefetch_line, prefetch_range, read_u32, write_u32};
+use crate::encoding::{prefetch_range, read_u32, write_u32};
 use crate::kernels::{self, CHUNK_LENGTH, PADDING_BYTES};
+use crate::marks::mark_set_bits;
 use crate::sorted_arrays::mark_members;
 
 pub const DESCRIPTOR_BYTES: usize = 23;
 
 /// A probe costs about as much as decoding and comparing this many entries.
 const PROBE_COST: u64 = 12;
-/// In ordinals.
-const BITMAP_PREFETCH_DISTANCE: usize = 48;
+/// The same for a probe in a vector.
+#[cfg(target_arch = "x86_64")]
+const VECTOR_PROBE_COST: u64 = 2;
 const BITMAP_PREFETCH_BYTES: usize = 4096;
 
 /// The caller's description of a list, which the codec only stores.
@@ -215,8 +219,8 @@ impl<'a> PostingList<'a> {
     }
 
     /// Whether decoding the part of the list around the ascending `ordinals` beats probing each.
-    fn should_decode(&self, ordinals: &[u32]) -> bool {
-        self.estimate_entries(ordinals) + 4 * PROBE_COST < ordinals.len() as u64 * PROBE_COST
+    fn should_decode(&self, ordinals: &[u32], probe_cost: u64) -> bool {
+        self.estimate_entries(ordinals) + 4 * PROBE_COST < ordinals.len() as u64 * probe_cost
     }
 
     /// For each of the ascending `ordinals` that is in the list, sets its element of `marks` to `mark`.
@@ -227,20 +231,52 @@ impl<'a> PostingList<'a> {
         mark: u32,
         buffer: &mut Vec<u32>,
     ) {
-        let (Some(&first), Some(&last)) = (ordinals.first(), ordinals.last()) else { return };
         if self.is_bitmap() {
-            let bitmap = self.get_bitmap().as_flattened();
-            let prefetch = |&ordinal: &u32| prefetch_line(bitmap, ordinal as usize / 8);
-            ordinals.iter().take(BITMAP_PREFETCH_DISTANCE).for_each(prefetch);
-            for (index, (element, &ordinal)) in marks.iter_mut().zip(ordinals).enumerate() {
-                ordinals.get(index + BITMAP_PREFETCH_DISTANCE).inspect(|later| prefetch(later));
-                let is_set =
-                    bitmap.get(ordinal as usize / 8).unwrap_or(&0) >> (ordinal % 8) & 1 != 0;
-                *element = std::hint::select_unpredictable(is_set, mark, *element);
+            return mark_set_bits((self.get_bitmap(), 0), ordinals, marks, mark);
+        }
+        let length = match ordinals.last() {
+            Some(&last) if last <= self.last_ordinal => ordinals.len(),
+            _ => ordinals.partition_point(|&ordinal| ordinal <= self.last_ordinal),
+        };
+        let (ordinals, marks) = (&ordinals[..length], &mut marks[..length]);
+        if ordinals.is_empty() {
+            return;
+        }
+        #[cfg(target_arch = "x86_64")]
+        if self.entry_count < vector_probe::MAX_ENTRY_COUNT
+            && !self.should_decode(ordinals, VECTOR_PROBE_COST)
+            && vector_probe::is_available()
+        {
+            let list = self.open_elias_fano();
+            let chunks = ordinals.chunks(vector_probe::CHUNK_LENGTH);
+            for (ordinals, marks) in chunks.zip(marks.chunks_mut(vector_probe::CHUNK_LENGTH)) {
+                buffer.clear();
+                // SAFETY: the processor has the features that the function enables.
+                unsafe { list.mark_chunk(ordinals, (marks, mark), buffer) };
+                // Similar documents that are adjacent make buckets large.
+                if buffer.len() * 4 > ordinals.len() {
+                    self.mark_without_vectors(ordinals, marks, mark, buffer);
+                    continue;
+                }
+                for &index in &*buffer {
+                    let ordinal = std::slice::from_ref(&ordinals[index as usize]);
+                    list.probe_ordinals(ordinal, |_, _, count| {
+                        if count != 0 {
+                            marks[index as usize] = mark;
+                        }
+                    });
+                }
             }
-        } else if self.should_decode(ordinals) {
+            return;
+        }
+        self.mark_without_vectors(ordinals, marks, mark, buffer);
+    }
+
+    /// `ordinals` are not empty.
+    fn mark_without_vectors(&self, ordinals: &[u32], marks: &mut [u32], mark: u32, buffer: &mut Vec<u32>) {
+        if self.should_decode(ordinals, PROBE_COST) {
             buffer.clear();
-            self.append_ordinals(first..last + 1, buffer);
+            self.append_ordinals(ordinals[0]..ordinals[ordinals.len() - 1] + 1, buffer);
             mark_members(ordinals, buffer, marks, mark);
         } else {
             self.open_elias_fano().probe_ordinals(ordinals, |candidate, _, count| {

@@ -1,0 +1,211 @@
+//! Filters a batch of ordinals by *marks*: a parallel array in which zero means absence.
+
+use crate::sorted_arrays::retain_values;
+
+/// Keeps the `values` that have a mark, or with `is_marked` unset those that have none.
+pub fn retain_marked(values: &mut Vec<u32>, marks: &[u32], is_marked: bool) {
+    #[cfg(target_arch = "x86_64")]
+    if crate::lanes::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { avx512::retain_marked(values, marks, is_marked) };
+    }
+    retain_values(values, |index, _| (marks[index] != 0) == is_marked);
+}
+
+/// Removes each value that equals the one before it. None is `u32::MAX`.
+pub fn remove_repeats(values: &mut Vec<u32>) {
+    #[cfg(target_arch = "x86_64")]
+    if crate::lanes::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { avx512::remove_repeats(values) };
+    }
+    values.dedup();
+}
+
+/// Subtracts `penalty` from the element of `budgets` of each value without a mark, and removes the
+/// values whose budget is less than that.
+pub fn charge_unmarked(values: &mut Vec<u32>, budgets: &mut Vec<u64>, marks: &[u32], penalty: u64) {
+    assert_eq!(values.len(), budgets.len());
+    #[cfg(target_arch = "x86_64")]
+    if crate::lanes::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { avx512::charge_unmarked(values, budgets, marks, penalty) };
+    }
+    charge_portably(values, budgets, marks, penalty);
+}
+
+fn charge_portably(values: &mut Vec<u32>, budgets: &mut Vec<u64>, marks: &[u32], penalty: u64) {
+    let mut length = 0;
+    retain_values(values, |index, _| {
+        let (rest, is_exceeded) = budgets[index].overflowing_sub(penalty * u64::from(marks[index] == 0));
+        budgets[length] = rest;
+        length += usize::from(!is_exceeded);
+        !is_exceeded
+    });
+    budgets.truncate(length);
+}
+
+/// A little-endian word of a bitset, in memory or in a file.
+pub trait BitsetWord: Copy + sealed::Sealed {
+    fn get_bits(self) -> u64;
+}
+
+impl BitsetWord for u64 {
+    fn get_bits(self) -> u64 {
+        self
+    }
+}
+
+impl BitsetWord for [u8; 8] {
+    fn get_bits(self) -> u64 {
+        u64::from_le_bytes(self)
+    }
+}
+
+mod sealed {
+    /// The type consists of 8 initialized bytes.
+    pub trait Sealed {}
+    impl Sealed for u64 {}
+    impl Sealed for [u8; 8] {}
+}
+
+/// For each of `ordinals` whose bit is set in `words`, sets its element of `marks` to `mark`. The first
+/// bit stands for `first_ordinal`.
+pub fn mark_set_bits((words, first_ordinal): (&[impl BitsetWord], u32), ordinals: &[u32], marks: &mut [u32], mark: u32) {
+    #[cfg(target_arch = "x86_64")]
+    if crate::lanes::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { avx512::mark_set_bits((words, first_ordinal), ordinals, marks, mark) };
+    }
+    mark_bits_portably((words, first_ordinal), ordinals, marks, mark);
+}
+
+fn mark_bits_portably((words, first_ordinal): (&[impl BitsetWord], u32), ordinals: &[u32], marks: &mut [u32], mark: u32) {
+    for (element, &ordinal) in marks.iter_mut().zip(ordinals) {
+        let ordinal = ordinal.wrapping_sub(first_ordinal);
+        let word = words.get(ordinal as usize / 64).map_or(0, |word| word.get_bits());
+        *element = std::hint::select_unpredictable(word >> (ordinal % 64) & 1 != 0, mark, *element);
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx512 {
+    use std::arch::x86_64::*;
+
+    use super::BitsetWord;
+    use crate::lanes::{LANE_COUNT, load_lanes, mask_lanes, splat, store_lanes, store_marks};
+
+    /// Keeps the lanes that `select` returns, given the index of a vector and its values.
+    #[inline]
+    #[target_feature(enable = "avx512f,popcnt")]
+    fn retain_lanes(values: &mut Vec<u32>, mut select: impl FnMut(usize, __m512i) -> u16) {
+        let (slice, mut length) = (&mut values[..], 0);
+        for start in (0..slice.len()).step_by(LANE_COUNT) {
+            let vector = load_lanes(slice, start, 0);
+            let mask = select(start, vector) & mask_lanes(slice.len(), start);
+            store_lanes(slice, length, u16::MAX, _mm512_maskz_compress_epi32(mask, vector));
+            length += mask.count_ones() as usize;
+        }
+        values.truncate(length);
+    }
+
+    #[target_feature(enable = "avx512f,popcnt")]
+    pub fn retain_marked(values: &mut Vec<u32>, marks: &[u32], is_marked: bool) {
+        let inversion = if is_marked { 0 } else { u16::MAX };
+        retain_lanes(values, |start, _| {
+            _mm512_cmpneq_epi32_mask(load_lanes(marks, start, 0), splat(0)) ^ inversion
+        });
+    }
+
+    #[target_feature(enable = "avx512f,popcnt")]
+    pub fn remove_repeats(values: &mut Vec<u32>) {
+        let mut previous = splat(u32::MAX);
+        retain_lanes(values, |_, vector| {
+            let before = _mm512_alignr_epi32::<15>(vector, std::mem::replace(&mut previous, vector));
+            _mm512_cmpneq_epi32_mask(vector, before)
+        });
+    }
+
+    #[target_feature(enable = "avx512f,popcnt")]
+    pub fn charge_unmarked(values: &mut Vec<u32>, budgets: &mut Vec<u64>, marks: &[u32], penalty: u64) {
+        let (count, penalties, mut length) = (values.len(), _mm512_set1_epi64(penalty as i64), 0);
+        budgets.resize(count.next_multiple_of(LANE_COUNT), 0);
+        retain_lanes(values, |start, _| {
+            let is_absent = _mm512_cmpeq_epi32_mask(load_lanes(marks, start, 0), splat(0));
+            let mut kept = 0;
+            for lane in [0, 8] {
+                let source = budgets[start + lane..][..8].as_ptr();
+                // SAFETY: the slice has 64 bytes, and the load needs no alignment.
+                let vector = unsafe { _mm512_loadu_si512(source.cast()) };
+                let charges = _mm512_maskz_mov_epi64((is_absent >> lane) as u8, penalties);
+                let mask = _mm512_cmpge_epu64_mask(vector, charges) & mask_lanes(count, start + lane) as u8;
+                let rest = _mm512_maskz_compress_epi64(mask, _mm512_sub_epi64(vector, charges));
+                // SAFETY: as above.
+                unsafe { _mm512_storeu_si512(budgets[length..][..8].as_mut_ptr().cast(), rest) };
+                length += mask.count_ones() as usize;
+                kept |= u16::from(mask) << lane;
+            }
+            kept
+        });
+        budgets.truncate(length);
+    }
+
+    #[target_feature(enable = "avx512f")]
+    pub fn mark_set_bits((words, first_ordinal): (&[impl BitsetWord], u32), ordinals: &[u32], marks: &mut [u32], mark: u32) {
+        let half_count = splat((words.len() * 2).min(i32::MAX as usize) as u32);
+        for start in (0..ordinals.len()).step_by(LANE_COUNT) {
+            let vector = _mm512_sub_epi32(load_lanes(ordinals, start, u32::MAX), splat(first_ordinal));
+            let indexes = _mm512_srli_epi32::<5>(vector);
+            let is_inside = _mm512_cmplt_epu32_mask(indexes, half_count);
+            // SAFETY: `is_inside` limits the loads to the 32-bit halves of `words`.
+            let halves = unsafe {
+                _mm512_mask_i32gather_epi32::<4>(splat(0), is_inside, indexes, words.as_ptr().cast())
+            };
+            let is_set = _mm512_test_epi32_mask(_mm512_rorv_epi32(halves, vector), splat(1));
+            store_marks(marks, start, is_set, mark);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::bitsets::contains_bit;
+
+    #[test]
+    fn operations_equal_their_definitions() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for length in (0..100).chain(0..100) {
+            let values = (0..length).map(|_| random.random_range(0..200)).sorted().collect_vec();
+            let words: [u64; 3] = random.random();
+            let marks = values.iter().map(|&it| 7 * u32::from(contains_bit(&words, it))).collect_vec();
+            let (mut selected, mut portable) = (vec![0; length], vec![0; length]);
+            let ordinals = values.iter().map(|value| value + 64).collect_vec();
+            mark_set_bits((&words.map(u64::to_le_bytes), 64), &ordinals, &mut selected, 7);
+            mark_bits_portably((&words, 64), &ordinals, &mut portable, 7);
+            assert_eq!((&selected, &portable), (&marks, &marks));
+
+            for is_marked in [false, true] {
+                let mut kept = values.clone();
+                retain_marked(&mut kept, &marks, is_marked);
+                assert!(kept.iter().eq(values.iter().filter(|&&it| contains_bit(&words, it) == is_marked)));
+            }
+            let mut distinct = values.clone();
+            remove_repeats(&mut distinct);
+            assert!(distinct.iter().eq(values.iter().dedup()));
+
+            let (budgets, penalty) = ((0..length).map(|_| random.random()).collect_vec(), 1 << 63);
+            let expected = itertools::izip!(&values, &budgets, &marks).filter_map(|(&value, &budget, &mark)| {
+                Some((value, u64::checked_sub(budget, if mark == 0 { penalty } else { 0 })?))
+            });
+            for charge in [charge_unmarked, charge_portably] {
+                let mut actual = (values.clone(), budgets.clone());
+                charge(&mut actual.0, &mut actual.1, &marks, penalty);
+                assert_eq!(actual, expected.clone().unzip());
+            }
+        }
+    }
+}
