@@ -189,7 +189,8 @@ mod tests {
             assert!(expected.iter().all(|ordinal| contains_bit(&words, ordinal - 128)));
 
             for intersect in [intersect_bitsets, intersect_portably] {
-                let (mut cleared, mut survivors) = (words.clone(), vec![u32::MAX.into(); word_count]);
+                let (mut cleared, mut survivors) =
+                    (words.clone(), vec![u32::MAX.into(); word_count]);
                 let count = expected.iter().filter(|&ordinal| ordinal % 64 < 32).count();
                 assert_eq!(intersect(&mut cleared, &mut survivors), count as u64);
                 assert!(survivors.into_iter().eq(words.iter().map(|word| word << 32 >> 32)));

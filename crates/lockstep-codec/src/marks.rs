@@ -37,7 +37,8 @@ pub fn charge_unmarked(values: &mut Vec<u32>, budgets: &mut Vec<u64>, marks: &[u
 fn charge_portably(values: &mut Vec<u32>, budgets: &mut Vec<u64>, marks: &[u32], penalty: u64) {
     let mut length = 0;
     retain_values(values, |index, _| {
-        let (rest, is_exceeded) = budgets[index].overflowing_sub(penalty * u64::from(marks[index] == 0));
+        let (rest, is_exceeded) =
+            budgets[index].overflowing_sub(penalty * u64::from(marks[index] == 0));
         budgets[length] = rest;
         length += usize::from(!is_exceeded);
         !is_exceeded
@@ -71,7 +72,12 @@ mod sealed {
 
 /// For each of `ordinals` whose bit is set in `words`, sets its element of `marks` to `mark`. The first
 /// bit stands for `first_ordinal`.
-pub fn mark_set_bits((words, first_ordinal): (&[impl BitsetWord], u32), ordinals: &[u32], marks: &mut [u32], mark: u32) {
+pub fn mark_set_bits(
+    (words, first_ordinal): (&[impl BitsetWord], u32),
+    ordinals: &[u32],
+    marks: &mut [u32],
+    mark: u32,
+) {
     #[cfg(target_arch = "x86_64")]
     if crate::lanes::is_available() {
         // SAFETY: the processor has the features that the function enables.
@@ -80,7 +86,12 @@ pub fn mark_set_bits((words, first_ordinal): (&[impl BitsetWord], u32), ordinals
     mark_bits_portably((words, first_ordinal), ordinals, marks, mark);
 }
 
-fn mark_bits_portably((words, first_ordinal): (&[impl BitsetWord], u32), ordinals: &[u32], marks: &mut [u32], mark: u32) {
+fn mark_bits_portably(
+    (words, first_ordinal): (&[impl BitsetWord], u32),
+    ordinals: &[u32],
+    marks: &mut [u32],
+    mark: u32,
+) {
     for (element, &ordinal) in marks.iter_mut().zip(ordinals) {
         let ordinal = ordinal.wrapping_sub(first_ordinal);
         let word = words.get(ordinal as usize / 64).map_or(0, |word| word.get_bits());
@@ -121,13 +132,19 @@ mod avx512 {
     pub fn remove_repeats(values: &mut Vec<u32>) {
         let mut previous = splat(u32::MAX);
         retain_lanes(values, |_, vector| {
-            let before = _mm512_alignr_epi32::<15>(vector, std::mem::replace(&mut previous, vector));
+            let before =
+                _mm512_alignr_epi32::<15>(vector, std::mem::replace(&mut previous, vector));
             _mm512_cmpneq_epi32_mask(vector, before)
         });
     }
 
     #[target_feature(enable = "avx512f,popcnt")]
-    pub fn charge_unmarked(values: &mut Vec<u32>, budgets: &mut Vec<u64>, marks: &[u32], penalty: u64) {
+    pub fn charge_unmarked(
+        values: &mut Vec<u32>,
+        budgets: &mut Vec<u64>,
+        marks: &[u32],
+        penalty: u64,
+    ) {
         let (count, penalties, mut length) = (values.len(), _mm512_set1_epi64(penalty as i64), 0);
         budgets.resize(count.next_multiple_of(LANE_COUNT), 0);
         retain_lanes(values, |start, _| {
@@ -138,7 +155,8 @@ mod avx512 {
                 // SAFETY: the slice has 64 bytes, and the load needs no alignment.
                 let vector = unsafe { _mm512_loadu_si512(source.cast()) };
                 let charges = _mm512_maskz_mov_epi64((is_absent >> lane) as u8, penalties);
-                let mask = _mm512_cmpge_epu64_mask(vector, charges) & mask_lanes(count, start + lane) as u8;
+                let mask = _mm512_cmpge_epu64_mask(vector, charges)
+                    & mask_lanes(count, start + lane) as u8;
                 let rest = _mm512_maskz_compress_epi64(mask, _mm512_sub_epi64(vector, charges));
                 // SAFETY: as above.
                 unsafe { _mm512_storeu_si512(budgets[length..][..8].as_mut_ptr().cast(), rest) };
@@ -151,15 +169,26 @@ mod avx512 {
     }
 
     #[target_feature(enable = "avx512f")]
-    pub fn mark_set_bits((words, first_ordinal): (&[impl BitsetWord], u32), ordinals: &[u32], marks: &mut [u32], mark: u32) {
+    pub fn mark_set_bits(
+        (words, first_ordinal): (&[impl BitsetWord], u32),
+        ordinals: &[u32],
+        marks: &mut [u32],
+        mark: u32,
+    ) {
         let half_count = splat((words.len() * 2).min(i32::MAX as usize) as u32);
         for start in (0..ordinals.len()).step_by(LANE_COUNT) {
-            let vector = _mm512_sub_epi32(load_lanes(ordinals, start, u32::MAX), splat(first_ordinal));
+            let vector =
+                _mm512_sub_epi32(load_lanes(ordinals, start, u32::MAX), splat(first_ordinal));
             let indexes = _mm512_srli_epi32::<5>(vector);
             let is_inside = _mm512_cmplt_epu32_mask(indexes, half_count);
             // SAFETY: `is_inside` limits the loads to the 32-bit halves of `words`.
             let halves = unsafe {
-                _mm512_mask_i32gather_epi32::<4>(splat(0), is_inside, indexes, words.as_ptr().cast())
+                _mm512_mask_i32gather_epi32::<4>(
+                    splat(0),
+                    is_inside,
+                    indexes,
+                    words.as_ptr().cast(),
+                )
             };
             let is_set = _mm512_test_epi32_mask(_mm512_rorv_epi32(halves, vector), splat(1));
             store_marks(marks, start, is_set, mark);
@@ -181,7 +210,8 @@ mod tests {
         for length in (0..100).chain(0..100) {
             let values = (0..length).map(|_| random.random_range(0..200)).sorted().collect_vec();
             let words: [u64; 3] = random.random();
-            let marks = values.iter().map(|&it| 7 * u32::from(contains_bit(&words, it))).collect_vec();
+            let marks =
+                values.iter().map(|&it| 7 * u32::from(contains_bit(&words, it))).collect_vec();
             let (mut selected, mut portable) = (vec![0; length], vec![0; length]);
             let ordinals = values.iter().map(|value| value + 64).collect_vec();
             mark_set_bits((&words.map(u64::to_le_bytes), 64), &ordinals, &mut selected, 7);
@@ -191,16 +221,21 @@ mod tests {
             for is_marked in [false, true] {
                 let mut kept = values.clone();
                 retain_marked(&mut kept, &marks, is_marked);
-                assert!(kept.iter().eq(values.iter().filter(|&&it| contains_bit(&words, it) == is_marked)));
+                assert!(
+                    kept.iter()
+                        .eq(values.iter().filter(|&&it| contains_bit(&words, it) == is_marked))
+                );
             }
             let mut distinct = values.clone();
             remove_repeats(&mut distinct);
             assert!(distinct.iter().eq(values.iter().dedup()));
 
             let (budgets, penalty) = ((0..length).map(|_| random.random()).collect_vec(), 1 << 63);
-            let expected = itertools::izip!(&values, &budgets, &marks).filter_map(|(&value, &budget, &mark)| {
-                Some((value, u64::checked_sub(budget, if mark == 0 { penalty } else { 0 })?))
-            });
+            let expected = itertools::izip!(&values, &budgets, &marks).filter_map(
+                |(&value, &budget, &mark)| {
+                    Some((value, u64::checked_sub(budget, if mark == 0 { penalty } else { 0 })?))
+                },
+            );
             for charge in [charge_unmarked, charge_portably] {
                 let mut actual = (values.clone(), budgets.clone());
                 charge(&mut actual.0, &mut actual.1, &marks, penalty);

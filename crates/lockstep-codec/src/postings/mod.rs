@@ -273,7 +273,13 @@ impl<'a> PostingList<'a> {
     }
 
     /// `ordinals` are not empty.
-    fn mark_without_vectors(&self, ordinals: &[u32], marks: &mut [u32], mark: u32, buffer: &mut Vec<u32>) {
+    fn mark_without_vectors(
+        &self,
+        ordinals: &[u32],
+        marks: &mut [u32],
+        mark: u32,
+        buffer: &mut Vec<u32>,
+    ) {
         if self.should_decode(ordinals, PROBE_COST) {
             buffer.clear();
             self.append_ordinals(ordinals[0]..ordinals[ordinals.len() - 1] + 1, buffer);

@@ -62,7 +62,10 @@ fn read_windows<const IS_WIDE: bool>(bytes: &[u8], bits: __m512i) -> (__m512i, _
             let (left, right) = (gather(halves[0]), gather(halves[1]));
             let even = _mm512_setr_epi32(0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30);
             let odd = _mm512_add_epi32(even, splat(1));
-            (_mm512_permutex2var_epi32(left, even, right), _mm512_permutex2var_epi32(left, odd, right))
+            (
+                _mm512_permutex2var_epi32(left, even, right),
+                _mm512_permutex2var_epi32(left, odd, right),
+            )
         } else {
             // SAFETY: as above.
             (unsafe { _mm512_i32gather_epi32::<1>(offsets, bytes.as_ptr().cast()) }, splat(0))
@@ -91,7 +94,8 @@ fn find_clear_bits((low, high): (__m512i, __m512i), mut counts: __m512i) -> __m5
     }
     // SAFETY: both types consist of 64 bytes.
     let table = unsafe { std::mem::transmute::<[u8; 64], __m512i>(NIBBLE_POSITIONS) };
-    let indexes = _mm512_or_si512(_mm512_and_si512(zeros, splat(15)), _mm512_slli_epi32::<4>(counts));
+    let indexes =
+        _mm512_or_si512(_mm512_and_si512(zeros, splat(15)), _mm512_slli_epi32::<4>(counts));
     _mm512_add_epi32(positions, _mm512_permutexvar_epi8(indexes, table))
 }
 
@@ -150,16 +154,19 @@ impl EliasFano<'_> {
         for (vector, &(indexes, counts)) in states.iter().enumerate() {
             let searched = _mm512_and_si512(load_ordinals(vector), splat((1 << low_bits) - 1));
             let searched = _mm512_mullo_epi32(searched, element_starts);
-            let (low, high) = read_windows::<true>(lows, _mm512_mullo_epi32(indexes, splat(low_bits)));
+            let (low, high) =
+                read_windows::<true>(lows, _mm512_mullo_epi32(indexes, splat(low_bits)));
             let find_equal = |half, bit_counts| {
                 let differences = _mm512_xor_si512(half, searched);
                 let borrows = _mm512_sub_epi32(differences, element_starts);
                 let beyond = _mm512_sllv_epi32(splat(u32::MAX), bit_counts);
-                let equal = _mm512_and_si512(_mm512_andnot_si512(differences, borrows), element_ends);
+                let equal =
+                    _mm512_and_si512(_mm512_andnot_si512(differences, borrows), element_ends);
                 _mm512_andnot_si512(beyond, equal)
             };
             let bit_counts = _mm512_mullo_epi32(counts, splat(low_bits));
-            let later_counts = _mm512_max_epi32(_mm512_sub_epi32(bit_counts, splat(half_bits)), splat(0));
+            let later_counts =
+                _mm512_max_epi32(_mm512_sub_epi32(bit_counts, splat(half_bits)), splat(0));
             let equal = _mm512_or_si512(
                 find_equal(low, bit_counts),
                 find_equal(_mm512_shrdv_epi32(low, high, splat(half_bits)), later_counts),

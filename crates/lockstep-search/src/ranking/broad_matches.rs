@@ -8,19 +8,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use croaring::Bitmap;
-use lockstep_index::text::TermDocuments;
+use lockstep_index::SegmentView;
+use lockstep_index::text::{DocumentSetBuilder, TermDocuments};
 
 use super::filter::DocumentFilter;
-use super::match_scan::MatchScan;
-use super::match_set::MatchSet;
-use super::sources::{Scratch, Union};
+use super::match_scan::{Condition, MatchScan};
+use super::union::{Scratch, Union};
 
-/// A query is broad if finding its matches tests at least this many documents, and one in this many
-/// of the segment.
-const MIN_DRIVER_COUNT: u64 = 2048;
-const MIN_DRIVER_RATIO: u64 = 1024;
-/// A term is rare if it has fewer than one in this many of the tested documents.
-const RARE_TERM_RATIO: u64 = 8;
+/// A query is broad if it has at least this many matches, and one in this many documents.
+const MIN_MATCH_COUNT: u64 = 2048;
+const MIN_MATCH_RATIO: u64 = 512;
+/// A term is rare if it has fewer documents than one in this many of the matches.
+const RARE_TERM_RATIO: u64 = 2;
 
 pub(super) fn create_uncached_set(
     documents: Bitmap,
@@ -32,45 +31,48 @@ pub(super) fn create_uncached_set(
     Arc::new(TermDocuments { key, documents, base })
 }
 
-/// The matches in segment `number` before deletes and filters, or `None` if the query is not broad.
-pub(super) fn find_broad_matches(
-    matches: &MatchSet<'_>,
-    number: usize,
+pub(super) fn is_broad(view: &SegmentView, match_count: u64) -> bool {
+    match_count >= MIN_MATCH_COUNT.max(u64::from(view.document_count()) / MIN_MATCH_RATIO)
+}
+
+/// The matches of `condition` before deletes and filters, which are about `match_count`.
+pub(super) fn collect_bitmap(
+    view: &SegmentView,
+    condition: Condition<'_>,
+    match_count: u64,
     scratch: &mut Scratch,
-) -> Option<Arc<TermDocuments>> {
-    let (set, rule) = (&matches.sets[number], matches.rule);
-    let filter = DocumentFilter::accept_all(set.view);
-    if u64::from(matches.known[number].scanned_end) == filter.document_count {
-        return None;
+) -> Bitmap {
+    let mut scan = MatchScan::new(condition, DocumentFilter::accept_all(view), 0);
+    let mut builder = DocumentSetBuilder::new(view.document_count(), match_count);
+    while scan.advance(usize::MAX, scratch) {
+        builder.add_ordinals(&scan.ordinals);
     }
-    let create_scan = |terms| {
-        MatchScan::from_terms(set, terms, rule.max_missing_count, filter, 0, usize::MAX)
-            .exclude_negated()
-    };
-    let mut all_terms = rule.list_terms(set);
-    let driver_count = create_scan(all_terms.clone()).driver_count;
-    if driver_count < MIN_DRIVER_COUNT.max(filter.document_count / MIN_DRIVER_RATIO) {
-        return None;
-    }
-    let (mut frequent_terms, mut rare) = (all_terms.clone(), Union::default());
-    for (union, is_required) in &mut frequent_terms {
-        if !*is_required && union.document_count * RARE_TERM_RATIO < driver_count {
-            rare.document_count += union.document_count;
-            rare.sources.extend(std::mem::take(union).sources);
+    builder.finish()
+}
+
+/// Like [`collect_bitmap`], through the segment's cache.
+pub(super) fn find_broad_matches(
+    view: &SegmentView,
+    mut condition: Condition<'_>,
+    match_count: u64,
+    scratch: &mut Scratch,
+) -> Arc<TermDocuments> {
+    let (mut frequent, mut rare_runs) = (condition.clone(), Vec::new());
+    for union in &mut frequent.optional {
+        if union.document_count * RARE_TERM_RATIO < match_count {
+            rare_runs.extend_from_slice(std::mem::take(union).get_runs());
         }
     }
-    let scan = create_scan(frequent_terms);
-    let base = set
-        .view
-        .text()
-        .get_term_documents(&scan.describe_matches(), || scan.collect_bitmap(scratch));
-    if rare.sources.is_empty() {
-        return Some(base);
+    let base = view.text().get_term_documents(&frequent.clone().describe_matches(), || {
+        collect_bitmap(view, frequent, match_count, scratch)
+    });
+    if rare_runs.is_empty() {
+        return base;
     }
-    all_terms.push((rare, true));
-    let others = create_scan(all_terms).collect_bitmap(scratch);
-    Some(match others.is_subset(&base.documents) {
+    condition.required.push(Union::from_iter(rare_runs));
+    let others = collect_bitmap(view, condition, 0, scratch);
+    match others.is_subset(&base.documents) {
         true => base,
         false => create_uncached_set(base.documents.or(&others), Some(base)),
-    })
+    }
 }

@@ -25,7 +25,6 @@ pub(super) struct Collector<'a, 'r> {
 /// A document that costs at least `min_cost` is accepted only if it is within `bound`.
 pub(super) struct SortThreshold<'a> {
     pub min_cost: Cost,
-    key: SortKey<'a>,
     pub bound: SortBound<'a>,
 }
 
@@ -106,25 +105,15 @@ impl<'a, 'r> Collector<'a, 'r> {
         limit.min(self.least_rejected_cost)
     }
 
-    /// Updates `threshold` if the last hit has changed under the rules up to the first sort rule.
-    pub fn update_sort_threshold<'s>(
+    /// Describes the last hit under the rules up to the first sort rule.
+    pub fn find_sort_threshold<'s>(
         &self,
         segment: &'s SortedSegment<'a>,
-        threshold: &mut Option<SortThreshold<'s>>,
-    ) {
-        let Some(&(leading_cost, key)) = self.get_last_hit().and_then(|hit| hit.sort_keys.first())
-        else {
-            return;
-        };
+    ) -> Option<SortThreshold<'s>> {
+        let &(leading_cost, key) = self.get_last_hit()?.sort_keys.first()?;
         let rule = &self.rules.sort_rules[0];
-        let min_cost = leading_cost << rule.shift;
-        if threshold
-            .as_ref()
-            .is_none_or(|previous| (previous.min_cost, previous.key) != (min_cost, key))
-        {
-            let bound = segment.sort_fields[0].resolve_bound(key, rule.criterion.get_direction());
-            *threshold = bound.map(|bound| SortThreshold { min_cost, key, bound });
-        }
+        let bound = segment.sort_fields[0].resolve_bound(key, rule.criterion.get_direction())?;
+        Some(SortThreshold { min_cost: leading_cost << rule.shift, bound })
     }
 
     /// Offers pairs of a cost and an ordinal, the cheapest first, so that few others enter the heap.

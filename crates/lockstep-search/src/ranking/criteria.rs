@@ -7,19 +7,19 @@
 
 use std::ops::Range;
 
-use super::filter::DocumentFilter;
-use super::match_scan::MatchScan;
+use itertools::Itertools;
+
+use super::match_scan::Condition;
 use super::match_set::{MatchSet, is_category_match};
 use super::rules::{Cost, NO_MATCH, NO_TITLE, RuleSet, TextRule};
-use super::sources::{SourceSet, Union};
+use super::sources::SourceSet;
+use super::union::{Run, Union};
 use crate::query::{MAX_TERM_COUNT, iterate_terms};
 
-/// A level is rare if a lower share of the tested documents is in it. The second number applies once
-/// the page is full of documents that are in all first levels.
-const RARE_HIT_RATES: [f32; 2] = [1.0 / 8.0, 1.0 / 64.0];
+/// A level of all title lengths is probed as a whole only if it has at most this many runs.
+const MAX_PROBED_TITLE_RUNS: usize = 3;
 /// A level's density counts as much toward its hit rate as this many tests.
 const PRIOR_TEST_COUNT: f32 = 4.0;
-const MIN_SIGNIFICANT_TEST_COUNT: f32 = 24.0;
 
 /// What is known about the titles of some documents.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,6 +89,8 @@ pub(super) struct Criteria<'s> {
     missing_mask: Cost,
     max_missing_cost: Cost,
     max_missing_count: u32,
+    /// See [`Self::count_rarest_terms`].
+    rarest_count: u64,
     members: Vec<Member>,
     levels: Vec<Level>,
     criteria: Vec<Criterion>,
@@ -176,6 +178,7 @@ impl<'s> Criteria<'s> {
             max_missing_cost: rules.get_unit(TextRule::MissingWords)
                 * u64::from(rule.max_missing_count),
             max_missing_count: rule.max_missing_count,
+            rarest_count: rule.count_rarest_terms(set),
             members,
             levels,
             criteria,
@@ -203,86 +206,91 @@ impl<'s> Criteria<'s> {
         }
     }
 
-    /// The criterion other than `driver` whose first level keeps the bound out of reach, if any.
-    pub fn find_rare_level(&self, driver: usize, is_page_at_bound: bool) -> Option<usize> {
-        let is_rare = |&index: &usize| {
-            index != driver
-                && self
-                    .get_first_level(index)
-                    .is_some_and(|level| level.tested_count >= MIN_SIGNIFICANT_TEST_COUNT)
-                && self.get_hit_rate(index) < RARE_HIT_RATES[usize::from(is_page_at_bound)]
-        };
-        let get_gain = |index: usize| {
-            self.get_next_increment(index) as f32 / (self.get_hit_rate(index) + 1e-3)
-        };
-        (0..self.criteria.len())
-            .filter(is_rare)
-            .max_by(|&left, &right| get_gain(left).total_cmp(&get_gain(right)))
+    /// An upper bound on the number of documents that a scan of all matches tests.
+    pub fn count_rarest_terms(&self) -> u64 {
+        self.rarest_count
     }
 
-    /// A scan from `first_ordinal` of the matches that may cost less than `limit` and are in no dropped
-    /// level. With a `criterion`, it finds only those in its first level.
-    pub fn create_scan(
-        &self,
-        criterion: Option<usize>,
-        limit: Cost,
-        filter: DocumentFilter<'s>,
-        (first_ordinal, first_length): (u32, usize),
-    ) -> MatchScan<'s> {
-        let base_cost = self.sum_first_levels(Titles::Unknown);
-        let unite_level = |level: &Level| {
-            let members = self.get_members(level).iter();
-            let competitive = members
-                .clone()
-                .filter(|member| base_cost + Cost::from(member.title_length) < limit);
-            self.set.unite_members(
-                competitive.clone().map(|member| member.source),
-                competitive.count() == members.len(),
-            )
-        };
-        // Every competitive document is in these levels, so the smallest may be a better driver.
-        let (mut terms, mut necessary_levels) =
-            (Vec::with_capacity(self.criteria.len()), Vec::new());
-        for (index, Criterion { levels, absence_cost, term }) in self.criteria.iter().enumerate() {
-            let first = self.levels[levels.clone()].first();
-            let is_necessary = base_cost.saturating_add(self.get_next_increment(index)) >= limit;
-            necessary_levels.extend(first.filter(|_| is_necessary && criterion != Some(index)));
-            match (term, first) {
-                (_, Some(first)) if criterion == Some(index) => {
-                    terms.push((unite_level(first), true))
-                }
-                (Some(_), None) => terms.push((Union::default(), false)),
-                (Some(term), Some(first)) => {
-                    let is_required = base_cost.saturating_add(absence_cost - first.cost) >= limit;
-                    terms.push((
-                        self.set.select_union(|coverage| coverage.terms >> term & 1 != 0),
-                        is_required,
-                    ));
-                }
-                (None, _) => {}
-            }
-        }
-        let min_count = terms
+    pub fn has_titles(&self) -> bool {
+        self.criteria
             .iter()
-            .filter(|(_, is_required)| *is_required)
-            .map(|(union, _)| union.document_count)
-            .min();
-        let smallest =
-            necessary_levels.into_iter().map(unite_level).min_by_key(|union| union.document_count);
-        terms.extend(
-            smallest
-                .filter(|it| min_count.is_none_or(|count| it.document_count * 2 < count))
-                .map(|it| (it, true)),
-        );
-        MatchScan::from_terms(
-            self.set,
-            terms,
-            self.max_missing_count,
-            filter,
-            first_ordinal,
-            first_length,
-        )
-        .exclude_negated()
+            .any(|it| self.levels[it.levels.clone()].iter().any(|it| it.title_lengths > 1))
+    }
+
+    pub fn get_run(&self, member: &Member) -> Run<'s> {
+        self.set.get_run(&self.set.sources[member.source as usize])
+    }
+
+    pub fn unite_members<'m>(&self, members: impl Iterator<Item = &'m Member>) -> Union<'s> {
+        let sources = members.map(|member| member.source).sorted_unstable().dedup();
+        sources.map(|source| self.set.get_run(&self.set.sources[source as usize])).collect()
+    }
+
+    /// The members of each criterion's leading levels with at most `max_length` documents.
+    pub fn list_short_levels(&self, max_length: u64) -> Vec<Member> {
+        let is_short = |members: &&[Member]| {
+            members.iter().map(|member| u64::from(member.document_count)).sum::<u64>() <= max_length
+        };
+        let levels = self.criteria.iter().flat_map(|criterion| {
+            let levels = self.levels[criterion.levels.clone()].iter();
+            levels.map(|level| self.get_members(level)).take_while(is_short)
+        });
+        levels.flatten().copied().collect()
+    }
+
+    /// A condition that every document meets that has such `titles`, is in no removed source and costs
+    /// less than `limit`. Only matches meet it, if they are in the first level of `driver`.
+    pub fn build_condition(
+        &self,
+        titles: Titles,
+        driver: Option<usize>,
+        limit: Cost,
+    ) -> Condition<'s> {
+        let (base_cost, negated) = (self.sum_first_levels(titles), self.set.collect_negated());
+        let mut condition =
+            Condition { slack: self.max_missing_count as usize, negated, ..Condition::default() };
+        for (index, &Criterion { absence_cost, term, .. }) in self.criteria.iter().enumerate() {
+            let mut levels = self.iterate_levels(index, titles);
+            let Some(first) = levels.next() else {
+                let terms = if absence_cost == NO_MATCH {
+                    &mut condition.required
+                } else {
+                    &mut condition.optional
+                };
+                terms.extend(term.map(|_| Union::default()));
+                continue;
+            };
+            if driver == Some(index) {
+                continue;
+            }
+            let is_excluded = |cost: Cost| base_cost.saturating_add(cost - first.cost) >= limit;
+            if is_excluded(levels.next().map_or(absence_cost, |second| second.cost)) {
+                let members = self.get_members(first).iter().filter(|member| {
+                    titles.admit_length(member.title_length)
+                        && base_cost.saturating_add(member.title_length.into()) < limit
+                });
+                let union = self.set.cover_sources(members.map(|member| member.source));
+                if titles != Titles::Unknown
+                    || first.title_lengths <= 1
+                    || union.get_runs().len() <= MAX_PROBED_TITLE_RUNS
+                {
+                    condition.required.push(union);
+                    continue;
+                }
+            }
+            let terms = if is_excluded(absence_cost) {
+                &mut condition.required
+            } else {
+                &mut condition.optional
+            };
+            terms.extend(term.map(|term| self.set.collect_term(term)));
+        }
+        condition
+    }
+
+    /// The members of the first level of `criterion`, ordered by title length.
+    pub fn get_first_members(&self, criterion: usize) -> &[Member] {
+        self.get_first_level(criterion).map_or(&[], |level| self.get_members(level))
     }
 
     pub fn get_first_level(&self, criterion: usize) -> Option<&Level> {
@@ -303,9 +311,31 @@ impl<'s> Criteria<'s> {
         }
     }
 
-    /// Declares that every competitive document of the first level of `criterion` has been offered.
-    pub fn drop_first_level(&mut self, criterion: usize) {
-        self.criteria[criterion].levels.start += 1;
+    /// Declares that every competitive document in the sources of `offered` has been offered.
+    pub fn remove_sources(&mut self, offered: &[Member]) {
+        let mut is_offered = vec![false; self.set.sources.len()];
+        offered.iter().for_each(|member| is_offered[member.source as usize] = true);
+        for criterion in &mut self.criteria {
+            let mut level_end = criterion.levels.start;
+            for index in criterion.levels.clone() {
+                let level = &mut self.levels[index];
+                let members = level.members.clone();
+                (level.members.end, level.title_lengths) = (members.start, 0);
+                for position in members {
+                    let member = self.members[position];
+                    if !is_offered[member.source as usize] {
+                        self.members[level.members.end] = member;
+                        level.members.end += 1;
+                        level.title_lengths |= 1 << member.title_length;
+                    }
+                }
+                if !level.members.is_empty() {
+                    self.levels.swap(level_end, index);
+                    level_end += 1;
+                }
+            }
+            criterion.levels.end = level_end;
+        }
     }
 
     /// The remaining levels of `criterion` that can have a document with such `titles`.
@@ -321,7 +351,7 @@ impl<'s> Criteria<'s> {
         cost & self.missing_mask <= self.max_missing_cost
     }
 
-    /// The least cost before the title length, of a document that is in no dropped level.
+    /// The least cost before the title length, of a document that is in no removed source.
     pub fn sum_first_levels(&self, titles: Titles) -> Cost {
         let costs = self.criteria.iter().enumerate().map(|(index, criterion)| {
             self.iterate_levels(index, titles)
@@ -333,7 +363,7 @@ impl<'s> Criteria<'s> {
             .unwrap_or(NO_MATCH)
     }
 
-    /// The least cost of a document that is in no dropped level.
+    /// The least cost of a document that is in no removed source.
     pub fn compute_lower_bound(&self, titles: Titles) -> Cost {
         let first_levels =
             (0..self.criteria.len()).filter_map(|criterion| self.get_first_level(criterion));

@@ -1,15 +1,11 @@
 //! The documents of a segment that a scan may return.
 
-use std::ops::Range;
-
 use croaring::Bitmap;
-use lockstep_codec::bitsets::contains_bit;
-use lockstep_codec::sorted_arrays::{mark_members, retain_values};
+use lockstep_codec::marks::{mark_set_bits, retain_marked};
 use lockstep_index::SegmentView;
 use lockstep_index::filter::{SegmentFilter, SplitFilter};
 
-/// Testing one document against a bitmap costs about as much as reading and comparing this many.
-const TEST_COST: u64 = 24;
+use super::union::{Run, Scratch};
 
 #[derive(Clone, Copy)]
 pub(super) struct DocumentFilter<'f> {
@@ -20,7 +16,7 @@ pub(super) struct DocumentFilter<'f> {
     deferred: Option<&'f SegmentFilter<'f>>,
     /// An upper bound, which is exact without deferred conditions.
     pub document_count: u64,
-    segment_length: u32,
+    pub segment_length: u32,
 }
 
 impl<'f> DocumentFilter<'f> {
@@ -58,28 +54,16 @@ impl<'f> DocumentFilter<'f> {
         self.deferred.is_none().then(|| u64::from(self.segment_length) - self.document_count)
     }
 
-    /// Removes the ascending `ordinals` that are not in [`Self::selected`].
-    pub fn retain_selected(&self, ordinals: &mut Vec<u32>) {
-        let (Some(selected), Some(&first), Some(&last)) =
-            (self.selected, ordinals.first(), ordinals.last())
-        else {
-            return;
-        };
-        let member_count =
-            self.document_count * u64::from(last - first) / u64::from(self.segment_length);
-        if member_count + 4 * TEST_COST > ordinals.len() as u64 * TEST_COST {
-            return retain_values(ordinals, |_, ordinal| selected.contains(ordinal));
-        }
-        let (mut members, mut marks) = (Vec::new(), vec![0; ordinals.len()]);
-        read_bitmap(selected, first..last + 1, &mut members);
-        mark_members(ordinals, &members, &mut marks, 1);
-        retain_values(ordinals, |index, _| marks[index] != 0);
+    pub fn get_selected_run(&self) -> Option<Run<'f>> {
+        self.selected.map(|documents| Run::Roaring(documents, self.document_count as u32))
     }
 
-    /// Applies everything that [`Self::retain_selected`] does not.
-    pub fn retain_remaining(&self, ordinals: &mut Vec<u32>) {
+    /// Applies everything except [`Self::get_selected_run`].
+    pub fn retain_remaining(&self, ordinals: &mut Vec<u32>, scratch: &mut Scratch) {
         if let Some(words) = self.live_words {
-            retain_values(ordinals, |_, ordinal| contains_bit(words, ordinal));
+            scratch.clear_marks(ordinals.len());
+            mark_set_bits((words, 0), ordinals, &mut scratch.marks, 1);
+            retain_marked(ordinals, &scratch.marks, true);
         }
         if let Some(conditions) = self.deferred.filter(|_| !ordinals.is_empty()) {
             conditions.retain_matches(ordinals);
@@ -94,14 +78,4 @@ impl<'f> DocumentFilter<'f> {
             None => documents,
         }
     }
-}
-
-/// Replaces `output` by the members of `bitmap` in `range`.
-pub(super) fn read_bitmap(bitmap: &Bitmap, range: Range<u32>, output: &mut Vec<u32>) {
-    output.clear();
-    output.resize(bitmap.range_cardinality(range.clone()) as usize, 0);
-    let mut cursor = bitmap.cursor();
-    cursor.reset_at_or_after(range.start);
-    let length = cursor.read_many(output);
-    output.truncate(length);
 }

@@ -6,15 +6,17 @@
 
 use std::rc::Rc;
 
+use itertools::{Either, Itertools};
 use lockstep_index::filter::SplitFilter;
 use lockstep_types::{WorkContext, WorkError};
 
 use super::MatchingStrategy;
 use super::expansion::expand_alternatives;
 use super::filter::DocumentFilter;
-use super::match_scan::{MatchRule, MatchScan};
-use super::sources::{Scratch, Source, SourceSet, Union};
-use crate::query::{MatchKind, Query, QueryText, TermMask, iterate_terms};
+use super::match_scan::{Condition, MatchScan};
+use super::sources::{Source, SourceSet};
+use super::union::{Scratch, Union};
+use crate::query::{MAX_TERM_COUNT, MatchKind, Query, QueryText, TermMask, iterate_terms};
 
 /// Words may be missing until this many documents match, and a word with fewer may be misspelled.
 const MIN_MATCH_COUNT: usize = 20;
@@ -22,6 +24,46 @@ const MIN_MATCH_COUNT: usize = 20;
 const MAX_TERMS_PER_MATCHED_TERM: usize = 3;
 /// A longer query may lack numbers too, because it is likely to describe more than the part.
 const MAX_WORDS_BESIDE_REQUIRED_NUMBERS: u32 = 3;
+
+/// Which terms a document must have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct MatchRule {
+    pub term_count: usize,
+    pub required_terms: TermMask,
+    /// Less than `term_count`.
+    pub max_missing_count: u32,
+}
+
+impl MatchRule {
+    pub fn build_condition<'s>(self, set: &'s SourceSet<'_>) -> Condition<'s> {
+        let (required, optional) =
+            (0..self.term_count).partition_map(|term| match self.required_terms >> term & 1 {
+                0 => Either::Right(set.collect_term(term)),
+                _ => Either::Left(set.collect_term(term)),
+            });
+        Condition {
+            required,
+            optional,
+            slack: self.max_missing_count as usize,
+            negated: set.collect_negated(),
+        }
+    }
+
+    /// An upper bound on the number of documents that a scan of all matches tests.
+    pub fn count_rarest_terms(self, set: &SourceSet<'_>) -> u64 {
+        let mut counts = [0; MAX_TERM_COUNT];
+        for source in set.sources.iter().filter(|source| source.is_matched) {
+            iterate_terms(source.coverage.terms)
+                .for_each(|term| counts[term] += u64::from(source.document_count));
+        }
+        let required_count = iterate_terms(self.required_terms).map(|term| counts[term]).min();
+        counts[..self.term_count].sort_unstable();
+        counts[..=self.max_missing_count as usize]
+            .iter()
+            .sum::<u64>()
+            .min(required_count.unwrap_or(u64::MAX))
+    }
+}
 
 /// The matches of a segment, as far as it has been scanned.
 #[derive(Clone, Default)]
@@ -53,26 +95,21 @@ impl Counter<'_> {
         &mut self,
         sets: &[SourceSet<'_>],
         max_count: usize,
-        select: impl Fn(&SourceSet<'_>) -> Union,
+        select: impl for<'s> Fn(&'s SourceSet<'_>) -> Union<'s>,
     ) -> Result<usize, WorkError> {
         let mut count = 0;
         for (set, &filter) in sets.iter().zip(&self.filters) {
             let union = select(set);
-            let longest = union
-                .sources
-                .iter()
-                .map(|&source| set.sources[source as usize].document_count)
-                .max();
-            let Some(longest) = longest else { continue };
-            let min_count = filter
-                .count_rejected()
-                .map_or(0, |rejected| u64::from(longest).saturating_sub(rejected));
+            let Some(longest) = union.get_runs().first().map(|run| run.count_documents()) else {
+                continue;
+            };
+            let min_count =
+                filter.count_rejected().map_or(0, |rejected| longest.saturating_sub(rejected));
             if count + min_count as usize >= max_count {
                 return Ok(max_count);
             }
-            let mut scan =
-                MatchScan::from_union(set, union, filter, (max_count - count).saturating_add(8));
-            while scan.advance(self.scratch) {
+            let mut scan = MatchScan::new(Condition::from_union(union), filter, 0);
+            while scan.advance(max_count - count, self.scratch) {
                 self.work.check_cancellation()?;
                 count += scan.ordinals.len();
                 if count >= max_count {
@@ -89,9 +126,7 @@ impl Counter<'_> {
         term: usize,
         max_count: usize,
     ) -> Result<usize, WorkError> {
-        self.count_union(sets, max_count, |set| {
-            set.select_union(|coverage| coverage.terms >> term & 1 != 0)
-        })
+        self.count_union(sets, max_count, |set| set.collect_term(term))
     }
 
     fn has_document(
@@ -159,6 +194,7 @@ impl<'a> MatchSet<'a> {
             expand_alternatives(whole, &mut this.sets);
             if counter.has_document(&this.sets, |_| true)? {
                 expand_alternatives(others, &mut this.sets);
+                this.finish_sources(1);
                 return Ok(Self {
                     query: query.into(),
                     rule: MatchRule { term_count: 1, required_terms: 1, max_missing_count: 0 },
@@ -171,6 +207,7 @@ impl<'a> MatchSet<'a> {
         expand_alternatives(&this.query.alternatives, &mut this.sets);
         if this.query.term_count > 0 {
             this.add_typos(strategy, &mut counter)?;
+            this.finish_sources(this.query.term_count);
             this.choose_rule(strategy, &mut counter)?;
             let sources =
                 this.sets.iter().flat_map(|set| &set.sources).filter(|it| is_category_match(it));
@@ -185,6 +222,12 @@ impl<'a> MatchSet<'a> {
             }
         }
         Ok(this)
+    }
+
+    fn finish_sources(&mut self, term_count: usize) {
+        self.sets
+            .iter_mut()
+            .for_each(|set| set.merged_sources.resize_with(term_count, Default::default));
     }
 
     /// By default only a rare word gets one typo, and only one that nothing matches gets two.
@@ -261,11 +304,7 @@ impl<'a> MatchSet<'a> {
     fn find_rarest_terms(&self, counter: &mut Counter<'_>) -> Result<TermMask, WorkError> {
         let mut terms = Vec::from_iter(0..self.query.term_count);
         terms.sort_by_cached_key(|term| {
-            let unions = self
-                .sets
-                .iter()
-                .map(|set| set.select_union(|coverage| coverage.terms >> term & 1 != 0));
-            unions.map(|union| union.document_count).sum::<u64>()
+            self.sets.iter().map(|set| set.collect_term(*term).document_count).sum::<u64>()
         });
         let (mut rarest, mut min_count) = (self.query.get_all_terms(), usize::MAX);
         for term in terms {
@@ -289,38 +328,37 @@ impl<'a> MatchSet<'a> {
         rule.max_missing_count = *missing_counts.end();
         self.known.fill(KnownMatches::default());
         // The missing count, the segment and the ordinal of each match.
-        let (mut matches, mut is_finished) = (Vec::new(), false);
+        let mut matches: Vec<(u32, usize, u32)> = Vec::new();
         for (number, (set, &filter)) in self.sets.iter().zip(&counter.filters).enumerate() {
-            let mut scan = MatchScan::new(set, *rule, filter, 0, 4 * MIN_MATCH_COUNT);
-            while !is_finished && scan.advance(counter.scratch) {
+            let mut scan = MatchScan::new(rule.build_condition(set), filter, 0);
+            let mut strict_count = matches.iter().filter(|(count, ..)| *count <= strictest).count();
+            while strict_count < MIN_MATCH_COUNT
+                && scan.advance(MIN_MATCH_COUNT - strict_count, counter.scratch)
+            {
                 counter.work.check_cancellation()?;
-                matches.extend(
-                    scan.missing_counts
-                        .iter()
-                        .zip(&scan.ordinals)
-                        .map(|(&count, &ordinal)| (count, number, ordinal)),
-                );
-                let is_stricter =
-                    |&count: &u32| count < rule.max_missing_count || count == strictest;
-                if matches.len() < MIN_MATCH_COUNT || !scan.missing_counts.iter().any(is_stricter) {
+                let start = matches.len();
+                matches.extend(scan.ordinals.iter().map(|&ordinal| (0, number, ordinal)));
+                let needs_counts = rule.max_missing_count > strictest && matches.len() > start;
+                for term in (0..rule.term_count).filter(|_| needs_counts) {
+                    set.collect_term(term).mark_members(&scan.ordinals, counter.scratch);
+                    let marks = matches[start..].iter_mut().zip(&counter.scratch.marks);
+                    marks.for_each(|((count, ..), mark)| *count += 1 - mark);
+                }
+                strict_count +=
+                    matches[start..].iter().filter(|(count, ..)| *count <= strictest).count();
+                let is_stricter = |(count, ..): &(u32, _, _)| *count < rule.max_missing_count;
+                if matches.len() < MIN_MATCH_COUNT || !matches[start..].iter().any(is_stricter) {
                     continue;
                 }
                 let mut counts = Vec::from_iter(matches.iter().map(|(count, ..)| *count));
                 let max_count = strictest.max(*counts.select_nth_unstable(MIN_MATCH_COUNT - 1).1);
-                is_finished = max_count == strictest;
                 if std::mem::replace(&mut rule.max_missing_count, max_count) > max_count {
                     matches.retain(|(count, ..)| *count <= max_count);
-                    scan = MatchScan::new(
-                        set,
-                        *rule,
-                        filter,
-                        scan.windows.next_ordinal,
-                        16 * MIN_MATCH_COUNT,
-                    );
+                    scan = MatchScan::new(rule.build_condition(set), filter, scan.next_ordinal);
                 }
             }
-            self.known[number].scanned_end = scan.windows.next_ordinal;
-            if is_finished {
+            self.known[number].scanned_end = scan.next_ordinal;
+            if strict_count >= MIN_MATCH_COUNT {
                 break;
             }
         }

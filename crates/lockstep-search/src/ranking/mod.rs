@@ -23,6 +23,7 @@ mod source_builder;
 mod sources;
 mod text_search;
 mod top_k;
+mod union;
 
 use itertools::Itertools;
 use lockstep_index::columns::SortKey;

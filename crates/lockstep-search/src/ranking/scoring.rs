@@ -1,8 +1,15 @@
 //! Computes the costs of a batch of documents, one criterion at a time.
 
+use lockstep_codec::marks::{charge_unmarked, retain_marked};
+
 use super::criteria::{Criteria, Level, Titles};
 use super::rules::{Cost, NO_MATCH, NO_TITLE};
-use super::sources::Scratch;
+use super::union::Scratch;
+
+/// A batch with this many documents is first pruned by the first levels alone, of those criteria whose
+/// hit rate is below this.
+const MIN_PRUNED_LENGTH: usize = 48;
+const MAX_PRUNING_HIT_RATE: f32 = 0.7;
 
 /// During scoring, this bit of a cost says that a best match is in the title. It lies above all rules.
 const TITLE_FLAG: Cost = 1 << 63;
@@ -31,7 +38,7 @@ struct Bounds {
 
 impl Batch {
     /// Computes the costs of `self.ordinals`, and removes those that reach `limit`. A document of a
-    /// dropped level gets too high a cost. All have `title_length`. `driver` is a criterion whose first
+    /// removed source gets too high a cost. All have `title_length`. `driver` is a criterion whose first
     /// level has them all in their titles.
     pub fn score_documents(
         &mut self,
@@ -47,8 +54,6 @@ impl Batch {
         if min_cost >= limit {
             self.ordinals.clear();
         }
-        self.costs.clear();
-        self.costs.resize(self.ordinals.len(), min_cost);
         // The criteria that are likely to use up most of the margin go first.
         let mut order = std::mem::take(&mut self.order);
         order.clear();
@@ -57,6 +62,11 @@ impl Batch {
             order.push(((1.0 - criteria.get_hit_rate(index)) * increment as f32, index));
         }
         order.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
+        if self.ordinals.len() >= MIN_PRUNED_LENGTH && limit != NO_MATCH {
+            self.prune_documents(criteria, order.iter().map(|&(_, index)| index), bounds, scratch);
+        }
+        self.costs.clear();
+        self.costs.resize(self.ordinals.len(), min_cost);
         for &(_, index) in &order {
             let tested_count = self.ordinals.len();
             if tested_count > 0 {
@@ -69,6 +79,39 @@ impl Batch {
             true => cost & !TITLE_FLAG,
             false => cost | Cost::from(NO_TITLE),
         });
+    }
+
+    /// Removes the documents that reach the limit even if they are in the second level of each of
+    /// `indexes` whose first level lacks them.
+    fn prune_documents(
+        &mut self,
+        criteria: &Criteria<'_>,
+        indexes: impl Iterator<Item = usize> + Clone,
+        Bounds { titles, min_cost, limit }: Bounds,
+        scratch: &mut Scratch,
+    ) {
+        let tests = indexes.filter(|&index| criteria.get_hit_rate(index) < MAX_PRUNING_HIT_RATE);
+        let tests = tests.filter_map(|index| {
+            let mut levels = criteria.iterate_levels(index, titles);
+            let first = levels.next()?;
+            Some((
+                first,
+                levels.next().map_or(criteria.get_absence_cost(index), |it| it.cost) - first.cost,
+            ))
+        });
+        let budget = limit - 1 - min_cost;
+        if tests.clone().map(|(_, penalty)| penalty).fold(0, Cost::saturating_add) <= budget {
+            return;
+        }
+        scratch.budgets.clear();
+        scratch.budgets.resize(self.ordinals.len(), budget);
+        for (level, penalty) in tests {
+            if self.ordinals.len() < MIN_PRUNED_LENGTH / 2 {
+                break;
+            }
+            mark_levels(criteria, [(1, level)].into_iter(), titles, &self.ordinals, scratch);
+            charge_unmarked(&mut self.ordinals, &mut scratch.budgets, &scratch.marks, penalty);
+        }
     }
 
     /// Adds to each cost what criterion `index` costs beyond its first level for the batch's title
@@ -84,16 +127,7 @@ impl Batch {
         let mut levels = criteria.iterate_levels(index, titles);
         let Some(first) = levels.next() else { return 0 };
         let get_least_cost = |level: &Level| min_cost + (level.cost - first.cost);
-        let list_marks = |(number, level): (usize, &'_ Level)| {
-            let members = criteria
-                .get_members(level)
-                .iter()
-                .filter(move |it| titles.admit_length(it.title_length));
-            members.map(move |member| {
-                (member.source, 2 * number as u32 + u32::from(member.title_length > 0))
-            })
-        };
-        criteria.set.mark_documents(list_marks((1, first)), &self.ordinals, scratch);
+        mark_levels(criteria, [(1, first)].into_iter(), titles, &self.ordinals, scratch);
         std::mem::swap(&mut self.marks, &mut scratch.marks);
         let hit_count = self.marks.iter().filter(|&&mark| mark != 0).count();
         self.increments.clear();
@@ -103,13 +137,10 @@ impl Batch {
             let later_levels = Vec::from_iter(later_levels);
             self.increments.extend(later_levels.iter().map(|level| level.cost - first.cost));
             // A cheaper level overwrites the mark of a more expensive one.
-            let marks = later_levels
-                .iter()
-                .enumerate()
-                .rev()
-                .flat_map(|(number, level)| list_marks((number + 2, level)));
             if !later_levels.is_empty() {
-                self.mark_remaining(criteria, marks, hit_count, scratch);
+                let levels = later_levels.iter().enumerate().rev();
+                let levels = levels.map(|(number, &level)| (number as u32 + 2, level));
+                self.mark_remaining(criteria, levels, titles, scratch);
             }
         }
         let (marks, increments) =
@@ -128,23 +159,20 @@ impl Batch {
         }
     }
 
-    /// Marks the documents other than the `marked_count` that have a mark already.
-    fn mark_remaining(
+    /// Marks the documents that have no mark yet.
+    fn mark_remaining<'l>(
         &mut self,
         criteria: &Criteria<'_>,
-        marks: impl Iterator<Item = (u32, u32)>,
-        marked_count: usize,
+        levels: impl Iterator<Item = (u32, &'l Level)>,
+        titles: Titles,
         scratch: &mut Scratch,
     ) {
-        if marked_count == 0 {
-            criteria.set.mark_documents(marks, &self.ordinals, scratch);
+        self.pending.clone_from(&self.ordinals);
+        retain_marked(&mut self.pending, &self.marks, false);
+        mark_levels(criteria, levels, titles, &self.pending, scratch);
+        if self.pending.len() == self.ordinals.len() {
             return std::mem::swap(&mut self.marks, &mut scratch.marks);
         }
-        self.pending.clone_from(&self.ordinals);
-        lockstep_codec::sorted_arrays::retain_values(&mut self.pending, |position, _| {
-            self.marks[position] == 0
-        });
-        criteria.set.mark_documents(marks, &self.pending, scratch);
         scratch.marks.push(0);
         let mut position = 0;
         for mark in &mut self.marks {
@@ -185,6 +213,25 @@ impl Batch {
                 }
             }
             self.update_costs(NO_MATCH, |_, cost| cost);
+        }
+    }
+}
+
+/// Sets `scratch.marks` to the mark of the last of the numbered `levels` that has each of `ordinals`.
+fn mark_levels<'l>(
+    criteria: &Criteria<'_>,
+    levels: impl Iterator<Item = (u32, &'l Level)>,
+    titles: Titles,
+    ordinals: &[u32],
+    scratch: &mut Scratch,
+) {
+    scratch.clear_marks(ordinals.len());
+    for (number, level) in levels {
+        for member in
+            criteria.get_members(level).iter().filter(|it| titles.admit_length(it.title_length))
+        {
+            let mark = 2 * number + u32::from(member.title_length > 0);
+            criteria.get_run(member).mark_members(ordinals, mark, scratch);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! One query text in one index, ready to be counted and ranked under any filter and sort order.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -12,16 +12,17 @@ use lockstep_index::text::TermDocuments;
 use lockstep_index::{IndexView, Locale, SegmentView, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, WorkContext, WorkError};
 
-use super::broad_matches::{create_uncached_set, find_broad_matches};
+use super::broad_matches::{collect_bitmap, create_uncached_set, find_broad_matches, is_broad};
 use super::collector::Collector;
 use super::criteria::Criteria;
 use super::filter::DocumentFilter;
-use super::match_scan::MatchScan;
+use super::match_scan::{Condition, MatchScan};
 use super::match_set::{KnownMatches, MatchSet};
 use super::rules::{Cost, PageRequest, RuleSet};
 use super::scores::ScoreModel;
-use super::sources::{RoleFinder, Scratch, SourceSet};
+use super::sources::{RoleFinder, SourceSet};
 use super::top_k::{SegmentSearch, Workspace, collect_hits};
+use super::union::{Scratch, Union};
 use super::{MatchingStrategy, Ranking, check_searchable};
 use crate::query::{QueryOptions, QueryText};
 use crate::request::{ExcludedAttributes, Restrictions};
@@ -30,6 +31,8 @@ use crate::request::{ExcludedAttributes, Restrictions};
 /// in a millisecond if every word occurs in every document.
 const WORK_PER_MILLISECOND: u64 = 1_000_000;
 const DEFAULT_SEARCH_CUTOFF_MS: u64 = 1500;
+/// This many matches tell how many a segment has.
+const MIN_SAMPLE_LENGTH: usize = 16;
 const MIN_WORD_BUDGET: u64 = 32;
 const MAX_WORD_BUDGET: u64 = 4096;
 
@@ -51,6 +54,8 @@ pub struct TextSearch<'a> {
     excluded: &'a ExcludedAttributes,
     work: WorkContext,
     matches: MatchSet<'a>,
+    /// For each segment, all matches if [`Self::find_matches`] has listed them.
+    listed: Vec<OnceCell<KnownMatches>>,
 }
 
 impl<'a> TextSearch<'a> {
@@ -113,7 +118,13 @@ impl<'a> TextSearch<'a> {
                 (work, &mut workspace.scratch),
             )
         })?;
-        Ok(Self { index, excluded, work: work.clone(), matches })
+        Ok(Self {
+            index,
+            excluded,
+            work: work.clone(),
+            listed: vec![OnceCell::new(); matches.sets.len()],
+            matches,
+        })
     }
 
     /// Whether the text restricts the documents, by a term or a negation.
@@ -129,25 +140,30 @@ impl<'a> TextSearch<'a> {
     /// The matches in segment `number`. They may include deleted documents and those of other tenants.
     pub fn find_matches(&self, number: usize) -> Result<Arc<TermDocuments>, ApiError> {
         self.work.check_cancellation()?;
-        let view = self.matches.sets[number].view;
+        let (set, rule) = (&self.matches.sets[number], self.matches.rule);
+        let (view, filter) = (set.view, DocumentFilter::accept_all(set.view));
         WORKSPACE.with_borrow_mut(|Workspace { scratch, .. }| {
-            let documents = if self.matches.rule.term_count == 0 {
-                self.remove_negated(number, view.live().clone(), scratch)
-            } else if let Some(documents) = find_broad_matches(&self.matches, number, scratch) {
-                return Ok(documents);
-            } else {
-                Bitmap::of(
-                    &self
-                        .list_matches(
-                            number,
-                            DocumentFilter::accept_all(view),
-                            usize::MAX,
-                            scratch,
-                        )?
-                        .ordinals,
-                )
-            };
-            Ok(create_uncached_set(documents, None))
+            if rule.term_count == 0 {
+                return Ok(create_uncached_set(
+                    self.remove_negated(number, view.live().clone(), scratch),
+                    None,
+                ));
+            }
+            let mut known = self.matches.known[number].clone();
+            self.list_matches(number, filter, (&mut known, MIN_SAMPLE_LENGTH), scratch)?;
+            let match_count = known.ordinals.len() as u64 * u64::from(view.document_count())
+                / u64::from(known.scanned_end.max(1));
+            if known.scanned_end < view.document_count() && is_broad(view, match_count) {
+                return Ok(find_broad_matches(
+                    view,
+                    rule.build_condition(set),
+                    match_count,
+                    scratch,
+                ));
+            }
+            self.list_matches(number, filter, (&mut known, usize::MAX), scratch)?;
+            let known = self.listed[number].get_or_init(|| known);
+            Ok(create_uncached_set(Bitmap::of(&known.ordinals), None))
         })
     }
 
@@ -158,39 +174,38 @@ impl<'a> TextSearch<'a> {
         scratch: &mut Scratch,
     ) -> Bitmap {
         let set = &self.matches.sets[number];
-        let negated = set.select_union(|coverage| coverage.is_negated);
-        let scan =
-            MatchScan::from_union(set, negated, DocumentFilter::accept_all(set.view), usize::MAX);
-        documents.andnot_inplace(&scan.collect_bitmap(scratch));
+        let negated = set.collect_negated();
+        let count = negated.document_count;
+        documents.andnot_inplace(&collect_bitmap(
+            set.view,
+            Condition::from_union(negated),
+            count,
+            scratch,
+        ));
         documents
     }
 
-    /// Lists at least the first `min_count` matches of segment `number` that pass `filter`, or all.
+    /// Continues `known` with the matches of segment `number` that pass `filter`, until it has
+    /// `min_count` or all.
     fn list_matches(
         &self,
         number: usize,
         filter: DocumentFilter<'_>,
-        min_count: usize,
+        (known, min_count): (&mut KnownMatches, usize),
         scratch: &mut Scratch,
-    ) -> Result<KnownMatches, WorkError> {
-        let (set, mut known) = (&self.matches.sets[number], self.matches.known[number].clone());
-        filter.retain_selected(&mut known.ordinals);
-        filter.retain_remaining(&mut known.ordinals);
-        if known.ordinals.len() < min_count && known.scanned_end < set.view.document_count() {
-            let mut scan = MatchScan::new(
-                set,
-                self.matches.rule,
-                filter,
-                known.scanned_end,
-                min_count.saturating_add(min_count / 8),
-            );
-            while known.ordinals.len() < min_count && scan.advance(scratch) {
+    ) -> Result<(), WorkError> {
+        if known.ordinals.len() < min_count && known.scanned_end < filter.segment_length {
+            let condition = self.matches.rule.build_condition(&self.matches.sets[number]);
+            let mut scan = MatchScan::new(condition, filter, known.scanned_end);
+            while known.ordinals.len() < min_count
+                && scan.advance(min_count - known.ordinals.len(), scratch)
+            {
                 self.work.check_cancellation()?;
                 known.ordinals.extend_from_slice(&scan.ordinals);
             }
-            known.scanned_end = scan.windows.next_ordinal;
+            known.scanned_end = scan.next_ordinal;
         }
-        Ok(known)
+        Ok(())
     }
 
     /// Returns the first hits and the total.
@@ -248,15 +263,24 @@ impl<'a> TextSearch<'a> {
         for (number, set) in self.matches.sets.iter().enumerate() {
             let filter =
                 DocumentFilter::new(set.view, page.filters.map(|filters| &filters[number]));
-            let known = self.list_matches(
+            let scratch = &mut workspace.scratch;
+            let mut known =
+                self.listed[number].get().unwrap_or(&self.matches.known[number]).clone();
+            if let Some(run) = filter.get_selected_run() {
+                Union::from_run(run).retain_members(true, &mut known.ordinals, scratch);
+            }
+            filter.retain_remaining(&mut known.ordinals, scratch);
+            self.list_matches(
                 number,
                 filter,
-                page.max_total_hits.saturating_sub(total),
-                &mut workspace.scratch,
+                (&mut known, page.max_total_hits.saturating_sub(total)),
+                scratch,
             )?;
             total += known.ordinals.len();
             listed.push((filter, known));
         }
+        let scanned_count: f32 = listed.iter().map(|(_, known)| known.scanned_end as f32).sum();
+        let density = (scanned_count > 0.0).then(|| (total as f32).max(0.5) / scanned_count);
         let mut searches = Vec::with_capacity(listed.len());
         for (number, (set, (filter, known))) in self.matches.sets.iter().zip(&listed).enumerate() {
             let has_no_match =
@@ -271,7 +295,8 @@ impl<'a> TextSearch<'a> {
                     collector.open_segment(number, set.view),
                     criteria,
                     *filter,
-                    known,
+                    (&known.ordinals, known.scanned_end),
+                    density,
                 ));
             }
         }
