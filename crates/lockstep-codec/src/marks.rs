@@ -12,6 +12,11 @@ pub fn retain_marked(values: &mut Vec<u32>, marks: &[u32], is_marked: bool) {
     retain_values(values, |index, _| (marks[index] != 0) == is_marked);
 }
 
+#[inline]
+pub fn count_marked(marks: &[u32]) -> usize {
+    marks.iter().map(|&mark| u32::from(mark != 0)).sum::<u32>() as usize
+}
+
 /// Removes each value that equals the one before it. None is `u32::MAX`.
 pub fn remove_repeats(values: &mut Vec<u32>) {
     #[cfg(target_arch = "x86_64")]

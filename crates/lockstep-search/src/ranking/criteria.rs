@@ -199,9 +199,17 @@ impl<'s> Criteria<'s> {
         self.get_first_level(criterion).map_or(1.0, |level| level.hit_count / level.tested_count)
     }
 
-    pub fn record_hits(&mut self, criterion: usize, hit_count: usize, tested_count: usize) {
+    /// Records that `hit_count` of `tested_count` documents with such `titles` are in the first level of
+    /// `criterion` that admits them.
+    pub fn record_hits(
+        &mut self,
+        criterion: usize,
+        titles: Titles,
+        hit_count: usize,
+        tested_count: usize,
+    ) {
         if let Some(level) = self.levels[self.criteria[criterion].levels.clone()].first_mut() {
-            level.hit_count += hit_count as f32;
+            level.hit_count += if level.admit_titles(titles) { hit_count as f32 } else { 0.0 };
             level.tested_count += tested_count as f32;
         }
     }
@@ -224,6 +232,11 @@ impl<'s> Criteria<'s> {
     pub fn unite_members<'m>(&self, members: impl Iterator<Item = &'m Member>) -> Union<'s> {
         let sources = members.map(|member| member.source).sorted_unstable().dedup();
         sources.map(|source| self.set.get_run(&self.set.sources[source as usize])).collect()
+    }
+
+    /// A superset of [`Self::unite_members`] that is faster to probe.
+    pub fn cover_members<'m>(&self, members: impl Iterator<Item = &'m Member>) -> Union<'s> {
+        self.set.cover_sources(members.map(|member| member.source))
     }
 
     /// The members of each criterion's leading levels with at most `max_length` documents.
@@ -269,7 +282,7 @@ impl<'s> Criteria<'s> {
                     titles.admit_length(member.title_length)
                         && base_cost.saturating_add(member.title_length.into()) < limit
                 });
-                let union = self.set.cover_sources(members.map(|member| member.source));
+                let union = self.cover_members(members);
                 if titles != Titles::Unknown
                     || first.title_lengths <= 1
                     || union.get_runs().len() <= MAX_PROBED_TITLE_RUNS

@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use lockstep_codec::bitsets::{append_set_bits, count_clear_bits, intersect_bitsets};
-use lockstep_codec::marks::{charge_unmarked, remove_repeats};
+use lockstep_codec::marks::{charge_unmarked, count_marked, remove_repeats};
 
 use super::filter::DocumentFilter;
 use super::union::{Scratch, Union, merge_halves};
@@ -271,7 +271,7 @@ impl<'s> MatchScan<'s> {
             } else {
                 scratch.budgets.resize(tested_count, *slack);
                 union.mark_members(candidates, scratch);
-                probe.record_tests(scratch.marks.iter().sum::<u32>() as usize, tested_count);
+                probe.record_tests(count_marked(&scratch.marks), tested_count);
                 charge_unmarked(candidates, &mut scratch.budgets, &scratch.marks, 1);
             }
         }

@@ -1,6 +1,6 @@
 //! Computes the costs of a batch of documents, one criterion at a time.
 
-use lockstep_codec::marks::{charge_unmarked, retain_marked};
+use lockstep_codec::marks::{charge_unmarked, count_marked, retain_marked};
 
 use super::criteria::{Criteria, Level, Titles};
 use super::rules::{Cost, NO_MATCH, NO_TITLE};
@@ -71,7 +71,7 @@ impl Batch {
             let tested_count = self.ordinals.len();
             if tested_count > 0 {
                 let hit_count = self.apply_criterion(criteria, index, &mut bounds, scratch);
-                criteria.record_hits(index, hit_count, tested_count);
+                criteria.record_hits(index, titles, hit_count, tested_count);
             }
         }
         self.order = order;
@@ -85,37 +85,37 @@ impl Batch {
     /// `indexes` whose first level lacks them.
     fn prune_documents(
         &mut self,
-        criteria: &Criteria<'_>,
-        indexes: impl Iterator<Item = usize> + Clone,
+        criteria: &mut Criteria<'_>,
+        indexes: impl Iterator<Item = usize>,
         Bounds { titles, min_cost, limit }: Bounds,
         scratch: &mut Scratch,
     ) {
         let tests = indexes.filter(|&index| criteria.get_hit_rate(index) < MAX_PRUNING_HIT_RATE);
-        let tests = tests.filter_map(|index| {
-            let mut levels = criteria.iterate_levels(index, titles);
-            let first = levels.next()?;
-            Some((
-                first,
-                levels.next().map_or(criteria.get_absence_cost(index), |it| it.cost) - first.cost,
-            ))
-        });
+        let tests = Vec::from_iter(tests.filter_map(|index| {
+            let mut costs = criteria.iterate_levels(index, titles).map(|level| level.cost);
+            let first_cost = costs.next()?;
+            Some((index, costs.next().unwrap_or(criteria.get_absence_cost(index)) - first_cost))
+        }));
         let budget = limit - 1 - min_cost;
-        if tests.clone().map(|(_, penalty)| penalty).fold(0, Cost::saturating_add) <= budget {
+        if tests.iter().map(|&(_, penalty)| penalty).fold(0, Cost::saturating_add) <= budget {
             return;
         }
         scratch.budgets.clear();
         scratch.budgets.resize(self.ordinals.len(), budget);
-        for (level, penalty) in tests {
-            if self.ordinals.len() < MIN_PRUNED_LENGTH / 2 {
+        for (index, penalty) in tests {
+            let tested_count = self.ordinals.len();
+            if tested_count < MIN_PRUNED_LENGTH / 2 {
                 break;
             }
-            mark_levels(criteria, [(1, level)].into_iter(), titles, &self.ordinals, scratch);
+            let first = (1..).zip(criteria.iterate_levels(index, titles)).take(1);
+            mark_levels(criteria, first, titles, &self.ordinals, scratch);
+            criteria.record_hits(index, titles, count_marked(&scratch.marks), tested_count);
             charge_unmarked(&mut self.ordinals, &mut scratch.budgets, &scratch.marks, penalty);
         }
     }
 
     /// Adds to each cost what criterion `index` costs beyond its first level for the batch's title
-    /// length. Returns the number of documents in its first level for any length.
+    /// length. Returns the number of documents in that level.
     fn apply_criterion(
         &mut self,
         criteria: &Criteria<'_>,
@@ -129,7 +129,7 @@ impl Batch {
         let get_least_cost = |level: &Level| min_cost + (level.cost - first.cost);
         mark_levels(criteria, [(1, first)].into_iter(), titles, &self.ordinals, scratch);
         std::mem::swap(&mut self.marks, &mut scratch.marks);
-        let hit_count = self.marks.iter().filter(|&&mark| mark != 0).count();
+        let hit_count = count_marked(&self.marks);
         self.increments.clear();
         self.increments.extend([criteria.get_absence_cost(index) - first.cost, 0]);
         if hit_count < self.marks.len() {
@@ -152,11 +152,7 @@ impl Batch {
             std::hint::select_unpredictable(criteria.is_match(sum), sum | flag, NO_MATCH)
         });
         (self.marks, self.increments) = (marks, increments);
-        if criteria.get_first_level(index).is_some_and(|level| level.cost == first.cost) {
-            hit_count
-        } else {
-            0
-        }
+        hit_count
     }
 
     /// Marks the documents that have no mark yet.

@@ -33,6 +33,9 @@ const SCORING_COST: f32 = 8.0;
 const MATCHES_PER_HIT: f32 = 4.0;
 /// A scan is planned again under a lower limit if its rest costs more nanoseconds than this.
 const MIN_REPLANNED_COST: f32 = 2000.0;
+/// After scoring this many documents, a step may turn to a level that has less than this share of them.
+const MIN_TRIAL_LENGTH: f32 = 128.0;
+const MAX_RARE_HIT_RATE: f32 = 1.0 / 16.0;
 /// Matches are collected for scoring until there are up to this many.
 const MAX_JOINED_LENGTH: usize = 1024;
 
@@ -93,7 +96,7 @@ pub(super) fn collect_hits<'a>(
     while let Some(search) =
         searches.iter_mut().filter(|it| it.lower_bound != NO_MATCH).min_by_key(|it| it.lower_bound)
     {
-        let offered = Step { search, collector, work, workspace }.run()?;
+        let offered = Step { search, collector, work, workspace, trial_counts: None }.run()?;
         search.lower_bound = offered.map_or(NO_MATCH, |members| {
             search.criteria.remove_sources(&members);
             search.criteria.compute_lower_bound(Titles::Unknown)
@@ -118,6 +121,8 @@ struct Scope<'s> {
 
 enum Outcome {
     Scanned,
+    /// Few documents are in the first level of this criterion, so offering those is faster.
+    Abandoned(usize),
     /// Only these documents can still win by their sort key.
     Narrowed(Vec<u32>),
 }
@@ -127,6 +132,8 @@ struct Step<'t, 'a, 's, 'r> {
     collector: &'t mut Collector<'a, 'r>,
     work: &'t WorkContext,
     workspace: &'t mut Workspace,
+    /// The numbers of documents that the step has read and scored, while it may be abandoned.
+    trial_counts: Option<(f32, f32)>,
 }
 
 impl<'s> Step<'_, '_, 's, '_> {
@@ -138,7 +145,7 @@ impl<'s> Step<'_, '_, 's, '_> {
         else {
             return Ok(None);
         };
-        let (outcome, offered) = if self.should_score_all(level_count, criterion, limit) {
+        let (mut outcome, mut offered) = if self.should_score_all(level_count, criterion, limit) {
             (self.scan_matches()?, None)
         } else if level_count <= MAX_SHORT_LEVEL_LENGTH {
             let mut members = self.search.criteria.list_short_levels(MAX_SHORT_LEVEL_LENGTH);
@@ -149,8 +156,19 @@ impl<'s> Step<'_, '_, 's, '_> {
             (self.scan_documents(Some(documents), 0, None)?, Some(members))
         } else {
             let members = self.search.criteria.get_first_members(criterion).to_vec();
+            self.trial_counts = Some((0.0, 0.0));
             (self.scan_level(criterion, &members)?, Some(members))
         };
+        self.trial_counts = None;
+        if let Outcome::Abandoned(criterion) = outcome {
+            let members = self.search.criteria.get_first_members(criterion).to_vec();
+            let cover = self.search.criteria.cover_members(members.iter());
+            outcome = match cover.get_runs().iter().any(|run| run.is_bitmap()) {
+                true => self.scan_documents(Some(cover), 0, Some(0))?,
+                false => self.scan_level(criterion, &members)?,
+            };
+            offered = Some(members);
+        }
         self.search.spent_cost += STEP_COST;
         let Outcome::Narrowed(documents) = outcome else { return Ok(offered) };
         self.scan_documents(Some(Union::from_run(Run::Array(&documents))), 0, None)?;
@@ -234,8 +252,9 @@ impl<'s> Step<'_, '_, 's, '_> {
                 lower_bound,
                 later_count: Some(later_groups.map(|group| group.1).sum()),
             };
-            if let outcome @ Outcome::Narrowed(_) = self.run_scan(scope)? {
-                return Ok(outcome);
+            match self.run_scan(scope)? {
+                Outcome::Scanned => {}
+                outcome => return Ok(outcome),
             }
         }
         Ok(Outcome::Scanned)
@@ -299,8 +318,8 @@ impl<'s> Step<'_, '_, 's, '_> {
         let mut scan = self.create_scan(&scope, planned_limit, scope.first_ordinal);
         let mut joined_length = self.collector.capacity;
         loop {
-            let (Workspace { scratch, window, .. }, unspent_cost) =
-                (&mut *self.workspace, scan.estimate_cost());
+            let Workspace { scratch, window, .. } = &mut *self.workspace;
+            let (unspent_cost, previous_share) = (scan.estimate_cost(), scan.get_unread_share());
             // Scoring has a cost for each batch, and an intersection is often sparse.
             window.clear();
             while window.len() < joined_length
@@ -313,6 +332,11 @@ impl<'s> Step<'_, '_, 's, '_> {
                 joined_length.saturating_mul(3).min(MAX_JOINED_LENGTH.max(joined_length));
             self.search.spent_cost +=
                 unspent_cost - scan.estimate_cost() + window.len() as f32 * SCORING_COST;
+            if let Some((read_count, scored_count)) = &mut self.trial_counts {
+                *read_count +=
+                    scan.driver_count as f32 * (previous_share - scan.get_unread_share());
+                *scored_count += window.len() as f32;
+            }
             self.score_window(scope.titles, scope.criterion, scope.lower_bound);
 
             let is_finished = scan.next_ordinal == self.search.filter.segment_length;
@@ -323,12 +347,37 @@ impl<'s> Step<'_, '_, 's, '_> {
                 return Ok(Outcome::Narrowed(documents));
             } else if scope.lower_bound >= limit {
                 return Ok(Outcome::Scanned);
+            } else if let Some(criterion) = self.find_rare_level(scope.criterion, remaining_count) {
+                return Ok(Outcome::Abandoned(criterion));
             } else if remove_title_length(limit) != remove_title_length(planned_limit)
                 && scan.estimate_cost() > MIN_REPLANNED_COST
             {
                 (scan, planned_limit) = (self.create_scan(&scope, limit, scan.next_ordinal), limit);
             }
         }
+    }
+
+    /// A criterion other than `driver` whose first level is so rare that intersecting it with the matches
+    /// costs less than filling the page from the `remaining_count` documents of the step.
+    fn find_rare_level(&self, driver: Option<usize>, remaining_count: u64) -> Option<usize> {
+        let (read_count, scored_count) = self.trial_counts.filter(|it| it.1 >= MIN_TRIAL_LENGTH)?;
+        let criteria = &self.search.criteria;
+        let reads_per_match = (read_count / scored_count).max(1.0);
+        let is_rare = |&index: &usize| {
+            let members = criteria.get_first_members(index);
+            let level_count: u64 =
+                members.iter().map(|member| u64::from(member.document_count)).sum();
+            let match_count = (self.collector.capacity as f32 / criteria.get_hit_rate(index))
+                .min(remaining_count as f32 / reads_per_match);
+            driver != Some(index)
+                && criteria.get_hit_rate(index) < MAX_RARE_HIT_RATE
+                && level_count.min(criteria.count_rarest_terms()) as f32 * LEVEL_DOCUMENT_COST
+                    + STEP_COST
+                    < match_count * (SCORING_COST + reads_per_match * LEVEL_DOCUMENT_COST)
+        };
+        (0..criteria.count_criteria())
+            .filter(is_rare)
+            .max_by_key(|&it| criteria.get_next_increment(it))
     }
 
     /// The documents that can still win by their sort key, if they are few against `remaining_count`.
