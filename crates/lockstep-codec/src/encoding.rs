@@ -40,6 +40,45 @@ pub fn prefetch_range(bytes: &[u8], offset: usize, length: usize) {
     }
 }
 
+/// Like `extend_from_slice`, without a call or a branch on the length if that is 4 to 16 bytes.
+#[inline(always)]
+pub fn append_short_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    let (start, length) = (output.len(), bytes.len());
+    if !(1..=16).contains(&length) {
+        return output.extend_from_slice(bytes);
+    }
+    output.extend_from_slice(&[0; 16]);
+    let target = &mut output[start..start + length];
+    if length >= 4 {
+        for offset in [0, 4, 8, 12].map(|offset: usize| offset.min(length - 4)) {
+            target[offset..offset + 4].copy_from_slice(&bytes[offset..offset + 4]);
+        }
+    } else {
+        for offset in [0, length / 2, length - 1] {
+            target[offset] = bytes[offset];
+        }
+    }
+    output.truncate(start + length);
+}
+
+/// The offset of the first quote, backslash or control character in `block`, or its length.
+#[inline(always)]
+pub fn find_json_string_delimiter(block: &[u8; 16]) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE2, and `block` has the 16 bytes of an unaligned load.
+    unsafe {
+        use std::arch::x86_64::*;
+        let bytes = _mm_loadu_si128(block.as_ptr().cast());
+        let find_byte = |byte: u8| _mm_cmpeq_epi8(bytes, _mm_set1_epi8(byte as i8));
+        let controls = _mm_cmpeq_epi8(bytes, _mm_min_epu8(bytes, _mm_set1_epi8(0x1F)));
+        let matches = _mm_or_si128(_mm_or_si128(find_byte(b'"'), find_byte(b'\\')), controls);
+        (_mm_movemask_epi8(matches) | 1 << 16).trailing_zeros() as usize
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    block.iter().take_while(|byte| !matches!(byte, b'"' | b'\\' | ..0x20)).count()
+}
+
+#[inline]
 pub fn write_u32(output: &mut Vec<u8>, value: u32) {
     output.extend_from_slice(&value.to_le_bytes());
 }
@@ -58,6 +97,7 @@ pub fn read_varint(bytes: &[u8], offset: &mut usize) -> u32 {
     }
 }
 
+#[inline]
 pub fn write_varint(output: &mut Vec<u8>, mut value: u32) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);

@@ -56,30 +56,44 @@ pub struct FlatDocument<'a> {
 
 impl<'a> FlatDocument<'a> {
     /// Iterates in document order, with one item for each array element.
+    #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = FlatField<'a>> + Clone + use<'a> {
         self.iterate_fields(0..self.flattener.entries.len())
     }
 
     /// Iterates over the values at `positions`, such as [`FlatElement::fields`].
+    #[inline]
     pub fn iterate_fields(
         &self,
         positions: Range<usize>,
     ) -> impl ExactSizeIterator<Item = FlatField<'a>> + Clone + use<'a> {
-        let Self { json, flattener } = *self;
-        flattener.entries[positions].iter().map(move |entry| FlatField {
+        let document = *self;
+        self.flattener.entries[positions].iter().map(
+            #[inline(always)]
+            move |entry| document.load_field(entry),
+        )
+    }
+
+    #[inline(always)]
+    fn load_field(self, entry: &Entry) -> FlatField<'a> {
+        let Self { json, flattener } = self;
+        let range = entry.start as usize..entry.end as usize;
+        FlatField {
             path: &flattener.paths[entry.path_id as usize],
             path_id: entry.path_id,
             in_array: entry.in_array,
             element: entry.element,
-            value: match &entry.value {
-                EntryValue::Constant(value) => *value,
-                EntryValue::Number(range) => FlatValue::Number(&json[range.clone()]),
-                EntryValue::String(range) => FlatValue::String(&json[range.clone()]),
-                EntryValue::Unescaped(range) => {
-                    FlatValue::String(&flattener.unescaped[range.clone()])
-                }
+            value: match entry.kind {
+                EntryKind::Number => FlatValue::Number(&json[range]),
+                EntryKind::String => FlatValue::String(&json[range]),
+                EntryKind::Unescaped => FlatValue::String(&flattener.unescaped[range]),
+                EntryKind::Null => FlatValue::Null,
+                EntryKind::True => FlatValue::Bool(true),
+                EntryKind::False => FlatValue::Bool(false),
+                EntryKind::EmptyArray => FlatValue::EmptyArray,
+                EntryKind::EmptyObject => FlatValue::EmptyObject,
             },
-        })
+        }
     }
 
     /// Iterates in document order, so that an element precedes those nested in it.
@@ -103,18 +117,27 @@ impl<'a> FlatDocument<'a> {
     }
 }
 
-enum EntryValue {
-    Constant(FlatValue<'static>),
-    Number(Range<usize>),
-    String(Range<usize>),
-    Unescaped(Range<usize>),
+#[derive(Clone, Copy)]
+enum EntryKind {
+    Number,
+    String,
+    /// A string whose text is in `Flattener::unescaped`.
+    Unescaped,
+    Null,
+    True,
+    False,
+    EmptyArray,
+    EmptyObject,
 }
 
 struct Entry {
     path_id: u32,
     in_array: bool,
     element: Option<u32>,
-    value: EntryValue,
+    kind: EntryKind,
+    /// The range of the text of a number or a string.
+    start: u32,
+    end: u32,
 }
 
 struct Element {
@@ -127,6 +150,7 @@ struct Element {
 /// The key that the previous document had at the same position.
 struct CachedKey {
     parent_id: Option<u32>,
+    /// With its closing quote.
     key: String,
     path_id: u32,
 }
@@ -162,28 +186,39 @@ impl Flattener {
         FlatDocument { json, flattener: self }
     }
 
-    fn resolve_path(&mut self, parent_id: Option<u32>, key: &str) -> u32 {
-        let position = self.key_count;
+    /// Returns the path of the key whose content begins at `start`, and the offset of its value.
+    #[inline]
+    fn resolve_path(&mut self, parent_id: Option<u32>, json: &str, start: usize) -> (u32, usize) {
         self.key_count += 1;
-        if let Some(cached) = self.cached_keys.get(position)
-            && cached.parent_id == parent_id
-            && cached.key == key
-        {
-            return cached.path_id;
+        match self.cached_keys.get(self.key_count - 1) {
+            Some(cached)
+                if cached.parent_id == parent_id
+                    && json.as_bytes()[start..].starts_with(cached.key.as_bytes()) =>
+            {
+                (cached.path_id, start + cached.key.len() + 1)
+            }
+            _ => {
+                let (key, _) = get_string_range(json, start - 1);
+                (self.resolve_new_key(parent_id, &json[key.start..=key.end]), key.end + 2)
+            }
         }
+    }
+
+    /// `key` has its closing quote.
+    fn resolve_new_key(&mut self, parent_id: Option<u32>, key: &str) -> u32 {
         self.path_buffer.clear();
         if let Some(parent_id) = parent_id {
             self.path_buffer.push_str(&self.paths[parent_id as usize]);
             self.path_buffer.push('.');
         }
-        self.path_buffer.push_str(&unescape_string(key));
+        self.path_buffer.push_str(&unescape_string(&key[..key.len() - 1]));
         let path_id = self.path_ids.get(&self.path_buffer).copied().unwrap_or_else(|| {
             let path_id = self.paths.len() as u32;
             self.paths.push(self.path_buffer.clone());
             self.path_ids.insert(self.path_buffer.clone(), path_id);
             path_id
         });
-        match self.cached_keys.get_mut(position) {
+        match self.cached_keys.get_mut(self.key_count - 1) {
             Some(cached) => {
                 (cached.parent_id, cached.path_id) = (parent_id, path_id);
                 key.clone_into(&mut cached.key);
@@ -196,9 +231,7 @@ impl Flattener {
     /// Visits the non-empty object at `offset` and returns the offset after it.
     fn visit_object(&mut self, json: &str, mut offset: usize, parent_id: Option<u32>) -> usize {
         while json.as_bytes()[offset] != b'}' {
-            let (key, _) = get_string_range(json, offset + 1);
-            let value_offset = key.end + 2;
-            let path_id = self.resolve_path(parent_id, &json[key]);
+            let (path_id, value_offset) = self.resolve_path(parent_id, json, offset + 2);
             offset = self.visit_value(json, value_offset, path_id, false);
         }
         offset + 1
@@ -216,50 +249,64 @@ impl Flattener {
         end
     }
 
+    /// Like `visit_object`, for a non-empty array.
+    fn visit_array(&mut self, json: &str, mut offset: usize, path_id: u32) -> usize {
+        while json.as_bytes()[offset] != b']' {
+            offset = self.visit_value(json, offset + 1, path_id, true);
+        }
+        offset + 1
+    }
+
     /// Visits the value at `offset` and returns the offset after it.
-    fn visit_value(
-        &mut self,
-        json: &str,
-        mut offset: usize,
-        path_id: u32,
-        in_array: bool,
-    ) -> usize {
+    #[inline(always)]
+    fn visit_value(&mut self, json: &str, offset: usize, path_id: u32, in_array: bool) -> usize {
         let bytes = json.as_bytes();
-        let (value, end) = match bytes[offset..] {
+        let (kind, text, end) = match bytes[offset..] {
+            [b'-' | b'0'..=b'9', ..] => {
+                let end = find_number_end(bytes, offset);
+                (EntryKind::Number, offset..end, end)
+            }
             [b'"', ..] => {
                 let (range, has_escapes) = get_string_range(json, offset);
                 let end = range.end + 1;
                 if has_escapes {
                     let start = self.unescaped.len();
                     self.unescaped.push_str(&unescape_string(&json[range]));
-                    (EntryValue::Unescaped(start..self.unescaped.len()), end)
+                    (EntryKind::Unescaped, start..self.unescaped.len(), end)
                 } else {
-                    (EntryValue::String(range), end)
+                    (EntryKind::String, range, end)
                 }
             }
-            [b'{', b'}', ..] => (EntryValue::Constant(FlatValue::EmptyObject), offset + 2),
-            [b'[', b']', ..] => (EntryValue::Constant(FlatValue::EmptyArray), offset + 2),
+            [b'{', b'}', ..] => (EntryKind::EmptyObject, 0..0, offset + 2),
+            [b'[', b']', ..] => (EntryKind::EmptyArray, 0..0, offset + 2),
             [b'{', ..] => return self.visit_element(json, offset, path_id),
-            [b'[', ..] => {
-                while bytes[offset] != b']' {
-                    offset = self.visit_value(json, offset + 1, path_id, true);
-                }
-                return offset + 1;
-            }
-            [b'n', ..] => (EntryValue::Constant(FlatValue::Null), offset + 4),
-            [b't', ..] => (EntryValue::Constant(FlatValue::Bool(true)), offset + 4),
-            [b'f', ..] => (EntryValue::Constant(FlatValue::Bool(false)), offset + 5),
-            _ => {
-                let mut end = offset;
-                while !matches!(bytes[end], b',' | b'}' | b']') {
-                    end += 1;
-                }
-                (EntryValue::Number(offset..end), end)
-            }
+            [b'[', ..] => return self.visit_array(json, offset, path_id),
+            [b'n', ..] => (EntryKind::Null, 0..0, offset + 4),
+            [b't', ..] => (EntryKind::True, 0..0, offset + 4),
+            _ => (EntryKind::False, 0..0, offset + 5),
         };
-        self.entries.push(Entry { path_id, in_array, element: self.current_element, value });
+        let (element, start) = (self.current_element, text.start as u32);
+        self.entries.push(Entry { path_id, in_array, element, kind, start, end: text.end as u32 });
         end
     }
+}
+
+/// Returns the offset of the comma or bracket after the number at `offset`.
+#[inline]
+fn find_number_end(bytes: &[u8], mut offset: usize) -> usize {
+    const ONES: u64 = u64::MAX / 255;
+    let mark_zeros = |word: u64| word.wrapping_sub(ONES) & !word & (ONES << 7);
+    while let Some(&chunk) = bytes[offset..].first_chunk() {
+        let word = u64::from_le_bytes(chunk);
+        // Square brackets differ from braces only in one bit.
+        let marks = mark_zeros(word ^ (ONES * u64::from(b',')))
+            | mark_zeros((word | (ONES * 0x20)) ^ (ONES * u64::from(b'}')));
+        if marks != 0 {
+            return offset + marks.trailing_zeros() as usize / 8;
+        }
+        offset += chunk.len();
+    }
+    offset + bytes[offset..].iter().take_while(|byte| !matches!(byte, b',' | b'}' | b']')).count()
 }
 
 /// Returns the content range of the string that opens at `offset`, and whether it has escapes.

@@ -5,6 +5,8 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use lockstep_codec::encoding::find_json_string_delimiter;
+
 use crate::limits::{MAX_FIELD_COUNT, MAX_FIELD_PATH_BYTES, MAX_NESTING_DEPTH, MAX_PATH_EXPANSION};
 
 /// The dots of shorter paths are not counted for `MAX_PATH_EXPANSION`.
@@ -33,21 +35,15 @@ impl SyntaxError {
 /// the content has a backslash or a control character.
 #[inline]
 pub(crate) fn find_string_end(bytes: &[u8], mut offset: usize) -> Option<(usize, bool)> {
-    const ONES: u64 = u64::MAX / 255;
-    let mark_bytes_below = |word: u64, bound: u64| word.wrapping_sub(ONES * bound) & !word;
     let mut has_escapes = false;
     loop {
-        while let Some(chunk) = bytes.get(offset..)?.first_chunk::<8>() {
-            let word = u64::from_le_bytes(*chunk);
-            let marks = (mark_bytes_below(word ^ (ONES * u64::from(b'"')), 1)
-                | mark_bytes_below(word ^ (ONES * u64::from(b'\\')), 1)
-                | mark_bytes_below(word, 0x20))
-                & (ONES << 7);
-            if marks != 0 {
-                offset += marks.trailing_zeros() as usize / 8;
+        while let Some(block) = bytes.get(offset..)?.first_chunk() {
+            let length = find_json_string_delimiter(block);
+            if length < block.len() {
+                offset += length;
                 break;
             }
-            offset += 8;
+            offset += block.len();
         }
         let byte = *bytes.get(offset)?;
         if byte == b'"' {

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use lockstep_codec::encoding::prefetch_range;
 use lockstep_types::{ApiError, DocumentFormat, SharedBytes};
 
 use super::json::JsonSplitter;
@@ -15,6 +16,10 @@ use crate::parallel::{map_in_parallel, split_range};
 
 /// Documents that one thread converts at a time.
 const CHUNK_LENGTH: u32 = 2048;
+
+/// In records. The processor detects the sequential read of a longer record by itself.
+pub(crate) const PREFETCH_DISTANCE: u32 = 4;
+const MAX_PREFETCHED_BYTES: usize = 1024;
 
 /// Bytes of a JSON payload that one thread splits at a time.
 const SPLIT_CHUNK_BYTES: u32 = 1 << 20;
@@ -86,6 +91,7 @@ impl DocumentPayload {
         let visit_chunk = |positions: Range<u32>| {
             let (converter, mut state) = (&mut RecordConverter::default(), State::default());
             for position in positions {
+                self.prefetch_record(position + PREFETCH_DISTANCE);
                 let document =
                     self.read_document(position, converter).map_err(|error| (None, error))?;
                 visit(&mut state, position, document).map_err(|error| (Some(position), error))?;
@@ -147,6 +153,15 @@ impl DocumentPayload {
         match earlier_ends.last().copied().unwrap_or(0) {
             start if start == end => decode_utf8(self.get_record(position)).ok(),
             start => chunk.text.get(start as usize..end as usize),
+        }
+    }
+
+    /// Starts to load the record at `position` into the CPU cache.
+    #[inline]
+    pub fn prefetch_record(&self, position: u32) {
+        if let Some(record) = self.records.get(position as usize) {
+            let length = record.len().min(MAX_PREFETCHED_BYTES);
+            prefetch_range((*self.bytes).as_ref(), record.start as usize, length);
         }
     }
 

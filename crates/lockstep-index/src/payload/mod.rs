@@ -13,7 +13,7 @@ mod validator;
 use std::ops::Range;
 
 pub use charset::CharsetDecoder;
-pub(crate) use documents::DocumentPayload;
+pub(crate) use documents::{DocumentPayload, PREFETCH_DISTANCE};
 use lockstep_types::{ApiError, DocumentFormat, ErrorCode, SharedBytes};
 pub use rows::{PayloadRow, RowOptions, read_payload_rows};
 pub use validator::PayloadValidator;

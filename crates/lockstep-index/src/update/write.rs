@@ -12,6 +12,7 @@ use super::resolve::{ResolveError, Resolver};
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use crate::filter::Filter;
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
+use crate::payload::PREFETCH_DISTANCE;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::{IndexView, SegmentView};
@@ -145,6 +146,10 @@ impl DocumentSource for ChangeSource<'_> {
         let document = &self.documents[ordinal as usize];
         match (self.resolver.change.get_upload(), document.get_row()) {
             (Some(upload), Some(row)) if document.is_verbatim => {
+                let later = self.documents.get((ordinal + PREFETCH_DISTANCE) as usize);
+                if let Some(later_row) = later.and_then(NewDocument::get_row) {
+                    upload.payload.documents.prefetch_record(later_row);
+                }
                 upload.payload.read_document(row, &mut buffers.converter)
             }
             _ => {

@@ -6,9 +6,14 @@
 //! suffixes, each with the size of its postings. Postings are in term order, so a node's terms own
 //! one contiguous range.
 
-use super::encoding::{prefetch_range, read_u32, read_varint, write_u32, write_varint};
+use super::encoding::{
+    append_short_bytes, prefetch_range, read_u32, read_varint, write_u32, write_varint,
+};
 use super::suffix_filter::FULL_FILTER;
 use super::word_filter::WordKey;
+
+/// Analysis yields no longer term.
+pub(super) const MAX_TERM_BYTES: usize = 256;
 
 pub(super) const NO_COVER: u32 = u32::MAX;
 
@@ -78,7 +83,7 @@ pub(super) fn write_bucket<'a>(
                 write_varint(output, length as u32);
             }
         }
-        output.extend_from_slice(suffix);
+        append_short_bytes(output, suffix);
         if flag == 0 {
             write_varint(output, inline_count << 1 | u32::from(list_count > 0));
             if list_count > 0 {
@@ -377,7 +382,8 @@ impl<'a> Dictionary<'a> {
             pending: vec![(root, 0, None)],
             bucket: Bucket::default(),
             bucket_depth: 0,
-            term: Vec::new(),
+            buffer: [0; _],
+            length: 0,
         }
     }
 }
@@ -389,22 +395,45 @@ pub(super) struct TermIterator<'a> {
     pending: Vec<(Node, usize, Option<u8>)>,
     bucket: Bucket<'a>,
     bucket_depth: usize,
-    /// The term that the last call of `advance` returned the postings of.
-    pub term: Vec<u8>,
+    /// Starts with the term that the last call of `advance` returned the postings of.
+    buffer: [u8; MAX_TERM_BYTES + COPY_BYTES],
+    length: usize,
 }
 
+/// A copy of this constant length is faster than a shorter one of varying length.
+const COPY_BYTES: usize = 16;
+
 impl TermIterator<'_> {
+    #[inline]
+    pub fn get_term(&self) -> &[u8] {
+        &self.buffer[..self.length]
+    }
+
+    /// The first 8 bytes of the term, big-endian and padded with zeros.
+    #[inline]
+    pub fn get_sort_key(&self) -> u64 {
+        let head = u64::from_be_bytes(*self.buffer.first_chunk().expect("the buffer is longer"));
+        head & !u64::MAX.unbounded_shr(self.length as u32 * 8)
+    }
+
+    #[inline]
     pub fn advance(&mut self) -> Option<PostingsRange> {
         loop {
-            if let Some(entry) = self.bucket.next() {
-                self.term.truncate(self.bucket_depth + entry.shared);
-                self.term.extend_from_slice(entry.suffix);
-                return Some(entry.range);
+            if let Some(BucketEntry { shared, suffix, range }) = self.bucket.next() {
+                let start = self.bucket_depth + shared;
+                let bytes = self.bucket.bytes;
+                let source = &bytes[suffix.as_ptr().addr() - bytes.as_ptr().addr()..];
+                match source.first_chunk::<COPY_BYTES>().filter(|_| suffix.len() <= COPY_BYTES) {
+                    Some(bytes) => self.buffer[start..][..COPY_BYTES].copy_from_slice(bytes),
+                    None => self.buffer[start..][..suffix.len()].copy_from_slice(suffix),
+                }
+                self.length = start + suffix.len();
+                return Some(range);
             }
             let (node, depth, label) = self.pending.pop()?;
-            self.term.truncate(depth);
-            self.term.extend(label);
-            let depth = self.term.len();
+            self.buffer[depth] = label.unwrap_or(0);
+            self.length = depth + usize::from(label.is_some());
+            let depth = self.length;
             match self.dictionary.read_node(node) {
                 NodeContent::Bucket(bucket) => (self.bucket, self.bucket_depth) = (bucket, depth),
                 NodeContent::Branch(branch) => {

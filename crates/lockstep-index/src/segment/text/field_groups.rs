@@ -4,9 +4,13 @@ use std::cmp::Reverse;
 
 use super::Occurrence;
 use super::section::SectionTables;
+use crate::OrdinalMap;
 
 /// A longer group is freed after its term, so that the groups do not all keep their peak sizes.
 const MAX_REUSED_LENGTH: usize = 1 << 18;
+
+/// The entries that a merge of two runs compares and copies at a time.
+const BLOCK_LENGTH: usize = 16;
 
 /// The occurrences of a term in one field, by ascending ordinal.
 #[derive(Default)]
@@ -25,6 +29,65 @@ impl FieldGroup {
             let position = self.positions.get(index).copied().unwrap_or(0);
             Occurrence { ordinal, field: self.field, position }
         })
+    }
+
+    /// Removes the entries of deleted documents from `start` on, without a branch for each.
+    pub fn remove_deleted(&mut self, start: usize) {
+        let (ordinals, positions) = (&mut self.ordinals[..], &mut self.positions[..]);
+        if !ordinals[start..].contains(&OrdinalMap::DELETED) {
+            return;
+        }
+        let mut length = start;
+        for index in start..ordinals.len() {
+            let ordinal = ordinals[index];
+            ordinals[length] = ordinal;
+            if let Some(&position) = positions.get(index) {
+                positions[length] = position;
+            }
+            length += usize::from(ordinal != OrdinalMap::DELETED);
+        }
+        self.ordinals.truncate(length);
+        self.positions.truncate(length);
+    }
+
+    /// Merges the ascending entries before and from `start`, which share no document. Only the first
+    /// run is copied to `buffer`, so it should be the shorter one.
+    pub fn merge_last_run(&mut self, start: usize, buffer: &mut Self) {
+        let (ordinals, positions) = (&mut self.ordinals[..], &mut self.positions[..]);
+        let Some(&first) = ordinals.get(start) else { return };
+        let mut target = ordinals[..start].partition_point(|&ordinal| ordinal < first);
+        ordinals[target..start].clone_into(&mut buffer.ordinals);
+        positions.get(target..start).unwrap_or_default().clone_into(&mut buffer.positions);
+        let (mut left, mut right) = (0, start);
+        while let Some(&ordinal) = buffer.ordinals.get(left) {
+            // The entries of the second run that precede `ordinal`, up to a block of them.
+            let count = match ordinals[right..].first_chunk::<BLOCK_LENGTH>() {
+                Some(&block) if right - target >= BLOCK_LENGTH => {
+                    ordinals[target..][..BLOCK_LENGTH].copy_from_slice(&block);
+                    if !positions.is_empty() {
+                        positions.copy_within(right..right + BLOCK_LENGTH, target);
+                    }
+                    block.iter().map(|&other| u32::from(other < ordinal)).sum::<u32>() as usize
+                }
+                _ => {
+                    let block = ordinals[right..].iter().take(BLOCK_LENGTH);
+                    let count = block.take_while(|&&other| other < ordinal).count();
+                    ordinals.copy_within(right..right + count, target);
+                    if !positions.is_empty() {
+                        positions.copy_within(right..right + count, target);
+                    }
+                    count
+                }
+            };
+            (right, target) = (right + count, target + count);
+            // After a full block this entry is overwritten by the next step.
+            ordinals[target] = ordinal;
+            if let Some(&position) = buffer.positions.get(left) {
+                positions[target] = position;
+            }
+            let step = usize::from(count < BLOCK_LENGTH);
+            (left, target) = (left + step, target + step);
+        }
     }
 }
 

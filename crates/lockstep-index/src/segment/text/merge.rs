@@ -3,9 +3,10 @@
 //! The ordinal map keeps the order of each input, so a posting list is mapped and merged without
 //! sorting. The output depends only on the occurrences, and not on how the inputs stored them.
 
+use std::cmp::Ordering;
 use std::io::{self, Write};
 
-use super::dictionary::{Offsets, PostingsRange, TermIterator};
+use super::dictionary::{NO_COVER, Node, Offsets, PostingsRange, TermIterator};
 use super::field_groups::{FieldGroup, FieldGroups};
 use super::section::{
     SectionTables, Shard, WINDOW_HEAP_BYTES, get_namespace, group_windows, write_section,
@@ -19,6 +20,11 @@ use crate::analysis::Namespace;
 /// Merging a shard takes about this many times its input bytes of heap.
 const HEAP_BYTES_PER_INPUT_BYTE: u64 = 3;
 
+/// A list is merged in decoded form, which for a word that repeats densely is several times its
+/// size. Only in a shard of the minimum size can that matter.
+const HEAP_BYTES_PER_LIST_ENTRY: u64 = 12;
+const MIN_SCANNED_SHARD_BYTES: usize = 4 << 20;
+
 /// Inline occurrences that are mapped at a time, so that their cache misses overlap.
 const INLINE_BATCH_LENGTH: u32 = 512;
 
@@ -31,10 +37,24 @@ pub struct TextMergeInput<'a> {
 /// Lists the shards of `readers` in order, each with the heap that its merge needs.
 fn list_shards<'a>(readers: impl Iterator<Item = &'a TextReader>) -> Vec<(usize, u64)> {
     let mut heap_bytes = std::collections::BTreeMap::new();
-    for (number, size_bytes) in readers.flat_map(TextReader::iterate_shard_sizes) {
-        *heap_bytes.entry(number).or_insert(0) += size_bytes as u64 * HEAP_BYTES_PER_INPUT_BYTE;
+    for reader in readers {
+        for (number, size_bytes) in reader.iterate_shard_sizes() {
+            let is_large = size_bytes >= MIN_SCANNED_SHARD_BYTES;
+            let entry_count = if is_large { count_longest_list(reader, number) } else { 0 };
+            *heap_bytes.entry(number).or_insert(0) += (entry_count * HEAP_BYTES_PER_LIST_ENTRY)
+                .max(size_bytes as u64 * HEAP_BYTES_PER_INPUT_BYTE);
+        }
     }
     Vec::from_iter(heap_bytes)
+}
+
+/// The number of entries of the longest list of one field in a shard.
+fn count_longest_list(reader: &TextReader, shard_number: usize) -> u64 {
+    let Some((_, Node { start, end, .. })) = reader.get_dictionary(shard_number) else { return 0 };
+    let postings = PostingsRange { start, end, cover: NO_COVER };
+    let lists = reader.iterate_lists(TermRange { shard_number: shard_number as u16, postings });
+    let lists = lists.filter(|list| !is_union_field(list.label.field));
+    lists.map(|list| list.entry_count.into()).max().unwrap_or(0)
 }
 
 /// An estimate of the peak heap bytes of [`merge_text`].
@@ -65,6 +85,8 @@ struct Cursor<'a> {
     input: &'a TextMergeInput<'a>,
     field_map: &'a [u32],
     terms: TermIterator<'a>,
+    /// See [`TermIterator::get_sort_key`].
+    sort_key: u64,
     range: TermRange,
     /// The inline occurrences from `inline_start` on, with their new ordinals and fields.
     inline: Vec<Occurrence>,
@@ -73,7 +95,22 @@ struct Cursor<'a> {
 }
 
 impl Cursor<'_> {
+    /// Returns `false` after the last term.
+    #[inline]
+    fn advance(&mut self) -> bool {
+        let postings = self.terms.advance();
+        self.sort_key = self.terms.get_sort_key();
+        postings.map(|postings| self.range.postings = postings).is_some()
+    }
+
+    #[inline]
+    fn compare_terms(&self, other: &Self) -> Ordering {
+        let compare_texts = || self.terms.get_term().cmp(other.terms.get_term());
+        self.sort_key.cmp(&other.sort_key).then_with(compare_texts)
+    }
+
     /// The current term's inline occurrences, those of deleted documents included.
+    #[inline]
     fn read_inline(&mut self) -> &[Occurrence] {
         let PostingsRange { start, end, .. } = self.range.postings;
         if end.inline - self.inline_start > self.inline.len() as u32 {
@@ -122,56 +159,10 @@ impl Cursor<'_> {
                 if has_positions {
                     group.positions.extend_from_slice(positions);
                 }
-                remove_deleted(group, start);
+                group.remove_deleted(start);
             });
-            merge_last_run(group, run_start, buffer);
+            group.merge_last_run(run_start, buffer);
         }
-    }
-}
-
-/// Removes the entries of deleted documents from `start` on, without a branch for each.
-fn remove_deleted(FieldGroup { ordinals, positions, .. }: &mut FieldGroup, start: usize) {
-    if !ordinals[start..].contains(&OrdinalMap::DELETED) {
-        return;
-    }
-    let mut length = start;
-    for index in start..ordinals.len() {
-        let ordinal = ordinals[index];
-        ordinals[length] = ordinal;
-        if let Some(&position) = positions.get(index) {
-            positions[length] = position;
-        }
-        length += usize::from(ordinal != OrdinalMap::DELETED);
-    }
-    ordinals.truncate(length);
-    positions.truncate(length);
-}
-
-/// Merges the ascending entries before and from `start`, which share no document. Only the first
-/// run is copied, so it should be the shorter one.
-fn merge_last_run(
-    FieldGroup { ordinals, positions, .. }: &mut FieldGroup,
-    start: usize,
-    buffer: &mut FieldGroup,
-) {
-    let Some(&first) = ordinals.get(start) else { return };
-    let mut target = ordinals[..start].partition_point(|&ordinal| ordinal < first);
-    ordinals[target..start].clone_into(&mut buffer.ordinals);
-    positions.get(target..start).unwrap_or_default().clone_into(&mut buffer.positions);
-    let (mut left, mut right) = (0, start);
-    while left < buffer.ordinals.len() && right < ordinals.len() {
-        let takes_left = buffer.ordinals[left] < ordinals[right];
-        ordinals[target] = buffer.ordinals[left].min(ordinals[right]);
-        if let Some(&position) = positions.get(right) {
-            positions[target] =
-                std::hint::select_unpredictable(takes_left, buffer.positions[left], position);
-        }
-        (left, right, target) =
-            (left + usize::from(takes_left), right + usize::from(!takes_left), target + 1);
-    }
-    ordinals[target..right].copy_from_slice(&buffer.ordinals[left..]);
-    if !positions.is_empty() {
-        positions[target..right].copy_from_slice(&buffer.positions[left..]);
     }
 }
 
@@ -191,6 +182,7 @@ fn merge_shard(
         cursors.push(Box::new(Cursor {
             input,
             field_map,
+            sort_key: terms.get_sort_key(),
             terms,
             range,
             inline,
@@ -198,29 +190,30 @@ fn merge_shard(
             inline_end,
         }));
     }
-    cursors.sort_by(|left, right| right.terms.term.cmp(&left.terms.term));
+    cursors.sort_by(|left, right| left.compare_terms(right));
 
     let has_positions = get_namespace(shard_number) == Namespace::Words;
     let (mut writer, mut groups) =
         (ShardWriter::new(tables, shard_number), FieldGroups::new(tables));
-    let (mut current, mut occurrences, mut buffer) =
-        (Vec::new(), Vec::new(), FieldGroup::default());
-    // `cursors` descends by term, and `current` has those of the smallest.
-    while let Some(first) = cursors.pop() {
-        current.push(first);
-        while let Some(cursor) = cursors.pop_if(|cursor| cursor.terms.term == current[0].terms.term)
-        {
-            current.push(cursor);
-        }
+    let (mut occurrences, mut buffer) = (Vec::new(), FieldGroup::default());
+    // `cursors` ascends by term, and `current` has those of the smallest.
+    while let Some((first, others)) = cursors.split_first() {
+        let count = 1 + others.iter().take_while(|it| it.compare_terms(first).is_eq()).count();
+        let current = &mut cursors[..count];
         occurrences.clear();
-        for cursor in &mut current {
+        for cursor in &mut *current {
             let inline = cursor.read_inline().iter();
             occurrences
                 .extend(inline.filter(|occurrence| occurrence.ordinal != OrdinalMap::DELETED));
         }
-        occurrences.sort_unstable();
-        if !has_positions {
-            occurrences.dedup();
+        if occurrences.len() > 1 {
+            // The stable sort merges the ascending runs.
+            occurrences.sort_by_key(|it: &Occurrence| {
+                u128::from(it.ordinal) << 64 | u128::from(it.field) << 32 | u128::from(it.position)
+            });
+            if !has_positions {
+                occurrences.dedup();
+            }
         }
         if current.iter().any(|cursor| cursor.has_lists()) {
             groups.add_occurrences(&occurrences, has_positions);
@@ -235,18 +228,22 @@ fn merge_shard(
                     occurrences.extend(groups.iter().flat_map(FieldGroup::iterate_occurrences))
                 });
                 occurrences.sort_unstable();
-                writer.add_term(&current[0].terms.term, &occurrences);
+                writer.add_term(current[0].terms.get_term(), &occurrences);
             } else {
-                writer.add_frequent_term(&current[0].terms.term, &mut groups);
+                writer.add_frequent_term(current[0].terms.get_term(), &mut groups);
             }
         } else {
-            writer.add_term(&current[0].terms.term, &occurrences);
+            writer.add_term(current[0].terms.get_term(), &occurrences);
         }
-        for mut cursor in current.drain(..) {
-            if let Some(postings) = cursor.terms.advance() {
-                cursor.range.postings = postings;
-                let index = cursors.iter().rposition(|other| other.terms.term >= cursor.terms.term);
-                cursors.insert(index.map_or(0, |index| index + 1), cursor);
+        for mut index in (0..count).rev() {
+            if !cursors[index].advance() {
+                cursors.remove(index);
+                continue;
+            }
+            while cursors.get(index + 1).is_some_and(|it| it.compare_terms(&cursors[index]).is_lt())
+            {
+                cursors.swap(index, index + 1);
+                index += 1;
             }
         }
     }

@@ -3,7 +3,9 @@
 //! A record is the length of the term's suffix, the suffix, and three varints: the distance from the
 //! previous record's ordinal, the field and the position.
 
-use lockstep_codec::encoding::{prefetch_line, read_u32, read_varint, write_varint};
+use lockstep_codec::encoding::{
+    append_short_bytes, prefetch_line, read_u32, read_varint, write_varint,
+};
 
 use super::Occurrence;
 
@@ -21,13 +23,14 @@ pub(super) struct RecordWriter {
 }
 
 impl RecordWriter {
-    /// `suffix` has at most 255 bytes. Ordinals must not decrease.
-    #[inline]
-    pub fn append_record(&mut self, suffix: &[u8], occurrence: Occurrence) {
+    /// `term` has 1 to 256 bytes. Ordinals must not decrease.
+    #[inline(always)]
+    pub fn append_record(&mut self, term: &[u8], occurrence: Occurrence) {
         let Occurrence { ordinal, field, position } = occurrence;
         let distance = ordinal - std::mem::replace(&mut self.last_ordinal, ordinal);
-        self.bytes.push(suffix.len() as u8);
-        self.bytes.extend_from_slice(suffix);
+        let start = self.bytes.len();
+        append_short_bytes(&mut self.bytes, term);
+        self.bytes[start] = (term.len() - 1) as u8;
         if distance | field | position < 0x80 {
             self.bytes.extend_from_slice(&[distance as u8, field as u8, position as u8]);
         } else {

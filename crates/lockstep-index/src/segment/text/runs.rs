@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
+use super::dictionary::MAX_TERM_BYTES;
 use super::records::{PADDING_BYTES, RecordWriter, Records};
 use super::section::{SHARD_COUNT, SectionTables, get_shard_number, group_windows, write_section};
 use super::shard_writer::ShardWriter;
@@ -27,17 +28,16 @@ impl RunWriter {
         Self { shard_indexes: Box::new([0; SHARD_COUNT]), shards: Vec::new(), record_count: 0 }
     }
 
-    /// Ordinals must not decrease. `term` has 1 to 256 bytes.
-    #[inline]
+    /// Ordinals must not decrease. `term` is not empty.
+    #[inline(always)]
     pub fn add_occurrence(&mut self, namespace: Namespace, term: &[u8], occurrence: Occurrence) {
-        let (&first_byte, suffix) = term.split_first().expect("no term is empty");
-        let number = get_shard_number(namespace, first_byte);
+        let number = get_shard_number(namespace, term[0]);
         if self.shard_indexes[number] == 0 {
             self.shards.push((number, RecordWriter::default()));
             self.shard_indexes[number] = self.shards.len() as u16;
         }
         let (_, records) = &mut self.shards[usize::from(self.shard_indexes[number] - 1)];
-        records.append_record(&suffix[..suffix.len().min(u8::MAX.into())], occurrence);
+        records.append_record(&term[..term.len().min(MAX_TERM_BYTES)], occurrence);
         self.record_count += 1;
     }
 

@@ -88,6 +88,7 @@ impl InlineFormat {
         );
     }
 
+    #[inline]
     pub fn write_occurrence(self, bytes: &mut Vec<u8>, index: u32, occurrence: Occurrence) {
         let bit_offset = index as usize * self.get_entry_bits();
         let offset = bit_offset / 8;

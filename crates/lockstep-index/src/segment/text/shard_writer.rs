@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::Occurrence;
 use super::dictionary::{NO_COVER, Node, Offsets, write_branch, write_bucket};
+use super::encoding::append_short_bytes;
 use super::field_groups::FieldGroups;
 use super::section::{SectionTables, Shard, get_namespace};
 use super::shard_postings::ShardPostings;
@@ -50,9 +51,10 @@ impl ShardWriter {
     }
 
     /// `suffix` is the term without its first byte. `occurrences` is sorted by ordinal.
+    #[inline]
     pub fn add_term(&mut self, suffix: &[u8], occurrences: &[Occurrence]) {
         if !occurrences.is_empty() {
-            self.term_bytes.extend_from_slice(suffix);
+            append_short_bytes(&mut self.term_bytes, suffix);
             let end = self.postings.write_term(occurrences);
             self.terms.push(Term { text_end: self.term_bytes.len(), end });
         }
