@@ -197,8 +197,10 @@ fn main() -> Result<()> {
         Command::Relevance(options) => block_on(measure_relevance(options)),
         Command::Stress { remote, driver, stress } => block_on(async {
             let driver = Driver::new(Target::new(remote.target), remote.catalog, driver).await?;
-            let (outcomes, report) = run_stress(&driver, remote.catalog.seed, &stress).await?;
-            println!("{outcomes}\n{report}");
+            let (outcomes, price_changes, report) =
+                run_stress(&driver, remote.catalog.seed, &stress).await?;
+            println!("{outcomes}\n{price_changes}\n{report}");
+            ensure!(outcomes.count_failures() == 0, "an extreme request failed");
             ensure!(report.wrong_answers.is_empty(), "an ordinary answer was wrong");
             Ok(())
         }),

@@ -28,7 +28,7 @@ impl Latencies {
         self.0.value_at_quantile(quantile) as f64 / 1000.0
     }
 
-    fn count_slower(&self, limit_ms: u64) -> u64 {
+    pub fn count_slower(&self, limit_ms: u64) -> u64 {
         let values = self.0.iter_recorded();
         let slow_values = values.filter(|value| value.value_iterated_to() > limit_ms * 1000);
         slow_values.map(|value| u64::from(value.count_at_value())).sum()

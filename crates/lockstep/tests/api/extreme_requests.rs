@@ -30,9 +30,10 @@ async fn extreme_requests_end_no_node_and_change_no_ordinary_answer() -> Result<
     };
     let driver = Driver::new(target, catalog, driver_options).await?;
     let options = StressOptions { rate: 20, seconds: 20, max_upload_bytes: 500_000 };
-    let (outcomes, report) = run_stress(&driver, catalog.seed, &options).await?;
+    let (outcomes, _, report) = run_stress(&driver, catalog.seed, &options).await?;
     assert!(report.wrong_answers.is_empty() && report.correct_count > 0, "{report}");
     assert!(outcomes.0.keys().any(|(_, outcome)| outcome == "ok"), "{outcomes}");
+    assert_eq!(outcomes.count_failures(), 0, "{outcomes}");
     let is_running = async |node| cluster.get_client(node).get("/version").await.is_ok();
     assert!(is_running(0).await && is_running(1).await && is_running(2).await);
     cluster.verify_convergence().await

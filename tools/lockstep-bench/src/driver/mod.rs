@@ -5,7 +5,7 @@ mod searches;
 mod updates;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::audit::audit_answer;
 use crate::model::Model;
-use crate::report::Report;
+use crate::report::{Latencies, Report};
 use crate::target::{Engine, Target};
 use crate::tenants::create_tenant_tokens;
 use crate::workload::{Catalog, Mix, Random, Schema};
@@ -67,6 +67,8 @@ pub struct Driver {
     last_update_number: AtomicU64,
     /// The newest acknowledged small task; 0 before the first.
     recent_task_uid: AtomicU64,
+    /// Of all searches since the first call of `copy_search_latencies`.
+    search_latencies: OnceLock<Mutex<Latencies>>,
 }
 
 /// One run's time span and shared results.
@@ -161,7 +163,13 @@ impl Driver {
             indexes,
             last_update_number,
             recent_task_uid: 0.into(),
+            search_latencies: OnceLock::new(),
         }))
+    }
+
+    /// Returns the latencies of the searches since the first call, also during a run.
+    pub fn copy_search_latencies(&self) -> Latencies {
+        self.search_latencies.get_or_init(Mutex::default).lock().clone()
     }
 
     /// This driver's fraction of the total rates.

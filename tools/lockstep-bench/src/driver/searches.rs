@@ -108,6 +108,7 @@ impl SearchThread {
         }
         .await;
         let latency = if response.is_ok() { scheduled_time.elapsed() } else { FAILURE_LATENCY };
+        driver.search_latencies.get().inspect(|latencies| latencies.lock().record(latency));
 
         let ThreadResults { report, deferred } = &mut *self.results.borrow_mut();
         for name in [ALL_SEARCHES, request.kind.into()] {

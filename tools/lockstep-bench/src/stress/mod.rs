@@ -1,6 +1,7 @@
 //! Sends valid but extreme documents, settings, filters and searches beside the ordinary workload.
 //! Each must succeed or be refused with a client error, and the ordinary answers must stay right.
 
+mod probe;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,8 @@ use anyhow::{Result, bail};
 use reqwest::{Method, StatusCode};
 use serde_json::Value;
 
+pub use self::probe::PriceChanges;
+use self::probe::probe_price_changes;
 use self::requests::{ExtremeRequest, Generator};
 use crate::driver::Driver;
 use crate::report::Report;
@@ -20,6 +23,8 @@ use crate::workload::Random;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 const MIN_LOGGED_DURATION: Duration = Duration::from_secs(2);
+/// The outcome of a request that got neither an answer nor a refusal.
+const FAILURE: &str = "FAILED";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -38,6 +43,14 @@ pub struct StressOptions {
 #[derive(Default)]
 pub struct Outcomes(pub BTreeMap<(&'static str, String), (u64, Duration)>);
 
+impl Outcomes {
+    /// Counts the requests that got neither an answer nor a refusal.
+    pub fn count_failures(&self) -> u64 {
+        let failures = self.0.iter().filter(|((_, outcome), _)| outcome == FAILURE);
+        failures.map(|(_, (count, _))| count).sum()
+    }
+}
+
 impl fmt::Display for Outcomes {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|((shape, outcome), (count, longest))| {
@@ -51,20 +64,26 @@ pub async fn run_stress(
     driver: &Arc<Driver>,
     seed: u64,
     options: &StressOptions,
-) -> Result<(Outcomes, Report)> {
+) -> Result<(Outcomes, PriceChanges, Report)> {
     let duration = Duration::from_secs(options.seconds);
     let send_requests = |stream, generate| {
         let random = Random::from_key(&[seed, stream]);
         let generator = Generator { random, max_upload_bytes: options.max_upload_bytes };
         send_extreme_requests(&driver.target, generator, generate, duration)
     };
-    let (mut writes, reads, report) = tokio::try_join!(
+    let (mut writes, reads, price_changes, report) = tokio::try_join!(
         send_requests(0, Generator::generate_write),
         send_requests(1, Generator::generate_read),
+        probe_price_changes(driver, duration),
         driver.run_workload(options.rate.into(), duration),
     )?;
     writes.0.extend(reads.0);
-    Ok((writes, report))
+    Ok((writes, price_changes, report))
+}
+
+fn print_event(event: fmt::Arguments) {
+    let time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    println!("{:.1}: {event}", time.as_secs_f64());
 }
 
 async fn send_extreme_requests(
@@ -81,20 +100,17 @@ async fn send_extreme_requests(
         let (shape, start_time) = (request.shape, Instant::now());
         let description =
             format!("{number} ({shape}, {} bytes) to {}", request.body.len(), request.path);
-        let outcome = match send_request(target, number % target.options.urls.len(), request).await
-        {
-            Ok(outcome) => outcome,
-            Err(error) => bail!("{outcomes}request {description} failed: {error:#}"),
-        };
-        if start_time.elapsed() > MIN_LOGGED_DURATION {
-            let end_time = std::time::UNIX_EPOCH.elapsed()?.as_secs();
-            println!(
-                "{end_time}: request {description} took {:.1?}: {outcome}",
-                start_time.elapsed()
-            );
+        let result = send_request(target, number % target.options.urls.len(), request).await;
+        let outcome = result.unwrap_or_else(|error| {
+            print_event(format_args!("request {description} failed: {error:#}"));
+            FAILURE.into()
+        });
+        let elapsed = start_time.elapsed();
+        if elapsed > MIN_LOGGED_DURATION {
+            print_event(format_args!("request {description} took {elapsed:.1?}: {outcome}"));
         }
         let (count, longest) = outcomes.0.entry((shape, outcome)).or_default();
-        (*count, *longest) = (*count + 1, start_time.elapsed().max(*longest));
+        (*count, *longest) = (*count + 1, elapsed.max(*longest));
     }
     Ok(outcomes)
 }
@@ -103,12 +119,14 @@ async fn send_extreme_requests(
 async fn send_request(target: &Target, node: usize, request: ExtremeRequest) -> Result<String> {
     let builder =
         target.build_request(node, request.method, &request.path).timeout(REQUEST_TIMEOUT);
-    let response = builder.body(request.body).send().await?;
-    let (status, body) = (response.status(), response.bytes().await?);
+    let mut response = builder.body(request.body).send().await?;
+    let status = response.status();
     if status == StatusCode::OK {
+        // Joining hundreds of megabytes would block the thread that times the price changes.
+        while response.chunk().await?.is_some() {}
         return Ok("ok".into());
     }
-    let mut reply: Value = serde_json::from_slice(&body)?;
+    let mut reply: Value = serde_json::from_slice(&response.bytes().await?)?;
     if status == StatusCode::ACCEPTED {
         let (path, deadline) =
             (format!("/tasks/{}", reply["taskUid"]), Instant::now() + REQUEST_TIMEOUT);
