@@ -3,6 +3,15 @@
 //! A stack lists its layers oldest first, and the newest layer that has a key wins. Sizes decrease
 //! geometrically, so a lookup probes few layers and most updates copy only small ones.
 
+/// The entries of a price list are smaller than this.
+const BYTES_PER_ENTRY: usize = 96;
+
+/// The length that a policy should see for `entry_count` entries of `size_bytes` in all. A few large
+/// entries cost as much to copy as many small ones.
+pub(crate) fn weigh_entries(entry_count: usize, size_bytes: usize) -> usize {
+    entry_count.max(size_bytes / BYTES_PER_ENTRY)
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct LayerPolicy {
     /// A layer merges with the newer ones unless it is this many times larger than their sum. A

@@ -7,7 +7,7 @@
 //! it a few threads with a nice value: each of those can take most of a core from searches.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -80,7 +80,7 @@ impl PoolThreads {
     }
 
     pub fn create_pool(self, name: &'static str) -> io::Result<ThreadPool> {
-        build_pool(name, self, None)
+        build_pool(name, self, None, CpuClocks::default())
     }
 }
 
@@ -98,6 +98,7 @@ fn build_pool(
     name: &'static str,
     PoolThreads { count, priority }: PoolThreads,
     reserve: Option<(&ReserveWorkers, usize)>,
+    clocks: CpuClocks,
 ) -> io::Result<ThreadPool> {
     let spawn_worker = |worker: ThreadBuilder| {
         if let Some((reserve, _)) = reserve.filter(|_| worker.index() >= count) {
@@ -119,6 +120,7 @@ fn build_pool(
     };
     ThreadPoolBuilder::new()
         .num_threads(count + reserve.map_or(0, |(_, reserve_count)| reserve_count))
+        .start_handler(move |_| clocks.add_current_thread())
         .spawn_handler(spawn_worker)
         .build()
         .map_err(io::Error::other)
@@ -136,12 +138,51 @@ pub(crate) fn create_nice_pool(name: &'static str, thread_count: usize) -> io::R
     PoolThreads::new(thread_count, Priority::Nice).create_pool(name)
 }
 
+/// Like `create_nice_pool`, with the clocks of its threads.
+pub(crate) fn create_observed_nice_pool(
+    name: &'static str,
+    thread_count: usize,
+) -> io::Result<(ThreadPool, CpuClocks)> {
+    let (threads, clocks) = (PoolThreads::new(thread_count, Priority::Nice), CpuClocks::default());
+    Ok((build_pool(name, threads, None, clocks.clone())?, clocks))
+}
+
+/// The CPU time clocks of a pool's threads, which tell a slow job from a starved one.
+#[derive(Clone, Default)]
+pub(crate) struct CpuClocks(Arc<Mutex<Vec<libc::clockid_t>>>);
+
+impl CpuClocks {
+    fn add_current_thread(&self) {
+        #[cfg(target_os = "linux")]
+        {
+            let mut clock = 0;
+            // SAFETY: the thread is running, and the call only writes `clock`.
+            if unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) } == 0 {
+                self.0.lock().push(clock);
+            }
+        }
+    }
+
+    /// Returns the CPU time of the threads that have not ended.
+    pub fn read_sum(&self) -> Duration {
+        let read_clock = |&clock: &libc::clockid_t| {
+            let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+            // SAFETY: the call only writes `time`, and fails for the clock of an ended thread.
+            let is_valid = unsafe { libc::clock_gettime(clock, &mut time) } == 0;
+            is_valid.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+        };
+        self.0.lock().iter().filter_map(read_clock).sum()
+    }
+}
+
 /// Workers of a background pool that are not started yet. They give the pool's job the priority
 /// of a thread that waits for it.
 #[derive(Default)]
 pub(crate) struct ReserveWorkers {
     workers: Mutex<Vec<ThreadBuilder>>,
     is_awaited: AtomicBool,
+    /// Those of all workers of the pool.
+    pub clocks: CpuClocks,
 }
 
 impl ReserveWorkers {
@@ -157,7 +198,8 @@ impl ReserveWorkers {
         let is_awaited = || self.is_awaited.load(Ordering::Relaxed);
         let threads =
             PoolThreads::wait_for_spare_time(thread_count, spare_time_timeout, is_awaited);
-        let pool = build_pool(name, threads, Some((self, resolve_thread_count(thread_count))))?;
+        let reserve = Some((self, resolve_thread_count(thread_count)));
+        let pool = build_pool(name, threads, reserve, self.clocks.clone())?;
         let result = pool.install(job);
         self.workers.lock().clear();
         Ok(result)

@@ -10,6 +10,9 @@ use twox_hash::XxHash3_128;
 use crate::segment::hash_document_id;
 use crate::{SegmentView, extract_document_id, iterate_fields, unescape_string};
 
+/// Class `n` has the documents of at least `2^n` and fewer than `2^(n + 1)` bytes.
+const SIZE_CLASS_COUNT: usize = 32;
+
 /// The three sums wrap, and are the documents' part of the state digest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Totals {
@@ -21,6 +24,8 @@ pub(crate) struct Totals {
     /// The sum of the hashes of the version stamps, each seeded with its id.
     pub stamp_sum: u128,
     pub document_bytes: u64,
+    /// The number of documents in each size class.
+    size_class_counts: [u64; SIZE_CLASS_COUNT],
     /// The number of documents that have each top-level field.
     pub field_counts: Arc<BTreeMap<String, u64>>,
 }
@@ -50,6 +55,16 @@ impl Totals {
         totals
     }
 
+    /// Estimates the JSON of the `count` largest documents, within a factor of 1.5.
+    pub fn estimate_largest_documents_bytes(&self, mut count: u64) -> u64 {
+        let take_class = |(class, &class_count): (usize, &u64)| {
+            let taken_count = class_count.min(count);
+            count -= taken_count;
+            (taken_count << class) * 3 / 2
+        };
+        self.size_class_counts.iter().enumerate().rev().map(take_class).sum()
+    }
+
     /// The sequences of the insertions in `delta` are relative to `first_sequence`.
     pub fn apply_delta(&mut self, delta: &TotalsDelta, first_sequence: u64) {
         add_product(&mut self.hash_sum, delta.hash_sum, 1);
@@ -57,6 +72,9 @@ impl Totals {
         add_product(&mut self.order_sum, delta.order_sum, 1);
         add_product(&mut self.order_sum, delta.inserted_id_sum, first_sequence as i64);
         self.document_bytes = self.document_bytes.wrapping_add_signed(delta.document_bytes);
+        for (count, change) in self.size_class_counts.iter_mut().zip(delta.size_class_counts) {
+            *count = count.wrapping_add_signed(change);
+        }
         for (key, &change) in delta.field_counts.iter().filter(|(_, change)| **change != 0) {
             let counts = Arc::make_mut(&mut self.field_counts);
             let name = unescape_string(key);
@@ -80,6 +98,7 @@ pub(crate) struct TotalsDelta {
     inserted_id_sum: u128,
     stamp_sum: u128,
     document_bytes: i64,
+    size_class_counts: [i64; SIZE_CLASS_COUNT],
     /// By escaped key.
     field_counts: IndexMap<String, i64>,
     /// Documents tend to list their fields in one order, which saves most hash lookups.
@@ -97,6 +116,7 @@ impl TotalsDelta {
     pub fn count_content(&mut self, document: &str, sign: i64) {
         add_product(&mut self.hash_sum, XxHash3_128::oneshot(document.as_bytes()), sign);
         self.document_bytes += sign * document.len() as i64;
+        self.size_class_counts[(document.len() as u32 | 1).ilog2() as usize] += sign;
     }
 
     pub fn count_sequence(&mut self, id_hash: u64, sequence: u64, sign: i64) {
@@ -136,6 +156,9 @@ impl TotalsDelta {
         add_product(&mut self.inserted_id_sum, other.inserted_id_sum, sign);
         add_product(&mut self.stamp_sum, other.stamp_sum, sign);
         self.document_bytes += sign * other.document_bytes;
+        for (count, change) in self.size_class_counts.iter_mut().zip(other.size_class_counts) {
+            *count += sign * change;
+        }
         other.field_counts.iter().for_each(|(key, &change)| self.count_field(key, sign * change));
     }
 }

@@ -19,7 +19,7 @@ pub use download::Downloads;
 pub use error::{catch_failures, create_corruption_error, is_corruption, raise_corruption};
 pub use files::{FileStore, StoredFile};
 pub use limits::StorageLimits;
-pub use scratch::{SpilledFile, spill_bytes};
+pub use scratch::{SpilledBytes, SpilledFile, spill_bytes, write_spilled};
 pub use section::{
     CancellationCheck, Section, SectionLocation, SectionWriter, pack_sections, read_footer,
 };

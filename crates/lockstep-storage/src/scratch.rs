@@ -1,6 +1,6 @@
 //! Files for large derived data, which the kernel can evict and a restart rebuilds.
 
-use std::io;
+use std::io::{self, Write};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
@@ -8,8 +8,7 @@ use bytes::Bytes;
 use lockstep_runtime::{MutableBytes, OpenMode};
 
 use crate::content::write_back_in_steps;
-use crate::writer::FileWriter;
-use crate::{FileStore, StoredFile, is_corruption};
+use crate::{FileStore, SectionWriter, StoredFile, is_corruption};
 
 /// Scratch space is on the heap up to this many times the size of the largest heap section.
 const HEAP_SCRATCH_FACTOR: usize = 64;
@@ -31,28 +30,43 @@ impl SpilledFile {
     }
 }
 
+/// Derived data, with the file that it is mapped from unless it is on the heap.
+pub type SpilledBytes = (Bytes, Option<Arc<SpilledFile>>);
+
 /// Moves `bytes` to a mapped file, unless they are few or cannot be written.
-pub fn spill_bytes(store: &FileStore, bytes: Vec<u8>) -> (Bytes, Option<Arc<SpilledFile>>) {
-    if bytes.len() > store.limits.max_heap_section_bytes {
-        match write_file(store, &bytes) {
-            Ok(file) => {
-                let mapped = file.get_bytes(0..bytes.len()).expect("the file has these bytes");
-                return (mapped, Some(Arc::new(SpilledFile { store: store.clone(), file })));
-            }
-            Err(error) => tracing::warn!(%error, "cannot move derived index data to a file"),
-        }
-    }
-    (bytes.into_boxed_slice().into(), None)
+pub fn spill_bytes(store: &FileStore, bytes: Vec<u8>) -> SpilledBytes {
+    write_spilled(store, |sink| sink.write_all(&bytes)).0
 }
 
-fn write_file(store: &FileStore, bytes: &[u8]) -> io::Result<Arc<StoredFile>> {
-    let mut writer = FileWriter::create(store, bytes.len() as u64)?;
-    writer.append_bytes(bytes)?;
-    let file = writer.finish()?;
+/// Streams the output of `write` to a mapped file, unless it is small. If that fails, `write` is
+/// repeated into the heap, and must then succeed.
+pub fn write_spilled<T>(
+    store: &FileStore,
+    write: impl Fn(&mut dyn Write) -> io::Result<T>,
+) -> (SpilledBytes, T) {
+    write_file(store, &write).unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot move derived index data to a file");
+        let mut bytes = Vec::new();
+        let result = write(&mut bytes).expect("a Vec accepts every write");
+        ((bytes.into_boxed_slice().into(), None), result)
+    })
+}
+
+fn write_file<T>(
+    store: &FileStore,
+    write: impl Fn(&mut dyn Write) -> io::Result<T>,
+) -> io::Result<(SpilledBytes, T)> {
+    let mut writer = SectionWriter::new(store, &|| false);
+    let result = write(&mut writer)?;
+    let section = writer.finish()?;
+    let Some(file) = section.mapped_file.clone() else {
+        return Ok(((section.bytes.clone(), None), result));
+    };
     // A later, failed writeback would lose pages without an error.
     let handle = store.disk().open_file(&store.get_path(file.id.hash), OpenMode::Read)?;
     write_back_in_steps(&*handle, 0..file.id.size_bytes)?;
-    Ok(file)
+    let file = Arc::new(SpilledFile { store: store.clone(), file });
+    Ok(((section.bytes.clone(), Some(file)), result))
 }
 
 /// Bytes that are aligned like `u64`.

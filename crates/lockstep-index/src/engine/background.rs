@@ -62,7 +62,7 @@ impl BackgroundThreads {
         for class in large_classes.into_iter().chain([MergeClass::create_small()?]) {
             let mut worker = MergeWorker::new(class);
             background.spawn_loop("index-merge", MERGE_POLL_INTERVAL, move |components| {
-                worker.run_next_merge(&components.merges, &components.preparer.cache)
+                worker.run_next_merge(&components.merges)
             })?;
         }
         Ok(background)

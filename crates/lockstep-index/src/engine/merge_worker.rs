@@ -11,7 +11,6 @@ use lockstep_types::EngineError;
 use rayon::ThreadPool;
 
 use super::maintenance::SPARE_TIME_TIMEOUT;
-use super::preparations::{PREPARATION_LIFETIME, PreparationCache};
 use crate::catch_failures;
 use crate::merge::{MergeJob, MergeOutputs, MergeScheduler};
 use crate::priority::{PoolThreads, create_nice_pool, has_spare_cpu_time};
@@ -26,10 +25,7 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 
 const STARVATION_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
-const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-/// A finished merge also waits for the preparations that begin within this time.
-const PREPARATION_GRACE_PERIOD: Duration = Duration::from_secs(2);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The merges that a worker runs.
 pub(super) enum MergeClass {
@@ -61,7 +57,6 @@ impl MergeWorker {
     pub fn run_next_merge(
         &mut self,
         scheduler: &MergeScheduler,
-        preparations: &PreparationCache,
     ) -> Result<bool, EngineError> {
         let accepts = |merge: &PendingMerge, size_bytes| match &self.class {
             _ if Instant::now() < self.retry_time => false,
@@ -78,11 +73,7 @@ impl MergeWorker {
         let result = catch_failures(|| {
             let outputs = match &self.class {
                 MergeClass::Small(pool) => pool.install(|| job.build_outputs(&|| false))?,
-                MergeClass::Large { .. } => {
-                    let outputs = build_in_spare_time(&job)?;
-                    wait_for_preparations(&job, preparations);
-                    outputs
-                }
+                MergeClass::Large { .. } => build_in_spare_time(&job)?,
             };
             job.install_outputs(outputs)
         });
@@ -155,20 +146,6 @@ impl StarvationWatchdog {
     }
 }
 
-/// A merge moves documents, and a prepared write redoes the moved ones when it is applied.
-/// A prepared settings change reindexes the whole merged segment, so the wait must not end earlier
-/// than the preparation does.
-fn wait_for_preparations(job: &MergeJob, preparations: &PreparationCache) {
-    let start = Instant::now();
-    while start.elapsed() < PREPARATION_LIFETIME
-        && !job.is_awaited()
-        && let Some(uid) = job.find_index_uid()
-        && preparations.has_preparation_since(&uid, start + PREPARATION_GRACE_PERIOD)
-    {
-        thread::sleep(PREPARATION_POLL_INTERVAL);
-    }
-}
-
 /// Runs merges on `pool` until none is pending.
 pub(super) fn run_pending_merges(
     scheduler: &MergeScheduler,
@@ -186,7 +163,7 @@ pub(super) fn run_pending_merges(
                 let message = "the pending merges lack memory or disk space";
                 return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
             }
-            thread::sleep(PREPARATION_POLL_INTERVAL);
+            thread::sleep(DRAIN_POLL_INTERVAL);
             continue;
         };
         let result = pool.install(|| job.build_outputs(&|| false)).and_then(|outputs| {

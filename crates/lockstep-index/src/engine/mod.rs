@@ -23,7 +23,7 @@ use rayon::ThreadPool;
 use self::background::BackgroundThreads;
 use self::preparer::{MAX_SPARE_TIME_TIMEOUT, Preparer};
 use crate::checkpoint::{Checkpointer, Scrubber};
-use crate::merge::MergeScheduler;
+use crate::merge::{MergeScheduler, SegmentPins};
 use crate::priority::{PoolThreads, create_foreground_pool};
 use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
@@ -96,10 +96,11 @@ impl Engine {
     ) -> Result<Self, EngineError> {
         let files = FileStore::open(disk, directory, options.storage_limits)?;
         let publisher = Arc::<VersionPublisher>::default();
+        let (pins, budget) = (SegmentPins::default(), options.memory_budget.clone());
         let components = Arc::new(Components {
             checkpointer: Checkpointer::new(files.clone(), publisher.clone()),
-            preparer: Preparer::new(&files, publisher.clone(), options.indexing_thread_count)?,
-            merges: MergeScheduler::new(&files, publisher.clone(), options.memory_budget.clone()),
+            preparer: Preparer::new(&files, publisher.clone(), pins.clone(), options.indexing_thread_count)?,
+            merges: MergeScheduler::new(&files, publisher.clone(), pins, budget),
             suspected_corruption: Mutex::default(),
             files,
             publisher,
@@ -207,7 +208,7 @@ impl Engine {
         let has_version_1_rules = batch.engine_version == migration::ENGINE_VERSION;
         let mut outcomes = Vec::with_capacity(batch.tasks.len());
         for task in &batch.tasks {
-            let preparation = preparer.cache.take_preparation(task);
+            let preparation = preparer.take_preparation(task);
             let is_small = is_small_task(&version, task);
             let applier = TaskApplier {
                 files,

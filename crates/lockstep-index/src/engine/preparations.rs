@@ -7,23 +7,35 @@ use std::time::{Duration, Instant};
 use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
-use crate::priority::ReserveWorkers;
+use crate::merge::SegmentPin;
+use crate::priority::{CpuClocks, ReserveWorkers};
 use crate::update::{MIN_BULK_INPUT_BYTES, Preparation};
 
 /// A preparation that is neither applied nor discarded is dropped after this time.
-pub(super) const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);
+const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);
 
-/// Longest wait of a batch for the preparation of a task below the bulk size.
-const MEDIUM_PREPARATION_TIMEOUT: Duration = Duration::from_millis(20);
+/// A batch waits in steps of this length for a preparation. It gives up after one step without
+/// progress, unless the task has the bulk size.
+const WAIT_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A batch waits for a bulk preparation for as long as indexing its input at this rate takes.
+/// A step has progress if the preparation's threads use this much CPU time in it.
+const MIN_PROGRESS_CPU_TIME: Duration = Duration::from_millis(8);
+
+/// A bulk preparation may be without progress for as long as indexing its input at this rate takes.
 const MIN_PREPARATION_BYTES_PER_SECOND: f64 = 20e6;
 
+/// An estimate of the time that a batch takes for `input_bytes` without a preparation.
+pub(super) fn estimate_duration(input_bytes: u64) -> Duration {
+    Duration::from_secs_f64(input_bytes as f64 / MIN_PREPARATION_BYTES_PER_SECOND)
+}
+
 #[derive(Default)]
-struct Slot {
+pub(super) struct Slot {
     /// Locked while the preparation runs.
     preparation: Mutex<Option<Arc<Preparation>>>,
-    reserve: ReserveWorkers,
+    pub reserve: ReserveWorkers,
+    /// The segments that the preparation has read, until a batch takes it.
+    pub pin: Mutex<Option<SegmentPin>>,
 }
 
 struct Entry {
@@ -52,7 +64,7 @@ impl PreparationCache {
         input_bytes: u64,
         queue_lock: Option<&Mutex<()>>,
         is_valid: impl FnOnce(&Preparation) -> bool,
-        prepare: impl FnOnce(&ReserveWorkers) -> io::Result<Option<Preparation>>,
+        prepare: impl FnOnce(&Slot) -> io::Result<Option<Preparation>>,
     ) -> io::Result<()> {
         let mut entries = self.entries.lock();
         let position = find_entry(&entries, operation, payload_hash).unwrap_or_else(|| {
@@ -74,29 +86,43 @@ impl PreparationCache {
         if is_needed && !preparation.as_deref().is_some_and(is_valid) {
             // Frees the memory of an invalid preparation first.
             *preparation = None;
-            *preparation = prepare(&slot.reserve)?.map(Arc::new);
+            *slot.pin.lock() = None;
+            let result = prepare(&slot).inspect_err(|_| *slot.pin.lock() = None);
+            *preparation = result?.map(Arc::new);
         }
         Ok(())
     }
 
-    /// Removes the preparation of `task`. If it is still running, the caller lends it its
-    /// priority, and waits about as long as repeating the work would take.
-    pub fn take_preparation(&self, task: &TaskInput) -> Option<Arc<Preparation>> {
+    /// Removes the preparation of `task`. If it is still running, the caller lends it its priority,
+    /// and waits while it makes progress: repeating it would take longer, and twice the memory.
+    /// `shared_clocks` are those of the pool that runs the preparations without one of their own.
+    pub fn take_preparation(
+        &self,
+        task: &TaskInput,
+        shared_clocks: &CpuClocks,
+    ) -> Option<Arc<Preparation>> {
         let mut entries = self.entries.lock();
         let position = find_entry(&entries, task.operation.as_ref()?, task.payload.as_ref()?.hash)?;
         let Entry { slot, input_bytes, .. } = entries.swap_remove(position);
         drop(entries);
-        let deadline = Instant::now()
-            + Duration::from_secs_f64(input_bytes as f64 / MIN_PREPARATION_BYTES_PER_SECOND);
+        let mut stall_budget =
+            if input_bytes < MIN_BULK_INPUT_BYTES { Duration::ZERO } else { estimate_duration(input_bytes) };
+        let read_cpu_time = || slot.reserve.clocks.read_sum() + shared_clocks.read_sum();
         let preparation = loop {
-            match slot.preparation.try_lock_for(MEDIUM_PREPARATION_TIMEOUT) {
-                Some(preparation) => break preparation.clone(),
-                None if input_bytes < MIN_BULK_INPUT_BYTES || Instant::now() > deadline => {
-                    break None;
-                }
-                None => slot.reserve.start_workers(),
+            if let Some(preparation) = slot.preparation.try_lock() {
+                break preparation.clone();
             }
+            let cpu_time = read_cpu_time();
+            if let Some(preparation) = slot.preparation.try_lock_for(WAIT_INTERVAL) {
+                break preparation.clone();
+            }
+            if read_cpu_time() < cpu_time + MIN_PROGRESS_CPU_TIME {
+                let Some(rest) = stall_budget.checked_sub(WAIT_INTERVAL) else { break None };
+                stall_budget = rest;
+            }
+            slot.reserve.start_workers();
         };
+        *slot.pin.lock() = None;
         self.used_slots.lock().push(slot);
         preparation
     }
@@ -118,14 +144,6 @@ impl PreparationCache {
             }
         }
         Ok(())
-    }
-
-    /// Whether a task for the index was being prepared at `time` and is not yet applied.
-    pub fn has_preparation_since(&self, index_uid: &str, time: Instant) -> bool {
-        let entries = self.entries.lock();
-        entries
-            .iter()
-            .any(|entry| entry.operation.index_uid() == Some(index_uid) && entry.created_at <= time)
     }
 
     pub fn discard_payload(&self, payload_hash: Digest) {

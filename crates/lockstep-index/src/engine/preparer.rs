@@ -2,14 +2,16 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use lockstep_types::{IndexOperation, VerifiedPayload};
+use lockstep_types::{IndexOperation, TaskInput, VerifiedPayload};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 
-use super::preparations::PreparationCache;
-use crate::priority::create_nice_pool;
+use super::preparations::{PreparationCache, Slot, estimate_duration};
+use crate::Version;
+use crate::merge::{MIN_SLOW_PREPARATION_DURATION, SegmentPin, SegmentPins};
+use crate::priority::{CpuClocks, create_observed_nice_pool};
 use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
 use crate::update::{
@@ -37,9 +39,11 @@ pub(super) struct Preparer {
     /// A preparation takes the disk space that its task needs, and fails if too little would remain.
     files: FileStore,
     publisher: Arc<VersionPublisher>,
+    pins: SegmentPins,
     thread_count: usize,
     /// Runs small preparations and all rebases, which must outpace the batches.
     nice_pool: ThreadPool,
+    nice_pool_clocks: CpuClocks,
     bulk_preparation_lock: Mutex<()>,
     /// One is held by each preparation of a smaller payload that runs on a background pool.
     medium_preparation_locks: [Mutex<()>; MAX_BACKGROUND_MEDIUM_PREPARATIONS],
@@ -49,14 +53,18 @@ impl Preparer {
     pub fn new(
         files: &FileStore,
         publisher: Arc<VersionPublisher>,
+        pins: SegmentPins,
         thread_count: usize,
     ) -> io::Result<Self> {
+        let (nice_pool, nice_pool_clocks) = create_observed_nice_pool("index-prepare", thread_count)?;
         Ok(Self {
             cache: PreparationCache::default(),
             files: files.with_headroom(),
             publisher,
             thread_count,
-            nice_pool: create_nice_pool("index-prepare", thread_count)?,
+            pins,
+            nice_pool,
+            nice_pool_clocks,
             bulk_preparation_lock: Mutex::default(),
             medium_preparation_locks: Default::default(),
         })
@@ -70,10 +78,6 @@ impl Preparer {
         let Self { files, cache, nice_pool, .. } = self;
         let is_bulk_payload = (*payload.bytes).as_ref().len() as u64 >= MIN_BULK_INPUT_BYTES;
         let queue_lock = is_bulk_payload.then_some(&self.bulk_preparation_lock);
-        let prepare = || match self.publisher.get_version() {
-            Some(version) => prepare_task(files, &version, operation, payload),
-            None => Ok(None),
-        };
         let input_bytes = self
             .publisher
             .get_version()
@@ -82,30 +86,60 @@ impl Preparer {
             let version = self.publisher.get_version().unwrap_or_default();
             preparation.is_valid_for(&get_target_index(&version, operation))
         };
-        cache.prepare_once(operation, payload.hash, input_bytes, queue_lock, is_valid, |reserve| {
+        cache.prepare_once(operation, payload.hash, input_bytes, queue_lock, is_valid, |slot| {
+            let prepare = || {
+                let Some(version) = self.pin_index(slot, operation, input_bytes) else { return Ok(None) };
+                prepare_task(files, &version, operation, payload)
+            };
             let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)
                 .contains(&input_bytes)
                 .then(|| self.medium_preparation_locks.iter().find_map(Mutex::try_lock));
+            let start = Instant::now();
             let preparation =
                 if input_bytes < MIN_BACKGROUND_INPUT_BYTES || matches!(medium_guard, Some(None)) {
                     nice_pool.install(prepare)?
                 } else {
                     let timeout = compute_spare_time_timeout(input_bytes);
-                    reserve.run_job("index-prepare", self.thread_count, timeout, prepare)??
+                    slot.reserve.run_job("index-prepare", self.thread_count, timeout, prepare)??
                 };
-            let catch_up = |(preparation, uid)| self.catch_up_preparation(uid, preparation);
-            preparation.zip(operation.index_uid()).map(catch_up).transpose()
+            let is_slow = start.elapsed() >= MIN_SLOW_PREPARATION_DURATION;
+            let catch_up = |(preparation, uid)| self.catch_up_preparation(uid, preparation, is_slow);
+            let result = preparation.zip(operation.index_uid()).map(catch_up).transpose();
+            slot.pin.lock().iter().for_each(SegmentPin::record_finish);
+            result
         })
     }
 
-    /// Catches up with the tasks that were applied while `preparation` was built.
+    /// Returns the version to prepare `operation` against, and pins the segments of its index.
+    fn pin_index(
+        &self,
+        slot: &Slot,
+        operation: &IndexOperation,
+        input_bytes: u64,
+    ) -> Option<Arc<Version>> {
+        let index = get_target_index(&*self.publisher.get_version()?, operation);
+        self.pins.wait_for_finished_merges(index.segments(), estimate_duration(input_bytes));
+        let version = self.publisher.get_version()?;
+        let index = get_target_index(&version, operation);
+        *slot.pin.lock() = Some(self.pins.pin_segments(index.segments(), input_bytes));
+        Some(version)
+    }
+
+    pub fn take_preparation(&self, task: &TaskInput) -> Option<Arc<Preparation>> {
+        self.cache.take_preparation(task, &self.nice_pool_clocks)
+    }
+
+    /// Catches up with the tasks that were applied while `preparation` was built. A slow one also
+    /// catches up with few changes, since a merge may have moved documents before it counted as slow.
     fn catch_up_preparation(
         &self,
         index_uid: &str,
         mut preparation: Preparation,
+        is_slow: bool,
     ) -> io::Result<Preparation> {
-        for _ in 0..MAX_REFRESH_COUNT {
-            match self.refresh_preparation(index_uid, &preparation, MIN_REFRESH_CHANGE_COUNT)? {
+        for round in 0..MAX_REFRESH_COUNT {
+            let min_change_count = if is_slow && round == 0 { 1 } else { MIN_REFRESH_CHANGE_COUNT };
+            match self.refresh_preparation(index_uid, &preparation, min_change_count)? {
                 Some(refreshed) => preparation = refreshed,
                 None => break,
             }

@@ -2,9 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use super::output::{MergedSegment, partition_inputs};
+use super::pins::{POLL_INTERVAL, PinStrength};
 use super::policy::{MAX_SUPERSEDED_COUNT, pin_merge_inputs};
 use super::scheduler::MergeClaim;
 use crate::publisher::release_after_readers;
@@ -16,6 +18,9 @@ use crate::{IndexView, SegmentView, Version};
 /// A merge is installed once it lacks at most this many patches, or after this many attempts.
 const MAX_LOCKED_PATCH_COUNT: usize = 1024;
 const MAX_CATCH_UP_COUNT: usize = 8;
+
+/// After this time a large merge waits only for large preparations, between which there are gaps.
+const SMALL_PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct MergeJob<'a> {
     claim: MergeClaim<'a>,
@@ -61,20 +66,21 @@ impl<'a> MergeJob<'a> {
             .find_map(|input| Some(index.find_segment(input)?.metadata.group))
     }
 
-    /// The current uid of the index, or `None` if the merge is cancelled.
-    pub fn find_index_uid(&self) -> Option<String> {
-        let scheduler = self.claim.scheduler;
-        let version = scheduler.publisher.get_version().filter(|_| !scheduler.is_stopping())?;
-        self.find_index(&version).map(|(uid, _)| uid.clone())
-    }
-
     pub fn is_cancelled(&self) -> bool {
-        self.find_index_uid().is_none()
+        let scheduler = self.claim.scheduler;
+        let version = scheduler.publisher.get_version().filter(|_| !scheduler.is_stopping());
+        version.is_none_or(|version| self.find_index(&version).is_none())
     }
 
-    /// Whether a caller waits for all merges.
-    pub fn is_awaited(&self) -> bool {
-        self.claim.scheduler.drain_lock.is_locked()
+    /// Whether a preparation holds back this merge, whose outputs were complete at `finish_time`.
+    fn is_pinned(&self, finish_time: Instant) -> bool {
+        let MergeClaim { scheduler, merge, input, .. } = &self.claim;
+        let min_strength = match merge.is_large() {
+            false => PinStrength::Slow,
+            true if finish_time.elapsed() < SMALL_PREPARATION_TIMEOUT => PinStrength::Quick,
+            true => PinStrength::Large,
+        };
+        !scheduler.drain_lock.is_locked() && scheduler.pins.is_pinned(&input.segments, min_strength)
     }
 
     /// Runs on the current rayon pool, and fails once the merge is cancelled or `is_abandoned`.
@@ -117,10 +123,13 @@ impl<'a> MergeJob<'a> {
         outputs.collect::<io::Result<_>>().map(MergeOutputs)
     }
 
-    /// Publishes `outputs`, unless the merge has become obsolete.
+    /// Publishes `outputs`, unless the merge has become obsolete. If a preparation has pinned an
+    /// input, a large merge waits, and a small one is repeated later.
     pub fn install_outputs(&mut self, MergeOutputs(mut outputs): MergeOutputs) -> io::Result<()> {
         let MergeClaim { scheduler, merge, input, .. } = &self.claim;
         let builder = SegmentBuilder::new(&scheduler.files, input);
+        let _finished = scheduler.pins.announce_finished_merge(&input.segments);
+        let finish_time = Instant::now();
         // Catching up without the lock leaves only the changes made meanwhile for the locked pass.
         let mut catch_up_count = 0;
         // The queued fold, and the outputs as of the task that planned it.
@@ -129,6 +138,17 @@ impl<'a> MergeJob<'a> {
             let update = scheduler.publisher.begin_update()?;
             let Some((uid, index)) = self.find_index(&update.base) else { return Ok(()) };
             let (uid, index) = (uid.clone(), index.clone());
+            if self.is_pinned(finish_time) {
+                drop((update, index));
+                while merge.is_large() && self.is_pinned(finish_time) && !self.is_cancelled() {
+                    thread::sleep(POLL_INTERVAL);
+                }
+                if !merge.is_large() || self.is_cancelled() {
+                    return Ok(());
+                }
+                catch_up_count = 0;
+                continue;
+            }
             let group = self.find_group(&index).expect("a valid merge has an input");
             let is_current = Arc::ptr_eq(&index.pending_merges[&group], merge);
             let queued = index.queued_folds.get(&group).filter(|_| is_current);
@@ -162,7 +182,7 @@ impl<'a> MergeJob<'a> {
             output.catch_up(builder, &index.segments)?;
             output.install(&mut index);
         }
-        index.pending_merges.retain(|_, other| !Arc::ptr_eq(other, merge));
+        index.pending_merges.retain(|_, other| self.claim.is_partial || !Arc::ptr_eq(other, merge));
         pin_merge_inputs(&mut index, group);
         if let Some((fold, inputs)) = fold {
             let fold = PendingMerge {

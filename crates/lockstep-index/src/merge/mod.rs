@@ -8,10 +8,12 @@
 mod crash_counter;
 mod job;
 mod output;
+mod pins;
 mod policy;
 mod scheduler;
 
 pub(crate) use job::{MergeJob, MergeOutputs};
+pub(crate) use pins::{MIN_SLOW_PREPARATION_DURATION, SegmentPin, SegmentPins};
 pub use policy::MergePolicy;
 pub(crate) use policy::{
     DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT, pin_merge_inputs, plan_merges,

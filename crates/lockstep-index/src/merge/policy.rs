@@ -32,6 +32,10 @@ const EXCLUDED_TAIL_RATIO: u64 = 2 * SMALL_GROUP_SIZE_RATIO;
 /// Lowers `tail_document_count` for large documents, since every write rewrites the tail.
 const MAX_TAIL_BYTES: u64 = 2 << 20;
 
+/// A merge of segments above this size is large, however few their documents are. Ordinary small
+/// merges stay far below it, so it does not make replicas differ in which merges are large.
+const MAX_SMALL_MERGE_SEGMENT_BYTES: u64 = 24 << 20;
+
 /// A large merge completes although a later plan replaces it, if this many before it did not.
 pub(super) const MAX_SUPERSEDED_COUNT: u32 = 3;
 
@@ -165,9 +169,12 @@ fn replace_pending_merges(
     let superseded = index.pending_merges.extract_if(.., |group, _| groups.contains(group));
     let superseded_counts =
         superseded.map(|(_, merge)| merge.superseded_count + u32::from(merge.is_large()));
+    let superseded_count = superseded_counts.max().unwrap_or(0);
+    let inputs = index.get_group_segments(groups[0]);
+    let input_bytes: u64 = inputs.iter().map(SegmentView::get_size_bytes).sum();
     let merge = PendingMerge {
-        superseded_count: superseded_counts.max().unwrap_or(0),
-        pinned_inputs: is_large.then(|| index.get_group_segments(groups[0])),
+        superseded_count,
+        pinned_inputs: (is_large || input_bytes > MAX_SMALL_MERGE_SEGMENT_BYTES).then_some(inputs),
         dictionary: index.dictionary.clone(),
         is_fold,
     };

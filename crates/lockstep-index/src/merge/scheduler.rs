@@ -1,5 +1,6 @@
 //! Decides when this replica runs each pending merge.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -8,6 +9,7 @@ use lockstep_types::{MemoryBudget, MemoryReservation};
 use parking_lot::Mutex;
 
 use super::crash_counter::CrashCounter;
+use super::pins::{PinStrength, SegmentPins};
 use crate::publisher::VersionPublisher;
 use crate::segment::{GroupId, estimate_merge_heap};
 use crate::storage::FileStore;
@@ -33,6 +35,7 @@ pub(crate) struct MergeScheduler {
     pub(super) files: FileStore,
     pub(super) publisher: Arc<VersionPublisher>,
     pub(super) crashes: CrashCounter,
+    pub(super) pins: SegmentPins,
     /// Held by a caller that waits for all merges, which then do not wait for preparations.
     pub drain_lock: Mutex<()>,
     memory_budget: MemoryBudget,
@@ -48,6 +51,8 @@ pub(crate) struct MergeClaim<'a> {
     pub(super) merge: Arc<PendingMerge>,
     /// The index with only the input segments.
     pub(super) input: IndexView,
+    /// Whether the inputs lack some segments of the group, whose merge then stays pending.
+    pub(super) is_partial: bool,
     /// The uid that the index had when the merge was claimed.
     pub(super) index_uid: String,
     _memory: MemoryReservation,
@@ -57,12 +62,14 @@ impl MergeScheduler {
     pub fn new(
         files: &FileStore,
         publisher: Arc<VersionPublisher>,
+        pins: SegmentPins,
         memory_budget: MemoryBudget,
     ) -> Self {
         Self {
             files: files.with_headroom(),
             publisher,
             crashes: CrashCounter::open(files.clone()),
+            pins,
             drain_lock: Mutex::default(),
             memory_budget,
             running: Mutex::default(),
@@ -119,15 +126,21 @@ impl MergeScheduler {
                 let is_available = running.iter().all(|RunningMerge { merge: other, .. }| {
                     !Arc::ptr_eq(merge, other) && (merge.is_large() || other.is_large())
                 });
-                let inputs = list_inputs(index, group, merge);
+                let mut inputs = list_inputs(index, group, merge);
+                let input_count = inputs.len();
+                if !merge.is_large() && !self.drain_lock.is_locked() {
+                    // The segments that are newer than a long preparation keep merging.
+                    inputs.retain(|input| !self.pins.is_pinned(from_ref(input), PinStrength::Slow));
+                }
+                let is_partial = inputs.len() < input_count;
                 let input_bytes = inputs.iter().map(SegmentView::get_size_bytes).sum();
-                if is_available && accepts(merge, input_bytes) {
-                    candidates.push((input_bytes, uid, index, merge, inputs));
+                if is_available && (!is_partial || inputs.len() > 1) && accepts(merge, input_bytes) {
+                    candidates.push((input_bytes, uid, index, merge, inputs, is_partial));
                 }
             }
         }
         candidates.sort_by_key(|(input_bytes, ..)| *input_bytes);
-        candidates.into_iter().find_map(|(input_bytes, uid, index, merge, segments)| {
+        candidates.into_iter().find_map(|(input_bytes, uid, index, merge, segments, is_partial)| {
             let heap_bytes = estimate_merge_heap(&segments, merge.is_fold);
             let memory = match merge.is_large() {
                 true => self.reserve_resources(&running, input_bytes, heap_bytes)?,
@@ -146,6 +159,7 @@ impl MergeScheduler {
                 scheduler: self,
                 merge: merge.clone(),
                 input,
+                is_partial,
                 index_uid: uid.clone(),
                 _memory: memory,
             })

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
 use super::record::{append_record, read_record};
 use crate::apply_patch;
-use crate::layers::{LayerPolicy, replace_layer_run};
+use crate::layers::{LayerPolicy, replace_layer_run, weigh_entries};
 use crate::rank_directory::RankDirectory;
 use crate::storage::{Section, SectionWriter, read_footer};
 use lockstep_codec::encoding::prefetch_range;
@@ -125,6 +125,10 @@ impl Layer {
         Ok(Self::new(section, layout, ordinals))
     }
 
+    fn get_weight(&self) -> usize {
+        weigh_entries(self.layout.length, self.section.bytes.len())
+    }
+
     #[inline]
     fn read_patch(&self, index: usize, ordinal: u32) -> Patch<'_> {
         let bytes = &self.section.bytes;
@@ -215,14 +219,23 @@ impl PatchStack {
         }
     }
 
-    /// An upper bound on the length of `list_patches_since` that reads no patch.
+    /// An upper bound on the length of `list_patches_since` that reads no patch. A large patch
+    /// counts as several.
     pub fn estimate_patches_since(&self, ancestor: &Self) -> usize {
         let generation = ancestor.get_generation();
-        self.layers.iter().map(|layer| layer.iterate_indexes_after(generation).count()).sum()
+        let weigh_layer = |layer: &Layer| {
+            let get_size = |index| layer.layout.offsets.get_range(&layer.section.bytes, index).len();
+            let sizes = layer.iterate_indexes_after(generation).map(|(index, _)| get_size(index));
+            match layer.get_weight() > layer.layout.length {
+                true => sizes.map(|size_bytes| weigh_entries(1, size_bytes)).sum(),
+                false => layer.iterate_indexes_after(generation).count(),
+            }
+        };
+        self.layers.iter().map(weigh_layer).sum()
     }
 
     fn select_layers_to_compact(&self) -> &[Layer] {
-        LAYER_POLICY.select_compaction_inputs(&self.layers, |layer| layer.layout.length)
+        LAYER_POLICY.select_compaction_inputs(&self.layers, Layer::get_weight)
     }
 
     pub fn needs_compaction(&self) -> bool {
@@ -311,8 +324,8 @@ impl PatchStack {
     pub fn add_patches(&mut self, writer: SectionWriter, patches: &[Patch]) -> io::Result<()> {
         let kept_count = LAYER_POLICY.count_kept_layers(
             &self.layers,
-            |layer| layer.layout.length,
-            patches.len(),
+            Layer::get_weight,
+            weigh_entries(patches.len(), patches.iter().map(|patch| patch.json.len()).sum()),
         );
         let generation = self.get_generation() + 1;
         let absorbed = merge_entries(

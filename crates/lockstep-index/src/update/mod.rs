@@ -127,10 +127,9 @@ impl<'a> TaskApplier<'a> {
                 });
             }
             IndexOperation::UpdateSettings { index_uid, allow_index_creation } => {
-                let patch = SettingsPatch::parse((*self.get_payload()?.bytes).as_ref())?;
-                let prepared = match preparation {
-                    Some(Preparation::Settings(index, _)) => Some(&**index),
-                    _ => None,
+                let (patch, prepared) = match preparation {
+                    Some(Preparation::Settings(prepared)) => (prepared.get_patch(), Some(&**prepared)),
+                    _ => (SettingsPatch::parse((*self.get_payload()?.bytes).as_ref())?.into(), None),
                 };
                 self.change_index(index_uid, *allow_index_creation, |index| {
                     if reindex::update_settings(files, index, &patch, prepared)? {

@@ -13,7 +13,7 @@ use super::change::{DocumentChange, select_primary_key};
 use super::error::split_error;
 use super::keyed_payload::IdList;
 use super::rebase::PreparedChange;
-use super::reindex;
+use super::reindex::PreparedSettings;
 use crate::payload::{DocumentPayload, RecordConverter};
 use crate::segment::hash_document_id;
 use crate::storage::FileStore;
@@ -32,6 +32,10 @@ const FILTERED_DOCUMENTS_PER_INDEXED_BYTE: u64 = 8;
 /// The documents that a filter deletes are unknown, so it costs at least this much.
 const MIN_FILTER_BYTES: u64 = 64 << 10;
 
+/// A task that may name its index's largest documents is estimated at up to this cost. That has it
+/// prepared, without making it wait like a task that is known to be large.
+const MAX_WORST_CASE_BYTES: u64 = 128 << 10;
+
 /// Below this cost, or above this payload size, an estimate does not parse the payload.
 const MIN_REFINED_ESTIMATE_BYTES: u64 = 64 << 10;
 const MAX_REFINED_PAYLOAD_BYTES: usize = 256 << 10;
@@ -47,8 +51,7 @@ pub(crate) enum Preparation {
         version_attribute: Option<String>,
         error: ApiError,
     },
-    /// The index after a settings change.
-    Settings(Box<IndexView>, SettingsPatch),
+    Settings(Box<PreparedSettings>),
 }
 
 impl Preparation {
@@ -63,20 +66,32 @@ impl Preparation {
                 primary_key.as_deref() == index.primary_key()
                     && *version_attribute == index.settings().version_attribute
             }
-            Self::Settings(prepared, patch) => reindex::is_prepared_for(prepared, index, patch),
+            Self::Settings(prepared) => prepared.is_valid_for(index),
         }
     }
 
     /// Whether `refresh` would account for at least `min_change_count` changes to `index`.
     pub fn is_stale(&self, index: &IndexView, min_change_count: usize) -> bool {
-        // A bulk payload is never repeated here, because only one may be indexed at a time.
-        matches!(self, Self::Change(change) if change.estimate_changes(index) >= min_change_count
-            && (change.input_bytes < MIN_BULK_INPUT_BYTES || change.is_valid_for(index)))
+        match self {
+            // A bulk payload is never repeated here, because only one may be indexed at a time.
+            Self::Change(change) => {
+                change.estimate_changes(index) >= min_change_count
+                    && (change.input_bytes < MIN_BULK_INPUT_BYTES || change.is_valid_for(index))
+            }
+            Self::Settings(prepared) => prepared.estimate_changes(index) >= min_change_count,
+            _ => false,
+        }
     }
 
     /// Brings a stale preparation up to `index`. Returns `None` if its task would fail there.
     pub fn refresh(&self, files: &FileStore, index: &IndexView) -> io::Result<Option<Self>> {
-        let Self::Change(change) = self else { return Ok(None) };
+        let change = match self {
+            Self::Change(change) => change,
+            Self::Settings(prepared) => {
+                return Ok(prepared.refresh(files, index)?.map(Box::new).map(Self::Settings));
+            }
+            _ => return Ok(None),
+        };
         let refreshed = if change.is_valid_for(index) {
             split_error(change.refresh(files, index))?.unwrap_or(None)
         } else {
@@ -103,9 +118,8 @@ pub(crate) fn prepare_task(
     let index = get_target_index(version, operation);
     if let IndexOperation::UpdateSettings { .. } = operation {
         let Ok(patch) = SettingsPatch::parse((*payload.bytes).as_ref()) else { return Ok(None) };
-        let mut index = Box::new(IndexView::clone(&index));
-        let result = split_error(reindex::update_settings(files, &mut index, &patch, None))?;
-        return Ok(result.ok().map(|_| Preparation::Settings(index, patch)));
+        let prepared = PreparedSettings::new(files, &index, patch.into())?;
+        return Ok(prepared.map(Box::new).map(Preparation::Settings));
     }
     if !operation.changes_documents() {
         return Ok(None);
@@ -139,12 +153,17 @@ pub(crate) fn estimate_input_bytes(
     };
     let (index_bytes, document_count) =
         (index.metadata.totals.document_bytes, index.document_count());
-    // The stored JSON of as many documents as the payload has occurrences of `byte`.
+    // The stored JSON of as many documents as the payload has occurrences of `byte`: of average
+    // ones, and of the largest ones.
     let estimate_stored_bytes = |byte| {
         let sample = &bytes[..bytes.len().min(MAX_REFINED_PAYLOAD_BYTES)];
         let count =
             (memchr::memchr_iter(byte, sample).count() + 1) * bytes.len() / sample.len().max(1);
-        index_bytes.min(index_bytes / document_count.max(1) * count as u64)
+        let mean_bytes = index_bytes.min(index_bytes / document_count.max(1) * count as u64);
+        (mean_bytes, index.metadata.totals.estimate_largest_documents_bytes(count as u64))
+    };
+    let estimate_cost = |(mean_bytes, max_bytes): (u64, u64), divisor: u64| {
+        (mean_bytes / divisor).max((max_bytes / divisor).min(MAX_WORST_CASE_BYTES))
     };
     let filter_bytes = MIN_FILTER_BYTES.max(document_count / FILTERED_DOCUMENTS_PER_INDEXED_BYTE);
     let stored_cost = match *operation {
@@ -152,7 +171,7 @@ pub(crate) fn estimate_input_bytes(
         IndexOperation::DeleteDocumentsByFilter { .. }
         | IndexOperation::WriteDocuments { full_feed: Some(_), .. } => filter_bytes,
         IndexOperation::DeleteDocumentsById { .. } => {
-            estimate_stored_bytes(b',') / READ_BYTES_PER_INDEXED_BYTE
+            estimate_cost(estimate_stored_bytes(b','), READ_BYTES_PER_INDEXED_BYTE)
         }
         IndexOperation::WriteDocuments { method, format, .. } => {
             let stored_bytes = estimate_stored_bytes(if let DocumentFormat::Csv { .. } = format {
@@ -161,14 +180,10 @@ pub(crate) fn estimate_input_bytes(
                 b'{'
             });
             let rewrites_documents = method == WriteMethod::Update
-                && stored_bytes >= MIN_REFINED_ESTIMATE_BYTES
+                && stored_bytes.1 >= MIN_REFINED_ESTIMATE_BYTES
                 && bytes.len() <= MAX_REFINED_PAYLOAD_BYTES
                 && changes_text(index, format, payload);
-            if rewrites_documents {
-                stored_bytes
-            } else {
-                stored_bytes / READ_BYTES_PER_INDEXED_BYTE
-            }
+            estimate_cost(stored_bytes, if rewrites_documents { 1 } else { READ_BYTES_PER_INDEXED_BYTE })
         }
         _ => 0,
     };

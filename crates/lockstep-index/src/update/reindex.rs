@@ -2,10 +2,12 @@
 //! and keeps document sections and ordinals.
 
 use std::io;
+use std::sync::Arc;
 
 use croaring::Bitmap;
+use lockstep_types::ApiError;
 
-use super::error::TaskError;
+use super::error::{TaskError, split_error};
 use crate::merge::pin_merge_inputs;
 use crate::parallel::map_in_parallel;
 use crate::schema::Schema;
@@ -17,15 +19,80 @@ use crate::{IndexView, SegmentView, SettingsPatch, iterate_fields};
 /// A new `versionAttribute` takes its kind from this many of the oldest documents.
 const VERSION_SAMPLE_COUNT: usize = 1000;
 
-/// Whether `update_settings` can use `prepared` to apply `patch` to `index`.
-pub(super) fn is_prepared_for(
-    prepared: &IndexView,
+/// A new segment counts as one changed document for this many of its bytes.
+const SEGMENT_BYTES_PER_CHANGE: u64 = 256;
+
+/// The result of a settings change on an earlier version of its index.
+#[derive(Clone)]
+pub(crate) struct PreparedSettings {
+    patch: Arc<SettingsPatch>,
+    /// The hash of the schema that `patch` was applied to.
+    base_hash: blake3::Hash,
+    result: IndexView,
+}
+
+impl PreparedSettings {
+    /// Returns `None` if the task fails.
+    pub(super) fn new(
+        files: &FileStore,
+        index: &IndexView,
+        patch: Arc<SettingsPatch>,
+    ) -> io::Result<Option<Self>> {
+        let (mut result, base_hash) = (index.clone(), index.schema.hash);
+        result.pending_merges.clear();
+        let outcome = split_error(update_settings(files, &mut result, &patch, None))?;
+        Ok(outcome.ok().map(|_| Self { patch, base_hash, result }))
+    }
+
+    pub(super) fn get_patch(&self) -> Arc<SettingsPatch> {
+        self.patch.clone()
+    }
+
+    /// Whether `update_settings` can use this preparation for `index`.
+    pub(super) fn is_valid_for(&self, index: &IndexView) -> bool {
+        let schema = derive_schema(index, &self.patch, Some(self));
+        schema.is_ok_and(|schema| has_sections_for(&self.result, index, &schema))
+    }
+
+    /// Lists the segments of `index` that the task must reindex, and that are not prepared.
+    fn list_new_segments<'a>(&self, index: &'a IndexView) -> Vec<&'a SegmentView> {
+        let Self { result, base_hash, .. } = self;
+        let reindexes = *base_hash == index.schema.hash
+            && result.metadata.epoch == index.metadata.epoch
+            && !(result.schema.has_same_text(&index.schema)
+                && result.schema.has_same_columns(&index.schema));
+        index.segments.iter().filter(|it| reindexes && result.find_segment(it).is_none()).collect()
+    }
+
+    pub(super) fn estimate_changes(&self, index: &IndexView) -> usize {
+        let sizes = self.list_new_segments(index).into_iter().map(SegmentView::get_size_bytes);
+        sizes.sum::<u64>().div_ceil(SEGMENT_BYTES_PER_CHANGE) as usize
+    }
+
+    /// Also prepares the segments that `index` has received since.
+    pub(super) fn refresh(&self, files: &FileStore, index: &IndexView) -> io::Result<Option<Self>> {
+        let segments = Vec::from_iter(self.list_new_segments(index).into_iter().cloned());
+        if segments.is_empty() {
+            return Ok(None);
+        }
+        let new = Self::new(files, &IndexView { segments, ..index.clone() }, self.get_patch())?;
+        Ok(new.map(|mut new| {
+            let kept = self.result.segments.iter().filter(|it| index.find_segment(it).is_some());
+            new.result.segments.extend(kept.cloned());
+            new
+        }))
+    }
+}
+
+/// Large synonym tables take long to analyze, so the schema of `prepared` is used if it is the same.
+fn derive_schema(
     index: &IndexView,
     patch: &SettingsPatch,
-) -> bool {
-    let settings = patch.apply_to(index.settings());
-    settings.is_ok_and(|settings| {
-        has_sections_for(prepared, index, &index.schema.with_settings(settings))
+    prepared: Option<&PreparedSettings>,
+) -> Result<Arc<Schema>, ApiError> {
+    Ok(match prepared.filter(|prepared| prepared.base_hash == index.schema.hash) {
+        Some(prepared) => prepared.result.schema.clone(),
+        None => index.schema.with_settings(patch.apply_to(index.settings())?),
     })
 }
 
@@ -35,18 +102,17 @@ fn has_sections_for(prepared: &IndexView, index: &IndexView, schema: &Schema) ->
         && prepared.schema.has_same_columns(schema)
 }
 
-/// Applies `patch` and returns whether it reindexed. `prepared` is the result of this function for
-/// an earlier version of the index.
+/// Applies `patch` and returns whether it reindexed.
 pub(super) fn update_settings(
     files: &FileStore,
     index: &mut IndexView,
     patch: &SettingsPatch,
-    prepared: Option<&IndexView>,
+    prepared: Option<&PreparedSettings>,
 ) -> Result<bool, TaskError> {
-    let schema = index.schema.with_settings(patch.apply_to(index.settings())?);
+    let schema = derive_schema(index, patch, prepared)?;
     let rebuilds_text = !schema.has_same_text(&index.schema);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
-    let prepared = prepared.filter(|prepared| has_sections_for(prepared, index, &schema));
+    let prepared = prepared.map(|it| &it.result).filter(|it| has_sections_for(it, index, &schema));
     let version_attribute = &schema.settings.version_attribute;
     if *version_attribute != index.settings().version_attribute {
         let kind = version_attribute.as_deref().and_then(|name| find_version_kind(index, name));

@@ -5,8 +5,12 @@ use std::sync::Arc;
 use croaring::Bitmap;
 
 use super::{Column, ColumnKind, Columns};
+use crate::layers::weigh_entries;
 use crate::rank_directory::RankDirectory;
 use crate::storage::SpilledFile;
+
+/// A byte of columns is this many times as costly to merge as a byte of patches.
+const MERGE_COST_FACTOR: usize = 2;
 
 pub(super) struct Layer {
     /// The documents whose top-level field this layer replaces.
@@ -20,8 +24,9 @@ pub(super) struct Layer {
 }
 
 impl Layer {
-    pub fn get_length(self: &Arc<Self>) -> usize {
-        self.directory.get_length()
+    /// The cost of merging the layer, in documents with one value.
+    pub fn get_weight(self: &Arc<Self>) -> usize {
+        weigh_entries(self.directory.get_length(), self.columns.section.len() * MERGE_COST_FACTOR)
     }
 
     pub fn find_column(&self, kind: ColumnKind, path: &str) -> Option<Column<'_>> {

@@ -22,7 +22,7 @@ use super::write::{MergeInput, OrdinalTranslation, write_merged_section};
 use crate::layers::{LayerPolicy, replace_layer_run};
 use crate::parallel::map_in_parallel;
 use crate::rank_directory::RankDirectory;
-use crate::storage::{FileStore, SpilledFile, spill_bytes};
+use crate::storage::{FileStore, SpilledBytes, SpilledFile, write_spilled};
 use crate::{Settings, get_top_level_name};
 
 const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 8, min_large_length: 1 << 14 };
@@ -65,31 +65,31 @@ impl ColumnOverlay {
     pub(crate) fn apply_section(
         &mut self,
         base: &Columns,
-        section: Vec<u8>,
+        section: SpilledBytes,
         ordinals: BTreeMap<String, Vec<u32>>,
         files: &FileStore,
     ) {
         static NEXT_STAMP: AtomicU64 = AtomicU64::new(1);
         let stamp = NEXT_STAMP.fetch_add(1, Relaxed);
         let document_count = ordinals.values().map(Vec::len).max().unwrap_or(0);
-        let (columns, file) = open_section(section, document_count as u32, files);
+        let (columns, file) = open_section(section, document_count as u32);
         self.rows.apply_update(base, &columns, &ordinals, stamp);
         for (name, ordinals) in ordinals {
-            let layer = Layer {
+            let layer = Arc::new(Layer {
                 documents: Bitmap::of(&ordinals),
                 columns: columns.clone(),
                 directory: RankDirectory::new(ordinals),
                 files: Vec::from_iter(file.clone()),
-            };
+            });
             let field = self.fields.entry(name.clone()).or_default();
             let layers = &mut field.layers;
             field.stamp = stamp;
             // A large layer is already a file, and merges in the background.
-            let kept_count = match layer.directory.get_length() {
+            let kept_count = match layer.get_weight() {
                 length if length >= LAYER_POLICY.min_large_length => layers.len(),
-                length => LAYER_POLICY.count_kept_layers(layers, Layer::get_length, length),
+                length => LAYER_POLICY.count_kept_layers(layers, Layer::get_weight, length),
             };
-            layers.push(Arc::new(layer));
+            layers.push(layer);
             if kept_count + 1 < layers.len() {
                 let inputs = layers.split_off(kept_count);
                 layers.push(Arc::new(merge_layers(&name, &inputs, files)));
@@ -111,7 +111,7 @@ impl ColumnOverlay {
     fn iterate_compaction_inputs(&self) -> impl Iterator<Item = (&str, &[Arc<Layer>])> {
         self.iterate_fields()
             .map(|(name, layers)| {
-                (name, LAYER_POLICY.select_compaction_inputs(layers, Layer::get_length))
+                (name, LAYER_POLICY.select_compaction_inputs(layers, Layer::get_weight))
             })
             .filter(|(_, inputs)| !inputs.is_empty())
     }
@@ -156,11 +156,9 @@ pub(crate) fn merge_columns<'a>(
 
 /// `document_count` is the number of documents that have values in `section`.
 fn open_section(
-    section: Vec<u8>,
+    (section, file): SpilledBytes,
     document_count: u32,
-    files: &FileStore,
 ) -> (Arc<Columns>, Option<Arc<SpilledFile>>) {
-    let (section, file) = spill_bytes(files, section);
     let mut columns = Columns::open(section).expect("the encoder wrote a valid section");
     columns.caches.document_count = document_count;
     (Arc::new(columns), file)
@@ -172,10 +170,9 @@ fn merge_layers(name: &str, layers: &[Arc<Layer>], files: &FileStore) -> Layer {
     let document_count = documents.maximum().map_or(0, |ordinal| ordinal + 1);
     let inputs =
         Vec::from_iter(MergeInput::from_layers(name, layers, OrdinalTranslation::Offset(0)));
-    let mut section = Vec::new();
-    write_merged_section(&mut section, files, &inputs, document_count, None)
-        .expect("a Vec accepts every write");
-    let (columns, file) = open_section(section, documents.cardinality() as u32, files);
+    let (section, ()) =
+        write_spilled(files, |sink| write_merged_section(sink, files, &inputs, document_count, None));
+    let (columns, file) = open_section(section, documents.cardinality() as u32);
     let corrupt_files = layers.iter().flat_map(|layer| &layer.files).filter(|it| it.is_corrupt());
     let files = corrupt_files.cloned().chain(file).collect();
     Layer { directory: RankDirectory::new(documents.to_vec()), documents, columns, files }

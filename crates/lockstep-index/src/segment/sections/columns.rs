@@ -13,7 +13,7 @@ use crate::segment::patches::prefetch_patch_texts;
 use crate::segment::{
     DocumentSource, MergeSource, Patch, ReadBuffers, SegmentBuilder, SegmentView,
 };
-use crate::storage::{FileStore, SectionWriter};
+use crate::storage::{FileStore, SectionWriter, write_spilled};
 use crate::{Blob, Settings, get_top_level_name};
 
 /// A merge has up to six scratch arrays, each of which moves to a file above 64 MiB.
@@ -109,22 +109,16 @@ pub(in crate::segment) fn extend_overlay(
         }
         Ok(fields)
     };
-    let (mut section, mut ordinals) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut ordinals = BTreeMap::<_, Vec<_>>::new();
     let total_bytes: usize = patches.iter().map(|patch| patch.json.len()).sum();
     let min_task_length =
         (patches.len() * MIN_TASK_BYTES / total_bytes.max(1)).clamp(1, 1 << 30) as u32;
     let documents = (patches.len() as u32, |position| patches[position as usize].ordinal);
-    let chunks = ChunkWriter::write_section(
-        &mut section,
-        (files, settings),
-        false,
-        documents,
-        min_task_length,
-        add_patches,
-    );
-    for (name, list) in
-        chunks.expect("the section of a layer is built in memory").into_iter().flatten()
-    {
+    let (section, chunks) = write_spilled(files, |sink| {
+        let context = (files, settings);
+        ChunkWriter::write_section(sink, context, false, documents, min_task_length, add_patches)
+    });
+    for (name, list) in chunks.into_iter().flatten() {
         if let Some(list) = list {
             ordinals.entry(name).or_default().extend(list);
         }

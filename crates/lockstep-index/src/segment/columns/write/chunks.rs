@@ -28,8 +28,7 @@ struct Chunk {
 pub(crate) struct ChunkWriter<'a> {
     files: &'a FileStore,
     settings: &'a Settings,
-    /// `None` if every chunk stays on the heap.
-    heap_chunk_bytes: Option<&'a AtomicUsize>,
+    heap_chunk_bytes: &'a AtomicUsize,
     builder: ColumnsBuilder<'a>,
     first_ordinal: u32,
     chunks: Vec<Chunk>,
@@ -49,7 +48,7 @@ impl ChunkWriter<'_> {
         let builder = std::mem::replace(&mut self.builder, ColumnsBuilder::new(self.settings));
         let section = builder.finish(false);
         let heap_bytes =
-            self.heap_chunk_bytes.map_or(0, |sum| sum.fetch_add(section.len(), Relaxed));
+            self.heap_chunk_bytes.fetch_add(section.len(), Relaxed);
         let (section, file) = if heap_bytes > MAX_HEAP_CHUNK_BYTES {
             spill_bytes(self.files, section)
         } else {
@@ -62,8 +61,7 @@ impl ChunkWriter<'_> {
     /// Writes the section of `input_count` documents. `add_documents` adds those at a range of
     /// positions, and `get_ordinal` returns the ordinal at one. Returns the results of the former.
     ///
-    /// With `is_segment`, the section gets a row table. Otherwise it is an overlay layer's, and only
-    /// `sink` and `add_documents` can fail.
+    /// With `is_segment`, the section gets a row table. Otherwise it is an overlay layer's.
     pub fn write_section<T: Send>(
         sink: &mut dyn Write,
         (files, settings): (&FileStore, &Settings),
@@ -72,8 +70,7 @@ impl ChunkWriter<'_> {
         min_task_length: u32,
         add_documents: impl Fn(&mut ChunkWriter, std::ops::Range<u32>) -> io::Result<T> + Sync,
     ) -> io::Result<Vec<T>> {
-        let heap_chunk_bytes = AtomicUsize::new(0);
-        let heap_chunk_bytes = is_segment.then_some(&heap_chunk_bytes);
+        let heap_chunk_bytes = &AtomicUsize::new(0);
         let task_length =
             input_count.div_ceil(TASK_COUNT).max(min_task_length).min(MAX_TASK_LENGTH);
         let run_task = |positions: std::ops::Range<u32>| {
