@@ -7,7 +7,7 @@ use lockstep_index::filter::WorkScale;
 use lockstep_index::{IndexView, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
-use crate::hits::{AttributeSet, AttributeWriter};
+use crate::hits::{AttributeSet, AttributeWriter, READ_BYTE_UNITS};
 use crate::json::{write_member, write_separator};
 use crate::paging::{count_below, count_candidates, find_page};
 use crate::response_size::check_response_size;
@@ -66,6 +66,9 @@ pub fn fetch_documents(
     }
     let remaining_count = count_candidates(&candidates);
     let range = request.pagination.get_hit_range(remaining_count);
+    if !request.sort.is_empty() {
+        work.charge_units(scale.get_ranking_units(range.len()))?;
+    }
     // The document after the page is where the next one starts.
     let mut page = find_page(
         candidates,
@@ -85,8 +88,10 @@ pub fn fetch_documents(
     for documents in page.chunks(SegmentView::PREFETCH_BATCH_LENGTH) {
         SegmentView::prefetch_documents(documents.iter().copied());
         for &(segment, ordinal) in documents {
+            let document = segment.read_document(ordinal, &mut buffer);
+            work.charge_units(document.len() as u64 * READ_BYTE_UNITS)?;
             write_separator(output);
-            writer.write_document(segment.read_document(ordinal, &mut buffer), output);
+            writer.write_document(document, output);
             check_response_size(output)?;
         }
     }

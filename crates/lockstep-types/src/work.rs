@@ -61,6 +61,20 @@ impl WorkContext {
     pub fn cancel(&self) {
         self.0.is_canceled.store(true, Relaxed);
     }
+
+    pub fn cancel_on_drop(&self) -> CancellationGuard {
+        CancellationGuard(self.clone())
+    }
+}
+
+/// Cancels a request when it is dropped.
+#[must_use]
+pub struct CancellationGuard(WorkContext);
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
 }
 
 impl Default for WorkContext {
@@ -79,7 +93,7 @@ mod tests {
         assert_eq!(context.clone().charge_units(7), Ok(()));
         assert_eq!(context.charge_units(4), Err(WorkError::BudgetExceeded));
         assert_eq!(context.charge_units(3), Ok(()));
-        context.clone().cancel();
+        drop(context.clone().cancel_on_drop());
         assert_eq!(context.charge_units(0), Err(WorkError::Canceled));
     }
 }

@@ -16,9 +16,10 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::MinTask;
+use super::long_reads::{Decline, PollProgress, ReadReply};
 use crate::replica::{ReplicaContext, ReplicaState};
 
-/// How long an answer is awaited beyond `minTaskTimeoutMs`. It covers the slowest allowed search.
+/// How long a target's next reply is awaited, beyond `minTaskTimeoutMs`.
 pub(super) const MAX_FORWARD_DURATION: Duration = Duration::from_secs(5);
 /// A target's timeout includes at most this much of `minTaskTimeoutMs`.
 const MAX_TARGET_TASK_WAIT: Duration = Duration::from_secs(1);
@@ -47,16 +48,6 @@ pub struct ForwardTerms {
     pub(super) min_task: Option<MinTask>,
 }
 
-/// Why a node does not answer a forwarded read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Decline {
-    /// Its state does not meet the terms.
-    Unsuitable,
-    Overloaded,
-    /// A checksum failed or the engine panicked.
-    Failed,
-}
-
 #[derive(Serialize, Deserialize)]
 pub(super) struct ForwardedRead {
     pub request: Bytes,
@@ -64,7 +55,7 @@ pub(super) struct ForwardedRead {
 }
 
 impl Request for ForwardedRead {
-    type Response = Result<Bytes, Decline>;
+    type Response = ReadReply;
     const SERVICE: &'static str = "replica.read";
     const LANE: Lane = Lane::Forward;
 }
@@ -143,6 +134,7 @@ pub(super) struct Attempts<'a> {
     open_targets: BTreeSet<NodeId>,
     tried_targets: BTreeSet<NodeId>,
     current: Option<CurrentAttempt>,
+    pub progress: Arc<PollProgress>,
     pub is_any_overloaded: bool,
     pub unreachable_targets: BTreeSet<NodeId>,
     pub unsuitable_targets: BTreeSet<NodeId>,
@@ -158,6 +150,7 @@ impl<'a> Attempts<'a> {
             open_targets: BTreeSet::new(),
             tried_targets: BTreeSet::new(),
             current: None,
+            progress: Arc::default(),
             is_any_overloaded: false,
             unreachable_targets: BTreeSet::new(),
             unsuitable_targets: BTreeSet::new(),
@@ -213,7 +206,7 @@ impl<'a> Attempts<'a> {
         });
         self.open_targets.insert(target);
         self.tried_targets.insert(target);
-        let (context, request) = (context.clone(), self.request.clone());
+        let (context, request, progress) = (context.clone(), self.request.clone(), self.progress.clone());
         self.calls.push(AbortOnDropHandle::new(cluster_runtime.spawn(async move {
             let view = context.consensus.get_view();
             let Some(member) = view.members.get(&target) else {
@@ -221,8 +214,14 @@ impl<'a> Attempts<'a> {
             };
             let (request, timeout) =
                 (ForwardedRead { request, terms }, task_wait + MAX_FORWARD_DURATION);
-            let response = context.call_with_reconnection(&member.address, &request, timeout).await;
-            (target, response.ok())
+            let (context, address) = (&context, &member.address);
+            let Ok(reply) = context.call_with_reconnection(address, &request, timeout).await else {
+                return (target, None);
+            };
+            let send_poll = move |poll| async move {
+                context.call_with_reconnection(address, &poll, MAX_FORWARD_DURATION).await.ok()
+            };
+            (target, progress.collect_result(reply, send_poll).await)
         })));
     }
 

@@ -11,6 +11,7 @@
 mod coordinator;
 mod forwarding;
 mod gate;
+mod long_reads;
 mod peers;
 
 use std::sync::Arc;
@@ -18,10 +19,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use coordinator::{ReadCoordinator, build_unavailable_error};
-pub use forwarding::{Decline, ForwardTerms};
+pub use forwarding::ForwardTerms;
 use futures::future::BoxFuture;
 pub use gate::{ReadGate, VersionCheck};
 use lockstep_types::{ApiError, EngineError, TaskUid};
+pub use long_reads::Decline;
 pub(crate) use peers::PeerMonitor;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +79,7 @@ pub trait ReadExecutor: Send {
     fn decode_response(message: Bytes) -> Option<Self::Response>;
 }
 
-/// Decodes a forwarded read, and passes it to [`ReadCoordinator::serve_forwarded_read`].
+/// Decodes a forwarded read, and passes it to [`ReadCoordinator::serve_forwarded_read`]. Dropping
+/// the future cancels the read.
 pub type ReadHandler =
     Arc<dyn Fn(Bytes, ForwardTerms) -> BoxFuture<'static, Result<Bytes, Decline>> + Send + Sync>;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use lockstep_cluster::read::{Decline, ForwardTerms};
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use super::{match_route, serve_and_record};
 use crate::Api;
@@ -14,10 +14,11 @@ use crate::request::Request;
 use crate::request::body::BodyReader;
 
 /// Authorizes and answers a forwarded request like a client's.
-async fn serve_request(api: &Api, message: &[u8], terms: ForwardTerms) -> Result<Bytes, Decline> {
+async fn serve_request(api: &Api, message: &[u8], terms: ForwardTerms, work: WorkContext) -> Result<Bytes, Decline> {
     let (head, body) = decode_request(message, terms).ok_or(Decline::Unsuitable)?;
     let matched = match_route(&head.method, head.uri.path()).or(Err(Decline::Unsuitable))?;
     let mut request = Request::new(matched, head, BodyReader::from_bytes(body));
+    request.work = work;
     let response = serve_and_record(api, &mut request).await;
     let error_code = response.extensions().get::<ApiError>().map(|error| error.code);
     match (response.extensions().get::<Decline>(), error_code) {
@@ -32,7 +33,14 @@ pub(crate) fn register_forwarded_read_handler(api: &Arc<Api>) {
     let (weak_api, executor) = (Arc::downgrade(api), api.executor.clone());
     api.node.replica().reads.set_read_handler(Arc::new(move |message, terms| {
         let api = weak_api.upgrade().ok_or(Decline::Unsuitable);
-        let task = executor.spawn_task(async move { serve_request(&*api?, &message, terms).await });
-        task.map(|reply| reply.unwrap_or(Err(Decline::Failed))).boxed()
+        let work = WorkContext::default();
+        // Dropping the task cannot stop a search that blocks its thread.
+        let cancellation = work.cancel_on_drop();
+        let task = executor.spawn_task(async move { serve_request(&*api?, &message, terms, work).await });
+        async move {
+            let _cancellation = cancellation;
+            task.await.unwrap_or(Err(Decline::Failed))
+        }
+        .boxed()
     }));
 }

@@ -24,7 +24,8 @@ struct ForwardedRequest {
 struct ForwardedResponse {
     status: u16,
     headers: EncodedHeaders,
-    body: Bytes,
+    /// The body follows, so that a large one is not copied again.
+    body_length: usize,
 }
 
 fn encode_headers(headers: &HeaderMap) -> EncodedHeaders {
@@ -60,13 +61,15 @@ pub(crate) fn decode_request(message: &[u8], terms: ForwardTerms) -> Option<(Par
 pub(crate) fn encode_response(response: Response) -> Bytes {
     let (head, body) = response.into_parts();
     let (status, headers) = (head.status.as_u16(), encode_headers(&head.headers));
-    encode_tagged(&ForwardedResponse { status, headers, body }).into()
+    let head = encode_tagged(&ForwardedResponse { status, headers, body_length: body.len() });
+    [&head[..], &body].concat().into()
 }
 
-pub(super) fn decode_response(message: &[u8]) -> Option<Response> {
+pub(super) fn decode_response(message: &Bytes) -> Option<Response> {
     let forwarded: ForwardedResponse = decode_tagged(message).ok()?;
+    let body = message.slice(message.len().checked_sub(forwarded.body_length)?..);
     let mut response =
-        hyper::Response::builder().status(forwarded.status).body(forwarded.body).ok()?;
+        hyper::Response::builder().status(forwarded.status).body(body).ok()?;
     *response.headers_mut() = decode_headers(forwarded.headers)?;
     Some(response)
 }

@@ -178,20 +178,3 @@ fn a_merge_rebuilds_the_corrupt_overlay_of_its_input() {
     engine.engine.run_pending_merges(|| {}).unwrap();
     assert_eq!((get_layer_count(&engine), count_price(&engine, 7)), (0, 1));
 }
-
-#[test]
-#[ignore = "sleeps for 200 s"]
-fn a_large_merge_keeps_the_segments_of_a_slow_settings_preparation() {
-    let merge_policy = MergePolicy { large_merge_bytes: 100_000, ..MergePolicy::default() };
-    let engine = TestEngine::with_options(EngineOptions { merge_policy, ..Default::default() });
-    engine.apply_task(create_documents(0..20_000, 0));
-    let settings = Task::update_settings(json!({ "partNumberAttributes": ["name"] }));
-    engine.prepare_task(&settings);
-    engine.apply_task(create_documents(20_000..30_000, 1));
-    // The leader waits up to 300 s for a preparation before it registers the task.
-    std::thread::sleep(std::time::Duration::from_secs(200));
-    assert_eq!(engine.get_index().segments().len(), 2, "the merge replaced the prepared segment");
-    engine.apply_task(settings);
-    engine.engine.run_pending_merges(|| {}).unwrap();
-    assert_eq!(engine.get_index().segments().len(), 1);
-}

@@ -6,6 +6,7 @@ mod generator;
 mod harness;
 mod ingestion;
 mod integrity;
+mod large_documents;
 mod model;
 mod operations;
 mod recovery;

@@ -20,7 +20,7 @@ use crate::request::HitOptions;
 use crate::response_size::check_response_size;
 
 /// The work of decompressing and copying one byte of a document.
-const READ_BYTE_UNITS: u64 = 1;
+pub(crate) const READ_BYTE_UNITS: u64 = 1;
 /// The work, for each byte of a document, of visiting all its scalars.
 const TRAVERSED_BYTE_UNITS: u64 = 4;
 

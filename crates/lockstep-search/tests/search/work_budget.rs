@@ -1,6 +1,6 @@
 //! Work that grows with the size of a document is charged to the work budget.
 
-use lockstep_search::{SearchRequest, execute_search};
+use lockstep_search::{FetchRequest, SearchRequest, execute_search, fetch_documents};
 use lockstep_types::{WorkContext, WriteMethod};
 use serde_json::{Value, json};
 
@@ -33,6 +33,18 @@ fn reading_hits_is_charged_by_document_size() {
     let create_body = |limit| json!({"attributesToRetrieve": ["id"], "limit": limit});
     assert!(fits_budget(&engine, &create_body(1), 1_000_000));
     assert!(!fits_budget(&engine, &create_body(10), 1_000_000));
+}
+
+#[test]
+fn fetching_documents_is_charged_by_document_size() {
+    let version = index_values((0..10).map(|_| json!("x ".repeat(100_000)))).get_version();
+    let fetch_ids = |limit: usize| {
+        let body = json!({"fields": ["id"], "limit": limit}).to_string();
+        let request = FetchRequest::from_json(body.as_bytes()).unwrap();
+        fetch_documents(&version, INDEX_UID, &request, &WorkContext::new(1_000_000), &mut Vec::new())
+    };
+    assert!(fetch_ids(1).is_ok());
+    assert!(fetch_ids(10).unwrap_err().message.contains("work budget"));
 }
 
 #[test]

@@ -5,13 +5,13 @@ mod route;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lockstep_types::{ApiError, EngineError, ErrorCode, NodeId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::route::Route;
-use super::forwarding::{Attempts, Decline, ForwardTerms, ForwardedRead, Forwarder, Requirement};
+use super::forwarding::{Attempts, ForwardTerms, ForwardedRead, Forwarder, Requirement};
+use super::long_reads::{Decline, LongReads, ReadReply};
 use super::{
     LocalOutcome, MinTask, PeerMonitor, ReadExecutor, ReadGate, ReadHandler, ReadMode, ReadOptions,
 };
@@ -52,6 +52,7 @@ pub struct ReadCoordinator {
     peers: Arc<PeerMonitor>,
     scrubber: Arc<Scrubber>,
     forwarder: Forwarder,
+    long_reads: Arc<LongReads>,
     handler: Mutex<Option<ReadHandler>>,
 }
 
@@ -65,7 +66,9 @@ impl ReadCoordinator {
     ) -> Arc<Self> {
         let (forwarder, handler) =
             (Forwarder::new(context.clone(), state.clone()), Mutex::default());
-        let reads = Arc::new(Self { context, state, leases, peers, scrubber, forwarder, handler });
+        let long_reads = Arc::default();
+        context.register_service(&long_reads, LongReads::handle_poll);
+        let reads = Arc::new(Self { context, state, leases, peers, scrubber, forwarder, long_reads, handler });
         reads.context.register_service(&reads, Self::handle_forwarded_read);
         reads
     }
@@ -153,9 +156,13 @@ impl ReadCoordinator {
         }
     }
 
-    async fn handle_forwarded_read(self: Arc<Self>, read: ForwardedRead) -> Result<Bytes, Decline> {
-        let handler = self.handler.lock().clone().ok_or(Decline::Unsuitable)?;
-        handler(read.request, read.terms).await
+    async fn handle_forwarded_read(self: Arc<Self>, read: ForwardedRead) -> ReadReply {
+        let Some(handler) = self.handler.lock().clone() else {
+            return ReadReply::Complete(Err(Decline::Unsuitable));
+        };
+        let task_wait = read.terms.min_task.map_or(Duration::ZERO, |min_task| min_task.timeout);
+        let generate_id = || self.context.runtime.random.generate_u64();
+        self.long_reads.start_read(handler(read.request, read.terms), task_wait, generate_id).await
     }
 
     fn create_gate(&self, min_task: Option<MinTask>) -> ReadGate<'_> {

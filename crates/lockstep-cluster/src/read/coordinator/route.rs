@@ -73,7 +73,8 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
             {
                 return Ok(response);
             }
-            if Instant::now() >= deadline {
+            let polled_until = self.attempts.progress.get_last_reply_time().map(|time| time + MAX_FORWARD_DURATION);
+            if Some(Instant::now()) >= polled_until.max(Some(deadline)) {
                 return Err(self.build_error());
             }
             let has_lease = self.get_lease_status() != LeaseStatus::Absent;
