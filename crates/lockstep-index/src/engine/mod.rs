@@ -23,7 +23,7 @@ use rayon::ThreadPool;
 use self::background::BackgroundThreads;
 use self::preparer::{MAX_SPARE_TIME_TIMEOUT, Preparer};
 use crate::checkpoint::{Checkpointer, Scrubber};
-use crate::merge::{MergeScheduler, SegmentPins};
+use crate::merge::MergeScheduler;
 use crate::priority::{PoolThreads, create_foreground_pool};
 use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
@@ -96,11 +96,11 @@ impl Engine {
     ) -> Result<Self, EngineError> {
         let files = FileStore::open(disk, directory, options.storage_limits)?;
         let publisher = Arc::<VersionPublisher>::default();
-        let (pins, budget) = (SegmentPins::default(), options.memory_budget.clone());
+        let merges = MergeScheduler::new(&files, publisher.clone(), options.memory_budget.clone());
         let components = Arc::new(Components {
             checkpointer: Checkpointer::new(files.clone(), publisher.clone()),
-            preparer: Preparer::new(&files, publisher.clone(), pins.clone(), options.indexing_thread_count)?,
-            merges: MergeScheduler::new(&files, publisher.clone(), pins, budget),
+            preparer: Preparer::new(&files, publisher.clone(), &merges, options.indexing_thread_count)?,
+            merges,
             suspected_corruption: Mutex::default(),
             files,
             publisher,

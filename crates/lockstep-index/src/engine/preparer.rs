@@ -4,13 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lockstep_types::{IndexOperation, TaskInput, VerifiedPayload};
-use parking_lot::Mutex;
+use lockstep_types::{IndexOperation, MemoryBudget, TaskInput, VerifiedPayload};
+use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
 
 use super::preparations::{PreparationCache, Slot, estimate_duration};
 use crate::Version;
-use crate::merge::{MIN_SLOW_PREPARATION_DURATION, SegmentPin, SegmentPins};
+use crate::merge::{MIN_SLOW_PREPARATION_DURATION, MergeScheduler, SegmentPin, SegmentPins};
 use crate::priority::{CpuClocks, create_observed_nice_pool};
 use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
@@ -31,6 +31,12 @@ const MAX_BACKGROUND_MEDIUM_PREPARATIONS: usize = 4;
 const SPARE_TIME_TIMEOUT_PER_MEGABYTE: Duration = Duration::from_millis(100);
 pub(super) const MAX_SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Longest wait of a bulk preparation for a merge beside which it may not fit in memory.
+const OVERSIZED_MERGE_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// The memory that a preparation takes from the budget, which delays merges and large responses.
+const HEAP_BYTES_PER_INPUT_BYTE: u64 = 2;
+
 /// Most rebases that a preparation runs to catch up with the tasks applied while it ran.
 const MAX_REFRESH_COUNT: usize = 4;
 
@@ -40,6 +46,8 @@ pub(super) struct Preparer {
     files: FileStore,
     publisher: Arc<VersionPublisher>,
     pins: SegmentPins,
+    oversized_merge_lock: Arc<RwLock<()>>,
+    memory_budget: MemoryBudget,
     thread_count: usize,
     /// Runs small preparations and all rebases, which must outpace the batches.
     nice_pool: ThreadPool,
@@ -53,7 +61,7 @@ impl Preparer {
     pub fn new(
         files: &FileStore,
         publisher: Arc<VersionPublisher>,
-        pins: SegmentPins,
+        merges: &MergeScheduler,
         thread_count: usize,
     ) -> io::Result<Self> {
         let (nice_pool, nice_pool_clocks) = create_observed_nice_pool("index-prepare", thread_count)?;
@@ -62,7 +70,9 @@ impl Preparer {
             files: files.with_headroom(),
             publisher,
             thread_count,
-            pins,
+            pins: merges.pins.clone(),
+            oversized_merge_lock: merges.oversized_merge_lock.clone(),
+            memory_budget: merges.memory_budget.clone(),
             nice_pool,
             nice_pool_clocks,
             bulk_preparation_lock: Mutex::default(),
@@ -87,6 +97,10 @@ impl Preparer {
             preparation.is_valid_for(&get_target_index(&version, operation))
         };
         cache.prepare_once(operation, payload.hash, input_bytes, queue_lock, is_valid, |slot| {
+            let _merge_guard = (input_bytes >= MIN_BULK_INPUT_BYTES)
+                .then(|| self.oversized_merge_lock.try_read_for(OVERSIZED_MERGE_TIMEOUT));
+            let build_bytes = input_bytes.min(files.limits.max_build_bytes as u64);
+            let _memory = self.memory_budget.force_reserve(build_bytes * HEAP_BYTES_PER_INPUT_BYTE);
             let prepare = || {
                 let Some(version) = self.pin_index(slot, operation, input_bytes) else { return Ok(None) };
                 prepare_task(files, &version, operation, payload)

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lockstep_types::{MemoryBudget, MemoryReservation};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use super::crash_counter::CrashCounter;
 use super::pins::{PinStrength, SegmentPins};
@@ -35,10 +35,12 @@ pub(crate) struct MergeScheduler {
     pub(super) files: FileStore,
     pub(super) publisher: Arc<VersionPublisher>,
     pub(super) crashes: CrashCounter,
-    pub(super) pins: SegmentPins,
+    pub pins: SegmentPins,
     /// Held by a caller that waits for all merges, which then do not wait for preparations.
     pub drain_lock: Mutex<()>,
-    memory_budget: MemoryBudget,
+    /// Bulk preparations share it. A merge that cannot be split to fit its heap limit excludes them.
+    pub oversized_merge_lock: Arc<RwLock<()>>,
+    pub memory_budget: MemoryBudget,
     running: Mutex<Vec<RunningMerge>>,
     space_warning_time: Mutex<Option<Instant>>,
     is_stopping: AtomicBool,
@@ -56,21 +58,22 @@ pub(crate) struct MergeClaim<'a> {
     /// The uid that the index had when the merge was claimed.
     pub(super) index_uid: String,
     _memory: MemoryReservation,
+    _oversized_guard: Option<RwLockWriteGuard<'a, ()>>,
 }
 
 impl MergeScheduler {
     pub fn new(
         files: &FileStore,
         publisher: Arc<VersionPublisher>,
-        pins: SegmentPins,
         memory_budget: MemoryBudget,
     ) -> Self {
         Self {
             files: files.with_headroom(),
             publisher,
             crashes: CrashCounter::open(files.clone()),
-            pins,
+            pins: SegmentPins::default(),
             drain_lock: Mutex::default(),
+            oversized_merge_lock: Arc::default(),
             memory_budget,
             running: Mutex::default(),
             space_warning_time: Mutex::default(),
@@ -142,6 +145,13 @@ impl MergeScheduler {
         candidates.sort_by_key(|(input_bytes, ..)| *input_bytes);
         candidates.into_iter().find_map(|(input_bytes, uid, index, merge, segments, is_partial)| {
             let heap_bytes = estimate_merge_heap(&segments, merge.is_fold);
+            let is_oversized = segments.iter().any(|segment| {
+                estimate_merge_heap(from_ref(segment), merge.is_fold) > self.files.limits.max_merge_heap_bytes
+            });
+            let oversized_guard = match is_oversized && merge.is_large() {
+                true => Some(self.oversized_merge_lock.try_write()?),
+                false => None,
+            };
             let memory = match merge.is_large() {
                 true => self.reserve_resources(&running, input_bytes, heap_bytes)?,
                 false => self.memory_budget.force_reserve(heap_bytes),
@@ -162,6 +172,7 @@ impl MergeScheduler {
                 is_partial,
                 index_uid: uid.clone(),
                 _memory: memory,
+                _oversized_guard: oversized_guard,
             })
         })
     }

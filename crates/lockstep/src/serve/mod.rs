@@ -42,7 +42,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         drain_timeout,
         ..
     } = options.build_config()?;
-    allocator::start_purge_thread()?;
+    allocator::start_purge_thread(http.memory_budget.limit_bytes())?;
     http.max_connections = system_limits::fit_connection_limit(http.max_connections);
     let executor = Executor::start(&http)?;
     let http_runtime = executor.get_runtime().clone();

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use super::large_documents::LargeDocumentPermit;
 use super::{ColumnsBuilder, MergeInput, OrdinalTranslation, write_merged_section};
 use crate::columns::Columns;
 use crate::parallel::{map_in_parallel, split_range};
@@ -32,15 +33,18 @@ pub(crate) struct ChunkWriter<'a> {
     builder: ColumnsBuilder<'a>,
     first_ordinal: u32,
     chunks: Vec<Chunk>,
+    /// Held if the last document is large, which ends its chunk.
+    permit: Option<LargeDocumentPermit>,
 }
 
 impl ChunkWriter<'_> {
     /// Ordinals must ascend. Returns the values of the canonical document `json`.
     pub fn add_document<'b>(&'b mut self, ordinal: u32, json: &'b str) -> FlatDocument<'b> {
-        if self.builder.estimate_heap_bytes() > MAX_BUILDER_BYTES {
+        if self.builder.estimate_heap_bytes() > MAX_BUILDER_BYTES || self.permit.is_some() {
             self.finish_chunk();
-            self.first_ordinal = ordinal;
+            (self.first_ordinal, self.permit) = (ordinal, None);
         }
+        self.permit = LargeDocumentPermit::acquire(json.len());
         self.builder.add_document(ordinal - self.first_ordinal, json)
     }
 
@@ -82,6 +86,7 @@ impl ChunkWriter<'_> {
                 builder: ColumnsBuilder::new(settings),
                 first_ordinal: if is_only_task { 0 } else { get_ordinal(positions.start) },
                 chunks: Vec::new(),
+                permit: None,
             };
             let result = add_documents(&mut writer, positions)?;
             if is_only_task && writer.chunks.is_empty() {

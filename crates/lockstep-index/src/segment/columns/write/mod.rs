@@ -9,6 +9,7 @@ mod chunks;
 mod dictionary;
 mod encode;
 mod entries;
+mod large_documents;
 mod merge;
 mod output;
 mod scope;
