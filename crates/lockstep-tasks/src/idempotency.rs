@@ -1,13 +1,12 @@
 //! Deduplication of retried writes.
 
-use std::collections::BTreeSet;
-use std::iter::repeat;
-
 use bytes::Bytes;
+use hashbrown::HashTable;
 use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use serde::{Deserialize, Serialize};
 
 use crate::TaskSummary;
+use crate::slab::Slab;
 use crate::table::{Table, compress_value, decompress_value};
 
 const CHUNK_RECORD_COUNT: usize = 256;
@@ -38,6 +37,18 @@ fn get_fingerprint(key: &StoredKey) -> u32 {
     u32::from_le_bytes([key[0], key[1], key[2], key[3]])
 }
 
+/// Keys are hashes already. A table reads the lowest and the highest bits.
+fn hash_fingerprint(fingerprint: u32) -> u64 {
+    u64::from(fingerprint) << 32 | u64::from(fingerprint)
+}
+
+fn index_chunk(index: &mut HashTable<(u32, u32)>, sequence: u64, chunk: &KeyChunk) {
+    for fingerprint in chunk.list_fingerprints() {
+        let entry = (fingerprint, sequence as u32);
+        index.insert_unique(hash_fingerprint(fingerprint), entry, |it| hash_fingerprint(it.0));
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct KeyRecord {
     key: StoredKey,
@@ -57,7 +68,7 @@ pub(crate) struct KeyChunk {
 }
 
 impl KeyChunk {
-    fn new(records: &[KeyRecord]) -> Self {
+    fn new(records: &[KeyRecord], slab: &mut Slab) -> Self {
         let mut previous = (0, 0);
         let rows =
             Vec::from_iter(records.iter().map(|KeyRecord { request_hash, task, .. }| {
@@ -66,9 +77,9 @@ impl KeyChunk {
                 (request_hash, TaskSummary { uid, enqueued_at, ..task.clone() })
             }));
         Self {
-            keys: Bytes::from(Vec::from_iter(records.iter().map(|record| record.key)).concat()),
+            keys: slab.copy_bytes(Vec::from_iter(records.iter().map(|record| record.key)).as_flattened()),
             last_task: records[records.len() - 1].task.clone(),
-            records: compress_value(&rows),
+            records: compress_value(&rows, slab),
         }
     }
 
@@ -98,8 +109,10 @@ pub(crate) struct KeyLog<const LIFETIME_HOURS: u64> {
     pub recent: Table<TaskUid, KeyRecord>,
     /// By sequence number. The boundaries of chunks differ between replicas and affect no result.
     pub chunks: Table<u64, KeyChunk>,
-    /// Derived from `chunks`: each fingerprint with the sequence number of its chunk.
-    index: BTreeSet<(u32, u32)>,
+    slab: Slab,
+    /// Derived from `chunks`: each fingerprint with the sequence number of its chunk. It is one
+    /// allocation, for the same reason that `slab` exists.
+    index: HashTable<(u32, u32)>,
 }
 
 impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
@@ -114,10 +127,10 @@ impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
 
     fn append_record(&mut self, record: KeyRecord) {
         if self.recent.len() >= CHUNK_RECORD_COUNT {
-            let chunk =
-                KeyChunk::new(&Vec::from_iter(std::iter::from_fn(|| self.recent.pop_first())));
+            let records = Vec::from_iter(std::iter::from_fn(|| self.recent.pop_first()));
+            let chunk = KeyChunk::new(&records, &mut self.slab);
             let sequence = self.chunks.last_key_value().map_or(0, |(sequence, _)| sequence + 1);
-            self.index.extend(chunk.list_fingerprints().zip(repeat(sequence as u32)));
+            index_chunk(&mut self.index, sequence, &chunk);
             self.chunks.insert(sequence, chunk);
         }
         self.recent.insert(record.task.uid, record);
@@ -129,17 +142,17 @@ impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
             && Self::is_expired(&chunk.last_task, newest_task)
         {
             for fingerprint in chunk.list_fingerprints() {
-                self.index.remove(&(fingerprint, sequence as u32));
+                let is_entry = |entry: &_| *entry == (fingerprint, sequence as u32);
+                let entry = self.index.find_entry(hash_fingerprint(fingerprint), is_entry);
+                entry.expect("every key of a chunk is in the index").remove();
             }
             self.chunks.pop_first();
         }
     }
 
     fn rebuild_index(&mut self) {
-        let chunks = self.chunks.iter();
-        self.index = chunks
-            .flat_map(|(sequence, chunk)| chunk.list_fingerprints().zip(repeat(*sequence as u32)))
-            .collect();
+        self.index = HashTable::with_capacity(self.chunks.len() * CHUNK_RECORD_COUNT);
+        self.chunks.iter().for_each(|(sequence, chunk)| index_chunk(&mut self.index, *sequence, chunk));
     }
 
     fn find_record(&self, key: StoredKey, newest_task: &TaskSummary) -> Option<KeyRecord> {
@@ -147,7 +160,8 @@ impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
             |record: &KeyRecord| record.key == key && !Self::is_expired(&record.task, newest_task);
         self.recent.values().find(|record| is_match(record)).cloned().or_else(|| {
             let fingerprint = get_fingerprint(&key);
-            let candidates = self.index.range((fingerprint, 0)..=(fingerprint, u32::MAX));
+            let candidates = self.index.iter_hash(hash_fingerprint(fingerprint));
+            let candidates = candidates.filter(|(other, _)| *other == fingerprint);
             let chunks = candidates.map(|(_, sequence)| &self.chunks[&u64::from(*sequence)]);
             chunks.flat_map(|chunk| chunk.find_record(key)).find(is_match)
         })

@@ -12,6 +12,7 @@ mod idempotency;
 pub mod migration;
 mod replay;
 mod retention;
+mod slab;
 mod state;
 mod table;
 mod write_queue;

@@ -8,6 +8,8 @@ use lockstep_types::encoding::{self, decode_tagged, encode_tagged};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::slab::Slab;
+
 /// A record to store, or to delete when `value` is `None`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecordChange {
@@ -49,10 +51,9 @@ impl RecordKey for String {
     }
 }
 
-pub(crate) fn compress_value(value: &impl Serialize) -> Bytes {
+pub(crate) fn compress_value(value: &impl Serialize, slab: &mut Slab) -> Bytes {
     let compressed = zstd::bulk::compress(&encode_tagged(value), 1);
-    // A copy, because the compressor's buffer has the capacity of the input.
-    Bytes::copy_from_slice(&compressed.expect("compressing into a vector cannot fail"))
+    slab.copy_bytes(&compressed.expect("compressing into a vector cannot fail"))
 }
 
 pub(crate) fn decompress_value<T: DeserializeOwned>(bytes: &[u8]) -> T {

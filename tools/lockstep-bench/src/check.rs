@@ -136,7 +136,9 @@ pub fn may_match_any_word(catalog: &Catalog, part: &Part, words: &[&str]) -> boo
     let spellings = words
         .iter()
         .flat_map(|word| [word, word.trim_start_matches('0'), word.trim_end_matches("ves")]);
-    spellings.map(str::to_ascii_lowercase).any(|word| {
+    // So is that of a word that ends in `ies`.
+    let singulars = words.iter().filter_map(|word| Some([word.strip_suffix("ies")?, "y"].concat()));
+    spellings.map(str::to_owned).chain(singulars).map(|word| word.to_ascii_lowercase()).any(|word| {
         let mut remainder = joined.as_str();
         split_words(&text).any(|candidate| {
             let start = remainder;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::postings::{Terms, get_terms};
 use super::task::Task;
+use crate::slab::Slab;
 use crate::table::{compress_value, decompress_value};
 
 /// A uid's offset in its chunk is its low byte.
@@ -82,7 +83,7 @@ impl ChunkTasks {
 
 impl TaskChunk {
     /// `tasks` are at least one, ascending, finished, and in the range of one chunk.
-    pub(super) fn new(tasks: &[Task]) -> Self {
+    pub(super) fn new(tasks: &[Task], slab: &mut Slab) -> Self {
         let get_batch_uid = |task: &Task| task.batch_uid.expect("a finished task has a batch");
         let first_batch_uid = get_batch_uid(&tasks[0]);
         let mut batch_offsets = vec![0; CHUNK_UID_COUNT as usize];
@@ -95,12 +96,12 @@ impl TaskChunk {
             terms.entry(get_terms(task)).or_default().push(offset);
         }
         Self {
-            offsets: tasks.iter().map(|task| task.uid as u8).collect(),
+            offsets: slab.copy_bytes(&Vec::from_iter(tasks.iter().map(|task| task.uid as u8))),
             stored_task_count: tasks.len(),
             first_batch_uid,
-            batch_offsets: batch_offsets.into(),
-            terms: compress_value(&Vec::from_iter(terms)),
-            tasks: compress_value(&ChunkTasks::new(tasks)),
+            batch_offsets: slab.copy_bytes(&batch_offsets),
+            terms: compress_value(&Vec::from_iter(terms), slab),
+            tasks: compress_value(&ChunkTasks::new(tasks), slab),
         }
     }
 

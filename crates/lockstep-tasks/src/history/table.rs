@@ -10,6 +10,7 @@ use super::chunk::{CHUNK_UID_COUNT, ChunkTasks, TaskChunk, get_first_chunk_uid};
 use super::filter::{TaskFilter, TimeRange};
 use super::postings::{TaskPostings, get_terms};
 use super::task::Task;
+use crate::slab::Slab;
 use crate::table::Table;
 
 /// This many finished tasks stay rows, because clients poll them.
@@ -23,6 +24,7 @@ pub(crate) struct TaskTable {
     pub recent: Table<TaskUid, Task>,
     /// By the first uid of each chunk's range, in which `recent` has no task.
     pub chunks: Table<TaskUid, TaskChunk>,
+    slab: Slab,
     /// Derived, like all later fields: the uids of all tasks.
     uids: Bitmap64,
     postings: TaskPostings,
@@ -182,7 +184,7 @@ impl TaskTable {
         {
             let task_count = self.recent.range(..first_uid + CHUNK_UID_COUNT).count();
             let tasks = Vec::from_iter((0..task_count).flat_map(|_| self.recent.pop_first()));
-            self.chunks.insert(first_uid, TaskChunk::new(&tasks));
+            self.chunks.insert(first_uid, TaskChunk::new(&tasks, &mut self.slab));
         }
     }
 

@@ -6,14 +6,14 @@
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use mimalloc::sys::mi_option_arena_purge_min_size;
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CHECKS_PER_PURGE: u64 = 10;
 
 /// By these checks the log is replayed, and the threads that did so have ended.
 const STARTUP_PURGE_CHECKS: [u64; 3] = [20, 40, 150];
 
-/// The bindings lack `mi_option_minimal_purge_size`, which follows this option.
-const MINIMAL_PURGE_SIZE_OPTION: mimalloc::sys::mi_option_t = mimalloc::sys::mi_option_allow_thp + 1;
 const SLICE_KIB: std::ffi::c_long = 64;
 
 /// Starts a thread that purges more often than mimalloc's own delay of 4 s. It keeps partly used
@@ -34,16 +34,17 @@ pub(super) fn start_purge_thread(max_heap_bytes: u64) -> io::Result<()> {
 
 /// Frees up to a third of the heap, and makes later use of that memory slower.
 fn purge_within_huge_pages() {
-    let previous = mimalloc::option_get(MINIMAL_PURGE_SIZE_OPTION);
-    mimalloc::option_set(MINIMAL_PURGE_SIZE_OPTION, SLICE_KIB);
+    // mimalloc skips an arena in which nothing was freed since its last purge.
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(1 << 20)));
+    let previous = mimalloc::option_get(mi_option_arena_purge_min_size);
+    mimalloc::option_set(mi_option_arena_purge_min_size, SLICE_KIB);
     mimalloc::collect(true);
-    mimalloc::option_set(MINIMAL_PURGE_SIZE_OPTION, previous);
+    mimalloc::option_set(mi_option_arena_purge_min_size, previous);
 }
 
 /// Returns the resident anonymous memory, or `None` outside Linux.
 fn read_heap_bytes() -> Option<u64> {
-    let counts = fs::read_to_string("/proc/self/statm").ok()?;
-    let mut page_counts = counts.split(' ').skip(1).map(|count| count.parse::<u64>().ok());
-    let (resident_count, shared_count) = (page_counts.next()??, page_counts.next()??);
-    Some(resident_count.saturating_sub(shared_count) * rustix::param::page_size() as u64)
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let size_kib = status.split_once("RssAnon:")?.1.split_whitespace().next()?;
+    Some(size_kib.parse::<u64>().ok()? << 10)
 }
