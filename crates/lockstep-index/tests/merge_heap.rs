@@ -72,8 +72,30 @@ fn assert_small_indexes_leave_the_heap() {
     }
 }
 
+fn assert_large_documents_take_turns() {
+    const VALUE_COUNT: u32 = 1_400_000;
+    let measure_peak_bytes = |document_count: u32| {
+        let options = EngineOptions { indexing_thread_count: 8, ..EngineOptions::default() };
+        let engine = TestEngine::with_options(EngineOptions { merges_in_background: false, ..options });
+        let settings = json!({ "searchableAttributes": ["id"], "filterableAttributes": ["codes"] });
+        engine.apply_task(Task::update_settings(settings));
+        let codes = json!(Vec::from_iter((0..VALUE_COUNT).map(|number| 1_000_000 + number % 1000)));
+        let documents = (0..document_count).map(|id| format!(r#"{{"id":{id},"codes":{codes}}}"#));
+        let task = Task::replace_documents(format!("[{}]", Vec::from_iter(documents).join(",")));
+        // The harness copies the payload.
+        let initial_bytes = ALLOCATOR.current_usage() + task.payload.len();
+        ALLOCATOR.reset_peak_usage();
+        assert_eq!(engine.apply_task(task).error, None);
+        ALLOCATOR.peak_usage() - initial_bytes
+    };
+    let [single_bytes, many_bytes] = [1, 8].map(measure_peak_bytes);
+    println!("one large document took {single_bytes} bytes, and eight took {many_bytes}");
+    assert!(many_bytes < single_bytes * 3);
+}
+
 #[test]
 fn merges_and_small_indexes_have_a_bounded_heap() {
     assert_small_indexes_leave_the_heap();
     assert_merge_stays_near_its_reservation();
+    assert_large_documents_take_turns();
 }

@@ -18,12 +18,16 @@ pub(super) fn fit_connection_limit(max_connections: usize) -> usize {
         tracing::warn!(%error, "cannot raise the limit of open files");
     }
     let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let client_file_count = (file_limit - RESERVED_FILE_COUNT.min(file_limit / 2)) as usize;
-    let limit = client_file_count.saturating_sub(MAX_REFUSED_CONNECTION_COUNT).max(1);
+    let limit = compute_connection_limit(file_limit);
     if limit < max_connections {
         tracing::warn!(file_limit, limit, "the limit of open files lowers --max-connections");
     }
     limit.min(max_connections)
+}
+
+fn compute_connection_limit(file_limit: u64) -> usize {
+    let client_file_count = (file_limit - RESERVED_FILE_COUNT.min(file_limit / 2)) as usize;
+    client_file_count.saturating_sub(MAX_REFUSED_CONNECTION_COUNT).max(1)
 }
 
 /// Returns the default budget, or half of the process's memory limit if that is less.
@@ -61,6 +65,14 @@ pub(super) fn restrict_subdirectories(data_directory: &Path) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn client_connections_leave_file_descriptors_to_peers_and_stores() {
+        for (file_limit, reserved_count) in [(1024, 512), (8192, 4096), (1 << 20, 4096)] {
+            let client_count = compute_connection_limit(file_limit) + MAX_REFUSED_CONNECTION_COUNT;
+            assert_eq!(file_limit - client_count as u64, reserved_count);
+        }
+    }
 
     #[test]
     fn the_lowest_cgroup_limit_applies() {
