@@ -76,7 +76,8 @@ fn assert_large_documents_take_turns() {
     const VALUE_COUNT: u32 = 1_400_000;
     let measure_peak_bytes = |document_count: u32| {
         let options = EngineOptions { indexing_thread_count: 8, ..EngineOptions::default() };
-        let engine = TestEngine::with_options(EngineOptions { merges_in_background: false, ..options });
+        let engine =
+            TestEngine::with_options(EngineOptions { merges_in_background: false, ..options });
         let settings = json!({ "searchableAttributes": ["id"], "filterableAttributes": ["codes"] });
         engine.apply_task(Task::update_settings(settings));
         let codes = json!(Vec::from_iter((0..VALUE_COUNT).map(|number| 1_000_000 + number % 1000)));

@@ -77,7 +77,8 @@ impl KeyChunk {
                 (request_hash, TaskSummary { uid, enqueued_at, ..task.clone() })
             }));
         Self {
-            keys: slab.copy_bytes(Vec::from_iter(records.iter().map(|record| record.key)).as_flattened()),
+            keys: slab
+                .copy_bytes(Vec::from_iter(records.iter().map(|record| record.key)).as_flattened()),
             last_task: records[records.len() - 1].task.clone(),
             records: compress_value(&rows, slab),
         }
@@ -152,7 +153,9 @@ impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
 
     fn rebuild_index(&mut self) {
         self.index = HashTable::with_capacity(self.chunks.len() * CHUNK_RECORD_COUNT);
-        self.chunks.iter().for_each(|(sequence, chunk)| index_chunk(&mut self.index, *sequence, chunk));
+        self.chunks
+            .iter()
+            .for_each(|(sequence, chunk)| index_chunk(&mut self.index, *sequence, chunk));
     }
 
     fn find_record(&self, key: StoredKey, newest_task: &TaskSummary) -> Option<KeyRecord> {

@@ -138,16 +138,18 @@ pub fn may_match_any_word(catalog: &Catalog, part: &Part, words: &[&str]) -> boo
         .flat_map(|word| [word, word.trim_start_matches('0'), word.trim_end_matches("ves")]);
     // So is that of a word that ends in `ies`.
     let singulars = words.iter().filter_map(|word| Some([word.strip_suffix("ies")?, "y"].concat()));
-    spellings.map(str::to_owned).chain(singulars).map(|word| word.to_ascii_lowercase()).any(|word| {
-        let mut remainder = joined.as_str();
-        split_words(&text).any(|candidate| {
-            let start = remainder;
-            remainder = &remainder[candidate.len()..];
-            start.trim_start_matches('0').starts_with(&word)
-                || (word.len().saturating_sub(2)..=start.len().min(word.len() + 2))
-                    .any(|length| strsim::osa_distance(&word, &start[..length]) <= 2)
-        })
-    })
+    spellings.map(str::to_owned).chain(singulars).map(|word| word.to_ascii_lowercase()).any(
+        |word| {
+            let mut remainder = joined.as_str();
+            split_words(&text).any(|candidate| {
+                let start = remainder;
+                remainder = &remainder[candidate.len()..];
+                start.trim_start_matches('0').starts_with(&word)
+                    || (word.len().saturating_sub(2)..=start.len().min(word.len() + 2))
+                        .any(|length| strsim::osa_distance(&word, &start[..length]) <= 2)
+            })
+        },
+    )
 }
 
 pub fn check_answer(

@@ -206,7 +206,8 @@ impl<'a> Attempts<'a> {
         });
         self.open_targets.insert(target);
         self.tried_targets.insert(target);
-        let (context, request, progress) = (context.clone(), self.request.clone(), self.progress.clone());
+        let (context, request, progress) =
+            (context.clone(), self.request.clone(), self.progress.clone());
         self.calls.push(AbortOnDropHandle::new(cluster_runtime.spawn(async move {
             let view = context.consensus.get_view();
             let Some(member) = view.members.get(&target) else {

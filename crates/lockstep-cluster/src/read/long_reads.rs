@@ -38,9 +38,15 @@ type Execution = Shared<BoxFuture<'static, ReadResult>>;
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum ReadReply {
     Complete(ReadResult),
-    Running { id: u64 },
+    Running {
+        id: u64,
+    },
     /// The bytes of the answer from the requested offset.
-    Part { id: u64, bytes: Bytes, total_bytes: usize },
+    Part {
+        id: u64,
+        bytes: Bytes,
+        total_bytes: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -170,18 +176,24 @@ mod tests {
             let first_reply = reads.start_read(execution.boxed(), Duration::ZERO, || 7).await;
             assert_eq!(first_reply, ReadReply::Running { id: 7 });
             let send_poll = async |poll| {
-                let reply = timeout(2 * POLL_DURATION, reads.clone().handle_poll(poll)).await.ok()?;
-                assert!(!matches!(&reply, ReadReply::Part { bytes, .. } if bytes.len() > PART_BYTES));
+                let reply =
+                    timeout(2 * POLL_DURATION, reads.clone().handle_poll(poll)).await.ok()?;
+                assert!(
+                    !matches!(&reply, ReadReply::Part { bytes, .. } if bytes.len() > PART_BYTES)
+                );
                 Some(reply)
             };
-            assert!(progress.collect_result(first_reply, &send_poll).await == Some(Ok(answer.clone())));
+            assert!(
+                progress.collect_result(first_reply, &send_poll).await == Some(Ok(answer.clone()))
+            );
             assert!(progress.get_last_reply_time().is_some());
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_read_is_canceled_once_its_polls_stop() {
-        let (reads, (sender, mut receiver)) = (Arc::<LongReads>::default(), oneshot::channel::<()>());
+        let (reads, (sender, mut receiver)) =
+            (Arc::<LongReads>::default(), oneshot::channel::<()>());
         let execution = std::future::pending().inspect(move |_| drop(sender));
         reads.start_read(execution.boxed(), Duration::ZERO, || 7).await;
         let poll_read = || reads.clone().handle_poll(ReadPoll { id: 7, offset: 0 });

@@ -14,7 +14,12 @@ use crate::request::Request;
 use crate::request::body::BodyReader;
 
 /// Authorizes and answers a forwarded request like a client's.
-async fn serve_request(api: &Api, message: &[u8], terms: ForwardTerms, work: WorkContext) -> Result<Bytes, Decline> {
+async fn serve_request(
+    api: &Api,
+    message: &[u8],
+    terms: ForwardTerms,
+    work: WorkContext,
+) -> Result<Bytes, Decline> {
     let (head, body) = decode_request(message, terms).ok_or(Decline::Unsuitable)?;
     let matched = match_route(&head.method, head.uri.path()).or(Err(Decline::Unsuitable))?;
     let mut request = Request::new(matched, head, BodyReader::from_bytes(body));
@@ -36,7 +41,8 @@ pub(crate) fn register_forwarded_read_handler(api: &Arc<Api>) {
         let work = WorkContext::default();
         // Dropping the task cannot stop a search that blocks its thread.
         let cancellation = work.cancel_on_drop();
-        let task = executor.spawn_task(async move { serve_request(&*api?, &message, terms, work).await });
+        let task =
+            executor.spawn_task(async move { serve_request(&*api?, &message, terms, work).await });
         async move {
             let _cancellation = cancellation;
             task.await.unwrap_or(Err(Decline::Failed))

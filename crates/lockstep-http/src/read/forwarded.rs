@@ -68,8 +68,7 @@ pub(crate) fn encode_response(response: Response) -> Bytes {
 pub(super) fn decode_response(message: &Bytes) -> Option<Response> {
     let forwarded: ForwardedResponse = decode_tagged(message).ok()?;
     let body = message.slice(message.len().checked_sub(forwarded.body_length)?..);
-    let mut response =
-        hyper::Response::builder().status(forwarded.status).body(body).ok()?;
+    let mut response = hyper::Response::builder().status(forwarded.status).body(body).ok()?;
     *response.headers_mut() = decode_headers(forwarded.headers)?;
     Some(response)
 }

@@ -54,10 +54,7 @@ impl MergeWorker {
     }
 
     /// Runs one merge, and returns whether there was one.
-    pub fn run_next_merge(
-        &mut self,
-        scheduler: &MergeScheduler,
-    ) -> Result<bool, EngineError> {
+    pub fn run_next_merge(&mut self, scheduler: &MergeScheduler) -> Result<bool, EngineError> {
         let accepts = |merge: &PendingMerge, size_bytes| match &self.class {
             _ if Instant::now() < self.retry_time => false,
             MergeClass::Small(_) => !merge.is_large(),

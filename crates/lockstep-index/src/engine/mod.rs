@@ -99,7 +99,12 @@ impl Engine {
         let merges = MergeScheduler::new(&files, publisher.clone(), options.memory_budget.clone());
         let components = Arc::new(Components {
             checkpointer: Checkpointer::new(files.clone(), publisher.clone()),
-            preparer: Preparer::new(&files, publisher.clone(), &merges, options.indexing_thread_count)?,
+            preparer: Preparer::new(
+                &files,
+                publisher.clone(),
+                &merges,
+                options.indexing_thread_count,
+            )?,
             merges,
             suspected_corruption: Mutex::default(),
             files,

@@ -105,8 +105,11 @@ impl PreparationCache {
         let position = find_entry(&entries, task.operation.as_ref()?, task.payload.as_ref()?.hash)?;
         let Entry { slot, input_bytes, .. } = entries.swap_remove(position);
         drop(entries);
-        let mut stall_budget =
-            if input_bytes < MIN_BULK_INPUT_BYTES { Duration::ZERO } else { estimate_duration(input_bytes) };
+        let mut stall_budget = if input_bytes < MIN_BULK_INPUT_BYTES {
+            Duration::ZERO
+        } else {
+            estimate_duration(input_bytes)
+        };
         let read_cpu_time = || slot.reserve.clocks.read_sum() + shared_clocks.read_sum();
         let preparation = loop {
             if let Some(preparation) = slot.preparation.try_lock() {

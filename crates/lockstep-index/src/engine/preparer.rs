@@ -64,7 +64,8 @@ impl Preparer {
         merges: &MergeScheduler,
         thread_count: usize,
     ) -> io::Result<Self> {
-        let (nice_pool, nice_pool_clocks) = create_observed_nice_pool("index-prepare", thread_count)?;
+        let (nice_pool, nice_pool_clocks) =
+            create_observed_nice_pool("index-prepare", thread_count)?;
         Ok(Self {
             cache: PreparationCache::default(),
             files: files.with_headroom(),
@@ -102,7 +103,9 @@ impl Preparer {
             let build_bytes = input_bytes.min(files.limits.max_build_bytes as u64);
             let _memory = self.memory_budget.force_reserve(build_bytes * HEAP_BYTES_PER_INPUT_BYTE);
             let prepare = || {
-                let Some(version) = self.pin_index(slot, operation, input_bytes) else { return Ok(None) };
+                let Some(version) = self.pin_index(slot, operation, input_bytes) else {
+                    return Ok(None);
+                };
                 prepare_task(files, &version, operation, payload)
             };
             let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)
@@ -117,7 +120,8 @@ impl Preparer {
                     slot.reserve.run_job("index-prepare", self.thread_count, timeout, prepare)??
                 };
             let is_slow = start.elapsed() >= MIN_SLOW_PREPARATION_DURATION;
-            let catch_up = |(preparation, uid)| self.catch_up_preparation(uid, preparation, is_slow);
+            let catch_up =
+                |(preparation, uid)| self.catch_up_preparation(uid, preparation, is_slow);
             let result = preparation.zip(operation.index_uid()).map(catch_up).transpose();
             slot.pin.lock().iter().for_each(SegmentPin::record_finish);
             result

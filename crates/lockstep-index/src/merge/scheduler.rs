@@ -137,7 +137,8 @@ impl MergeScheduler {
                 }
                 let is_partial = inputs.len() < input_count;
                 let input_bytes = inputs.iter().map(SegmentView::get_size_bytes).sum();
-                if is_available && (!is_partial || inputs.len() > 1) && accepts(merge, input_bytes) {
+                if is_available && (!is_partial || inputs.len() > 1) && accepts(merge, input_bytes)
+                {
                     candidates.push((input_bytes, uid, index, merge, inputs, is_partial));
                 }
             }
@@ -146,7 +147,8 @@ impl MergeScheduler {
         candidates.into_iter().find_map(|(input_bytes, uid, index, merge, segments, is_partial)| {
             let heap_bytes = estimate_merge_heap(&segments, merge.is_fold);
             let is_oversized = segments.iter().any(|segment| {
-                estimate_merge_heap(from_ref(segment), merge.is_fold) > self.files.limits.max_merge_heap_bytes
+                estimate_merge_heap(from_ref(segment), merge.is_fold)
+                    > self.files.limits.max_merge_heap_bytes
             });
             let oversized_guard = match is_oversized && merge.is_large() {
                 true => Some(self.oversized_merge_lock.try_write()?),

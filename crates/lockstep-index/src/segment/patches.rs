@@ -224,7 +224,8 @@ impl PatchStack {
     pub fn estimate_patches_since(&self, ancestor: &Self) -> usize {
         let generation = ancestor.get_generation();
         let weigh_layer = |layer: &Layer| {
-            let get_size = |index| layer.layout.offsets.get_range(&layer.section.bytes, index).len();
+            let get_size =
+                |index| layer.layout.offsets.get_range(&layer.section.bytes, index).len();
             let sizes = layer.iterate_indexes_after(generation).map(|(index, _)| get_size(index));
             match layer.get_weight() > layer.layout.length {
                 true => sizes.map(|size_bytes| weigh_entries(1, size_bytes)).sum(),

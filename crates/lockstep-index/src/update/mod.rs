@@ -128,8 +128,12 @@ impl<'a> TaskApplier<'a> {
             }
             IndexOperation::UpdateSettings { index_uid, allow_index_creation } => {
                 let (patch, prepared) = match preparation {
-                    Some(Preparation::Settings(prepared)) => (prepared.get_patch(), Some(&**prepared)),
-                    _ => (SettingsPatch::parse((*self.get_payload()?.bytes).as_ref())?.into(), None),
+                    Some(Preparation::Settings(prepared)) => {
+                        (prepared.get_patch(), Some(&**prepared))
+                    }
+                    _ => {
+                        (SettingsPatch::parse((*self.get_payload()?.bytes).as_ref())?.into(), None)
+                    }
                 };
                 self.change_index(index_uid, *allow_index_creation, |index| {
                     if reindex::update_settings(files, index, &patch, prepared)? {

@@ -183,7 +183,10 @@ pub(crate) fn estimate_input_bytes(
                 && stored_bytes.1 >= MIN_REFINED_ESTIMATE_BYTES
                 && bytes.len() <= MAX_REFINED_PAYLOAD_BYTES
                 && changes_text(index, format, payload);
-            estimate_cost(stored_bytes, if rewrites_documents { 1 } else { READ_BYTES_PER_INDEXED_BYTE })
+            estimate_cost(
+                stored_bytes,
+                if rewrites_documents { 1 } else { READ_BYTES_PER_INDEXED_BYTE },
+            )
         }
         _ => 0,
     };

@@ -48,7 +48,8 @@ fn no_merge_replaces_the_segments_of_a_large_preparation() {
         let merge_policy = MergePolicy { large_merge_bytes, ..MergePolicy::default() };
         let engine = create_engine(EngineOptions { merge_policy, ..Default::default() });
         let create_document = |id| json!({ "id": id, "name": "nut", "data": "x".repeat(5000) });
-        engine.apply_task(Task::replace_documents(Value::from_iter((0..2000).map(create_document))));
+        engine
+            .apply_task(Task::replace_documents(Value::from_iter((0..2000).map(create_document))));
         let settings = Task::update_settings(json!({ "partNumberAttributes": ["name"] }));
         engine.prepare_task(&settings);
         engine.apply_task(write_names(2000..3000));
@@ -101,8 +102,9 @@ fn a_small_write_that_may_name_a_large_document_is_estimated_as_worth_preparing(
         Task::delete_documents("[7]"),
     ];
     let are_prepared = || {
-        let estimate =
-            |task: &Task| engine.engine.estimate_task_bytes(&task.operation, &task.create_payload());
+        let estimate = |task: &Task| {
+            engine.engine.estimate_task_bytes(&task.operation, &task.create_payload())
+        };
         tasks.each_ref().map(|task| estimate(task) >= MIN_PREPARED_BYTES)
     };
     assert_eq!(are_prepared(), [false; 4]);
@@ -144,4 +146,16 @@ fn a_merge_of_a_few_large_documents_waits_for_memory_like_a_large_one() {
     drop(other_work);
     engine.engine.run_pending_merges(|| {}).unwrap();
     assert_eq!(list_segment_sizes(&engine), [200_000, 12]);
+}
+
+#[test]
+fn dotted_keys_whose_prefixes_dwarf_their_document_are_refused() {
+    let engine = TestEngine::new();
+    let write_keys = |prefix: String| {
+        let keys =
+            Value::from_iter((0..1000).map(|number| (format!("k{number}.{prefix}z"), number)));
+        engine.apply_task(Task::replace_documents(json!([{ "id": 1, "prices": keys }]))).error
+    };
+    assert_eq!(write_keys("shop.berlin.net.".into()), None);
+    assert!(write_keys("a.".repeat(400)).unwrap().message.contains("dotted field paths"));
 }

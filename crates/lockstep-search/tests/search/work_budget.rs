@@ -41,7 +41,13 @@ fn fetching_documents_is_charged_by_document_size() {
     let fetch_ids = |limit: usize| {
         let body = json!({"fields": ["id"], "limit": limit}).to_string();
         let request = FetchRequest::from_json(body.as_bytes()).unwrap();
-        fetch_documents(&version, INDEX_UID, &request, &WorkContext::new(1_000_000), &mut Vec::new())
+        fetch_documents(
+            &version,
+            INDEX_UID,
+            &request,
+            &WorkContext::new(1_000_000),
+            &mut Vec::new(),
+        )
     };
     assert!(fetch_ids(1).is_ok());
     assert!(fetch_ids(10).unwrap_err().message.contains("work budget"));

@@ -68,7 +68,16 @@ impl ReadCoordinator {
             (Forwarder::new(context.clone(), state.clone()), Mutex::default());
         let long_reads = Arc::default();
         context.register_service(&long_reads, LongReads::handle_poll);
-        let reads = Arc::new(Self { context, state, leases, peers, scrubber, forwarder, long_reads, handler });
+        let reads = Arc::new(Self {
+            context,
+            state,
+            leases,
+            peers,
+            scrubber,
+            forwarder,
+            long_reads,
+            handler,
+        });
         reads.context.register_service(&reads, Self::handle_forwarded_read);
         reads
     }

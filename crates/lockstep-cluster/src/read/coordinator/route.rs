@@ -73,7 +73,11 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
             {
                 return Ok(response);
             }
-            let polled_until = self.attempts.progress.get_last_reply_time().map(|time| time + MAX_FORWARD_DURATION);
+            let polled_until = self
+                .attempts
+                .progress
+                .get_last_reply_time()
+                .map(|time| time + MAX_FORWARD_DURATION);
             if Some(Instant::now()) >= polled_until.max(Some(deadline)) {
                 return Err(self.build_error());
             }

@@ -170,8 +170,9 @@ fn merge_layers(name: &str, layers: &[Arc<Layer>], files: &FileStore) -> Layer {
     let document_count = documents.maximum().map_or(0, |ordinal| ordinal + 1);
     let inputs =
         Vec::from_iter(MergeInput::from_layers(name, layers, OrdinalTranslation::Offset(0)));
-    let (section, ()) =
-        write_spilled(files, |sink| write_merged_section(sink, files, &inputs, document_count, None));
+    let (section, ()) = write_spilled(files, |sink| {
+        write_merged_section(sink, files, &inputs, document_count, None)
+    });
     let (columns, file) = open_section(section, documents.cardinality() as u32);
     let corrupt_files = layers.iter().flat_map(|layer| &layer.files).filter(|it| it.is_corrupt());
     let files = corrupt_files.cloned().chain(file).collect();

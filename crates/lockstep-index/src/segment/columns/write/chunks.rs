@@ -51,8 +51,7 @@ impl ChunkWriter<'_> {
     fn finish_chunk(&mut self) {
         let builder = std::mem::replace(&mut self.builder, ColumnsBuilder::new(self.settings));
         let section = builder.finish(false);
-        let heap_bytes =
-            self.heap_chunk_bytes.fetch_add(section.len(), Relaxed);
+        let heap_bytes = self.heap_chunk_bytes.fetch_add(section.len(), Relaxed);
         let (section, file) = if heap_bytes > MAX_HEAP_CHUNK_BYTES {
             spill_bytes(self.files, section)
         } else {
