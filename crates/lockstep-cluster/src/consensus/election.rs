@@ -130,3 +130,22 @@ fn compute_stagger(view: &ClusterView, leader_id: Option<NodeId>, step: Duration
         .map_or(0, |index| (index as u64 + view.term) % candidates.len() as u64);
     step / 5 + step * rank as u32
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn voters_other_than_the_leader_campaign_one_step_apart_in_an_order_that_rotates() {
+        let members = (1..=6).map(|id| (id, Default::default())).collect();
+        let view =
+            ClusterView { members, voter_sets: vec![(1..=5).collect()], ..Default::default() };
+        let list_delays = |term| {
+            [1, 3, 4, 5].map(|node_id| {
+                let view = ClusterView { node_id, term, ..view.clone() };
+                compute_stagger(&view, Some(2), Duration::from_millis(50)).as_millis()
+            })
+        };
+        assert_eq!([list_delays(4), list_delays(5)], [[10, 60, 110, 160], [60, 110, 160, 10]]);
+    }
+}

@@ -15,6 +15,8 @@ mod monitor;
 pub mod quorum;
 mod storage;
 mod supervisor;
+#[cfg(test)]
+mod test_node;
 mod transport;
 mod types;
 mod view;

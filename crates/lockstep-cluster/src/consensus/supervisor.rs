@@ -33,7 +33,9 @@ enum StopReason {
     Failed(String),
 }
 
-fn build_openraft_config(config: &RaftConfig) -> Result<openraft::Config, openraft::ConfigError> {
+pub(super) fn build_openraft_config(
+    config: &RaftConfig,
+) -> Result<openraft::Config, openraft::ConfigError> {
     let to_millis = |duration: Duration| duration.as_millis() as u64;
     openraft::Config {
         heartbeat_interval: to_millis(config.heartbeat_interval),

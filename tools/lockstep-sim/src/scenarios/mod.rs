@@ -3,6 +3,7 @@
 
 mod client_operations;
 mod disk_trust;
+mod elections;
 mod fail_task;
 mod host_operations;
 mod index_faults;

@@ -134,3 +134,46 @@ impl Marker {
         (blake3::hash(content) == *hash).then_some((u64::from_le_bytes(term), last_log_id))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_runtime::system::create_runtime;
+
+    use super::*;
+
+    fn create_point(node_id: NodeId, term: u64, last_index: u64) -> LogPoint {
+        LogPoint {
+            cluster_id: Some(1),
+            node_id,
+            term,
+            last_log_id: Some(build_log_id(3, last_index)),
+        }
+    }
+
+    #[tokio::test]
+    async fn disk_must_have_the_marked_term_and_entry_of_its_id() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (runtime, directory) =
+            (create_runtime(listener, None).unwrap(), tempfile::tempdir().unwrap());
+        let create_marker = || Marker::new(&runtime, Some(directory.path().to_owned()));
+        for (stored, expected) in [
+            (create_point(2, 4, 9), (true, false)),
+            (create_point(2, 4, 8), (false, true)),
+            (create_point(2, 3, 9), (false, true)),
+            (create_point(3, 4, 9), (false, false)),
+        ] {
+            let previous = create_marker();
+            previous.mark_verified();
+            previous.write_marker(create_point(1, 1, 1)).unwrap();
+            previous.write_marker(create_point(2, 4, 9)).unwrap();
+            let marker = create_marker();
+            marker.verify_disk(stored).unwrap();
+            assert_eq!((marker.is_verified(), marker.is_rolled_back()), expected);
+        }
+
+        // An unreadable marker that cannot be removed might verify a later start.
+        let (marker, point) = (create_marker(), create_point(4, 1, 1));
+        std::fs::create_dir(marker.get_path(point).unwrap()).unwrap();
+        assert!(marker.verify_disk(point).is_err());
+    }
+}

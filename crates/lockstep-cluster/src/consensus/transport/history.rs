@@ -57,7 +57,36 @@ impl History {
 
 #[cfg(test)]
 mod tests {
+    use openraft::EntryPayload;
+
     use super::*;
+    use crate::consensus::test_node::{TERM, TestNode};
+
+    #[tokio::test]
+    async fn history_includes_the_start_of_the_leaders_term_before_and_after_its_first_entry() {
+        let node = TestNode::start(true).await;
+        let expected = vec![build_log_id(0, 0), build_log_id(1, 1), build_log_id(TERM, 2)];
+        for _ in 0..2 {
+            assert_eq!(History::from_log(&node.context, TERM).unwrap().0, expected);
+            node.append_entry(TERM, EntryPayload::Blank).await;
+        }
+        assert!(History::from_log(&node.context, TERM + 1).is_none());
+    }
+
+    #[tokio::test]
+    async fn only_a_current_leader_that_lacks_an_applied_entry_is_a_fork() {
+        let node = TestNode::start(true).await;
+        node.apply_log().await;
+        let is_fork = |starts: &[LogId], term| {
+            let vote = Vote::new_committed(term, 2);
+            History(starts.to_vec()).check_applied_entries(&node.context, vote).is_err()
+        };
+        let (matching, forked) = ([build_log_id(1, 1)], [build_log_id(TERM, 1)]);
+        assert!(!is_fork(&matching, TERM) && !is_fork(&forked, TERM - 1));
+        assert!(node.context.fork.get().is_none());
+        assert!(is_fork(&forked, TERM) && is_fork(&forked, TERM + 1));
+        assert!(node.context.fork.get().is_some());
+    }
 
     #[test]
     fn entry_must_have_the_term_of_its_index() {

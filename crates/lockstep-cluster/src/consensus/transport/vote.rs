@@ -143,3 +143,61 @@ pub(super) async fn request_vote(
     }
     Ok(reply)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::supervisor::build_openraft_config;
+    use crate::consensus::test_node::{OWN_ID, TERM, TestNode};
+    use crate::consensus::transport::{RaftNetwork, Receiver};
+    use crate::consensus::types::{Vote, build_log_id};
+
+    async fn start_raft(node: &TestNode) -> (Arc<VoteHandler>, Raft) {
+        let (context, receiver) = (&node.context, Receiver::register(&node.context));
+        let mut config = build_openraft_config(&context.config.raft).unwrap();
+        // openraft's own lease then refuses no vote.
+        (config.heartbeat_interval, config.election_timeout_min) = (1, 2);
+        config.election_timeout_max = 3;
+        let network = RaftNetwork::new(context.clone(), receiver.snapshots.clone());
+        let state_machine = context.stores.state.acquire_state_machine(None).await;
+        let raft =
+            Raft::new(OWN_ID, config.into(), network, context.stores.log.clone(), state_machine);
+        (receiver.votes.clone(), raft.await.unwrap())
+    }
+
+    #[tokio::test]
+    async fn one_vote_is_granted_in_a_term_even_to_the_same_candidate() {
+        let node = TestNode::start(true).await;
+        let (handler, raft) = start_raft(&node).await;
+        let request_vote = async |term, last_index, is_pre_vote| {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            let request = VoteRequest::new(Vote::new(term, 2), Some(build_log_id(1, last_index)));
+            let response =
+                handler.clone().handle_vote(raft.clone(), RequestVote { request, is_pre_vote });
+            response.await.is_ok_and(|response| response.vote_granted)
+        };
+        assert!(!request_vote(TERM + 1, 0, false).await, "the candidate's log is behind");
+        assert!(handler.get_last_grants().vote.is_none());
+        assert!(request_vote(TERM + 2, 1, true).await);
+        assert!(request_vote(TERM + 2, 1, false).await);
+        assert!(!request_vote(TERM + 2, 1, false).await);
+        let grants = handler.get_last_grants();
+        assert!(grants.pre_vote.is_some() && grants.pre_vote < grants.vote);
+    }
+
+    #[tokio::test]
+    async fn unverified_or_stopping_node_declines_the_leadership() {
+        for (is_verified, is_stopping) in [(true, false), (false, false), (true, true)] {
+            let node = TestNode::start(is_verified).await;
+            node.context.is_shutting_down.store(is_stopping, std::sync::atomic::Ordering::Relaxed);
+            let (handler, raft) = start_raft(&node).await;
+            for target_id in [3, OWN_ID] {
+                let request =
+                    TransferLeaderRequest::new(Vote::new_committed(TERM, 2), target_id, None);
+                let result = handler.clone().handle_transfer(raft.clone(), request).await;
+                let expected = target_id == OWN_ID && (is_stopping || !is_verified);
+                assert_eq!(matches!(result, Err(Rejection::Declined)), expected);
+            }
+        }
+    }
+}

@@ -5,6 +5,9 @@
 //! reply thus covers an interval of rounds: of log ids for commits, and of sequence numbers, which
 //! order this node's messages, for elections and confirmations.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
