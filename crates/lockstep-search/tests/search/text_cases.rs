@@ -225,3 +225,18 @@ fn a_sorted_search_returns_each_document_once_after_a_deletion() {
     expected.sort_by_key(|&id| get_price(id));
     assert_eq!(engine.search_ids(json!({"q": "rotor", "sort": ["price:asc"]})), expected[..20]);
 }
+
+#[test]
+fn a_phrase_never_spans_the_elements_of_an_array() {
+    let documents = json!([
+        {"id": 1, "tags": ["brake", "pad"]},
+        {"id": 2, "tags": ["rear", "brake", "pad kit", "brake", "pad"]},
+        {"id": 3, "tags": ["disc brake", "pad", "front", "pad"]},
+        {"id": 4, "tags": ["rear", "front", "brake pad", "kit"]},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    for query in ["\"brake pad\"", "brakepad"] {
+        let response = engine.run_search(json!({"q": query, "attributesToRetrieve": ["id"]}));
+        assert_eq!(response.unwrap()["hits"], json!([{"id": 4}]), "{query}");
+    }
+}

@@ -22,8 +22,8 @@ struct Attribute {
     languages: Vec<Language>,
     /// By title length, one plus the index of the field, or zero.
     field_numbers: Vec<u32>,
-    /// The last document with a value, counted from 1, and the position of its next value.
-    next_position: (u32, u32),
+    /// The last value's document, counted from 1, its last position, and whether it has one token.
+    last_value: (u32, u32, bool),
 }
 
 pub struct TextBuilder<'a> {
@@ -143,7 +143,7 @@ impl<'a> TextBuilder<'a> {
                 .filter_map(Language::from_locale)
                 .collect(),
             field_numbers: Vec::new(),
-            next_position: (0, 0),
+            last_value: (0, 0, false),
             name: name.into_owned(),
         });
         self.attributes.len() - 1
@@ -169,11 +169,17 @@ impl<'a> TextBuilder<'a> {
         };
         let (field, ordinal) = (*number - 1, self.document_count);
         let document_number = ordinal + 1;
-        let (last_document, next_position) = attribute.next_position;
+        let is_single = self.tokens.len() == 1;
+        let first_position = match attribute.last_value {
+            (number, ..) if number != document_number => 0,
+            // No phrase lies within such values, so a long array of them needs no bits for positions.
+            (_, position, true) if is_single => position,
+            (_, position, _) => position + Gap::Hard.get_position_increment(),
+        };
         let last_position = visit_terms(
             (text, &self.tokens),
             (kind, &attribute.languages),
-            if last_document == document_number { next_position } else { 0 },
+            first_position,
             &mut self.key,
             |namespace, term, position| {
                 run.add_occurrence(
@@ -183,7 +189,6 @@ impl<'a> TextBuilder<'a> {
                 )
             },
         );
-        attribute.next_position =
-            (document_number, last_position + Gap::Hard.get_position_increment());
+        attribute.last_value = (document_number, last_position, is_single);
     }
 }
