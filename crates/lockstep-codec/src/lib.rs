@@ -14,3 +14,4 @@ pub mod packed;
 pub mod postings;
 pub mod row_kernels;
 pub mod sorted_arrays;
+pub mod stored_bitmap;

@@ -1,34 +1,121 @@
-//! Kernels over rows of bit fields. A *mask* has one bit for each row.
+//! Kernels over columns of small codes. A *mask* has one word for each chunk of 64 rows.
 
-/// Rows whose bits in `field` lie in `low..=low + span`. All three are in place, not shifted down.
+use std::ops::RangeInclusive;
+
+use bytemuck::Pod;
+
+#[cfg(target_arch = "x86_64")]
+use crate::kernels::avx512;
+
+/// Codes are sorted instead of tallied if there are this many possible ones for each row.
+const CODES_PER_SORTED_ROW: usize = 16;
+/// The selected codes of this many chunks fit the level 1 cache.
+const TALLY_BLOCK_LENGTH: usize = 64;
+
+/// A code of one or two bytes.
+pub trait Code: Pod + Ord + Into<u16> {
+    fn from_bits(bits: u64) -> Self;
+}
+
+impl Code for u8 {
+    #[inline(always)]
+    fn from_bits(bits: u64) -> Self {
+        bits as u8
+    }
+}
+
+impl Code for u16 {
+    #[inline(always)]
+    fn from_bits(bits: u64) -> Self {
+        bits as u16
+    }
+}
+
+/// The codes whose bits in `field` lie in `low..=low + span`.
 #[derive(Clone, Copy)]
-pub struct FieldRange {
-    pub field: u64,
-    pub low: u64,
-    pub span: u64,
+pub struct CodeRange {
+    pub field: u16,
+    pub low: u16,
+    pub span: u16,
 }
 
-/// Sets the bit of each of `rows` that lies in `range`, and leaves the others as they are.
-pub fn mark_range(rows: &[u64], range: FieldRange, mask: &mut [u64]) {
-    let (chunks, remainder) = rows.as_chunks::<64>();
-    if !remainder.is_empty() {
-        mask[chunks.len()] |= test_rows(remainder, range);
+impl CodeRange {
+    pub const EVEN: Self = Self { field: 1, low: 0, span: 0 };
+
+    /// `codes` must not be empty.
+    pub fn new(codes: std::ops::Range<u32>) -> Self {
+        Self { field: !0, low: codes.start as u16, span: (codes.end - 1 - codes.start) as u16 }
     }
+}
+
+/// Appends the field of `bit_width` bits at `shift` of each of `rows`, and repeats one to fill the
+/// last chunk. Returns the smallest and the largest.
+pub fn extract_codes<T: Code>(
+    rows: &[u64],
+    field: (u32, u32),
+    output: &mut Vec<[T; 64]>,
+) -> (u16, u16) {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512f") {
-        // SAFETY: the processor has the feature that the function enables.
-        return unsafe { x86::mark_with_avx512(chunks, range, mask) };
-    } else if is_x86_feature_detected!("avx2") {
-        // SAFETY: the processor has the feature that the function enables.
-        return unsafe { x86::mark_with_avx2(chunks, range, mask) };
+    if avx512::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { x86::extract_with_avx512(rows, field, output) };
     }
-    chunks.iter().zip(mask).for_each(|(chunk, word)| *word |= test_rows(chunk, range));
+    extract_portably(rows, field, output)
 }
 
-#[inline]
-fn test_rows(rows: &[u64], FieldRange { field, low, span }: FieldRange) -> u64 {
-    let matches = rows.iter().map(|row| u64::from((row & field).wrapping_sub(low) <= span));
-    matches.enumerate().fold(0, |word, (bit, is_match)| word | is_match << bit)
+#[inline(always)]
+fn extract_portably<T: Code>(
+    rows: &[u64],
+    (shift, bit_width): (u32, u32),
+    output: &mut Vec<[T; 64]>,
+) -> (u16, u16) {
+    let extract = |row: u64| T::from_bits(row >> shift & ((1 << bit_width) - 1));
+    let start = output.len();
+    let padding = rows.first().map_or(T::zeroed(), |&row| extract(row));
+    output.resize(start + rows.len().div_ceil(64), [padding; 64]);
+    let codes = output[start..].as_flattened_mut();
+    codes.iter_mut().zip(rows).for_each(|(code, &row)| *code = extract(row));
+    let (mut minimum, mut maximum) = (u16::MAX, 0);
+    for &code in &*codes {
+        (minimum, maximum) = (minimum.min(code.into()), maximum.max(code.into()));
+    }
+    (minimum, maximum)
+}
+
+/// Keeps in `mask` the rows whose code lies in one of `ranges`.
+pub fn retain_ranges<T: Code>(chunks: &[[T; 64]], ranges: &[CodeRange], mask: &mut [u64]) {
+    #[cfg(target_arch = "x86_64")]
+    if avx512::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        return unsafe { x86::retain_with_avx512(chunks, ranges, mask) };
+    }
+    retain_portably(chunks, ranges, mask);
+}
+
+fn retain_portably<T: Code>(chunks: &[[T; 64]], ranges: &[CodeRange], mask: &mut [u64]) {
+    /// Moves the lowest bit of each byte to the highest byte.
+    const PACKING_FACTOR: u64 = 0x0102_0408_1020_4080;
+    for (chunk, word) in chunks.iter().zip(mask).filter(|(_, word)| **word != 0) {
+        let mut flags = [0_u8; 64];
+        for &CodeRange { field, low, span } in ranges {
+            for (flag, &code) in flags.iter_mut().zip(chunk) {
+                *flag |= u8::from((code.into() & field).wrapping_sub(low) <= span);
+            }
+        }
+        let groups: [[u8; 8]; 8] = bytemuck::cast(flags);
+        let pack = |group| (u64::from_le_bytes(group).wrapping_mul(PACKING_FACTOR) >> 56) as u8;
+        *word &= u64::from_le_bytes(groups.map(pack));
+    }
+}
+
+/// The number of set bits.
+pub fn count_set_bits(mask: &[u64]) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if avx512::is_available() {
+        // SAFETY: the processor has the feature that the function enables.
+        return unsafe { x86::count_with_popcnt(mask) };
+    }
+    mask.iter().map(|word| word.count_ones() as usize).sum()
 }
 
 /// Calls `visit` with the position of each set bit, in ascending order.
@@ -42,12 +129,12 @@ pub fn visit_set_bits(mask: &[u64], mut visit: impl FnMut(usize)) {
     }
 }
 
-/// Appends the `values` whose bit is set. The values have 4 or 8 bytes.
-pub fn append_selected<T: bytemuck::Pod>(values: &[T], mask: &[u64], output: &mut Vec<T>) {
+/// Appends the `values` whose bit is set.
+pub fn append_selected<T: Pod>(values: &[T], mask: &[u64], output: &mut Vec<T>) {
     #[allow(unused_mut, reason = "only x86-64 has a vector kernel")]
     let mut word_count = 0;
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt") {
+    if avx512::is_available() && count_set_bits(mask) * 8 > mask.len() * size_of::<T>() {
         word_count = mask.len().min(values.len() / 64);
         // SAFETY: the processor has the features that the function enables.
         unsafe { x86::append_with_avx512(values.as_chunks().0, &mask[..word_count], output) };
@@ -55,126 +142,140 @@ pub fn append_selected<T: bytemuck::Pod>(values: &[T], mask: &[u64], output: &mu
     visit_set_bits(&mask[word_count..], |index| output.push(values[word_count * 64 + index]));
 }
 
-/// Counts the `rows` that have each value of the field at `shift`, in `counters`, which has an
-/// element for every value. The two counts of an element add up to the result. They take alternate
-/// rows, so that equal values wait less for each other's store.
-pub fn tally_field(rows: &[u64], shift: u32, counters: &mut [[u32; 2]]) {
-    assert!(counters.len().is_power_of_two(), "the field has {} values", counters.len());
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512bw")
-        && is_x86_feature_detected!("bmi2")
-        && is_x86_feature_detected!("popcnt")
-    {
-        // SAFETY: the processor has the features that the function enables.
-        return unsafe { x86::tally_with_avx512(rows, shift, counters) };
+/// Appends each code of the rows in `mask` with their number, in ascending order. Those codes must
+/// be in `bounds`, at even distances from its start.
+pub fn count_codes<T: Code>(
+    chunks: &[[T; 64]],
+    mask: &[u64],
+    bounds: RangeInclusive<u16>,
+    output: &mut Vec<(u16, u32)>,
+) {
+    let (first, row_count) = (*bounds.start(), count_set_bits(mask));
+    let code_count = usize::from(bounds.end().saturating_sub(first)) / 2 + 1;
+    let mut selected = Vec::new();
+    if row_count == 0 {
+        return;
+    } else if code_count == 1 {
+        return output.push((first, row_count as u32));
+    } else if row_count * CODES_PER_SORTED_ROW < code_count {
+        append_selected(chunks.as_flattened(), mask, &mut selected);
+        selected.sort_unstable();
+        let runs = selected.chunk_by(PartialEq::eq);
+        return output.extend(runs.map(|run| (run[0].into(), run.len() as u32)));
     }
-    tally_each_row(rows, shift, counters);
-}
-
-#[inline(always)]
-fn tally_each_row(rows: &[u64], shift: u32, counters: &mut [[u32; 2]]) {
-    let Some(mask) = counters.len().checked_sub(1) else { return };
-    let (groups, remainder) = rows.as_chunks::<8>();
-    for group in groups {
-        for (index, row) in group.iter().enumerate() {
-            counters[(row >> shift) as usize & mask][index % 2] += 1;
+    // Alternate rows take the two halves of a counter, so that equal codes wait less for each other.
+    let mut counters = vec![[0_u32; 2]; code_count];
+    for (chunks, mask) in chunks.chunks(TALLY_BLOCK_LENGTH).zip(mask.chunks(TALLY_BLOCK_LENGTH)) {
+        #[cfg(target_arch = "x86_64")]
+        if avx512::is_available()
+            && size_of::<T>() == 1
+            && code_count * mask.len() < count_set_bits(mask)
+        {
+            let chunks = bytemuck::cast_slice(chunks);
+            // SAFETY: the processor has the features that the function enables.
+            unsafe { x86::count_by_comparison(chunks, mask, first, &mut counters) };
+            continue;
         }
+        selected.clear();
+        append_selected(chunks.as_flattened(), mask, &mut selected);
+        let get_index = |code: T| usize::from(code.into().wrapping_sub(first)) / 2;
+        let (groups, remainder) = selected.as_chunks::<4>();
+        for group in groups {
+            (0..4).for_each(|index| counters[get_index(group[index])][index % 2] += 1);
+        }
+        remainder.iter().for_each(|&code| counters[get_index(code)][0] += 1);
     }
-    remainder.iter().for_each(|row| counters[(row >> shift) as usize & mask][0] += 1);
+    // Branchless, because zeros are unpredictable.
+    let mut length = output.len();
+    output.resize(length + code_count.min(row_count + 1), (0, 0));
+    for (index, [left, right]) in counters.into_iter().enumerate() {
+        output[length] = (first + 2 * index as u16, left + right);
+        length += usize::from(left + right > 0);
+    }
+    output.truncate(length);
 }
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
 
-    use bytemuck::{Pod, cast, pod_read_unaligned};
+    use bytemuck::{Pod, cast, cast_slice, pod_read_unaligned};
 
-    use super::{FieldRange, tally_each_row};
+    use super::{Code, CodeRange};
 
-    /// Callers read rows in blocks, several times each. The hardware's prefetcher does not follow
-    /// that, so a pass loads the rows this far ahead.
-    const PREFETCH_DISTANCE: usize = 2048;
-    /// A field with at most this many values is counted by comparisons, 64 rows at a time.
-    const MAX_COMPARED_VALUE_COUNT: usize = 64;
+    /// Callers read several columns in blocks. The hardware's prefetcher does not follow that, so a
+    /// pass loads the codes this many bytes ahead.
+    const PREFETCH_DISTANCE: usize = 4096;
 
-    #[target_feature(enable = "avx512bw,bmi2,popcnt")]
-    pub fn tally_with_avx512(rows: &[u64], shift: u32, counters: &mut [[u32; 2]]) {
-        let (mask, Some(first)) = (counters.len() - 1, rows.first()) else { return };
-        // The field of the condition that chose the rows is often a facet too.
-        let is_constant = |rows: &[u64]| {
-            (rows.iter().fold(0, |bits, row| bits | row ^ first) >> shift) as usize & mask == 0
-        };
-        if is_constant(&rows[..rows.len().min(16)]) && is_constant(rows) {
-            counters[(first >> shift) as usize & mask][0] += rows.len() as u32;
-            return;
-        } else if counters.len() > MAX_COMPARED_VALUE_COUNT {
-            return tally_each_row(rows, shift, counters);
-        }
-        let (chunks, remainder) = rows.as_chunks::<64>();
-        tally_each_row(remainder, shift, counters);
-        for chunks in chunks.chunks(32) {
-            let (mut values, mut present) = ([[0_u8; 64]; 32], 0_u64);
-            for (values, chunk) in values.iter_mut().zip(chunks) {
-                *values = chunk.map(|row| (row >> shift) as u8 & mask as u8);
-                present |= chunk
-                    .iter()
-                    .fold(0, |bits, row| bits | 1 << ((row >> shift) as usize & mask & 63));
-            }
-            super::visit_set_bits(&[present], |value| {
-                let expected = _mm512_set1_epi8(value as i8);
-                let matches = values[..chunks.len()]
-                    .iter()
-                    .map(|it| _mm512_cmpeq_epi8_mask(cast(*it), expected));
-                counters[value][0] += matches.map(u64::count_ones).sum::<u32>();
-            });
-        }
+    #[target_feature(enable = "avx512vbmi2")]
+    pub fn extract_with_avx512<T: Code>(
+        rows: &[u64],
+        field: (u32, u32),
+        output: &mut Vec<[T; 64]>,
+    ) -> (u16, u16) {
+        super::extract_portably(rows, field, output)
     }
 
-    #[target_feature(enable = "avx512f")]
-    pub fn mark_with_avx512(chunks: &[[u64; 64]], range: FieldRange, mask: &mut [u64]) {
-        let [field, low, span]: [__m512i; 3] =
-            cast([[range.field; 8], [range.low; 8], [range.span; 8]]);
+    #[target_feature(enable = "popcnt")]
+    pub fn count_with_popcnt(mask: &[u64]) -> usize {
+        mask.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    #[target_feature(enable = "avx512vbmi2")]
+    pub fn retain_with_avx512<T: Code>(chunks: &[[T; 64]], ranges: &[CodeRange], mask: &mut [u64]) {
         for (chunk, word) in chunks.iter().zip(mask) {
-            let mut bytes = [0; 8];
-            for (byte, rows) in bytes.iter_mut().zip(chunk.as_chunks::<8>().0) {
-                _mm_prefetch::<_MM_HINT_T1>(rows.as_ptr().wrapping_add(PREFETCH_DISTANCE).cast());
-                let distance = _mm512_sub_epi64(_mm512_and_si512(cast(*rows), field), low);
-                *byte = _mm512_cmple_epu64_mask(distance, span);
+            let bytes: &[u8] = cast_slice(chunk);
+            for line in 0..size_of::<T>() {
+                let address = bytes.as_ptr().wrapping_add(PREFETCH_DISTANCE + 64 * line);
+                _mm_prefetch::<_MM_HINT_T1>(address.cast());
             }
-            *word |= u64::from_le_bytes(bytes);
+            let load_half = |half: usize| match size_of::<T>() {
+                1 => _mm512_cvtepu8_epi16(pod_read_unaligned(&bytes[32 * half..][..32])),
+                _ => pod_read_unaligned(&bytes[64 * half..][..64]),
+            };
+            let (halves, mut matches) = ([load_half(0), load_half(1)], 0);
+            for range in ranges {
+                let [field, low, span]: [__m512i; 3] =
+                    cast([[range.field; 32], [range.low; 32], [range.span; 32]]);
+                for (index, &codes) in halves.iter().enumerate() {
+                    let distances = _mm512_sub_epi16(_mm512_and_si512(codes, field), low);
+                    matches |= u64::from(_mm512_cmple_epu16_mask(distances, span)) << (32 * index);
+                }
+            }
+            *word &= matches;
         }
     }
 
-    #[target_feature(enable = "avx2")]
-    pub fn mark_with_avx2(chunks: &[[u64; 64]], range: FieldRange, mask: &mut [u64]) {
-        // Flipping the sign bits turns the signed comparison into an unsigned one.
-        let [field, low, span]: [__m256i; 3] =
-            cast([[range.field; 4], [range.low ^ 1 << 63; 4], [range.span ^ 1 << 63; 4]]);
-        for (chunk, word) in chunks.iter().zip(mask) {
-            let mut outside = 0;
-            for (index, rows) in chunk.as_chunks::<4>().0.iter().enumerate() {
-                _mm_prefetch::<_MM_HINT_T1>(rows.as_ptr().wrapping_add(PREFETCH_DISTANCE).cast());
-                let distance = _mm256_sub_epi64(_mm256_and_si256(cast(*rows), field), low);
-                let flags = _mm256_castsi256_pd(_mm256_cmpgt_epi64(distance, span));
-                outside |= (_mm256_movemask_pd(flags) as u64) << (4 * index);
+    /// Counter `i` is that of the code `first + 2 * i`.
+    #[target_feature(enable = "avx512vbmi2,popcnt")]
+    pub fn count_by_comparison(
+        chunks: &[[u8; 64]],
+        mask: &[u64],
+        first: u16,
+        counters: &mut [[u32; 2]],
+    ) {
+        for (index, counter) in counters.iter_mut().enumerate() {
+            let (expected, mut count) = (_mm512_set1_epi8((first + 2 * index as u16) as i8), 0);
+            for (chunk, &word) in chunks.iter().zip(mask) {
+                count += (_mm512_cmpeq_epi8_mask(cast(*chunk), expected) & word).count_ones();
             }
-            *word |= !outside;
+            counter[0] += count;
         }
     }
 
-    #[target_feature(enable = "avx512f,popcnt")]
+    #[target_feature(enable = "avx512vbmi2,popcnt")]
     pub fn append_with_avx512<T: Pod>(chunks: &[[T; 64]], mask: &[u64], output: &mut Vec<T>) {
-        const { assert!(size_of::<T>() == 4 || size_of::<T>() == 8) };
+        const { assert!(matches!(size_of::<T>(), 1 | 2 | 4 | 8)) };
         let lane_count = 64 / size_of::<T>();
-        output.reserve(
-            mask.iter().map(|word| word.count_ones() as usize).sum::<usize>() + lane_count,
-        );
+        output.reserve(count_with_popcnt(mask) + lane_count);
         let mut length = output.len();
-        for (chunk, word) in chunks.iter().zip(mask).filter(|(_, word)| **word != 0) {
+        for (chunk, word) in chunks.iter().zip(mask) {
             for (index, values) in chunk.chunks_exact(lane_count).enumerate() {
-                let bits = word >> (index * lane_count) & ((1 << lane_count) - 1);
-                let vector = pod_read_unaligned(bytemuck::cast_slice(values));
+                let bits = word >> (index * lane_count) & u64::MAX >> (64 - lane_count);
+                let vector = pod_read_unaligned(cast_slice(values));
                 let selected = match size_of::<T>() {
+                    1 => _mm512_maskz_compress_epi8(bits, vector),
+                    2 => _mm512_maskz_compress_epi16(bits as u32, vector),
                     4 => _mm512_maskz_compress_epi32(bits as u16, vector),
                     _ => _mm512_maskz_compress_epi64(bits as u8, vector),
                 };
@@ -190,48 +291,51 @@ mod x86 {
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
     use rand::prelude::*;
 
     use super::*;
 
+    fn check_kernels<T: Code>(rows: &[u64], field: (u32, u32), range: std::ops::Range<u32>) {
+        let get_code = |row: &u64| (row >> field.0 & ((1 << field.1) - 1)) as u16;
+        let mut chunks = Vec::<[T; 64]>::new();
+        let bounds = extract_codes(rows, field, &mut chunks);
+        assert_eq!(bounds, rows.iter().map(get_code).minmax().into_option().unwrap_or((!0, 0)));
+        assert_eq!(bounds, extract_portably::<T>(rows, field, &mut Vec::new()));
+
+        let all = Vec::from_iter(rows.chunks(64).map(|chunk| u64::MAX >> (64 - chunk.len())));
+        let (mut mask, mut portable) = (all.clone(), all);
+        for ranges in [
+            &[CodeRange::new(range.clone()), CodeRange::new(1..2)][..],
+            &[CodeRange { low: 1, ..CodeRange::EVEN }],
+        ] {
+            retain_ranges(&chunks, ranges, &mut mask);
+            retain_portably(&chunks, ranges, &mut portable);
+        }
+        assert_eq!(mask, portable);
+        let is_match = |code: u16| code % 2 == 1 && (code == 1 || range.contains(&code.into()));
+        let expected = rows.iter().copied().filter(|row| is_match(get_code(row))).collect_vec();
+
+        let (mut wide, mut narrow, mut counts) = (vec![7], Vec::new(), Vec::new());
+        append_selected(rows, &mask, &mut wide);
+        append_selected(&rows.iter().map(|&row| row as u32).collect_vec(), &mask, &mut narrow);
+        assert_eq!(wide[1..], expected);
+        assert!(narrow.into_iter().eq(expected.iter().map(|&row| row as u32)));
+        count_codes(&chunks, &mask, 1..=range.end as u16, &mut counts);
+        let codes = expected.iter().map(get_code).sorted().dedup_with_count();
+        assert_eq!(counts, codes.map(|(count, code)| (code, count as u32)).collect_vec());
+    }
+
     #[test]
     fn kernels_equal_their_definitions() {
         let random = &mut StdRng::seed_from_u64(1);
-        for (length, shift) in [(0, 0), (1, 3), (64, 59), (200, 0), (4097, 59)] {
+        for (length, shift) in [(0, 0), (1, 3), (64, 49), (200, 0), (9097, 49)] {
             let rows = Vec::from_iter((0..length).map(|_| random.random::<u64>()));
-            let range = FieldRange { field: 31 << shift, low: 9 << shift, span: 12 << shift };
-            let is_match = |row: &u64| (9..=21).contains(&(row >> shift & 31));
-            let mut mask = vec![0; rows.len().div_ceil(64)];
-            mark_range(&rows, range, &mut mask);
-            #[cfg(target_arch = "x86_64")]
-            if is_x86_feature_detected!("avx2") {
-                let mut other = vec![0; length / 64];
-                // SAFETY: the processor has the feature that the function enables.
-                unsafe { x86::mark_with_avx2(rows.as_chunks().0, range, &mut other) };
-                assert_eq!(other, mask[..length / 64]);
-            }
-            for (rows, value_count) in
-                [(&rows, 8), (&rows, 32), (&rows, 1024), (&vec![!0; length], 16)]
-            {
-                let (mut counters, mut expected) =
-                    (vec![[0; 2]; value_count], vec![0; value_count]);
-                tally_field(rows, shift, &mut counters);
-                rows.iter().for_each(|row| expected[(row >> shift) as usize % value_count] += 1);
-                assert_eq!(
-                    Vec::from_iter(counters.iter().map(|[left, right]| left + right)),
-                    expected
-                );
-            }
-            let (mut wide, mut narrow) = (vec![7], Vec::new());
-            append_selected(&rows, &mask, &mut wide);
-            append_selected(
-                &Vec::from_iter(rows.iter().map(|&row| row as u32)),
-                &mask,
-                &mut narrow,
-            );
-            let expected = Vec::from_iter(rows.iter().copied().filter(is_match));
-            assert_eq!(wide[1..], expected);
-            assert!(narrow.into_iter().eq(expected.iter().map(|&row| row as u32)));
+            check_kernels::<u8>(&rows, (shift, 1), 1..2);
+            check_kernels::<u8>(&rows, (shift, 4), 3..14);
+            check_kernels::<u8>(&rows, (shift, 8), 9..250);
+            check_kernels::<u16>(&rows, (shift, 10), 700..704);
+            check_kernels::<u16>(&rows, (shift, 15), 100..30_000);
         }
     }
 }

@@ -50,6 +50,7 @@ pub fn execute_facet_search(
     let order = search.facet_order.unwrap_or_else(|| settings.faceting.get_order(path));
     let selection = (order, settings.faceting.max_values_per_facet);
     let accept = |text: &str| !text.is_empty() && matcher.matches_value(text);
+    counter.prepare_facets(vec![(path, None)]);
     let values = counter.count_facet(path, selection, Some(&accept))?.values;
     let hits: Vec<_> = values
         .iter()

@@ -57,6 +57,13 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         Self { index, matches, filter, distinct, work, groups: OnceCell::new() }
     }
 
+    /// Announces the facets that will be counted, each with the result of [`get_value_limit`].
+    pub fn prepare_facets(&self, mut facets: Vec<(&str, Option<usize>)>) {
+        let has_elements = self.filter.is_some_and(Filter::has_element_condition);
+        facets.retain(|(path, _)| self.distinct.is_none() && !(has_elements && path.contains('.')));
+        self.matches.iter().for_each(|matches| matches.prepare_facets(&facets));
+    }
+
     /// Returns the first `limit` values in `order` whose normalized text is accepted, and the
     /// numeric bounds of all values.
     pub fn count_facet(
@@ -80,7 +87,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
                 bounds,
             });
         }
-        let value_limit = Some(limit).filter(|_| order == FacetOrder::Alpha && accept.is_none());
+        let value_limit = get_value_limit((order, limit)).filter(|_| accept.is_none());
         let mut counts = FacetCounts::default();
         for (segment, matches) in self.index.segments().iter().zip(self.matches) {
             if matches.count_documents() > 0 {
@@ -130,6 +137,11 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
             counts.map(|(value, groups)| ValueCount { value, count: groups.cardinality() });
         Ok(counts.sorted_unstable_by_key(|entry| entry.value).collect())
     }
+}
+
+/// The number of first values in ascending order that decide a facet, unless all do.
+fn get_value_limit((order, limit): (FacetOrder, usize)) -> Option<usize> {
+    (order == FacetOrder::Alpha).then_some(limit)
 }
 
 /// Sums the counts of equal values of an ascending sequence, and returns the first `limit` in
@@ -197,15 +209,20 @@ impl<'a> Facets<'a> {
         merged_limit: Option<usize>,
     ) -> Result<Self, ApiError> {
         let faceting = &counter.index.settings().faceting;
-        let compute_facet = |&path: &&'a str| {
+        let get_selection = |path: &str| {
             let order = order.unwrap_or_else(|| faceting.get_order(path));
             let limit = match merged_limit {
                 // A value that is rare in each index may be among the most frequent of all.
                 Some(_) if order != FacetOrder::Alpha => usize::MAX,
                 limit => limit.unwrap_or(faceting.max_values_per_facet),
             };
-            Ok((path, counter.count_facet(path, (order, limit), None)?))
+            (order, limit)
         };
+        counter.prepare_facets(
+            paths.iter().map(|&it| (it, get_value_limit(get_selection(it)))).collect(),
+        );
+        let compute_facet =
+            |&path: &&'a str| Ok((path, counter.count_facet(path, get_selection(path), None)?));
         paths.iter().map(compute_facet).collect::<Result<_, _>>().map(Self)
     }
 

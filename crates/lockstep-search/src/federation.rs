@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Instant;
 
 use itertools::Itertools;
-use lockstep_index::columns::{ColumnValue, FieldView, MatchOutputs, MatchSet};
+use lockstep_index::columns::{ColumnValue, FieldView, MatchSet};
 use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
 use serde_json::json;
@@ -34,6 +34,8 @@ pub fn execute_multi_search(
     if let Some(federation) = &request.federation {
         return execute_federation(context, version, &request.queries, federation, output);
     }
+    let faceted = request.queries.iter().filter(|query| query.request.facets.is_some());
+    context.rows = (!faceted.map(|query| &query.index_uid).all_unique()).then(Default::default);
     let mut summaries = Vec::with_capacity(request.queries.len());
     output.extend_from_slice(br#"{"results":["#);
     for (position, query) in request.queries.iter().enumerate() {
@@ -118,15 +120,8 @@ fn execute_federation<'a>(
         let RankedQuery { query, index, distinct, result } = ranked;
         let paths = facet_paths.iter().position(|(index_uid, _)| *index_uid == query.index_uid);
         let union = unions.remove(&*query.index_uid).map(|union| {
-            let (segments, paths) =
-                (index.segments().iter(), paths.map_or(&[][..], |it| &facet_paths[it].1));
-            Vec::from_iter(segments.zip(union).map(|(segment, it)| {
-                MatchSet::from_documents(
-                    segment,
-                    it,
-                    &MatchOutputs { facet_paths: paths, ..Default::default() },
-                )
-            }))
+            let segments = index.segments().iter().zip(union);
+            Vec::from_iter(segments.map(|(segment, it)| MatchSet::from_documents(segment, it)))
         });
         total_hits += union
             .as_ref()

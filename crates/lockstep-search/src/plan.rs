@@ -11,7 +11,7 @@ use std::rc::Rc;
 use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::columns::{
-    MatchOutputs, MatchSet, SortDirection, TopSelection, select_top_documents,
+    MatchOutputs, MatchSet, RequestRows, SortDirection, TopSelection, select_top_documents,
 };
 use lockstep_index::filter::{Filter, SegmentFilter, SplitFilter, WorkScale, select_matches};
 use lockstep_index::{IndexView, RankingRule, SegmentView};
@@ -31,11 +31,13 @@ const MIN_TRAVERSAL_SELECTIVITY: f64 = 1.0 / 64.0;
 pub(crate) struct RequestContext<'a> {
     pub work: &'a WorkContext,
     texts: Vec<Rc<SharedText<'a>>>,
+    /// Present if several queries count facets.
+    pub rows: Option<Rc<RequestRows<'a>>>,
 }
 
 impl<'a> RequestContext<'a> {
     pub fn new(work: &'a WorkContext) -> Self {
-        Self { work, texts: Vec::new() }
+        Self { work, texts: Vec::new(), rows: None }
     }
 
     fn get_text(
@@ -83,6 +85,7 @@ pub(crate) struct QueryPlan<'a, 'p> {
     pub max_total_hits: usize,
     request: &'a SearchRequest,
     text: Rc<SharedText<'a>>,
+    request_rows: Option<Rc<RequestRows<'a>>>,
     /// The order of documents that the text does not tell apart.
     criteria: Vec<(&'a str, SortDirection)>,
     facet_paths: &'p [&'p str],
@@ -101,6 +104,7 @@ pub(crate) fn plan_query<'a, 'p>(
         max_total_hits: index.settings().pagination.max_total_hits,
         request,
         text: context.get_text(index, request)?,
+        request_rows: context.rows.clone(),
         criteria: list_criteria(index, request),
         facet_paths: scope.facet_paths.unwrap_or_default(),
     };
@@ -179,11 +183,7 @@ impl<'a> QueryPlan<'a, '_> {
             total_hits: ranking.total_hits,
             is_degraded: ranking.degraded,
             ranking: Some(keep_hits(ranking, range)),
-            matches: matches
-                .map(|(segment, it)| {
-                    MatchSet::from_documents(segment, it, &self.describe_outputs(0))
-                })
-                .collect(),
+            matches: matches.map(|(segment, it)| MatchSet::from_documents(segment, it)).collect(),
         })
     }
 
@@ -201,11 +201,8 @@ impl<'a> QueryPlan<'a, '_> {
     /// `count` is the number of hits from the first.
     fn describe_outputs(&self, count: usize) -> MatchOutputs<'_> {
         let criterion = self.criteria.first().filter(|_| !self.text.has_terms());
-        MatchOutputs {
-            facet_paths: self.facet_paths,
-            value_limit: self.index.settings().faceting.max_values_per_facet,
-            top: criterion.map(|&(path, direction)| (path, direction, count)),
-        }
+        let sort_path = criterion.filter(|_| count > 0).map(|&(path, _)| path);
+        MatchOutputs { facet_paths: self.facet_paths, sort_path }
     }
 
     /// Returns the hits at the positions `range` among the documents of `page`.
@@ -230,7 +227,13 @@ impl<'a> QueryPlan<'a, '_> {
                 .is_none_or(|it| !it.documents.is_empty())
                 .then(|| self.bind_filter(segment))
                 .flatten();
-            matches.push(select_matches(segment, filter.as_ref(), text, &outputs));
+            matches.push(select_matches(
+                segment,
+                filter.as_ref(),
+                text,
+                &outputs,
+                self.request_rows.as_deref(),
+            ));
             filters.push(filter);
         }
         let total_hits: u64 = matches.iter().map(MatchSet::count_documents).sum();
@@ -298,7 +301,7 @@ impl<'a> QueryPlan<'a, '_> {
                     continue;
                 }
             }
-            let matches = select_matches(segment, filter.as_ref(), None, &outputs);
+            let matches = select_matches(segment, filter.as_ref(), None, &outputs, None);
             total_hits += matches.count_documents() as usize;
             page.add_documents(number, segment, |fields| matches.select_top(fields, count));
         }

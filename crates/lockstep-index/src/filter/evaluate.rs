@@ -10,7 +10,7 @@ use super::Expression;
 use super::bind::Binder;
 use super::node::{Node, Operation};
 use crate::SegmentView;
-use crate::columns::rows::{RowSet, WordSet};
+use crate::columns::rows::{LaneSet, RowBlock, RowSet};
 use crate::columns::{Anchor, BATCH_SIZE, FieldView, TopSelection, compact_ordinals};
 use lockstep_types::WorkContext;
 
@@ -43,7 +43,7 @@ pub struct SegmentFilter<'a> {
     pub(super) root: Node<'a>,
     work: Option<&'a WorkContext>,
     /// Present if testing ordinals is faster on their rows.
-    lane_words: OnceLock<Option<WordSet>>,
+    lanes: OnceLock<Option<LaneSet>>,
 }
 
 impl<'a> SegmentFilter<'a> {
@@ -53,7 +53,7 @@ impl<'a> SegmentFilter<'a> {
         work: Option<&'a WorkContext>,
     ) -> Self {
         let root = Binder::new(segment, work).bind_expression(expression);
-        Self { segment, root, work, lane_words: OnceLock::new() }
+        Self { segment, root, work, lanes: OnceLock::new() }
     }
 
     pub(super) fn is_canceled(&self) -> bool {
@@ -99,7 +99,7 @@ impl<'a> SegmentFilter<'a> {
                 let root = Node::new(expression, Operation::And(operands.split_off(index)));
                 return SplitFilter {
                     documents,
-                    deferred: Some(Self { segment, root, work, lane_words: OnceLock::new() }),
+                    deferred: Some(Self { segment, root, work, lanes: OnceLock::new() }),
                 };
             }
             documents = Cow::Owned(operands[index].select_documents(&documents));
@@ -109,24 +109,26 @@ impl<'a> SegmentFilter<'a> {
 
     /// Removes the ordinals that do not match, whether or not they are live.
     pub fn retain_matches(&self, ordinals: &mut Vec<u32>) {
-        let words = self.lane_words.get_or_init(|| {
+        let lanes = self.lanes.get_or_init(|| {
             // A row replaces the probes of several forward arrays, or of one and its overlay.
             let is_cheap = matches!(&self.root.list_conjuncts(), [Node { operation: Operation::Leaf(leaf), .. }] if !leaf.field.has_layers());
-            (!is_cheap && self.root.has_lane_tests()).then(|| self.list_words(WordSet::default()))
+            (!is_cheap && self.root.has_lane_tests()).then(|| self.list_lanes(LaneSet::default()))
         });
-        if let Some(words) = *words {
-            *ordinals = RowSet::gather(self.segment, std::mem::take(ordinals), words)
-                .select_ordinals(|block, mask| self.root.retain_rows(block, mask));
+        if let Some(lanes) = *lanes {
+            let retain = |block: &RowBlock, mask: &mut [u64]| self.root.retain_rows(block, mask);
+            let lanes = (lanes, LaneSet::default());
+            *ordinals =
+                RowSet::gather_matches(self.segment, ordinals, lanes, retain).into_ordinals();
         } else {
             let length = self.root.retain_matches(ordinals);
             ordinals.truncate(length);
         }
     }
 
-    /// Adds the words of the row table that the conditions read to `words`.
-    pub(super) fn list_words(&self, mut words: WordSet) -> WordSet {
-        self.root.expression.visit_paths(&mut |path| words.add_path(self.segment, path));
-        words
+    /// Adds the lanes that the conditions read to `lanes`.
+    pub(super) fn list_lanes(&self, mut lanes: LaneSet) -> LaneSet {
+        self.root.expression.visit_paths(&mut |path| lanes.add_path(self.segment, path));
+        lanes
     }
 
     /// Returns large sets that probably make up most of `candidate_count` matches, for facet counts.

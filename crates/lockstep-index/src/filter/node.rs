@@ -71,7 +71,7 @@ impl Leaf<'_> {
             }
             let (start, mut ordinals, mut length) = (index * BATCH_SIZE, [0; BATCH_SIZE], 0);
             visit_set_bits(undecided, |row| {
-                ordinals[length] = block.get_ordinals()[start + row];
+                ordinals[length] = block.ordinals[start + row];
                 length += 1;
             });
             let results = self.field.test_batch(&self.codes, &ordinals[..length]);

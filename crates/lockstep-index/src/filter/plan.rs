@@ -11,78 +11,100 @@ use croaring::Bitmap;
 use super::node::{Node, Operation};
 use super::{Condition, Expression, SegmentFilter};
 use crate::SegmentView;
-use crate::columns::rows::{CachedRows, RowMatches};
-use crate::columns::{Anchor, CacheKey, MatchOutputs, MatchSet};
+use crate::columns::rows::{CachedRows, LaneSet, RowBlock, RowMatches};
+use crate::columns::{Anchor, CacheKey, Column, MatchOutputs, MatchSet, RequestRows};
 use crate::text::TermDocuments;
 
 /// Rows are read for at most this fraction of a segment, or for at most this many documents.
 const MAX_ROW_FRACTION: f64 = 0.25;
 const MAX_ROW_COUNT_OF_SMALL_SEGMENT: f64 = 2048.0;
-/// A condition without a lane is a driver up to this selectivity.
+/// A condition is a driver up to this selectivity.
 const MAX_DRIVER_SELECTIVITY: f64 = 0.25;
-/// A condition with a lane is a driver if it has this many times fewer documents than there would
-/// be rows without it. Equalities are tried first, because lists and ranges rarely repeat.
-const FIRST_DRIVER_RATIO: f64 = 4.0;
+/// A further condition is a driver if it has this many times fewer documents than there would be
+/// rows without it.
 const DRIVER_RATIO: f64 = 16.0;
-/// The rows of one equality with this many documents are cached at its first use.
-const MIN_POPULAR_ROW_COUNT: f64 = 16_384.0;
+/// Cached rows are preferred to those of an equality with this many times fewer documents.
+const CACHED_DRIVER_RATIO: f64 = 8.0;
 /// Gathering a row costs as much as intersecting this many postings.
 const POSTINGS_PER_GATHERED_ROW: f64 = 6.0;
+/// A denser posting is a bitset, which costs as much to intersect as this fraction of documents.
+const MAX_POSTING_FRACTION: f64 = 1.0 / 16.0;
 /// Drivers with fewer documents in all are not worth a cache entry.
 const MIN_CACHED_POSTING_COUNT: f64 = 256.0;
 
-/// Returns the live documents of `segment` that are in `text` and match `filter`. `outputs` affect
-/// only the speed.
+/// Returns the live documents of `segment` that are in `text` and match `filter`. `outputs` and
+/// `request_rows` affect only the speed.
 pub fn select_matches<'a>(
     segment: &'a SegmentView,
     filter: Option<&SegmentFilter<'_>>,
     text: Option<&Arc<TermDocuments>>,
     outputs: &MatchOutputs<'_>,
+    request_rows: Option<&RequestRows<'a>>,
 ) -> MatchSet<'a> {
-    let output_words = outputs.list_words(segment);
     let text_anchor =
         text.map(|text| Anchor::from_term(text.base.as_ref().unwrap_or(text).clone()));
     let Some(filter) = filter else {
         if let Some(text) = text.filter(|text| text.base.is_some()) {
             let documents = text.documents.andnot(segment.get_deleted());
-            return MatchSet::from_documents(segment, documents, outputs)
+            return MatchSet::from_documents(segment, documents)
                 .with_anchors(Vec::from_iter(text_anchor));
         }
         let anchor = text_anchor.unwrap_or_else(|| Anchor::from_all_documents(segment));
-        return MatchSet::from_anchor(segment, anchor, output_words);
+        return MatchSet::from_anchor(segment, anchor);
     };
-    let mut plan = RowPlan::new(segment, &filter.root, text.map(|text| &**text));
-    // Entries of the cache have the words of all conditions, so that more searches can share them.
-    let words = filter.list_words(output_words);
+    let plan = RowPlan::new(segment, &filter.root, text.map(|text| &**text));
+    let output_lanes = outputs.list_lanes(segment);
+    let lanes = output_lanes.unite_with(list_lanes(segment, &plan.tests));
     let max_row_count =
         (plan.document_count * MAX_ROW_FRACTION).max(MAX_ROW_COUNT_OF_SMALL_SEGMENT);
-    if words.is_empty() || plan.row_count > max_row_count {
+    if filter.list_lanes(lanes).is_empty() || plan.row_count > max_row_count {
         let documents = match text {
             Some(text) => filter.select_documents(&text.documents).andnot(segment.get_deleted()),
             None => filter.evaluate(),
         };
         let anchors =
             text_anchor.map_or_else(|| filter.find_anchors(documents.cardinality()), |it| vec![it]);
-        return MatchSet::from_documents(segment, documents, outputs).with_anchors(anchors);
+        return MatchSet::from_documents(segment, documents).with_anchors(anchors);
     }
-    let list_ordinals = || Some(plan.list_ordinals()).filter(|_| !filter.is_canceled());
-    let cached = (plan.posting_count >= MIN_CACHED_POSTING_COUNT).then(|| {
-        CachedRows::find(segment, (plan.compute_key(), plan.is_popular()), words, list_ordinals)
-    });
-    let source = cached.flatten().unwrap_or_else(|| {
-        plan.add_drivers(|plan, node| {
-            !is_range(node)
-                && node.selectivity <= MAX_DRIVER_SELECTIVITY
-                && plan.count_postings(node) < plan.row_count * POSTINGS_PER_GATHERED_ROW
+    let mut rows = RowMatches::default();
+    for source in plan.list_sources() {
+        let list_ordinals = || Some(plan.list_ordinals(source)).filter(|_| !filter.is_canceled());
+        let cached = plan.compute_key(source).and_then(|key| match request_rows {
+            Some(request_rows) => request_rows.find_rows(segment, key, lanes, list_ordinals),
+            None => CachedRows::find(segment, key, lanes, list_ordinals),
         });
-        Arc::new(CachedRows::new(segment, plan.list_ordinals(), words))
-    });
-    // Lanes come first, because they are much cheaper to test.
-    plan.tests.sort_by_key(|node| !node.has_lane_tests());
-    let rows = RowMatches::new(segment, source, outputs, |block, mask| {
-        plan.tests.iter().for_each(|node| node.retain_rows(block, mask))
-    });
+        if let Some(cached) = cached {
+            rows.add_cached(&cached, |block, mask| retain_rows(&plan.tests, block, mask));
+            continue;
+        }
+        let (mut ordinals, mut tests) = (plan.list_ordinals(source), plan.tests.clone());
+        tests.retain(|node| !plan.narrow_ordinals(node, &mut ordinals));
+        let lanes = (list_lanes(segment, &tests), output_lanes);
+        rows.add_documents(segment, &ordinals, lanes, |block, mask| {
+            retain_rows(&tests, block, mask)
+        });
+    }
     MatchSet::from_rows(segment, rows)
+}
+
+fn list_lanes(segment: &SegmentView, tests: &[&Node]) -> LaneSet {
+    let mut lanes = LaneSet::default();
+    for node in tests {
+        node.expression.visit_paths(&mut |path| lanes.add_path(segment, path));
+    }
+    lanes
+}
+
+fn retain_rows(tests: &[&Node], block: &RowBlock<'_>, mask: &mut [u64]) {
+    tests.iter().for_each(|node| node.retain_rows(block, mask));
+}
+
+/// A part of the documents of the drivers. It is the unit of caching.
+#[derive(Clone, Copy)]
+enum RowSource<'p> {
+    /// One value of the only driver, which lists of values share.
+    Posting(&'p Column<'p>, u32),
+    Intersection,
 }
 
 /// The conjuncts of a filter, divided into drivers and tests.
@@ -103,6 +125,12 @@ fn is_range(node: &Node) -> bool {
 
 fn is_equality(node: &Node) -> bool {
     matches!(node.expression, Expression::Condition { condition: Condition::In(values), .. } if values.len() == 1)
+}
+
+/// See `FieldView::split_postings`. The postings of a range rarely repeat.
+fn split_postings<'p>(node: &'p Node) -> Option<(&'p Column<'p>, Vec<u32>)> {
+    let Operation::Leaf(leaf) = &node.operation else { return None };
+    leaf.field.split_postings(&leaf.codes).filter(|_| !is_range(node))
 }
 
 impl<'p, 'f> RowPlan<'p, 'f> {
@@ -127,22 +155,59 @@ impl<'p, 'f> RowPlan<'p, 'f> {
                     || plan.count_postings(node) < plan.row_count
                     || is_stable())
         });
-        plan.add_drivers(|plan, node| {
-            let ratio = if plan.drivers.is_empty() && text.is_none() {
-                FIRST_DRIVER_RATIO
-            } else {
-                DRIVER_RATIO
-            };
-            is_equality(node) && plan.count_postings(node) * ratio <= plan.row_count
-        });
-        plan.add_drivers(|plan, node| plan.count_postings(node) * DRIVER_RATIO <= plan.row_count);
+        if text.is_none() && plan.drivers.is_empty() {
+            plan.choose_first_driver();
+        }
+        if !matches!(plan.list_sources()[..], [RowSource::Posting(..), ..]) {
+            plan.add_drivers(|plan, node| {
+                plan.count_postings(node) * DRIVER_RATIO <= plan.row_count
+            });
+        }
+        // Lanes come first, because they are much cheaper to test.
+        plan.tests.sort_by_key(|node| !node.has_lane_tests());
         plan
     }
 
-    fn is_popular(&self) -> bool {
-        self.text.is_none()
-            && self.row_count >= MIN_POPULAR_ROW_COUNT
-            && matches!(self.drivers[..], [node] if is_equality(node))
+    /// Chooses the condition with the fewest rows to gather, among those that repeat.
+    fn choose_first_driver(&mut self) {
+        let candidates = Vec::from_iter(self.tests.iter().copied().filter(|node| {
+            node.selectivity <= MAX_DRIVER_SELECTIVITY
+                && (is_equality(node) || split_postings(node).is_some())
+        }));
+        let is_cached = |node: &Node| {
+            split_postings(node).is_some_and(|(column, codes)| {
+                let mut keys = codes.into_iter().map(|code| column.compute_posting_key(code));
+                keys.all(|key| CachedRows::is_cached(self.segment, key))
+            })
+        };
+        let get_cost = |node: &Node| match candidates.len() > 1 && is_cached(node) {
+            true => node.selectivity / CACHED_DRIVER_RATIO,
+            false => node.selectivity,
+        };
+        let costs = candidates.iter().map(|&node| (get_cost(node), node));
+        if let Some((_, driver)) = costs.min_by(|left, right| left.0.total_cmp(&right.0)) {
+            self.add_drivers(|_, node| std::ptr::eq(node, driver));
+        }
+    }
+
+    fn list_sources(&self) -> Vec<RowSource<'p>> {
+        if let (None, [driver]) = (self.text, &self.drivers[..])
+            && let Some((column, codes)) = split_postings(driver)
+        {
+            return codes.into_iter().map(|code| RowSource::Posting(column, code)).collect();
+        }
+        vec![RowSource::Intersection]
+    }
+
+    /// Applies `node` to the ascending `ordinals` and returns `true`, if reading its postings costs
+    /// less than gathering the rows that it rejects.
+    fn narrow_ordinals(&self, node: &Node, ordinals: &mut Vec<u32>) -> bool {
+        let Operation::Leaf(leaf) = &node.operation else { return false };
+        let cost = self.document_count * node.selectivity.min(MAX_POSTING_FRACTION);
+        let rejected_count = ordinals.len() as f64 * (1.0 - node.selectivity);
+        cost < rejected_count * POSTINGS_PER_GATHERED_ROW
+            && split_postings(node).is_some()
+            && leaf.field.retain_in_postings(&leaf.codes, ordinals)
     }
 
     fn count_postings(&self, node: &Node) -> f64 {
@@ -162,19 +227,28 @@ impl<'p, 'f> RowPlan<'p, 'f> {
         }
     }
 
-    /// Identifies the result of [`Self::list_ordinals`] among all versions of the segment.
-    fn compute_key(&self) -> CacheKey {
+    /// Identifies the result of [`Self::list_ordinals`] among all versions of the segment. Returns
+    /// `None` if it is too small to cache.
+    fn compute_key(&self, source: RowSource) -> Option<CacheKey> {
+        if let RowSource::Posting(column, code) = source {
+            let is_large = column.count_postings(code..code + 1) as f64 >= MIN_CACHED_POSTING_COUNT;
+            return is_large.then(|| column.compute_posting_key(code));
+        } else if self.posting_count < MIN_CACHED_POSTING_COUNT {
+            return None;
+        }
         let (expressions, mut stamps) =
             (self.drivers.iter().map(|node| node.expression), Vec::new());
         for expression in expressions.clone() {
             expression.visit_paths(&mut |path| stamps.push(self.segment.overlay().get_stamp(path)));
         }
-        CacheKey::new((self.text.map(|text| text.key), Vec::from_iter(expressions), stamps))
+        Some(CacheKey::new((self.text.map(|text| text.key), Vec::from_iter(expressions), stamps)))
     }
 
     /// Returns the intersection of the text and the drivers, deleted documents included.
-    fn list_ordinals(&self) -> Vec<u32> {
-        if let (None, [Node { operation: Operation::Leaf(leaf), .. }]) =
+    fn list_ordinals(&self, source: RowSource) -> Vec<u32> {
+        if let RowSource::Posting(column, code) = source {
+            return column.list_posting(code);
+        } else if let (None, [Node { operation: Operation::Leaf(leaf), .. }]) =
             (self.text, &self.drivers[..])
             && let Some(ordinals) = leaf.field.list_documents(&leaf.codes)
         {

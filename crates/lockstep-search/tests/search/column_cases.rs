@@ -329,7 +329,8 @@ fn a_canceled_filter_leaves_no_partial_result_in_a_cache() {
                 segment,
                 Some(&bound),
                 None,
-                &Default::default()
+                &Default::default(),
+                None
             )
             .count_documents(),
             0

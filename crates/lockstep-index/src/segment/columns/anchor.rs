@@ -67,7 +67,11 @@ impl Anchor {
 
     /// Returns the documents of the anchor that were deleted since the live set `id`, unless they
     /// are unknown or counting anew is cheaper.
-    fn list_deletes_since(&self, segment: &SegmentView, id: LiveSetId) -> Option<Bitmap> {
+    pub(super) fn list_deletes_since(
+        &self,
+        segment: &SegmentView,
+        id: LiveSetId,
+    ) -> Option<Bitmap> {
         let max_cost = self.documents.cardinality() / DOCUMENTS_PER_LOGGED_ORDINAL;
         Some(segment.live.log.list_deletes_since(id, max_cost as usize)?.and(&self.documents))
     }
@@ -102,13 +106,7 @@ impl Anchor {
     }
 
     /// Returns the counts of the anchor's live documents in `column`, which is one of `segment`.
-    /// `count_anew` may return them faster than the forward array does.
-    pub(super) fn get_table(
-        &self,
-        segment: &SegmentView,
-        column: &Column,
-        count_anew: impl FnOnce() -> Option<Vec<u32>>,
-    ) -> Arc<CountTable> {
+    pub(super) fn get_table(&self, segment: &SegmentView, column: &Column) -> Arc<CountTable> {
         let (cache, key) =
             (&segment.columns().caches.anchors.tables, (self.key, column.record.offset));
         let live_set_id = segment.live.log.id;
@@ -126,10 +124,7 @@ impl Anchor {
                 let counts = codes.map(|code| column.count_postings(code..code + 1) as u32);
                 (counts.collect(), -1, segment.get_deleted().clone())
             }
-            None => match count_anew() {
-                Some(counts) => (counts, 0, Bitmap::new()),
-                None => (vec![0; codes.len()], 1, self.documents.and(segment.live())),
-            },
+            None => (vec![0; codes.len()], 1, self.documents.and(segment.live())),
         };
         let mut table = CountTable { live_set_id, counts };
         adjust_counts(column, &documents, delta, &mut table.counts);

@@ -297,11 +297,9 @@ impl<'a> Column<'a> {
         positions.map(move |position| lists.get(position) as u32)
     }
 
-    /// Copies and validates a bitmap, because the library's views trust their bytes.
-    pub(super) fn decode_bitmap(&self, index: u32) -> Bitmap {
+    pub(super) fn get_bitmap_bytes(&self, index: u32) -> &'a [u8] {
         let layout = self.layout().postings.bitmaps.expect("the column has bitmaps");
-        let bytes = &self.bytes[layout.byte_ranges.open(self.bytes).get_range(index as usize)];
-        Bitmap::try_deserialize::<Portable>(bytes).expect("a posting is a valid bitmap")
+        &self.bytes[layout.byte_ranges.open(self.bytes).get_range(index as usize)]
     }
 
     #[inline]
@@ -343,11 +341,12 @@ impl<'a> Column<'a> {
         caches.element_counts.get_or_compute(caches.document_count, key, || (count().into(), 0))
     }
 
-    /// Like [`Self::decode_bitmap`], through the cache.
+    /// Copies and validates a bitmap, because the library's views trust their bytes.
     pub(super) fn get_bitmap(&self, index: u32) -> Arc<Bitmap> {
         let caches = &self.owner.caches;
         caches.bitmaps.get_or_compute(caches.document_count, (self.record.offset, index), || {
-            let bitmap = self.decode_bitmap(index);
+            let bitmap = Bitmap::try_deserialize::<Portable>(self.get_bitmap_bytes(index));
+            let bitmap = bitmap.expect("a posting is a valid bitmap");
             let byte_count = estimate_bitmap_bytes(&bitmap);
             (Arc::new(bitmap), byte_count)
         })

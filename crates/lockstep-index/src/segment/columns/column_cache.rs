@@ -6,7 +6,7 @@ use std::sync::Arc;
 use croaring::Bitmap;
 
 use super::anchor_store::AnchorStore;
-use super::rows::RowSetCache;
+use super::rows::{RowSetCache, SummaryCache};
 use super::{CacheKey, CodeSet};
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
 
@@ -51,6 +51,7 @@ pub(super) struct ColumnCaches {
     pub element_counts: SectionCache<(usize, CacheKey), [(u32, u32)]>,
     pub anchors: AnchorStore,
     pub row_sets: RowSetCache,
+    pub summaries: SummaryCache,
 }
 
 impl ColumnCaches {

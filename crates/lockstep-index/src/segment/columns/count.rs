@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use croaring::Bitmap;
 
 use super::layout::FIRST_VALUE_CODE;
+use super::rows::{Histogram, LaneFacet, add_documents, find_summary, subtract_documents};
 use super::*;
 use crate::SegmentView;
 
@@ -65,24 +66,48 @@ impl Decomposition {
         })
     }
 
-    /// The cost of [`Self::tally_codes`], in documents read.
-    pub fn estimate_cost(&self, column: &Column) -> u64 {
-        let corrections = self.subtracted.iter().chain([&self.added]);
-        let table_cost =
-            self.anchors.len() * column.get_code_count() as usize / TABLE_CODES_PER_PROBE;
-        corrections.map(Bitmap::cardinality).sum::<u64>() + table_cost as u64
+    /// The number of documents that are added or subtracted.
+    pub fn count_corrections(&self) -> u64 {
+        self.subtracted.iter().chain([&self.added]).map(Bitmap::cardinality).sum()
     }
 
-    /// `count_anchor` returns the counts of an anchor that has no table, if it has a faster way.
-    pub fn tally_codes(
+    /// The cost of [`Self::tally_codes`], in documents read.
+    pub fn estimate_cost(&self, column: &Column) -> u64 {
+        let code_count = self.anchors.len() * column.get_code_count() as usize;
+        self.count_corrections() + (code_count / TABLE_CODES_PER_PROBE) as u64
+    }
+
+    /// Returns the histogram of each of `facets`, unless too few rows remain in its window.
+    pub fn count_lanes(
         &self,
         segment: &SegmentView,
-        column: &Column,
-        count_anchor: impl Fn() -> Option<Vec<u32>>,
-    ) -> Vec<u32> {
+        facets: &[LaneFacet],
+    ) -> Option<Vec<Histogram>> {
+        let factor = if self.subtracted.iter().all(Bitmap::is_empty) { 1 } else { 2 };
+        let widened =
+            facets.iter().map(|&(lane, count)| (lane, count.map(|it| it.saturating_mul(factor))));
+        let widened = Vec::from_iter(widened);
+        let summaries = self.anchors.iter().map(|anchor| find_summary(segment, anchor, &widened));
+        let mut histograms = summaries.reduce(|mut sums, others| {
+            for ((sum, other), (lane, _)) in sums.iter_mut().zip(others).zip(facets) {
+                sum.add_histogram(*lane, other);
+            }
+            sums
+        })?;
+        if !self.added.is_empty() {
+            add_documents(segment, &self.added, &widened, &mut histograms);
+        }
+        for documents in self.subtracted.iter().filter(|it| !it.is_empty()) {
+            subtract_documents(segment, documents, facets, &mut histograms);
+        }
+        let mut pairs = facets.iter().zip(&histograms);
+        pairs.all(|(&(lane, count), it)| it.is_sufficient(lane, count)).then_some(histograms)
+    }
+
+    pub fn tally_codes(&self, segment: &SegmentView, column: &Column) -> Vec<u32> {
         let mut counts = vec![0u32; column.get_code_count() as usize];
         for anchor in &self.anchors {
-            let table = anchor.get_table(segment, column, &count_anchor);
+            let table = anchor.get_table(segment, column);
             for (count, addend) in counts.iter_mut().zip(&table.counts) {
                 *count = count.wrapping_add(*addend);
             }

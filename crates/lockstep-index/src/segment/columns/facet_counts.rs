@@ -2,8 +2,6 @@
 
 use std::cmp::Ordering;
 
-use itertools::Itertools;
-
 use super::layout::FIRST_VALUE_CODE;
 use super::{Column, ColumnValue, Number};
 
@@ -98,12 +96,6 @@ impl<'a> ColumnCounts<'a> {
         }
         counts.truncate(length);
         Self { column: column.clone(), counts }
-    }
-
-    /// Whether the values have more than `count` distinct sort keys.
-    pub fn has_more_keys(&self, count: usize) -> bool {
-        let keys = self.counts.iter().map(|&(code, _)| self.column.get_key(code));
-        self.counts.len() > count && keys.dedup().nth(count).is_some()
     }
 }
 

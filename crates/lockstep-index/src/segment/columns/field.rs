@@ -17,6 +17,8 @@ use crate::{SegmentView, get_top_level_name};
 
 /// A code set with more codes has quantiles as its anchor, instead of postings.
 const MAX_ANCHOR_CODES: usize = 16;
+/// A condition with more codes is one set, instead of one for each code.
+const MAX_SPLIT_CODES: usize = 16;
 
 /// What a condition means in each run of a field.
 pub(crate) type RunCodes = SmallVec<[Arc<CodeSet>; 4]>;
@@ -187,12 +189,30 @@ impl<'a> FieldView<'a> {
     /// if they are stored or cached as one set.
     pub(crate) fn list_documents(&self, codes: &[Arc<CodeSet>]) -> Option<Vec<u32>> {
         let ([codes], Some(column)) = (codes, &self.base) else { return None };
-        let bounds = codes.get_bounds();
-        let lists = (bounds.len() == 1).then(|| column.find_postings(bounds).lists);
-        Some(match lists.filter(|lists| !lists.is_empty()) {
-            Some(lists) => column.iterate_lists(lists).collect(),
-            None => column.plan_selection(codes).find_documents().to_vec(),
+        Some(match codes.get_bounds() {
+            bounds if bounds.len() == 1 => column.list_posting(bounds.start),
+            _ => column.plan_selection(codes).find_documents().to_vec(),
         })
+    }
+
+    /// Returns the column and the few `codes` whose postings are a partition of their documents.
+    pub(crate) fn split_postings(&self, codes: &[Arc<CodeSet>]) -> Option<(&Column<'a>, Vec<u32>)> {
+        let ([codes], Some(column)) = (codes, &self.base) else { return None };
+        let codes = Vec::from_iter(codes.iterate_ranges().flatten().take(MAX_SPLIT_CODES + 1));
+        let max_count = if self.is_multi_valued() { 1 } else { MAX_SPLIT_CODES };
+        (codes.len() <= max_count).then_some((column, codes))
+    }
+
+    /// Removes those of the ascending `ordinals` that have none of `codes`, by reading the postings.
+    /// Returns `false` and does nothing if the field has updates.
+    pub(crate) fn retain_in_postings(
+        &self,
+        codes: &[Arc<CodeSet>],
+        ordinals: &mut Vec<u32>,
+    ) -> bool {
+        let ([codes], Some(column)) = (codes, &self.base) else { return false };
+        column.retain_in_postings(codes, ordinals);
+        true
     }
 
     /// Returns the large postings, or the range of quantiles, that make up most matches of `codes`.

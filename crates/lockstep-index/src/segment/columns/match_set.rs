@@ -1,34 +1,48 @@
 //! The matches of a search in one segment, and the cheapest way to count and to order them.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 
 use croaring::Bitmap;
 use lockstep_codec::bitsets::contains_bit;
 
 use super::count::{Decomposition, adjust_counts, count_documents, count_ordinals};
 use super::field::subtract_all;
-use super::rows::{CachedRows, Lane, ROWS_PER_FIRST_VALUE, RowMatches, WordSet};
+use super::rows::{Histogram, Lane, LaneFacet, LaneSet, RowMatches, add_documents};
 use super::*;
 use crate::SegmentView;
 
-/// Rows are gathered for at most one in this many documents. A denser set reads fewer cache lines
-/// from the forward arrays.
+/// For one facet, rows are gathered for at most one in this many documents. A denser set reads fewer
+/// cache lines from the forward array.
 const MIN_GATHER_RATIO: u64 = 16;
-/// Reading a forward array costs as much as tallying this many rows.
-const ROWS_PER_PROBE: u64 = 4;
 /// Testing a posting against a bitmap costs as much as reading this many codes of candidates.
 const PROBES_PER_MEMBERSHIP_TEST: usize = 3;
 /// A dictionary is large if it has this many values for each one that is needed.
 const LARGE_DICTIONARY_RATIO: usize = 8;
 
-/// Live documents in up to three forms, each computed on first use from the one that it began in.
+/// What a search will ask of its matches.
+#[derive(Clone, Copy, Default)]
+pub struct MatchOutputs<'a> {
+    pub facet_paths: &'a [&'a str],
+    /// The first sort criterion.
+    pub sort_path: Option<&'a str>,
+}
+
+impl MatchOutputs<'_> {
+    pub(crate) fn list_lanes(&self, segment: &SegmentView) -> LaneSet {
+        let (mut lanes, paths) = (LaneSet::default(), self.facet_paths.iter().copied());
+        paths.chain(self.sort_path).for_each(|path| lanes.add_path(segment, path));
+        lanes
+    }
+}
+
+/// Live documents as rows, as a bitmap or as an anchor. The bitmap is computed on first use.
 pub struct MatchSet<'a> {
     segment: &'a SegmentView,
     count: u64,
     documents: OnceCell<Bitmap>,
-    rows: OnceCell<RowMatches<'a>>,
-    /// The words that facets and sorting will read.
-    words: WordSet,
+    rows: Option<RowMatches>,
+    /// The results of [`Self::prepare_facets`], with the index of each one's lane.
+    histograms: RefCell<Vec<(usize, Histogram)>>,
     /// Large sets that probably make up most of the documents.
     anchors: Vec<Anchor>,
     /// Whether the documents are the live ones of the only anchor.
@@ -37,27 +51,23 @@ pub struct MatchSet<'a> {
 }
 
 impl<'a> MatchSet<'a> {
-    fn new(segment: &'a SegmentView, count: u64, words: WordSet) -> Self {
-        let (documents, rows, decomposition) = Default::default();
+    fn new(segment: &'a SegmentView, count: u64) -> Self {
+        let (documents, rows, histograms, anchors, decomposition) = Default::default();
         Self {
             segment,
             count,
             documents,
             rows,
-            words,
-            anchors: Vec::new(),
+            histograms,
+            anchors,
             is_anchor: false,
             decomposition,
         }
     }
 
-    /// `documents` must be live. `outputs` affect only the speed.
-    pub fn from_documents(
-        segment: &'a SegmentView,
-        documents: Bitmap,
-        outputs: &MatchOutputs<'_>,
-    ) -> Self {
-        let set = Self::new(segment, documents.cardinality(), outputs.list_words(segment));
+    /// `documents` must be live.
+    pub fn from_documents(segment: &'a SegmentView, documents: Bitmap) -> Self {
+        let set = Self::new(segment, documents.cardinality());
         let is_most = set.count > u64::from(segment.live_count()) / 2;
         let anchors = Vec::from_iter(is_most.then(|| Anchor::from_all_documents(segment)));
         Self { documents: documents.into(), anchors, ..set }
@@ -68,13 +78,13 @@ impl<'a> MatchSet<'a> {
         self
     }
 
-    pub(crate) fn from_anchor(segment: &'a SegmentView, anchor: Anchor, words: WordSet) -> Self {
-        let set = Self::new(segment, anchor.count_live_documents(segment), words);
+    pub(crate) fn from_anchor(segment: &'a SegmentView, anchor: Anchor) -> Self {
+        let set = Self::new(segment, anchor.count_live_documents(segment));
         Self { anchors: vec![anchor], is_anchor: true, ..set }
     }
 
-    pub(crate) fn from_rows(segment: &'a SegmentView, rows: RowMatches<'a>) -> Self {
-        let set = Self::new(segment, rows.count_documents(), WordSet::default());
+    pub(crate) fn from_rows(segment: &'a SegmentView, rows: RowMatches) -> Self {
+        let set = Self::new(segment, rows.count_documents());
         Self { rows: rows.into(), ..set }
     }
 
@@ -86,24 +96,10 @@ impl<'a> MatchSet<'a> {
         if self.count == u64::from(self.segment.live_count()) {
             return self.segment.live();
         }
-        self.documents.get_or_init(|| match self.rows.get() {
+        self.documents.get_or_init(|| match &self.rows {
             Some(rows) => Bitmap::of(&rows.list_ordinals(usize::MAX)),
             None => self.anchors[0].documents.andnot(self.segment.get_deleted()),
         })
-    }
-
-    /// Returns the rows and the lane of `field`, if they are at hand or worth gathering.
-    fn find_rows(&self, field: &FieldView<'a>) -> Option<(&RowMatches<'a>, Lane<'a>)> {
-        let (lane, segment) = (field.lane?, self.segment);
-        let is_sparse = self.count * MIN_GATHER_RATIO <= segment.document_count().into();
-        let gather = || {
-            let documents =
-                if self.is_anchor { &self.anchors[0].documents } else { self.get_documents() };
-            let source = CachedRows::new(segment, documents.to_vec(), self.words);
-            RowMatches::new(segment, source.into(), &MatchOutputs::default(), |_, _| {})
-        };
-        let rows = if is_sparse { Some(self.rows.get_or_init(gather)) } else { self.rows.get() };
-        Some((rows.filter(|rows| rows.has_lane(&lane))?, lane))
     }
 
     /// Returns few ascending documents that include the first `count` by `criteria` and then by
@@ -113,13 +109,13 @@ impl<'a> MatchSet<'a> {
         criteria: &[(&FieldView<'a>, SortDirection)],
         count: usize,
     ) -> Vec<u32> {
-        let first = match (criteria.first(), self.rows.get()) {
+        let first = match (criteria.first(), &self.rows) {
             _ if count == 0 => return Vec::new(),
-            (None, Some(rows)) => {
-                return rows.list_ordinals(count).into_iter().take(count).collect();
-            }
+            (None, Some(rows)) => return rows.list_ordinals(count),
             (_, Some(rows)) if self.count <= count as u64 => return rows.list_ordinals(count),
-            (Some(&(field, direction)), Some(_)) => self.select_first(field, direction, count),
+            (Some(&(field, direction)), Some(rows)) => {
+                field.lane.and_then(|lane| rows.select_first(lane, direction, count))
+            }
             (_, None) => None,
         };
         let Some(ordinals) = first else {
@@ -131,14 +127,55 @@ impl<'a> MatchSet<'a> {
         ordinals
     }
 
-    fn select_first(
-        &self,
-        field: &FieldView<'a>,
-        direction: SortDirection,
-        count: usize,
-    ) -> Option<Vec<u32>> {
-        let (rows, lane) = self.find_rows(field)?;
-        rows.select_first(lane, direction, count)
+    /// Counts the facets that have a lane, in one pass. Each comes with the `value_limit` of its
+    /// later call of [`Self::count_facet`].
+    pub fn prepare_facets(&self, facets: &[(&str, Option<usize>)]) {
+        let segment = self.segment;
+        let facets = Vec::from_iter(facets.iter().filter_map(|&(path, limit)| {
+            let lane = Lane::find(segment.columns(), segment.overlay(), path)?;
+            Some((lane, limit.map(|limit| limit.max(1))))
+        }));
+        let is_dense = self.count * MIN_GATHER_RATIO > segment.document_count().into();
+        let prefers_forward = is_dense && self.rows.is_none() && !self.is_anchor;
+        if self.count > 0
+            && facets
+                .iter()
+                .any(|(lane, _)| !prefers_forward || facets.len() > 1 || lane.is_sampled())
+        {
+            let lanes = facets.iter().map(|(lane, _)| lane.index);
+            self.histograms.replace(lanes.zip(self.count_lanes(&facets)).collect());
+        }
+    }
+
+    fn count_lanes(&self, facets: &[LaneFacet<'a>]) -> Vec<Histogram> {
+        let count_rows = |rows: &RowMatches| {
+            let count_lane = |&(lane, key_count): &LaneFacet| {
+                let mut histogram = Histogram::default();
+                rows.count_lane(lane, key_count, &mut histogram).then_some(histogram)
+            };
+            facets.iter().map(count_lane).collect()
+        };
+        let count_parts = || {
+            let parts =
+                self.get_decomposition().filter(|it| it.count_corrections() < self.count)?;
+            parts.count_lanes(self.segment, facets)
+        };
+        self.rows.as_ref().and_then(count_rows).or_else(count_parts).unwrap_or_else(|| {
+            let mut histograms = vec![Histogram::default(); facets.len()];
+            add_documents(self.segment, self.get_candidates(), facets, &mut histograms);
+            histograms
+        })
+    }
+
+    /// Like [`Self::get_documents`], but may include deleted documents.
+    fn get_candidates(&self) -> &Bitmap {
+        if self.is_anchor { &self.anchors[0].documents } else { self.get_documents() }
+    }
+
+    fn take_histogram(&self, lane: Lane<'a>, value_limit: Option<usize>) -> Option<Histogram> {
+        let mut histograms = self.histograms.borrow_mut();
+        let position = histograms.iter().position(|(index, _)| *index == lane.index)?;
+        Some(histograms.swap_remove(position).1).filter(|it| it.is_sufficient(lane, value_limit))
     }
 
     /// Adds the counts of the values of `field` to `output`. With `value_limit`, only that many
@@ -158,35 +195,24 @@ impl<'a> MatchSet<'a> {
             restriction.count_values(&elements, &mut output.columns);
             return count_directly(field, &objects, output);
         }
-        let base = field.base.as_ref();
-        let value_limit = value_limit.map(|limit| limit.max(1)).filter(|limit| {
-            let min_count = limit.saturating_mul(LARGE_DICTIONARY_RATIO);
-            base.is_some_and(|column| column.get_code_count() as usize > min_count)
-        });
-        let decomposition = base.and_then(|column| {
-            let cost_factor = if field.lane.is_some() { ROWS_PER_PROBE } else { 1 };
-            self.get_decomposition()
-                .filter(|parts| parts.estimate_cost(column) * cost_factor < self.count)
-        });
-        // A sampled lane has too many values for a table, and they change often.
-        let is_sampled = field.lane.is_some_and(|lane| lane.is_sampled());
-        let needs_all = !is_sampled && field.lane.is_some();
-        if let Some(limit) = value_limit.filter(|_| !needs_all)
-            && let Some((columns, maximum)) = (self.count_first_from_postings(field, limit))
-                .or_else(|| self.count_first_from_rows(field, limit))
+        let (base, value_limit) = (field.base.as_ref(), value_limit.map(|limit| limit.max(1)));
+        if let Some((lane, column)) = field.lane.zip(base)
+            && let Some(histogram) = self.take_histogram(lane, value_limit)
+        {
+            let (counts, others) = histogram.resolve_codes(lane, column);
+            output.columns.push(counts);
+            let parts = field.split_by_run(&others).into_iter();
+            output.columns.extend(parts.map(|(column, part)| count_ordinals(column, &part)));
+        } else if let Some((columns, maximum)) =
+            value_limit.and_then(|limit| self.count_first_from_postings(field, limit))
         {
             output.columns.extend(columns);
             output.maximum = output.maximum.max(maximum);
-        } else if let Some((parts, column)) = decomposition.zip(base) {
+        } else if let Some(column) = base
+            && let Some(parts) = self.get_decomposition()
+            && parts.estimate_cost(column) < self.count
+        {
             self.count_from_anchors(field, column, parts, output);
-        } else if let Some(((rows, lane), column)) = self.find_rows(field).zip(base) {
-            if is_sampled {
-                return output.columns.extend(count_runs(field, &rows.list_ordinals(usize::MAX)));
-            }
-            let mut tallies = vec![0; column.get_code_count() as usize];
-            let others = rows.tally_codes(lane, &mut tallies);
-            output.columns.push(ColumnCounts::from_tallies(column, &tallies));
-            output.columns.extend(count_runs(field, &others));
         } else {
             count_directly(field, self.get_documents(), output);
         }
@@ -210,14 +236,7 @@ impl<'a> MatchSet<'a> {
         parts: &Decomposition,
         output: &mut FacetCounts<'a>,
     ) {
-        let count_anchor = || {
-            let is_exact = self.is_anchor && !field.has_layers();
-            let (rows, lane) = is_exact.then(|| self.find_rows(field)).flatten()?;
-            let mut tallies = vec![0; base.get_code_count() as usize];
-            (!lane.is_sampled() && rows.tally_codes(lane, &mut tallies).is_empty())
-                .then_some(tallies)
-        };
-        let mut tallies = parts.tally_codes(self.segment, base, count_anchor);
+        let mut tallies = parts.tally_codes(self.segment, base);
         if field.has_layers() {
             for (run, patched) in field.partition_by_layer(self.get_documents()).iter().enumerate()
             {
@@ -239,13 +258,15 @@ impl<'a> MatchSet<'a> {
             (field.document_count as usize, column.count_postings(0..column.get_code_count()));
         let mut budget =
             count * posting_count.div_ceil(document_count) / PROBES_PER_MEMBERSHIP_TEST;
-        let expected_cost =
-            limit * (document_count / count).max(posting_count / column.get_code_count() as usize);
-        if expected_cost * 2 > budget || (self.rows.get().is_some() && field.lane.is_some()) {
+        let expected_cost = limit.saturating_mul(
+            (document_count / count).max(posting_count / column.get_code_count() as usize),
+        );
+        let is_large =
+            column.get_code_count() as usize > limit.saturating_mul(LARGE_DICTIONARY_RATIO);
+        if !is_large || expected_cost.saturating_mul(2) > budget {
             return None;
         }
-        let documents =
-            if self.is_anchor { &self.anchors[0].documents } else { self.get_documents() };
+        let documents = self.get_candidates();
         let has_deletes =
             self.is_anchor && self.segment.live_count() < self.segment.document_count();
         let live = has_deletes.then(|| self.segment.get_live_bitset().as_slice());
@@ -265,30 +286,6 @@ impl<'a> MatchSet<'a> {
         let bounds = FacetCounts { columns: last, maximum: None }.get_numeric_bounds();
         Some((first, bounds.map(|(_, maximum)| maximum)))
     }
-
-    /// Like [`Self::count_first_from_postings`].
-    fn count_first_from_rows(
-        &self,
-        field: &FieldView<'a>,
-        limit: usize,
-    ) -> Option<PartialCounts<'a>> {
-        let mut document_count = limit;
-        // A document with several values would add to later values, whose counts are incomplete.
-        field.lane.filter(|lane| !lane.has_exceptions)?;
-        let first = loop {
-            document_count = document_count.saturating_mul(ROWS_PER_FIRST_VALUE);
-            let ordinals = self.select_first(field, SortDirection::Ascending, document_count)?;
-            let counts = Vec::from_iter(count_runs(field, &ordinals));
-            // The last key may continue among the other documents.
-            if counts.iter().any(|counts| counts.has_more_keys(limit)) {
-                break counts;
-            }
-            document_count = document_count.max(ordinals.len());
-        };
-        let last = self.select_first(field, SortDirection::Descending, 1)?;
-        let last = FacetCounts { columns: count_runs(field, &last).collect(), maximum: None };
-        Some((first, last.get_numeric_bounds().map(|(_, maximum)| maximum)))
-    }
 }
 
 type PartialCounts<'a> = (Vec<ColumnCounts<'a>>, Option<Number>);
@@ -296,11 +293,4 @@ type PartialCounts<'a> = (Vec<ColumnCounts<'a>>, Option<Number>);
 fn count_directly<'a>(field: &FieldView<'a>, documents: &Bitmap, output: &mut FacetCounts<'a>) {
     let parts = field.partition_by_run(documents).filter(|(.., part)| !part.is_empty());
     output.columns.extend(parts.map(|(_, column, part)| count_documents(column, &part)));
-}
-
-fn count_runs<'a>(
-    field: &FieldView<'a>,
-    ordinals: &[u32],
-) -> impl Iterator<Item = ColumnCounts<'a>> {
-    field.split_by_run(ordinals).into_iter().map(|(column, part)| count_ordinals(column, &part))
 }

@@ -7,13 +7,12 @@ use std::time::Instant;
 use croaring::Bitmap;
 use lockstep_codec::bitsets::set_bits;
 
-use super::column::Postings;
 use super::layout::{OTHER_CODE, QuantileLayout};
 use super::{BATCH_SIZE, CodeSet, Column};
 use crate::text::DocumentSetBuilder;
 
-/// At most this many ordinals are decoded at once, so that they stay in the level 2 cache.
-const MAX_DECODED_ORDINALS: u32 = 1 << 16;
+/// About this many ordinals are decoded at once.
+const MAX_DECODED_ORDINALS: u64 = 1 << 15;
 /// Building a bitmap through a bitset costs about one document probe per this many ordinals.
 const BITSET_ORDINALS_PER_PROBE: usize = 128;
 /// Testing a document with several values costs as much as this many probes.
@@ -21,18 +20,25 @@ const MULTI_VALUED_PROBE_COST: usize = 4;
 /// Up to this many bitmaps are united as they are.
 const MAX_UNITED_BITMAP_COUNT: usize = 8;
 
+/// Calls `visit` with ascending parts of the ordinals of `bitmap` that fit the level 2 cache.
+#[inline]
+pub(crate) fn visit_windows(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
+    // Unlike a cursor, `to_vec` is vectorized.
+    let (count, end) = (bitmap.cardinality(), u64::from(bitmap.maximum().unwrap_or(0)) + 1);
+    if count <= MAX_DECODED_ORDINALS {
+        return visit(&mut bitmap.to_vec());
+    }
+    let width = (end * MAX_DECODED_ORDINALS / count).next_multiple_of(1 << 16);
+    for start in (0..end).step_by(width as usize) {
+        let window = Bitmap::from_range(start as u32..=(end.min(start + width) - 1) as u32);
+        visit(&mut bitmap.and(&window).to_vec());
+    }
+}
+
 /// Calls `visit` with ascending batches of the ordinals of `bitmap`.
 #[inline]
 pub(crate) fn visit_batches(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
-    // Unlike a cursor, `to_vec` is vectorized.
-    let mut visit_all =
-        |bitmap: &Bitmap| bitmap.to_vec().chunks_mut(BATCH_SIZE).for_each(&mut visit);
-    if bitmap.cardinality() <= MAX_DECODED_ORDINALS.into() {
-        return visit_all(bitmap);
-    }
-    for start in (0..=bitmap.maximum().unwrap_or(0)).step_by(MAX_DECODED_ORDINALS as usize) {
-        visit_all(&bitmap.and(&Bitmap::from_range(start..start + MAX_DECODED_ORDINALS)));
-    }
+    visit_windows(bitmap, |ordinals| ordinals.chunks_mut(BATCH_SIZE).for_each(&mut visit));
 }
 
 /// Returns the members of `documents` that `retain` moves to the front of their batch.
@@ -210,21 +216,6 @@ impl Column<'_> {
             }
         }
         create_plan(cost, Method::UnitePostings)
-    }
-
-    /// Calls `visit` with batches of the entries of the postings of `codes`, in no particular order.
-    #[inline]
-    pub(super) fn visit_postings(&self, codes: Range<u32>, mut visit: impl FnMut(&[u32])) {
-        const LIST_BATCH_SIZE: usize = 64;
-        let Postings { lists, bitmaps } = self.find_postings(codes);
-        let mut batch = [0; LIST_BATCH_SIZE];
-        for start in lists.clone().step_by(LIST_BATCH_SIZE) {
-            let positions = start..lists.end.min(start + LIST_BATCH_SIZE);
-            let batch = &mut batch[..positions.len()];
-            batch.iter_mut().zip(self.iterate_lists(positions)).for_each(|(slot, it)| *slot = it);
-            visit(batch);
-        }
-        bitmaps.for_each(|index| visit_batches(&self.decode_bitmap(index), |batch| visit(batch)));
     }
 
     /// Rounds the bounds of `codes` to quantiles. Returns that range and its documents, unless it is

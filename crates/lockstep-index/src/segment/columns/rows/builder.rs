@@ -4,14 +4,13 @@ use foldhash::HashMap;
 use itertools::Itertools;
 
 use super::lane::{EXCEPTION, LaneCoding, LaneLayout};
-use super::{MAX_WORD_COUNT, PAGE_LENGTH, RowTableLayout};
+use super::{MAX_LANE_COUNT, MAX_WORD_COUNT, PAGE_LENGTH, RowTableLayout};
 use crate::Settings;
 use crate::columns::layout::{FIRST_VALUE_CODE, MISSING_CODE};
 use crate::columns::write::{Entries, Output};
 
 /// The forward arrays of a smaller segment stay in the CPU cache.
 const MIN_DOCUMENT_COUNT: u32 = 1024;
-const MAX_LANE_COUNT: usize = 16;
 /// A lane has at most 15 bits, and at most one entry for this many documents.
 const MAX_ENTRY_COUNT: u32 = (1 << 14) - 1;
 const MIN_DOCUMENTS_PER_ENTRY: u32 = 4;

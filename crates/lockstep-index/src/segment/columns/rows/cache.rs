@@ -1,16 +1,16 @@
 //! The rows of the candidate sets that searches repeat, such as a category or a vehicle.
 //!
-//! Reading a cached row costs a tenth of gathering it. An entry follows the segment's updates by
-//! gathering only the rows in changed pages, so at worst it costs as much as having no cache.
+//! Reading a cached row costs a twentieth of gathering it. An entry follows the segment's updates
+//! through the logs of changes and deletes, or gathers the changed lanes again if that is cheaper.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_codec::row_kernels::tally_field;
 use parking_lot::Mutex;
 
-use super::pages::{UpdateStamp, gather_rows};
-use super::{Lane, PAGE_LENGTH, RowSet, WordSet};
+use super::row_set::{create_mask, retain_live};
+use super::{LaneSet, MAX_LANE_COUNT, RowSet, UpdateStamp};
 use crate::SegmentView;
 use crate::cache::SectionCache;
 use crate::columns::CacheKey;
@@ -18,25 +18,48 @@ use crate::segment::LiveSetId;
 
 /// What a hit saves for each byte of the entry.
 const SAVED_NANOS_PER_BYTE: f32 = 0.4;
-/// Finding one deleted document in a set costs about as much as testing this many of its rows.
+/// Building an entry costs more than one search without it.
+const MIN_REQUEST_COUNT: u32 = 2;
+/// Finding one document in a set costs about as much as gathering this many rows, or as testing
+/// that many for deletion.
+const ROWS_PER_LOGGED_CHANGE: usize = 12;
 const ROWS_PER_LOGGED_DELETE: usize = 32;
+/// A request holds at most this many sets, and this many rows.
+const MAX_REQUEST_SET_COUNT: usize = 64;
+const MAX_REQUEST_ROW_COUNT: usize = 1 << 22;
 
+pub(crate) type RowSetCache = SectionCache<CacheKey, Mutex<Arc<CachedRows>>>;
+
+/// The rows that the earlier queries of one multi-search have read, whether or not they are cached.
 #[derive(Default)]
-pub(crate) struct RowSetCache {
-    entries: SectionCache<CacheKey, Mutex<Arc<CachedRows>>>,
-}
+pub struct RequestRows<'a>(RefCell<Vec<(&'a SegmentView, CacheKey, Arc<CachedRows>)>>);
 
-impl RowSetCache {
-    fn insert_entry(
+impl<'a> RequestRows<'a> {
+    /// Like [`CachedRows::find`], but also keeps a set that the cache does not admit.
+    pub(crate) fn find_rows(
         &self,
-        segment: &SegmentView,
+        segment: &'a SegmentView,
         key: CacheKey,
-        entry: &Arc<Mutex<Arc<CachedRows>>>,
-        rows: &CachedRows,
-    ) {
-        let byte_count = rows.rows.count_bytes();
-        let saved_time = Duration::from_nanos((byte_count as f32 * SAVED_NANOS_PER_BYTE) as u64);
-        self.entries.insert(segment.document_count(), key, entry, byte_count, saved_time);
+        lanes: LaneSet,
+        list_ordinals: impl Fn() -> Option<Vec<u32>>,
+    ) -> Option<Arc<CachedRows>> {
+        let mut sets = self.0.borrow_mut();
+        if let Some((.., rows)) =
+            sets.iter_mut().find(|it| std::ptr::eq(it.0, segment) && it.1 == key)
+        {
+            if !rows.is_current(segment, lanes) {
+                Arc::make_mut(rows).refresh(segment, lanes);
+            }
+            return Some(rows.clone());
+        }
+        let rows = CachedRows::find(segment, key, lanes, &list_ordinals)
+            .or_else(|| Some(CachedRows::new(segment, list_ordinals()?, lanes).into()))?;
+        let row_count: usize = sets.iter().map(|(.., it)| it.rows.ordinals.len()).sum();
+        if sets.len() == MAX_REQUEST_SET_COUNT || row_count > MAX_REQUEST_ROW_COUNT {
+            sets.clear();
+        }
+        sets.push((segment, key, rows.clone()));
+        Some(rows)
     }
 }
 
@@ -44,144 +67,134 @@ impl RowSetCache {
 #[derive(Clone)]
 pub(crate) struct CachedRows {
     pub(super) rows: RowSet,
-    pub(super) live_mask: Vec<u64>,
-    /// The tallies of all rows, by the path of a lane. Clones share them.
-    totals: Arc<Mutex<Vec<LaneTotals>>>,
-    stamp: UpdateStamp,
+    pub(super) live_mask: Arc<[u64]>,
     live_set_id: LiveSetId,
-}
-
-struct LaneTotals {
-    path: String,
-    /// That of the lane's field.
+    /// That of each lane when its column was current.
+    lane_stamps: [UpdateStamp; MAX_LANE_COUNT],
+    /// That of the newest version that has refreshed the set.
     stamp: UpdateStamp,
-    counts: Arc<[u32]>,
 }
 
 impl CachedRows {
     /// Gathers the rows of the ascending `ordinals`.
-    pub fn new(segment: &SegmentView, ordinals: Vec<u32>, words: WordSet) -> Self {
+    fn new(segment: &SegmentView, mut ordinals: Vec<u32>, lanes: LaneSet) -> Self {
+        let changes = &segment.overlay().rows;
+        ordinals.shrink_to_fit();
         Self {
             live_mask: compute_live_mask(segment, &ordinals),
-            rows: RowSet::gather(segment, ordinals, words),
-            totals: Arc::default(),
-            stamp: segment.overlay().rows.get_stamp(),
+            rows: RowSet::gather(segment, ordinals, lanes),
             live_set_id: segment.live.log.id,
+            lane_stamps: std::array::from_fn(|lane| changes.get_lane_stamp(lane)),
+            stamp: changes.stamp,
         }
     }
 
-    /// Returns the current rows of the set `key`. If they are not cached, but were recently asked
-    /// for or `is_popular`, `list_ordinals` supplies the set. It returns `None` if it was canceled.
+    pub fn is_cached(segment: &SegmentView, key: CacheKey) -> bool {
+        segment.columns().caches.row_sets.get(&key).is_some()
+    }
+
+    /// Returns the current rows of the set `key`. If they are not cached but worth it,
+    /// `list_ordinals` supplies the set. It returns `None` if it was canceled.
     pub fn find(
         segment: &SegmentView,
-        (key, is_popular): (CacheKey, bool),
-        words: WordSet,
+        key: CacheKey,
+        lanes: LaneSet,
         list_ordinals: impl FnOnce() -> Option<Vec<u32>>,
     ) -> Option<Arc<Self>> {
         let cache = &segment.columns().caches.row_sets;
-        if let Some(entry) = cache.entries.get(&key) {
-            let mut rows = entry.lock();
-            let (stamp, live_set_id) = (segment.overlay().rows.get_stamp(), segment.live.log.id);
-            if rows.stamp > stamp {
-                // This search reads an older version than the entry, which should not go back.
-                return None;
-            } else if (rows.stamp, rows.live_set_id) != (stamp, live_set_id) {
-                Arc::make_mut(&mut rows).refresh(segment);
-            }
-            if !rows.rows.has_words(words) {
-                Arc::make_mut(&mut rows).rows.add_words(segment, words);
-                cache.insert_entry(segment, key, &entry, &rows);
-            }
+        let insert_entry = |entry: &Arc<_>, rows: &Self| {
+            let byte_count = rows.rows.count_bytes();
+            let saved_time =
+                Duration::from_nanos((byte_count as f32 * SAVED_NANOS_PER_BYTE) as u64);
+            cache.insert(segment.document_count(), key, entry, byte_count, saved_time);
+        };
+        let Some(entry) = cache.get(&key) else {
+            let is_admitted = cache.would_admit(&key, MIN_REQUEST_COUNT, SAVED_NANOS_PER_BYTE);
+            let rows = Arc::new(Self::new(segment, is_admitted.then(list_ordinals)??, lanes));
+            insert_entry(&Arc::new(Mutex::new(rows.clone())), &rows);
+            return Some(rows);
+        };
+        let mut rows = entry.lock();
+        if rows.is_current(segment, lanes) {
             return Some(rows.clone());
-        }
-        let min_request_count = if is_popular { 1 } else { 2 };
-        if !cache.entries.would_admit(&key, min_request_count, SAVED_NANOS_PER_BYTE) {
+        } else if rows.stamp > segment.overlay().rows.stamp {
+            // This search reads an older version than the entry, which should not go back.
             return None;
         }
-        let rows = Arc::new(Self::new(segment, list_ordinals()?, words));
-        cache.insert_entry(segment, key, &Arc::new(Mutex::new(rows.clone())), &rows);
-        Some(rows)
+        let is_growing = !rows.rows.find_missing_lanes(lanes).is_empty();
+        Arc::make_mut(&mut rows).refresh(segment, lanes);
+        if is_growing {
+            insert_entry(&entry, &rows);
+        }
+        Some(rows.clone())
     }
 
-    /// Returns the number of rows with each code of `lane`, deleted ones included.
-    pub(super) fn get_totals(&self, segment: &SegmentView, lane: Lane<'_>) -> Arc<[u32]> {
-        let path = &lane.layout.path;
-        let (stamp, mut totals) = (segment.overlay().get_stamp(path), self.totals.lock());
-        if let Some(found) = totals.iter().find(|it| it.stamp == stamp && it.path == *path) {
-            return found.counts.clone();
-        }
-        let mut counters = vec![[0; 2]; 1 << lane.layout.get_bit_width()];
-        for block in self.rows.iterate_blocks() {
-            tally_field(block.get_rows(lane.get_word()), lane.layout.shift, &mut counters);
-        }
-        let counts = Arc::<[_]>::from_iter(counters.iter().map(|[first, second]| first + second));
-        totals.retain(|it| it.path != *path);
-        totals.push(LaneTotals { path: path.clone(), stamp, counts: counts.clone() });
-        counts
+    fn is_current(&self, segment: &SegmentView, lanes: LaneSet) -> bool {
+        let is_current = |lane: usize| {
+            self.rows.columns[lane].is_some()
+                && self.lane_stamps[lane] == segment.overlay().rows.get_lane_stamp(lane)
+        };
+        self.live_set_id == segment.live.log.id && lanes.iterate().all(is_current)
     }
 
-    fn refresh(&mut self, segment: &SegmentView) {
-        let (changes, RowSet { ordinals, words }) = (&segment.overlay().rows, &mut self.rows);
-        let mut positions = Vec::new();
-        for (word, rows) in words.iter_mut().enumerate().filter(|(_, rows)| !rows.is_empty()) {
-            positions.clear();
-            match changes.get_page_stamps(word, self.stamp) {
-                _ if self.stamp == changes.get_stamp() => break,
-                Some(stamps) => find_changed_rows(ordinals, stamps, self.stamp, &mut positions),
-                None => positions.extend(0..ordinals.len() as u32),
+    /// Updates or adds the columns of `lanes`, and updates the live mask.
+    fn refresh(&mut self, segment: &SegmentView, lanes: LaneSet) {
+        let (changes, ordinals) = (&segment.overlay().rows, self.rows.ordinals.clone());
+        let mut apply_changes = |lane: usize| {
+            let stamp =
+                std::mem::replace(&mut self.lane_stamps[lane], changes.get_lane_stamp(lane));
+            self.rows.columns[lane].as_ref()?;
+            if stamp != self.lane_stamps[lane] {
+                let max_count = ordinals.len() / ROWS_PER_LOGGED_CHANGE;
+                let changes = changes.iterate_changes(lane, stamp, max_count)?;
+                let changed = Vec::from_iter(changes.clone().map(|change| change.ordinal));
+                for (change, position) in changes.zip(find_positions(&ordinals, &changed)) {
+                    position
+                        .inspect(|&it| self.rows.edit_column(lane).set_code(it, change.new_code));
+                }
             }
-            let changed =
-                Vec::from_iter(positions.iter().map(|&position| ordinals[position as usize]));
-            let mut current = Vec::with_capacity(changed.len());
-            gather_rows(segment, word, &changed, &mut current);
-            positions
-                .iter()
-                .zip(current)
-                .for_each(|(&position, row)| rows[position as usize] = row);
-        }
+            Some(())
+        };
+        let outdated = lanes.iterate().filter(|&lane| apply_changes(lane).is_none()).collect();
+        self.rows.gather_lanes(segment, outdated);
         let max_cost = ordinals.len() / ROWS_PER_LOGGED_DELETE;
         match segment.live.log.list_deletes_since(self.live_set_id, max_cost) {
-            None => self.live_mask = compute_live_mask(segment, ordinals),
+            None => self.live_mask = compute_live_mask(segment, &ordinals),
             Some(deleted) => {
-                for position in deleted.iter().filter_map(|it| ordinals.binary_search(&it).ok()) {
-                    self.live_mask[position / 64] &= !(1 << (position % 64));
+                for position in find_positions(&ordinals, &deleted.to_vec()).flatten() {
+                    Arc::make_mut(&mut self.live_mask)[position / 64] &= !(1 << (position % 64));
                 }
             }
         }
-        (self.stamp, self.live_set_id) = (changes.get_stamp(), segment.live.log.id);
+        (self.stamp, self.live_set_id) = (changes.stamp, segment.live.log.id);
     }
 }
 
-/// Appends the positions of the `ordinals` whose page has a larger stamp than `stamp`.
-fn find_changed_rows(
-    ordinals: &[u32],
-    stamps: &[u64],
-    stamp: UpdateStamp,
-    positions: &mut Vec<u32>,
-) {
-    let get_page = |ordinal: u32| ordinal as usize / PAGE_LENGTH;
-    let mut start = 0;
-    for (page, _) in stamps.iter().enumerate().filter(|(_, page_stamp)| **page_stamp > stamp) {
-        let mut step = 8;
-        while ordinals.get(start + step).is_some_and(|&ordinal| get_page(ordinal) < page) {
-            (start, step) = (start + step, 2 * step);
+/// Iterates over the position of each of `targets` in the ascending `ordinals`. The binary searches
+/// advance together, so that their cache misses overlap.
+fn find_positions(ordinals: &[u32], targets: &[u32]) -> impl Iterator<Item = Option<usize>> {
+    let (mut positions, mut length) = (vec![0; targets.len()], ordinals.len());
+    while length > 1 {
+        let step = length / 2;
+        for (position, &target) in positions.iter_mut().zip(targets) {
+            let is_later = ordinals[*position + step] <= target;
+            *position = std::hint::select_unpredictable(is_later, *position + step, *position);
         }
-        let window = &ordinals[start..ordinals.len().min(start + step)];
-        start += window.partition_point(|&ordinal| get_page(ordinal) < page);
-        while ordinals.get(start).is_some_and(|&ordinal| get_page(ordinal) == page) {
-            positions.push(start as u32);
-            start += 1;
-        }
+        length -= step;
     }
+    let results = positions.into_iter().zip(targets);
+    results.map(|(position, target)| (ordinals.get(position) == Some(target)).then_some(position))
 }
 
-fn compute_live_mask(segment: &SegmentView, ordinals: &[u32]) -> Vec<u64> {
-    let chunks = ordinals.chunks(64);
-    if segment.live_count() == segment.document_count() {
-        return chunks.map(|chunk| u64::MAX >> (64 - chunk.len())).collect();
+fn compute_live_mask(segment: &SegmentView, ordinals: &[u32]) -> Arc<[u64]> {
+    let mut mask = create_mask(ordinals.len());
+    let deleted_count = (segment.document_count() - segment.live_count()) as usize;
+    if deleted_count * ROWS_PER_LOGGED_DELETE > ordinals.len() {
+        retain_live(segment, ordinals, &mut mask);
+    } else if deleted_count > 0 {
+        for position in find_positions(ordinals, &segment.get_deleted().to_vec()).flatten() {
+            mask[position / 64] &= !(1 << (position % 64));
+        }
     }
-    let live = segment.get_live_bitset().as_slice();
-    let get_bit =
-        |ordinal: u32| live.get(ordinal as usize / 64).unwrap_or(&0) >> (ordinal % 64) & 1;
-    chunks.map(|chunk| chunk.iter().rev().fold(0, |word, &it| word << 1 | get_bit(it))).collect()
+    mask.into()
 }

@@ -4,13 +4,12 @@
 //! not, and the field's columns have the document's values. So every future value has a lane code,
 //! and an update renumbers nothing.
 
-use std::ops::Range;
 use std::sync::OnceLock;
 
 use lockstep_codec::packed::{PackedLayout, find_partition_point};
-use lockstep_codec::row_kernels::FieldRange;
 use serde::{Deserialize, Serialize};
 
+use crate::SegmentView;
 use crate::columns::layout::FIRST_VALUE_CODE;
 use crate::columns::{Column, ColumnKind, ColumnOverlay, ColumnValue, Columns};
 
@@ -50,8 +49,45 @@ impl LaneLayout {
     }
 }
 
+/// A bit for each lane of a segment.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LaneSet(u16);
+
+impl LaneSet {
+    /// Adds the lane of `path`, if it has one.
+    pub fn add_path(&mut self, segment: &SegmentView, path: &str) {
+        let index = segment.columns().rows.lanes.iter().position(|lane| lane.path == path);
+        self.0 |= index.map_or(0, |index| 1 << index);
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn unite_with(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn iterate(self) -> impl Iterator<Item = usize> {
+        let remainders =
+            std::iter::successors(Some(self.0), |bits| Some(bits & bits.wrapping_sub(1)));
+        remainders.take_while(|&bits| bits != 0).map(|bits| bits.trailing_zeros() as usize)
+    }
+
+    pub(super) fn select_word(self, segment: &SegmentView, word: usize) -> Self {
+        self.iterate().filter(|&lane| segment.columns().rows.lanes[lane].word == word).collect()
+    }
+}
+
+impl FromIterator<usize> for LaneSet {
+    fn from_iter<T: IntoIterator<Item = usize>>(indexes: T) -> Self {
+        Self(indexes.into_iter().fold(0, |bits, index| bits | 1 << index))
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(in crate::segment::columns) struct Lane<'a> {
+    pub index: usize,
     pub(super) layout: &'a LaneLayout,
     columns: &'a Columns,
     /// Whether a row may have an even code, and whether it may have [`EXCEPTION`].
@@ -62,22 +98,22 @@ pub(in crate::segment::columns) struct Lane<'a> {
 impl<'a> Lane<'a> {
     pub fn find(columns: &'a Columns, overlay: &ColumnOverlay, path: &str) -> Option<Self> {
         let index = columns.rows.lanes.iter().position(|lane| lane.path == path)?;
+        Some(Self::open(columns, overlay, index))
+    }
+
+    pub(super) fn open(columns: &'a Columns, overlay: &ColumnOverlay, index: usize) -> Self {
         let mut lane = Self::new(columns, index);
         lane.has_inexact_rows |= overlay.rows.inexact_lanes >> index & 1 == 1;
         lane.has_exceptions |= overlay.rows.exception_lanes >> index & 1 == 1;
-        Some(lane)
+        lane
     }
 
     /// Returns the lane as it is before any update.
     pub(super) fn new(columns: &'a Columns, index: usize) -> Self {
         let layout = &columns.rows.lanes[index];
         let has_exceptions = layout.has_exceptions;
-        let lane = Self { layout, columns, has_inexact_rows: false, has_exceptions };
+        let lane = Self { index, layout, columns, has_inexact_rows: false, has_exceptions };
         Self { has_inexact_rows: has_exceptions || lane.is_sampled(), ..lane }
-    }
-
-    pub(super) fn is_same(&self, other: &Lane) -> bool {
-        std::ptr::eq(self.layout, other.layout)
     }
 
     pub fn get_word(&self) -> usize {
@@ -105,15 +141,15 @@ impl<'a> Lane<'a> {
         move |row| ((row & field) >> shift) as u32
     }
 
-    /// `codes` must not be empty.
-    pub(super) fn select_range(&self, codes: Range<u32>) -> FieldRange {
-        let [low, span] = [codes.start, codes.end - 1 - codes.start].map(u64::from);
-        let shift = self.layout.shift;
-        FieldRange { field: self.get_field_mask(), low: low << shift, span: span << shift }
+    /// Returns `None` for a lane without an order.
+    pub(super) fn get_max_tie_distance(&self) -> Option<u32> {
+        let LaneCoding::Ordered { max_tie_distance, .. } = self.layout.coding else { return None };
+        Some(max_tie_distance)
     }
 
-    pub(super) fn select_inexact(&self) -> FieldRange {
-        FieldRange { field: 1 << self.layout.shift, low: 0, span: 0 }
+    /// Smaller lane codes denote no value, or are [`EXCEPTION`].
+    pub(super) fn get_first_value_code(&self) -> u32 {
+        self.get_max_tie_distance().map_or(EXCEPTION + 1, |_| 2 * FIRST_VALUE_CODE)
     }
 
     /// Iterates over the column's codes in entry `index`.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use lockstep_codec::bitsets::contains_bit;
-use lockstep_codec::row_kernels::{FieldRange, mark_range, visit_set_bits};
+use lockstep_codec::row_kernels::{CodeRange, visit_set_bits};
 use smallvec::SmallVec;
 
 use super::lane::{EXCEPTION, LaneCoding};
@@ -11,23 +11,19 @@ use super::{Lane, RowBlock};
 use crate::columns::CodeSet;
 
 /// More ranges are slower than one lookup for each row.
-const MAX_RANGE_COUNT: usize = 8;
+const MAX_RANGE_COUNT: usize = 16;
 
 pub(crate) struct LaneTest {
-    word: usize,
+    lane: usize,
     matches: Matches,
     /// Rows in these ranges need their exact values, whatever `matches` says.
-    undecided: SmallVec<[FieldRange; 3]>,
+    undecided: SmallVec<[CodeRange; 3]>,
 }
 
 enum Matches {
-    Ranges(SmallVec<[FieldRange; 2]>),
-    /// A bit for each entry, and the position of the entry's index in a row.
-    Entries {
-        bitset: Vec<u64>,
-        field: u64,
-        shift: u32,
-    },
+    Ranges(SmallVec<[CodeRange; 2]>),
+    /// A bit for each entry.
+    Entries(Vec<u64>),
 }
 
 impl Lane<'_> {
@@ -39,9 +35,9 @@ impl Lane<'_> {
         let edges = [first, last].into_iter().filter(|_| self.has_inexact_rows);
         let undecided = edges.chain(self.has_exceptions.then_some(EXCEPTION));
         Some(LaneTest {
-            word: self.layout.word,
-            matches: Matches::Ranges([self.select_range(first..last + 1)].into_iter().collect()),
-            undecided: undecided.map(|code| self.select_range(code..code + 1)).collect(),
+            lane: self.index,
+            matches: Matches::Ranges([CodeRange::new(first..last + 1)].into_iter().collect()),
+            undecided: undecided.map(|code| CodeRange::new(code..code + 1)).collect(),
         })
     }
 
@@ -52,7 +48,7 @@ impl Lane<'_> {
             LaneCoding::Ordered { boundaries: Some(_), .. } => return None,
             LaneCoding::Ordered { .. } if codes.count_ranges() <= MAX_RANGE_COUNT => {
                 let ranges = codes.iterate_ranges().map(|range| 2 * range.start + 1..2 * range.end);
-                Matches::Ranges(ranges.map(|range| self.select_range(range)).collect())
+                Matches::Ranges(ranges.map(CodeRange::new).collect())
             }
             _ => {
                 let mut bitset = vec![0; self.layout.entry_count as usize / 64 + 1];
@@ -60,12 +56,11 @@ impl Lane<'_> {
                     let is_match = self.iterate_entry(index).any(|code| codes.contains(code));
                     bitset[index as usize / 64] |= u64::from(is_match) << (index % 64);
                 }
-                let (field, shift) = (self.get_field_mask(), self.layout.shift + 1);
-                Matches::Entries { bitset, field, shift }
+                Matches::Entries(bitset)
             }
         };
-        let undecided = self.has_inexact_rows.then(|| self.select_inexact()).into_iter().collect();
-        Some(LaneTest { word: self.layout.word, matches, undecided })
+        let undecided = self.has_inexact_rows.then_some(CodeRange::EVEN).into_iter().collect();
+        Some(LaneTest { lane: self.index, matches, undecided })
     }
 }
 
@@ -73,21 +68,22 @@ impl LaneTest {
     /// Keeps in `mask` the rows that match for certain. Those that it cannot decide move to
     /// `undecided`, which must be zero.
     pub fn split_rows(&self, block: &RowBlock<'_>, mask: &mut [u64], undecided: &mut [u64]) {
-        let rows = block.get_rows(self.word);
-        let matches = &mut [0; RowBlock::MASK_LENGTH][..mask.len()];
-        match self.matches {
-            Matches::Ranges(ref ranges) => {
-                ranges.iter().for_each(|&range| mark_range(rows, range, matches))
-            }
-            Matches::Entries { ref bitset, field, shift } => visit_set_bits(mask, |position| {
-                let is_match = contains_bit(bitset, ((rows[position] & field) >> shift) as u32);
-                matches[position / 64] |= u64::from(is_match) << (position % 64);
-            }),
+        let (column, first_chunk) = (block.get_column(self.lane), block.first_chunk);
+        if !self.undecided.is_empty() {
+            undecided.copy_from_slice(mask);
+            column.retain_ranges(first_chunk, &self.undecided, undecided);
+            mask.iter_mut().zip(undecided).for_each(|(word, other)| *word ^= *other);
         }
-        self.undecided.iter().for_each(|&range| mark_range(rows, range, undecided));
-        for ((word, undecided), matches) in mask.iter_mut().zip(undecided).zip(&*matches) {
-            *undecided &= *word;
-            *word &= matches & !*undecided;
+        match &self.matches {
+            Matches::Ranges(ranges) => column.retain_ranges(first_chunk, ranges, mask),
+            Matches::Entries(bitset) => {
+                for (word, chunk) in mask.iter_mut().zip(first_chunk..) {
+                    visit_set_bits(&[*word], |row| {
+                        let entry = u32::from(column.get_code(64 * chunk + row) / 2);
+                        *word ^= u64::from(!contains_bit(bitset, entry)) << row;
+                    });
+                }
+            }
         }
     }
 }

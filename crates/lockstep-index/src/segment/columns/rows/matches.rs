@@ -1,201 +1,108 @@
-//! The matching rows of a set, and what a search needs from them.
-//!
-//! A large set does not fit the CPU cache, so one pass tests its rows and fills every collector that
-//! the search has announced. Anything else costs another pass.
+//! The matching rows of a search.
 
-use std::sync::Arc;
+use itertools::Itertools;
+use lockstep_codec::row_kernels::{append_selected, count_set_bits};
 
-use lockstep_codec::row_kernels::append_selected;
-
-use super::collectors::{Tally, TopRows};
-use super::{CachedRows, Lane, MAX_WORD_COUNT, RowBlock, WordSet};
+use super::first_rows::{LaneRows, select_first_rows};
+use super::row_set::{create_mask, retain_live};
+use super::{CachedRows, Histogram, Lane, LaneSet, RowBlock, RowSet};
 use crate::SegmentView;
 use crate::columns::SortDirection;
 
-/// A facet on a sampled lane first looks for its values among this many rows for each, plus one in
-/// this many of all rows.
-pub(in crate::segment::columns) const ROWS_PER_FIRST_VALUE: usize = 3;
-const ROWS_PER_EXTRA_ROW: usize = 256;
-
-/// Where most rows of a cached set this large match, facets subtract the others from its totals.
-const MIN_COMPLEMENTED_ROW_COUNT: usize = 4 * RowBlock::LENGTH;
-
-/// What a search will ask of its matches.
-#[derive(Clone, Copy, Default)]
-pub struct MatchOutputs<'a> {
-    pub facet_paths: &'a [&'a str],
-    /// The number of values of each facet.
-    pub value_limit: usize,
-    /// The first sort criterion, and the number of first documents.
-    pub top: Option<(&'a str, SortDirection, usize)>,
-}
-
-impl MatchOutputs<'_> {
-    pub(crate) fn list_words(&self, segment: &SegmentView) -> WordSet {
-        let (mut words, paths) = (WordSet::default(), self.facet_paths.iter().copied());
-        paths.chain(self.top.map(|(path, ..)| path)).for_each(|path| words.add_path(segment, path));
-        words
-    }
-}
-
+/// Disjoint sets, each with the mask of its matches.
 #[derive(Default)]
-struct Collectors<'a> {
-    tallies: Vec<Tally<'a>>,
-    tops: Vec<TopRows<'a>>,
-    /// For each word, that of the matching rows of the current block.
-    selected: [Vec<u64>; MAX_WORD_COUNT],
-    /// Whether `tallies` and `selected` take the rows that do not match.
-    is_complement: bool,
+pub(crate) struct RowMatches {
+    parts: Vec<(RowSet, Vec<u64>)>,
 }
 
-impl Collectors<'_> {
-    fn add_block(&mut self, block: &RowBlock<'_>, mask: &[u64]) {
-        let complement = &mut [0; RowBlock::MASK_LENGTH][..mask.len()];
-        if self.is_complement {
-            complement.iter_mut().zip(mask).for_each(|(word, matches)| *word = !matches);
-            complement[mask.len() - 1] &= u64::MAX >> (block.positions.len().wrapping_neg() % 64);
-        } else if mask.iter().all(|&word| word == 0) {
-            return;
-        }
-        let tallied = if self.is_complement { complement } else { mask };
-        self.tops.iter_mut().for_each(|top| top.add_block(block, mask));
-        self.selected.iter_mut().for_each(Vec::clear);
-        for tally in &mut self.tallies {
-            let word = tally.lane.get_word();
-            if self.selected[word].is_empty() {
-                append_selected(block.get_rows(word), tallied, &mut self.selected[word]);
-            }
-            tally.add_block(block, mask, &self.selected[word]);
-        }
-    }
-}
-
-pub(crate) struct RowMatches<'a> {
-    source: Arc<CachedRows>,
-    mask: Vec<u64>,
-    collected: Collectors<'a>,
-}
-
-impl<'a> RowMatches<'a> {
-    /// Matches the live rows of `source` whose bits `retain` keeps.
-    pub fn new(
-        segment: &'a SegmentView,
-        source: Arc<CachedRows>,
-        outputs: &MatchOutputs<'_>,
-        mut retain: impl FnMut(&RowBlock<'_>, &mut [u64]),
+impl RowMatches {
+    /// Matches all the ascending `ordinals`, whether or not they are live.
+    pub(super) fn from_documents(
+        segment: &SegmentView,
+        ordinals: Vec<u32>,
+        lanes: LaneSet,
     ) -> Self {
-        let find_lane = |path| Lane::find(segment.columns(), segment.overlay(), path);
-        let (mut mask, mut collected) = (source.live_mask.clone(), Collectors::default());
-        let is_large_and_cached =
-            mask.len() * 64 >= MIN_COMPLEMENTED_ROW_COUNT && Arc::strong_count(&source) > 1;
-        let mut add_top =
-            |lane, direction, count| collected.tops.extend(TopRows::new(lane, direction, count));
-        for lane in outputs.facet_paths.iter().filter_map(|path| find_lane(path)) {
-            if lane.is_sampled() {
-                let count = outputs.value_limit.max(1).saturating_mul(ROWS_PER_FIRST_VALUE);
-                add_top(
-                    lane,
-                    SortDirection::Ascending,
-                    count.saturating_add(mask.len() * 64 / ROWS_PER_EXTRA_ROW),
-                );
-                add_top(lane, SortDirection::Descending, 1);
-            } else {
-                collected.tallies.push(Tally::new(lane));
-            }
-        }
-        if let Some((path, direction, count @ 1..)) = outputs.top {
-            find_lane(path).inspect(|&lane| add_top(lane, direction, count));
-        }
-        for (block, mask) in
-            source.rows.iterate_blocks().zip(mask.chunks_mut(RowBlock::MASK_LENGTH))
-        {
-            retain(&block, mask);
-            if block.positions.start == 0 && is_large_and_cached {
-                let match_count: u32 = mask.iter().map(|word| word.count_ones()).sum();
-                collected.is_complement = match_count as usize > RowBlock::LENGTH / 2;
-            }
-            collected.add_block(&block, mask);
-        }
-        for tally in collected.tallies.iter_mut().filter(|_| collected.is_complement) {
-            tally.complement_counts(&source.get_totals(segment, tally.lane));
-        }
-        Self { source, mask, collected }
+        let mask = create_mask(ordinals.len());
+        Self { parts: vec![(RowSet::gather(segment, ordinals, lanes), mask)] }
+    }
+
+    /// Adds the live rows of `source` whose bits `retain` keeps.
+    pub fn add_cached(&mut self, source: &CachedRows, retain: impl Fn(&RowBlock<'_>, &mut [u64])) {
+        let (rows, mut mask) = (source.rows.clone(), source.live_mask.to_vec());
+        let masks = mask.chunks_mut(RowBlock::MASK_LENGTH);
+        rows.iterate_blocks().zip(masks).for_each(|(block, mask)| retain(&block, mask));
+        self.parts.push((rows, mask));
+    }
+
+    /// Adds the live ones of the ascending `ordinals` whose bits `retain` keeps. `lanes` are those
+    /// of [`RowSet::gather_matches`].
+    pub fn add_documents(
+        &mut self,
+        segment: &SegmentView,
+        ordinals: &[u32],
+        lanes: (LaneSet, LaneSet),
+        retain: impl Fn(&RowBlock<'_>, &mut [u64]),
+    ) {
+        let rows = RowSet::gather_matches(segment, ordinals, lanes, |block, mask| {
+            retain(block, mask);
+            retain_live(segment, block.ordinals, mask);
+        });
+        let mask = create_mask(rows.ordinals.len());
+        self.parts.push((rows, mask));
     }
 
     pub fn count_documents(&self) -> u64 {
-        self.mask.iter().map(|word| u64::from(word.count_ones())).sum()
+        self.parts.iter().map(|(_, mask)| count_set_bits(mask) as u64).sum()
     }
 
-    /// Returns at least the first `count` ordinals, or all, in ascending order.
+    /// Returns the first `count` ordinals, or all, in ascending order.
     pub fn list_ordinals(&self, count: usize) -> Vec<u32> {
-        let (mut ordinals, masks) = (Vec::new(), self.mask.chunks(RowBlock::MASK_LENGTH));
-        for (block, mask) in self.source.rows.iterate_blocks().zip(masks) {
-            if ordinals.len() < count {
-                append_selected(block.get_ordinals(), mask, &mut ordinals);
+        let lists = self.parts.iter().map(|(rows, mask)| {
+            let mut ordinals = Vec::new();
+            for (block, mask) in rows.iterate_blocks().zip(mask.chunks(RowBlock::MASK_LENGTH)) {
+                if ordinals.len() < count {
+                    append_selected(block.ordinals, mask, &mut ordinals);
+                }
             }
+            ordinals.truncate(count);
+            ordinals
+        });
+        match lists.exactly_one() {
+            Ok(ordinals) => ordinals,
+            Err(lists) => lists.kmerge().take(count).collect(),
         }
-        ordinals
     }
 
-    pub(in crate::segment::columns) fn has_lane(&self, lane: &Lane) -> bool {
-        self.source.rows.words[lane.get_word()].len() == self.source.rows.ordinals.len()
+    /// Returns `None` if the lane was not gathered.
+    fn open_lane(&self, lane: Lane<'_>) -> Option<Vec<LaneRows<'_>>> {
+        let parts = self.parts.iter().map(|(rows, mask)| {
+            let column = rows.columns[lane.index].as_ref()?;
+            Some(LaneRows { column, ordinals: &rows.ordinals, mask })
+        });
+        parts.collect()
     }
 
-    fn collect_again(&self, mut collectors: Collectors<'a>) -> Collectors<'a> {
-        let blocks = self.source.rows.iterate_blocks().zip(self.mask.chunks(RowBlock::MASK_LENGTH));
-        blocks.for_each(|(block, mask)| collectors.add_block(&block, mask));
-        collectors
-    }
-
-    fn convert_positions(&self, positions: impl Iterator<Item = u32>) -> Vec<u32> {
-        positions.map(|position| self.source.rows.ordinals[position as usize]).collect()
-    }
-
-    /// Adds the number of rows with an exact lane code to the count of each code of the segment's
-    /// column. Returns the ordinals of the other rows.
-    pub(in crate::segment::columns) fn tally_codes(
+    /// Adds the rows to `histogram`. Returns `false` if the lane was not gathered.
+    pub(in crate::segment::columns) fn count_lane(
         &self,
-        lane: Lane<'a>,
-        counts: &mut [u32],
-    ) -> Vec<u32> {
-        let mut finish = |tally: &Tally| {
-            tally.add_counts(counts);
-            self.convert_positions(tally.inexact.iter().copied())
-        };
-        match self.collected.tallies.iter().find(|tally| tally.lane.is_same(&lane)) {
-            Some(tally) => finish(tally),
-            None => finish(
-                &self
-                    .collect_again(Collectors {
-                        tallies: vec![Tally::new(lane)],
-                        ..Default::default()
-                    })
-                    .tallies[0],
-            ),
-        }
+        lane: Lane<'_>,
+        key_count: Option<usize>,
+        histogram: &mut Histogram,
+    ) -> bool {
+        let Some(parts) = self.open_lane(lane) else { return false };
+        parts.into_iter().for_each(|rows| histogram.add_rows(lane, rows, key_count));
+        true
     }
 
-    /// Returns the ascending documents up to some value in the order of `lane`: at least the first
-    /// `count`, all that tie with them, and all with several values. Returns `None` if the lane has
-    /// no order, or if that would be all documents.
+    /// See [`select_first_rows`]. The documents ascend.
     pub(in crate::segment::columns) fn select_first(
         &self,
-        lane: Lane<'a>,
+        lane: Lane<'_>,
         direction: SortDirection,
         count: usize,
     ) -> Option<Vec<u32>> {
-        let finish = |top: &TopRows| Some(self.convert_positions(top.list_positions(count)?));
-        let is_enough = |top: &&TopRows| {
-            top.lane.is_same(&lane) && top.direction == direction && top.count >= count
-        };
-        let mut ordinals =
-            match self.collected.tops.iter().filter(is_enough).min_by_key(|top| top.count) {
-                Some(top) => finish(top)?,
-                None => {
-                    let tops = vec![TopRows::new(lane, direction, count)?];
-                    finish(&self.collect_again(Collectors { tops, ..Default::default() }).tops[0])?
-                }
-            };
+        let parts = self.open_lane(lane)?;
+        let mut ordinals = select_first_rows(parts.iter().copied(), lane, direction, count)?;
         ordinals.sort_unstable();
         Some(ordinals)
     }

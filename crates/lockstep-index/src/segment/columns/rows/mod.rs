@@ -3,33 +3,47 @@
 //!
 //! A page of a catalog tests, counts and sorts by five or six fields. Their forward arrays cost one
 //! cache miss each for every candidate, and more through an overlay. A row costs one, and is always
-//! current: an update overwrites it in a copy-on-write page. A field's bits are its [`Lane`]. The
-//! rows of a candidate set are a [`RowSet`], which is cached when searches repeat the set.
+//! current: an update overwrites it in a copy-on-write page. A field's bits are its [`Lane`].
+//!
+//! The rows of a candidate set are gathered into a [`RowSet`], which has a column for each lane. A
+//! facet's counts by lane code are a [`Histogram`]. Both are cached for the sets that searches
+//! repeat, and follow updates through the log of each lane's changes.
 
 mod builder;
 mod cache;
-mod collectors;
+mod change_log;
+mod first_rows;
+mod histogram;
 mod lane;
+mod lane_column;
 mod lane_test;
 mod matches;
 mod pages;
 mod row_set;
+mod summary;
 
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::builder::{LaneSource, RowTableBuilder};
+pub use self::cache::RequestRows;
 pub(crate) use self::cache::{CachedRows, RowSetCache};
+pub(super) use self::change_log::UpdateStamp;
+pub(super) use self::histogram::Histogram;
 pub(super) use self::lane::Lane;
 use self::lane::LaneLayout;
+pub(crate) use self::lane::LaneSet;
+use self::lane_column::LaneColumn;
 pub(crate) use self::lane_test::LaneTest;
-pub use self::matches::MatchOutputs;
-pub(super) use self::matches::ROWS_PER_FIRST_VALUE;
 pub(crate) use self::matches::RowMatches;
-pub(super) use self::pages::{RowChanges, UpdateStamp};
-pub(crate) use self::row_set::{RowBlock, RowSet, WordSet};
+pub(super) use self::pages::RowChanges;
+pub(crate) use self::row_set::{RowBlock, RowSet};
+pub(super) use self::summary::{
+    LaneFacet, SummaryCache, add_documents, find_summary, subtract_documents,
+};
 
 /// The words of a row are stored apart, so that a search reads only those that it needs.
 const MAX_WORD_COUNT: usize = 3;
+const MAX_LANE_COUNT: usize = 16;
 /// An update copies one page for each changed row.
 const PAGE_LENGTH: usize = 2048;
 

@@ -1,24 +1,21 @@
 //! The pages of the row table that updates have changed, and reading rows through them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_codec::encoding::prefetch_line;
 use lockstep_codec::packed::find_partition_point;
 
+use super::change_log::{ChangeLog, CodeChange, UpdateStamp};
 use super::lane::{EXCEPTION, LaneCoding};
 use super::{Lane, MAX_WORD_COUNT, PAGE_LENGTH};
 use crate::columns::layout::{FIRST_VALUE_CODE, MISSING_CODE};
 use crate::columns::{BATCH_SIZE, Column, ColumnKind, Columns};
 use crate::{SegmentView, get_top_level_name};
 
-/// Identifies one update in the process. Data that no update has changed has the stamp 0.
-pub(crate) type UpdateStamp = u64;
-
-/// After this many updates, most pages have changed anyway.
-const MAX_HISTORY_LENGTH: usize = 1024;
-/// The rows of one batch load while those of the previous one are read.
-const GATHER_BATCH_LENGTH: usize = 128;
+/// A row starts loading this many rows before it is read.
+const PREFETCH_DISTANCE: usize = 96;
 
 type Page = [[u8; 8]; PAGE_LENGTH];
 
@@ -26,19 +23,18 @@ type Page = [[u8; 8]; PAGE_LENGTH];
 #[derive(Clone, Default)]
 pub(in crate::segment::columns) struct RowChanges {
     words: [Arc<ChangedPages>; MAX_WORD_COUNT],
-    /// The last updates that changed a row, oldest first.
-    history: Arc<VecDeque<UpdateStamp>>,
+    /// Empty, or by the index of the lane.
+    logs: Vec<Arc<ChangeLog>>,
+    /// That of the last update.
+    pub(super) stamp: UpdateStamp,
     /// A bit for each lane that has received an even code, and one that has received `EXCEPTION`.
     pub(super) inexact_lanes: u32,
     pub(super) exception_lanes: u32,
 }
 
-/// Both are empty, or have an element for each page.
+/// Empty, or with an element for each page.
 #[derive(Clone, Default)]
-struct ChangedPages {
-    pages: Vec<Option<Arc<Page>>>,
-    stamps: Vec<UpdateStamp>,
-}
+struct ChangedPages(Vec<Option<Arc<Page>>>);
 
 fn get_stored_pages(columns: &Columns, word: usize) -> &[Page] {
     let page_count = (columns.get_table().get_document_count() as usize).div_ceil(PAGE_LENGTH);
@@ -47,19 +43,19 @@ fn get_stored_pages(columns: &Columns, word: usize) -> &[Page] {
 }
 
 impl RowChanges {
-    pub(super) fn get_stamp(&self) -> UpdateStamp {
-        self.history.back().copied().unwrap_or(0)
+    /// Equal stamps denote equal codes in `lane`.
+    pub(super) fn get_lane_stamp(&self, lane: usize) -> UpdateStamp {
+        self.logs.get(lane).map_or(0, |log| log.get_stamp())
     }
 
-    /// Returns the stamp of each page of `word`, if the rows descend from those at `stamp`. The
-    /// pages that differ from those then have a larger one.
-    pub(super) fn get_page_stamps(
+    /// See [`ChangeLog::iterate_changes`].
+    pub(super) fn iterate_changes(
         &self,
-        word: usize,
+        lane: usize,
         stamp: UpdateStamp,
-    ) -> Option<&[UpdateStamp]> {
-        (stamp == 0 || self.history.binary_search(&stamp).is_ok())
-            .then(|| &self.words[word].stamps[..])
+        max_count: usize,
+    ) -> Option<impl Iterator<Item = &CodeChange> + Clone> {
+        self.logs.get(lane)?.iterate_changes(stamp, max_count)
     }
 
     /// Overwrites the lanes of `base` with the values in `update`. `ordinals` lists the ascending
@@ -71,7 +67,8 @@ impl RowChanges {
         ordinals: &BTreeMap<String, Vec<u32>>,
         stamp: UpdateStamp,
     ) {
-        let mut has_changes = false;
+        self.stamp = stamp;
+        self.logs.resize_with(base.rows.lanes.len(), Arc::default);
         for (index, layout) in base.rows.lanes.iter().enumerate() {
             let Some(ordinals) = ordinals.get(get_top_level_name(&layout.path)) else { continue };
             let lane = Lane::new(base, index);
@@ -79,60 +76,55 @@ impl RowChanges {
             let codes = encode_rows(lane, &lane.get_column(), updated, ordinals);
             self.inexact_lanes |= u32::from(codes.iter().any(|code| code % 2 == 0)) << index;
             self.exception_lanes |= u32::from(codes.contains(&(EXCEPTION as u16))) << index;
-            has_changes |= self.write_lane(base, lane, ordinals, &codes, stamp);
-        }
-        if has_changes {
-            let history = Arc::make_mut(&mut self.history);
-            history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
-            history.push_back(stamp);
+            self.write_lane(base, lane, ordinals, &codes);
         }
     }
 
-    /// Returns whether a row changed.
-    fn write_lane(
-        &mut self,
-        base: &Columns,
-        lane: Lane<'_>,
-        ordinals: &[u32],
-        mut codes: &[u16],
-        stamp: UpdateStamp,
-    ) -> bool {
+    fn write_lane(&mut self, base: &Columns, lane: Lane<'_>, ordinals: &[u32], codes: &[u16]) {
         let (word, stored) =
             (&mut self.words[lane.get_word()], get_stored_pages(base, lane.get_word()));
-        let get_page_index = |ordinal: &u32| *ordinal as usize / PAGE_LENGTH;
-        let (extract, mut has_changes) = (lane.create_extractor(), false);
-        for ordinals in
-            ordinals.chunk_by(|left, right| get_page_index(left) == get_page_index(right))
+        let log_capacity = ChangeLog::compute_capacity(base.get_table().get_document_count());
+        let (extract, mut logged) = (lane.create_extractor(), Vec::new());
+        let mut changes = ordinals.iter().zip(codes).peekable();
+        while let Some(index) = changes.peek().map(|(ordinal, _)| **ordinal as usize / PAGE_LENGTH)
         {
-            let index = get_page_index(&ordinals[0]);
-            let page_codes = codes.split_off(..ordinals.len()).expect("each ordinal has a code");
-            let changes =
-                ordinals.iter().map(|&ordinal| ordinal as usize % PAGE_LENGTH).zip(page_codes);
-            let page = word.get_page(stored, index);
-            if changes
-                .clone()
-                .all(|(row, &code)| extract(u64::from_le_bytes(page[row])) == u32::from(code))
-            {
+            let is_in_page = |it: &(&u32, &u16)| *it.0 as usize / PAGE_LENGTH == index;
+            let unchanged = word.get_page(stored, index);
+            let is_unchanged = |it: &(&u32, &u16)| {
+                let row = u64::from_le_bytes(unchanged[*it.0 as usize % PAGE_LENGTH]);
+                is_in_page(it) && extract(row) == u32::from(*it.1)
+            };
+            while changes.next_if(is_unchanged).is_some() {}
+            if !changes.peek().is_some_and(is_in_page) {
                 continue;
             }
-            let ChangedPages { pages, stamps } = Arc::make_mut(word);
+            let pages = &mut Arc::make_mut(word).0;
             pages.resize(stored.len(), None);
-            stamps.resize(stored.len(), 0);
-            (stamps[index], has_changes) = (stamp, true);
             let page = Arc::make_mut(pages[index].get_or_insert_with(|| Arc::new(stored[index])));
-            for (row, &code) in changes {
-                let others = u64::from_le_bytes(page[row]) & !lane.get_field_mask();
-                page[row] = (others | u64::from(code) << lane.layout.shift).to_le_bytes();
+            while let Some((&ordinal, &new_code)) = changes.next_if(is_in_page) {
+                let row = &mut page[ordinal as usize % PAGE_LENGTH];
+                let old_code = extract(u64::from_le_bytes(*row)) as u16;
+                let difference = u64::from(old_code ^ new_code) << lane.layout.shift;
+                *row = (u64::from_le_bytes(*row) ^ difference).to_le_bytes();
+                if old_code != new_code && logged.len() <= log_capacity {
+                    logged.push(CodeChange { ordinal, old_code, new_code });
+                }
             }
         }
-        has_changes
+        if !logged.is_empty() {
+            Arc::make_mut(&mut self.logs[lane.index]).append_update(
+                self.stamp,
+                &logged,
+                log_capacity,
+            );
+        }
     }
 }
 
 impl ChangedPages {
     #[inline]
     fn get_page<'a>(&'a self, stored: &'a [Page], index: usize) -> &'a Page {
-        self.pages.get(index).and_then(Option::as_deref).unwrap_or(&stored[index])
+        self.0.get(index).and_then(Option::as_deref).unwrap_or(&stored[index])
     }
 }
 
@@ -178,31 +170,43 @@ fn encode_rows(lane: Lane, column: &Column, updated: Option<Column>, ordinals: &
     lane_codes
 }
 
-/// Appends `word` of the current row of each of `ordinals` to `output`.
+/// Replaces `output` by `word` of the current row of each of `ordinals[positions]`. Starts loading
+/// the rows after them, which a call for the next positions relies on.
 pub(super) fn gather_rows(
     segment: &SegmentView,
     word: usize,
     ordinals: &[u32],
+    positions: Range<usize>,
     output: &mut Vec<u64>,
 ) {
     let (changed, stored) =
         (&*segment.overlay().rows.words[word], get_stored_pages(segment.columns(), word));
-    let load_row = |ordinal: u32| {
-        let row = &changed.get_page(stored, ordinal as usize / PAGE_LENGTH)
-            [ordinal as usize % PAGE_LENGTH];
-        prefetch_line(row, 0);
-        row
-    };
-    let (first, later) = ordinals.split_at(ordinals.len().min(GATHER_BATCH_LENGTH));
-    let mut loading = [&[0; 8]; GATHER_BATCH_LENGTH];
-    loading.iter_mut().zip(first).for_each(|(row, &ordinal)| *row = load_row(ordinal));
-    for batch in later.chunks(GATHER_BATCH_LENGTH) {
-        let rows = loading
-            .iter_mut()
-            .zip(batch)
-            .map(|(row, &next)| std::mem::replace(row, load_row(next)));
-        output.extend(rows.map(|row| u64::from_le_bytes(*row)));
+    if changed.0.is_empty() {
+        let rows = stored.as_flattened();
+        return gather_with(|ordinal| &rows[ordinal], ordinals, positions, output);
     }
-    loading[..first.len()].rotate_left(later.len() % GATHER_BATCH_LENGTH);
-    output.extend(loading[..first.len()].iter().map(|row| u64::from_le_bytes(**row)));
+    let find_row = |it: usize| &changed.get_page(stored, it / PAGE_LENGTH)[it % PAGE_LENGTH];
+    gather_with(find_row, ordinals, positions, output);
+}
+
+#[inline(always)]
+fn gather_with<'a>(
+    find_row: impl Fn(usize) -> &'a [u8; 8],
+    ordinals: &[u32],
+    positions: Range<usize>,
+    output: &mut Vec<u64>,
+) {
+    let prefetch_row = |ordinal: u32| prefetch_line(find_row(ordinal as usize), 0);
+    if positions.start == 0 {
+        ordinals.iter().take(PREFETCH_DISTANCE).for_each(|&ordinal| prefetch_row(ordinal));
+    }
+    let later = ordinals.get(positions.start + PREFETCH_DISTANCE..).unwrap_or_default();
+    let ordinals = &ordinals[positions];
+    output.resize(ordinals.len(), 0);
+    for (index, (row, &ordinal)) in output.iter_mut().zip(ordinals).enumerate() {
+        if let Some(&later) = later.get(index) {
+            prefetch_row(later);
+        }
+        *row = u64::from_le_bytes(*find_row(ordinal as usize));
+    }
 }

@@ -1,101 +1,169 @@
-//! The rows of a set of documents.
+//! The rows of a set of documents, with a column for each lane.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use super::MAX_WORD_COUNT;
+use lockstep_codec::bitsets::contains_bit;
+use lockstep_codec::row_kernels::{append_selected, visit_set_bits};
+
 use super::pages::gather_rows;
+use super::{LaneColumn, LaneSet, MAX_LANE_COUNT, MAX_WORD_COUNT};
 use crate::SegmentView;
 
-/// A bit for each word of a row.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct WordSet(u8);
-
-impl WordSet {
-    /// Adds the word of the lane of `path`, if it has one.
-    pub fn add_path(&mut self, segment: &SegmentView, path: &str) {
-        let lane = segment.columns().rows.lanes.iter().find(|lane| lane.path == path);
-        self.0 |= lane.map_or(0, |lane| 1 << lane.word);
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-}
-
+/// A clone shares the ordinals and the columns.
 #[derive(Clone, Default)]
 pub(crate) struct RowSet {
-    pub(super) ordinals: Vec<u32>,
-    /// Each is empty, or has an element for each ordinal.
-    pub(super) words: [Vec<u64>; MAX_WORD_COUNT],
+    pub(super) ordinals: Arc<Vec<u32>>,
+    /// By the index of the lane.
+    pub(super) columns: [Option<Arc<LaneColumn>>; MAX_LANE_COUNT],
 }
 
 /// Consecutive rows of a set, which fit the level 1 cache.
 pub(crate) struct RowBlock<'a> {
-    set: &'a RowSet,
-    pub(super) positions: Range<usize>,
+    columns: &'a [Option<Arc<LaneColumn>>],
+    pub(super) first_chunk: usize,
+    pub ordinals: &'a [u32],
 }
 
-impl<'a> RowBlock<'a> {
+impl RowBlock<'_> {
     pub const MASK_LENGTH: usize = 32;
-    pub(super) const LENGTH: usize = 64 * Self::MASK_LENGTH;
+    const LENGTH: usize = 64 * Self::MASK_LENGTH;
 
-    pub fn get_ordinals(&self) -> &'a [u32] {
-        &self.set.ordinals[self.positions.clone()]
+    pub(super) fn get_column(&self, lane: usize) -> &LaneColumn {
+        self.columns[lane].as_ref().expect("the lanes of all conditions are gathered")
     }
+}
 
-    pub(super) fn get_rows(&self, word: usize) -> &'a [u64] {
-        &self.set.words[word][self.positions.clone()]
+/// Returns a mask with the bit of each of `row_count` rows.
+pub(super) fn create_mask(row_count: usize) -> Vec<u64> {
+    let mut mask = vec![u64::MAX; row_count.div_ceil(64)];
+    mask.last_mut().into_iter().for_each(|word| *word >>= row_count.wrapping_neg() % 64);
+    mask
+}
+
+/// Clears the bits of the deleted ones of `ordinals`.
+pub(super) fn retain_live(segment: &SegmentView, ordinals: &[u32], mask: &mut [u64]) {
+    if segment.live_count() == segment.document_count() {
+        return;
+    }
+    let live = segment.get_live_bitset().as_slice();
+    for (word, ordinals) in mask.iter_mut().zip(ordinals.chunks(64)) {
+        visit_set_bits(&[*word], |row| {
+            *word ^= u64::from(!contains_bit(live, ordinals[row])) << row
+        });
     }
 }
 
 impl RowSet {
-    pub fn gather(segment: &SegmentView, ordinals: Vec<u32>, words: WordSet) -> Self {
-        let mut set = Self { ordinals, words: Default::default() };
-        set.add_words(segment, words);
+    pub fn gather(segment: &SegmentView, ordinals: Vec<u32>, lanes: LaneSet) -> Self {
+        let mut set = Self { ordinals: ordinals.into(), columns: Default::default() };
+        set.gather_lanes(segment, lanes);
         set
     }
 
-    fn lacks_word(&self, words: WordSet, word: usize) -> bool {
-        words.0 >> word & 1 == 1 && self.words[word].len() < self.ordinals.len()
-    }
-
-    pub(super) fn has_words(&self, words: WordSet) -> bool {
-        !(0..MAX_WORD_COUNT).any(|word| self.lacks_word(words, word))
-    }
-
-    pub(super) fn add_words(&mut self, segment: &SegmentView, words: WordSet) {
-        for word in 0..MAX_WORD_COUNT {
-            if self.lacks_word(words, word) {
-                self.words[word].reserve_exact(self.ordinals.len());
-                gather_rows(segment, word, &self.ordinals, &mut self.words[word]);
+    /// Returns the rows of those `ordinals` whose bits `retain` keeps, with `kept_lanes`. It reads
+    /// `tested_lanes`. Rows that it rejects never leave the level 1 cache.
+    pub fn gather_matches(
+        segment: &SegmentView,
+        ordinals: &[u32],
+        (tested_lanes, kept_lanes): (LaneSet, LaneSet),
+        mut retain: impl FnMut(&RowBlock<'_>, &mut [u64]),
+    ) -> Self {
+        let (mut tested, mut kept) = (Self::default(), Self::default());
+        tested.create_columns(segment, tested_lanes, ordinals.len().min(RowBlock::LENGTH));
+        let (mut kept_ordinals, mut rows) = (Vec::new(), Vec::new());
+        let mut words: [(Vec<u64>, Vec<u64>); MAX_WORD_COUNT] = Default::default();
+        for positions in iterate_block_positions(ordinals.len()) {
+            let mut mask = create_mask(positions.len());
+            for (word, (block_rows, _)) in words.iter_mut().enumerate() {
+                if !tested_lanes.select_word(segment, word).is_empty() {
+                    gather_rows(segment, word, ordinals, positions.clone(), block_rows);
+                }
+                for lane in tested_lanes.select_word(segment, word).iterate() {
+                    tested.edit_column(lane).clear();
+                    tested.edit_column(lane).append_rows(block_rows);
+                }
             }
+            let ordinals = &ordinals[positions];
+            retain(&RowBlock { columns: &tested.columns, first_chunk: 0, ordinals }, &mut mask);
+            append_selected(ordinals, &mask, &mut kept_ordinals);
+            for (word, (block_rows, kept_rows)) in words.iter_mut().enumerate() {
+                if !block_rows.is_empty() && !kept_lanes.select_word(segment, word).is_empty() {
+                    append_selected(block_rows, &mask, kept_rows);
+                }
+            }
+        }
+        kept.ordinals = kept_ordinals.into();
+        kept.create_columns(segment, kept_lanes, kept.ordinals.len());
+        for (word, (_, kept_rows)) in words.iter().enumerate() {
+            let lanes = kept_lanes.select_word(segment, word);
+            match kept_rows.is_empty() {
+                true => kept.fill_columns(segment, word, lanes, &mut rows),
+                false => lanes.iterate().for_each(|it| kept.edit_column(it).append_rows(kept_rows)),
+            }
+        }
+        kept
+    }
+
+    pub fn into_ordinals(self) -> Vec<u32> {
+        Arc::unwrap_or_clone(self.ordinals)
+    }
+
+    /// Returns those of `lanes` that have no column.
+    pub(super) fn find_missing_lanes(&self, lanes: LaneSet) -> LaneSet {
+        lanes.iterate().filter(|&lane| self.columns[lane].is_none()).collect()
+    }
+
+    /// Creates or replaces the columns of `lanes`.
+    pub(super) fn gather_lanes(&mut self, segment: &SegmentView, lanes: LaneSet) {
+        self.create_columns(segment, lanes, self.ordinals.len());
+        let rows = &mut Vec::new();
+        for word in 0..MAX_WORD_COUNT {
+            self.fill_columns(segment, word, lanes.select_word(segment, word), rows);
         }
     }
 
-    pub(super) fn count_bytes(&self) -> usize {
-        let row_count: usize = self.words.iter().map(Vec::capacity).sum();
-        self.ordinals.capacity() * 4 + row_count * 8 + self.ordinals.len() / 8
+    fn create_columns(&mut self, segment: &SegmentView, lanes: LaneSet, row_capacity: usize) {
+        for lane in lanes.iterate() {
+            let layout = &segment.columns().rows.lanes[lane];
+            self.columns[lane] = Some(LaneColumn::new(layout, row_capacity).into());
+        }
     }
 
-    /// Returns a mask with the bit of every row.
-    pub(super) fn create_mask(&self) -> Vec<u64> {
-        self.ordinals.chunks(64).map(|chunk| u64::MAX >> (64 - chunk.len())).collect()
+    /// Appends every row to the columns of `lanes`, which are in `word`. `rows` is a buffer.
+    fn fill_columns(
+        &mut self,
+        segment: &SegmentView,
+        word: usize,
+        lanes: LaneSet,
+        rows: &mut Vec<u64>,
+    ) {
+        for positions in iterate_block_positions(self.ordinals.len()).filter(|_| !lanes.is_empty())
+        {
+            gather_rows(segment, word, &self.ordinals, positions, rows);
+            lanes.iterate().for_each(|lane| self.edit_column(lane).append_rows(rows));
+        }
+    }
+
+    pub(super) fn edit_column(&mut self, lane: usize) -> &mut LaneColumn {
+        Arc::make_mut(self.columns[lane].as_mut().expect("the lane has a column"))
+    }
+
+    pub(super) fn count_bytes(&self) -> usize {
+        let columns = self.columns.iter().flatten().map(|column| column.count_bytes());
+        self.ordinals.capacity() * 4 + self.ordinals.len() / 8 + columns.sum::<usize>()
     }
 
     pub(super) fn iterate_blocks(&self) -> impl Iterator<Item = RowBlock<'_>> {
-        let length = self.ordinals.len();
-        (0..length).step_by(RowBlock::LENGTH).map(move |start| RowBlock {
-            set: self,
-            positions: start..length.min(start + RowBlock::LENGTH),
+        iterate_block_positions(self.ordinals.len()).map(|positions| RowBlock {
+            columns: &self.columns,
+            first_chunk: positions.start / 64,
+            ordinals: &self.ordinals[positions],
         })
     }
+}
 
-    /// Returns the ordinals of the rows whose bits `retain` keeps, in their order.
-    pub fn select_ordinals(&self, mut retain: impl FnMut(&RowBlock<'_>, &mut [u64])) -> Vec<u32> {
-        let (mut mask, mut ordinals) = (self.create_mask(), Vec::new());
-        let masks = mask.chunks_mut(RowBlock::MASK_LENGTH);
-        self.iterate_blocks().zip(masks).for_each(|(block, mask)| retain(&block, mask));
-        lockstep_codec::row_kernels::append_selected(&self.ordinals, &mask, &mut ordinals);
-        ordinals
-    }
+fn iterate_block_positions(row_count: usize) -> impl Iterator<Item = Range<usize>> {
+    let starts = (0..row_count).step_by(RowBlock::LENGTH);
+    starts.map(move |start| start..row_count.min(start + RowBlock::LENGTH))
 }
