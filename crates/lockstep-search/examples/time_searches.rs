@@ -366,8 +366,9 @@ fn main() {
             let start_time = get_thread_cpu_time();
             execute_request(&version, uid, kind, body.as_bytes(), &mut output).unwrap();
             let duration = get_thread_cpu_time() - start_time;
-            // The last member is `processingTimeMs`.
-            response_hasher.write(output.rsplitn(2, |&byte| byte == b':').last().unwrap());
+            for piece in str::from_utf8(&output).unwrap().split(r#""processingTimeMs":"#) {
+                response_hasher.write(piece.trim_start_matches(char::is_numeric).as_bytes());
+            }
             (duration, *kind, body)
         })
         .collect();
