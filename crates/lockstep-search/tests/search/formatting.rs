@@ -169,3 +169,50 @@ fn arbitrary_queries_have_ordered_and_disjoint_matches() {
     }
     assert!(match_count > 1000, "match_count is {match_count}");
 }
+
+#[test]
+fn the_prefilter_rejects_no_value_that_has_a_match() {
+    const PIECES: [&str; 24] = [
+        "a", "br", "ake", "Brake", "y", "ies", " ", " ", "-", "\n", ". ", "0", "12", "225", "/",
+        ",", "é", "ß", "×", "½", "车", "<b>", "&amp;", "\"",
+    ];
+    let random = &mut Random::from_key(&[3]);
+    let mut generate_text =
+        || String::from_iter((0..random.sample_below(7)).map(|_| random.choose_item(&PIECES)));
+    let documents = (0..400).map(
+        |id| json!({"id": id, "sku": generate_text(), "tags": [generate_text(), generate_text()]}),
+    );
+    let documents: Value = documents.collect();
+    // A custom separator turns the prefilter off, and no text has this one.
+    let engines = [json!([]), json!(["@@"])].map(|separators| {
+        TestEngine::with_index(json!({"separatorTokens": separators}), documents.clone())
+    });
+    let mut match_count = 0;
+    for _ in 0..1500 {
+        let request = json!({"q": generate_text(), "attributesToHighlight": ["*"]});
+        let [actual, expected] =
+            [0, 1].map(|index| engines[index].run_search(request.clone()).unwrap()["hits"].take());
+        assert_eq!(actual, expected, "{request}");
+        match_count += expected.to_string().matches("<em>").count();
+    }
+    assert!(match_count > 5000, "match_count is {match_count}");
+}
+
+#[test]
+fn attributes_are_selected_in_documents_with_many_keys_in_any_order() {
+    let create_document = |id: u64, is_complete: bool| {
+        let members = (0..900).map(|index| (index * (2 * id + 7) + id) % 907).map(|key| {
+            let mut value = json!({"a": [{"b": key}]});
+            if is_complete {
+                (value["a"][0]["c"], value["b"]) = (id.into(), id.into());
+            }
+            (format!("k{key}"), value)
+        });
+        Value::from_iter([("id".to_owned(), id.into())].into_iter().chain(members))
+    };
+    let documents = (0..3).map(|id| create_document(id, true)).collect();
+    let engine = TestEngine::with_index(json!({"searchableAttributes": ["id"]}), documents);
+    let names = Vec::from_iter((0..907).map(|key| format!("k{key}.a.b")).chain(["id".into()]));
+    let response = engine.run_search(json!({"attributesToRetrieve": names})).unwrap();
+    assert!(response["hits"] == Value::from_iter((0..3).map(|id| create_document(id, false))));
+}
