@@ -40,7 +40,7 @@ fn price_lists_leave_only_the_row_table_on_the_heap_and_have_a_bounded_peak() {
             .map(|bytes| bytes.saturating_sub(initial_bytes) / DOCUMENT_COUNT);
         println!("bytes per row: {peak} at the peak, {retained} retained");
         // A changed row of the row table takes 8 bytes, however often it changes.
-        // The peak depends on how the threads overlap, and varies from 174 to 190.
-        assert!(peak < 205 && retained < 8 + 3);
+        // The peak depends on how the threads overlap, and varies from 145 to 165.
+        assert!(peak < 180 && retained < 8 + 3);
     }
 }

@@ -1,8 +1,11 @@
 //! Times each kind of bulk write on the index engine by itself, over every document of one index:
 //! `cargo run --release -p lockstep-bench --example measure_feeds -- --indexes 1 --documents 600000`.
 
+use std::alloc::{GlobalAlloc, Layout};
+use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -10,11 +13,62 @@ use clap::{Parser, ValueEnum};
 use lockstep_bench::workload::{Catalog, Revision, encode_id};
 use lockstep_index::{Engine, EngineOptions, PayloadValidator};
 use lockstep_types::*;
+use mimalloc::MiMalloc;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+/// Counting smaller allocations would change the timings.
+const MIN_COUNTED_BYTES: usize = 1024;
+
+static HEAP_BYTES: AtomicUsize = AtomicUsize::new(0);
+static PEAK_HEAP_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+struct CountingAllocator;
+
+fn count_reallocation(old_bytes: usize, new_bytes: usize) {
+    if new_bytes >= MIN_COUNTED_BYTES {
+        PEAK_HEAP_BYTES.fetch_max(HEAP_BYTES.fetch_add(new_bytes, Relaxed) + new_bytes, Relaxed);
+    }
+    if old_bytes >= MIN_COUNTED_BYTES {
+        HEAP_BYTES.fetch_sub(old_bytes, Relaxed);
+    }
+}
+
+// SAFETY: each method passes its arguments to the same method of mimalloc.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count_reallocation(0, layout.size());
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count_reallocation(0, layout.size());
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        count_reallocation(layout.size(), new_size);
+        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        count_reallocation(layout.size(), 0);
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+}
+
+/// The CPU time, the elapsed time and the additional peak heap of one step.
+struct Cost(Duration, Duration, usize);
+
+impl fmt::Display for Cost {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(cpu_time, elapsed, heap_bytes) = self;
+        write!(formatter, "{cpu_time:>8.2?} in {elapsed:>8.2?}, {:>4} MiB", heap_bytes >> 20)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Step {
@@ -109,15 +163,20 @@ fn create_operation(step: Step, version: Option<String>, is_complete: bool) -> I
     }
 }
 
-fn measure_cpu_time(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
+fn measure_cost(work: impl FnOnce() -> Result<()>) -> Result<Cost> {
     let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
-    let start = get_cpu_time()?;
+    let (cpu_time, start, heap_bytes) = (get_cpu_time()?, Instant::now(), HEAP_BYTES.load(Relaxed));
+    PEAK_HEAP_BYTES.store(heap_bytes, Relaxed);
     work()?;
-    Ok(get_cpu_time()? - start)
+    Ok(Cost(
+        get_cpu_time()? - cpu_time,
+        start.elapsed(),
+        PEAK_HEAP_BYTES.load(Relaxed) - heap_bytes,
+    ))
 }
 
 fn run_task(engine: &Engine, label: &str, operation: IndexOperation, bytes: Vec<u8>) -> Result<()> {
-    let validation = measure_cpu_time(|| {
+    let validation = measure_cost(|| {
         let IndexOperation::WriteDocuments { format, .. } = operation else { return Ok(()) };
         let mut validator = PayloadValidator::new(format);
         bytes.chunks(64 << 10).try_for_each(|chunk| validator.push_chunk(chunk))?;
@@ -126,23 +185,22 @@ fn run_task(engine: &Engine, label: &str, operation: IndexOperation, bytes: Vec<
     let megabytes = bytes.len() / 1_000_000;
     let payload =
         VerifiedPayload { hash: Digest(blake3::hash(&bytes).into()), bytes: Arc::new(bytes) };
-    let start = Instant::now();
-    let preparation = measure_cpu_time(|| Ok(engine.prepare_task(&operation, &payload)?))?;
-    let elapsed = start.elapsed();
+    let preparation = measure_cost(|| Ok(engine.prepare_task(&operation, &payload)?))?;
     let position = engine.get_version().context("no version")?.position;
     let uid = position.map_or(0, |position| position.task_uid + 1);
     let task =
         TaskInput { uid, enqueued_at: 0, operation: Some(operation), payload: Some(payload) };
     let batch = BatchInput { uid, engine_version: ENGINE_VERSION, tasks: vec![task] };
-    let application = measure_cpu_time(|| {
+    let application = measure_cost(|| {
         let outcomes = engine.apply_batch(&batch)?.outcomes;
         ensure!(outcomes[0].error.is_none(), "{label} failed: {outcomes:?}");
         Ok(())
     })?;
-    let merges = measure_cpu_time(|| Ok(engine.run_pending_merges(|| {})?))?;
+    let merges = measure_cost(|| Ok(engine.run_pending_merges(|| {})?))?;
     println!(
-        "{label:<15} {megabytes:>4} MB  CPU: validate {validation:>8.2?}, prepare {preparation:>8.2?} \
-         (elapsed {elapsed:>8.2?}), apply {application:>8.2?}, merge {merges:>8.2?}"
+        "{label:<15} {megabytes:>4} MB  CPU: validate {:>8.2?}; prepare {preparation}; apply \
+         {:>8.2?}; merge {merges}",
+        validation.0, application.0
     );
     Ok(())
 }

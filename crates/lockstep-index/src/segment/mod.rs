@@ -9,6 +9,7 @@ mod floors;
 mod index_dictionary;
 mod keys;
 mod live_set;
+mod patch_list;
 mod patches;
 mod record;
 pub mod scalars;
@@ -28,7 +29,8 @@ pub use floors::FloorTable;
 pub(crate) use index_dictionary::{DictionaryAge, IndexDictionary};
 pub(crate) use keys::hash_document_id;
 pub(crate) use live_set::LiveSet;
-pub(crate) use patches::{Generation, Patch, PatchStack, prefetch_patch_texts};
+pub(crate) use patch_list::{PatchBuffer, PatchList, SortedPatches};
+pub(crate) use patches::{Generation, Patch, PatchStack};
 pub(crate) use sections::{OpenSection, SectionFormat, SegmentBuilder, estimate_merge_heap};
 use serde::{Deserialize, Serialize};
 pub(crate) use source::{DocumentSource, MergeSource, ReadBuffers};
@@ -227,9 +229,9 @@ impl SegmentView {
     pub(crate) fn add_patches(
         &mut self,
         builder: SegmentBuilder,
-        patches: &[Patch],
+        patches: &impl PatchList,
     ) -> io::Result<()> {
-        if patches.is_empty() {
+        if patches.get_length() == 0 {
             return Ok(());
         }
         ScalarOverlay::add_patches(&mut self.scalar_overlay, &builder.schema.settings, patches);

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::PatchList;
 use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
 use super::record::{append_record, read_record};
 use crate::apply_patch;
@@ -35,19 +36,6 @@ impl Patch<'_> {
     pub fn apply_to(&self, document: &mut String) {
         apply_patch(document, self.json, |_, _| {});
     }
-}
-
-/// Iterates over `patches` and loads their texts ahead, which lie in the order of their payload.
-pub(crate) fn prefetch_patch_texts<'a>(
-    patches: &'a [Patch<'a>],
-) -> impl Iterator<Item = &'a Patch<'a>> {
-    const PREFETCH_DISTANCE: usize = 16;
-    let mut later_patches = patches.iter().skip(PREFETCH_DISTANCE);
-    patches.iter().inspect(move |_| {
-        if let Some(Patch { json, .. }) = later_patches.next() {
-            prefetch_range(json.as_bytes(), 0, json.len().min(64));
-        }
-    })
 }
 
 /// Numbers the calls of `PatchStack::add_patches`, from 1.
@@ -322,19 +310,23 @@ impl PatchStack {
     }
 
     /// Adds at least one patch. Ordinals must ascend.
-    pub fn add_patches(&mut self, writer: SectionWriter, patches: &[Patch]) -> io::Result<()> {
+    pub fn add_patches(
+        &mut self,
+        writer: SectionWriter,
+        patches: &impl PatchList,
+    ) -> io::Result<()> {
         let kept_count = LAYER_POLICY.count_kept_layers(
             &self.layers,
             Layer::get_weight,
-            weigh_entries(patches.len(), patches.iter().map(|patch| patch.json.len()).sum()),
+            weigh_entries(patches.get_length(), patches.count_json_bytes()),
         );
         let generation = self.get_generation() + 1;
         let absorbed = merge_entries(
             self.layers[kept_count..].iter().rev().flat_map(|layer| layer.iterate_after(0)),
         );
-        let max_length = patches.len() + absorbed.len();
-        let entries = prefetch_patch_texts(patches)
-            .map(|&patch| (patch, generation))
+        let max_length = patches.get_length() + absorbed.len();
+        let entries = (patches.iterate_patches(0..patches.get_length()))
+            .map(|patch| (patch, generation))
             .merge_by(absorbed, |new, old| new.0.ordinal <= old.0.ordinal)
             .dedup_by(|left, right| left.0.ordinal == right.0.ordinal);
         let layer = Layer::build(writer, entries, max_length)?;

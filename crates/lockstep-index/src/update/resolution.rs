@@ -5,7 +5,7 @@ use croaring::Bitmap;
 use super::decision::{Decision, StoredDocument, WriteResult};
 use super::summary::ChangeSummary;
 use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
-use crate::segment::Patch;
+use crate::segment::{Patch, PatchBuffer};
 use crate::{DocumentAddress, IndexView, apply_patch};
 
 /// A document for a new segment. A payload can have millions, so absent parts are `u32::MAX`.
@@ -34,21 +34,12 @@ impl NewDocument {
     }
 }
 
-/// The patches that one thread has written for one segment.
-#[derive(Default)]
-struct PatchBuffer {
-    /// Each ordinal with the lengths of its JSON and its stamp.
-    entries: Vec<(u32, u32, u32)>,
-    text: String,
-    stamps: Vec<u8>,
-}
-
 #[derive(Default)]
 pub(super) struct SegmentChanges {
     pub deleted_ordinals: Vec<u32>,
     /// The documents that rows name, if the change has a selection.
     named_ordinals: Vec<u32>,
-    patch_buffers: Vec<PatchBuffer>,
+    pub patch_buffers: Vec<PatchBuffer>,
 }
 
 impl SegmentChanges {
@@ -57,7 +48,7 @@ impl SegmentChanges {
     }
 
     pub fn count_patches(&self) -> usize {
-        self.patch_buffers.iter().map(|buffer| buffer.entries.len()).sum()
+        self.patch_buffers.iter().map(PatchBuffer::get_length).sum()
     }
 
     pub fn get_garbage_weight(&self) -> u64 {
@@ -65,26 +56,11 @@ impl SegmentChanges {
             + self.count_patches() as u64 * PATCH_GARBAGE_WEIGHT
     }
 
-    pub fn iterate_patches(&self) -> impl Iterator<Item = Patch<'_>> {
-        self.patch_buffers.iter().flat_map(|buffer| {
-            let (mut text, mut stamps) = (buffer.text.as_str(), buffer.stamps.as_slice());
-            buffer.entries.iter().map(move |&(ordinal, json_length, stamp_length)| {
-                let (json, versions);
-                (json, text) = text.split_at(json_length as usize);
-                (versions, stamps) = stamps.split_at(stamp_length as usize);
-                Patch { ordinal, json, versions }
-            })
-        })
-    }
-
-    fn push_patch(&mut self, ordinal: u32, json: &str, stamp: &[u8]) {
+    fn push_patch(&mut self, patch: Patch) {
         if self.patch_buffers.is_empty() {
             self.patch_buffers.push(PatchBuffer::default());
         }
-        let buffer = &mut self.patch_buffers[0];
-        buffer.entries.push((ordinal, json.len() as u32, stamp.len() as u32));
-        buffer.text.push_str(json);
-        buffer.stamps.extend_from_slice(stamp);
+        self.patch_buffers[0].push_patch(patch);
     }
 }
 
@@ -128,9 +104,7 @@ impl Resolution {
 
     pub fn shrink_buffers(&mut self) {
         for buffer in self.segments.iter_mut().flat_map(|changes| &mut changes.patch_buffers) {
-            buffer.entries.shrink_to_fit();
-            buffer.text.shrink_to_fit();
-            buffer.stamps.shrink_to_fit();
+            buffer.shrink_to_fit();
         }
     }
 
@@ -230,6 +204,10 @@ impl Resolution {
             }
             None => &result.changed_fields,
         };
-        self.segments[segment_index].push_patch(ordinal, patch, &result.stamp);
+        self.segments[segment_index].push_patch(Patch {
+            ordinal,
+            json: patch,
+            versions: &result.stamp,
+        });
     }
 }

@@ -13,7 +13,7 @@ use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use crate::filter::Filter;
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
 use crate::payload::PREFETCH_DISTANCE;
-use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
+use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder, SortedPatches};
 use crate::storage::FileStore;
 use crate::{IndexView, SegmentView};
 
@@ -89,7 +89,7 @@ pub(super) fn write_resolution(
         });
         let changes = changes.drain(..fitting.count().max(1)).collect();
         segments.extend(map_in_parallel(changes, |(segment, changes)| {
-            change_segment(builder, segment, &changes)
+            change_segment(builder, segment, changes)
         })?);
     }
 
@@ -116,14 +116,11 @@ pub(super) fn write_resolution(
 fn change_segment(
     builder: SegmentBuilder,
     mut segment: SegmentView,
-    changes: &SegmentChanges,
+    changes: SegmentChanges,
 ) -> io::Result<SegmentView> {
-    let mut patches = Vec::with_capacity(changes.count_patches());
-    patches.extend(changes.iterate_patches());
-    sort_by_unique_key(&mut patches, |patch| patch.ordinal);
-    segment.delete_documents(&Bitmap::of(&changes.deleted_ordinals));
-    segment.add_patches(builder, &patches)?;
     segment.metadata.garbage_weight += changes.get_garbage_weight();
+    segment.delete_documents(&Bitmap::of(&changes.deleted_ordinals));
+    segment.add_patches(builder, &SortedPatches::new(changes.patch_buffers))?;
     Ok(segment)
 }
 

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use croaring::Bitmap;
@@ -10,8 +11,8 @@ use croaring::Bitmap;
 use super::table::{FieldTerms, create_entry, sort_chunks};
 use super::{ScalarRules, ScalarTable, TermCollector};
 use crate::layers::LayerPolicy;
-use crate::parallel::map_in_parallel;
-use crate::segment::{Patch, prefetch_patch_texts};
+use crate::parallel::{map_in_parallel, split_range};
+use crate::segment::PatchList;
 use crate::{Settings, iterate_fields};
 
 const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 8, min_large_length: 1 << 17 };
@@ -20,7 +21,7 @@ const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 8, min_large_length:
 const MIN_BITSET_LENGTH: u64 = 1 << 13;
 
 /// Patches that one thread reads at a time.
-const CHUNK_LENGTH: usize = 1 << 16;
+const CHUNK_LENGTH: u32 = 1 << 16;
 
 pub(super) struct Layer {
     /// The documents whose field the layer replaces, also by a value without a term.
@@ -36,12 +37,12 @@ pub(crate) struct ScalarOverlay {
 
 impl ScalarOverlay {
     /// Replaces the terms of the fields in `patches`, whose ordinals must ascend.
-    pub fn add_patches(overlay: &mut Arc<Self>, settings: &Settings, patches: &[Patch]) {
+    pub fn add_patches(overlay: &mut Arc<Self>, settings: &Settings, patches: &impl PatchList) {
         // No patch changes the primary key.
         let Some(rules) = ScalarRules::new(settings, "") else { return };
-        let read_chunk = |patches: &[Patch]| {
+        let read_chunk = |indexes: Range<u32>| {
             let mut collector = TermCollector::<(Vec<u32>, Vec<u64>)>::default();
-            for patch in prefetch_patch_texts(patches) {
+            for patch in patches.iterate_patches(indexes.start as usize..indexes.end as usize) {
                 for field in iterate_fields(patch.json) {
                     let name = field.name();
                     collector.get_field(&name).0.push(patch.ordinal);
@@ -57,7 +58,8 @@ impl ScalarOverlay {
             }
             Ok::<_, Infallible>(collector)
         };
-        let Ok(collectors) = map_in_parallel(patches.chunks(CHUNK_LENGTH).collect(), read_chunk);
+        let Ok(collectors) =
+            map_in_parallel(split_range(0..patches.get_length() as u32, CHUNK_LENGTH), read_chunk);
         for (name, chunks) in TermCollector::group_by_name(collectors) {
             let (ordinals, entries): (Vec<_>, Vec<_>) = chunks.into_iter().unzip();
             let mut documents = Bitmap::new();

@@ -9,9 +9,8 @@ use lockstep_types::versions::{COLUMN_SECTION, Format};
 
 use super::{OpenSection, SectionFormat};
 use crate::columns::{ChunkWriter, ColumnOverlay, Columns, merge_columns};
-use crate::segment::patches::prefetch_patch_texts;
 use crate::segment::{
-    DocumentSource, MergeSource, Patch, ReadBuffers, SegmentBuilder, SegmentView,
+    DocumentSource, MergeSource, PatchList, ReadBuffers, SegmentBuilder, SegmentView,
 };
 use crate::storage::{FileStore, SectionWriter, write_spilled};
 use crate::{Blob, Settings, get_top_level_name};
@@ -85,14 +84,12 @@ pub(in crate::segment) fn extend_overlay(
     base: &Columns,
     files: &FileStore,
     settings: &Settings,
-    patches: &[Patch],
+    patches: &impl PatchList,
 ) {
     let add_patches = |chunks: &mut ChunkWriter, positions: Range<u32>| {
         // By top-level name. `None` for a field that cannot have columns.
         let mut fields = foldhash::HashMap::<String, Option<Vec<u32>>>::default();
-        for patch in
-            prefetch_patch_texts(&patches[positions.start as usize..positions.end as usize])
-        {
+        for patch in patches.iterate_patches(positions.start as usize..positions.end as usize) {
             for field in chunks.add_document(patch.ordinal, patch.json).iter() {
                 let name = get_top_level_name(field.path);
                 match fields.get_mut(name) {
@@ -109,21 +106,23 @@ pub(in crate::segment) fn extend_overlay(
         }
         Ok(fields)
     };
-    let mut ordinals = BTreeMap::<_, Vec<_>>::new();
-    let total_bytes: usize = patches.iter().map(|patch| patch.json.len()).sum();
+    let mut ordinals = BTreeMap::<_, Vec<Vec<u32>>>::new();
+    let total_bytes = patches.count_json_bytes();
     let min_task_length =
-        (patches.len() * MIN_TASK_BYTES / total_bytes.max(1)).clamp(1, 1 << 30) as u32;
-    let documents = (patches.len() as u32, |position| patches[position as usize].ordinal);
+        (patches.get_length() * MIN_TASK_BYTES / total_bytes.max(1)).clamp(1, 1 << 30) as u32;
+    let documents =
+        (patches.get_length() as u32, |position| patches.get_patch(position as usize).ordinal);
     let (section, chunks) = write_spilled(files, |sink| {
         let context = (files, settings);
         ChunkWriter::write_section(sink, context, false, documents, min_task_length, add_patches)
     });
     for (name, list) in chunks.into_iter().flatten() {
         if let Some(list) = list {
-            ordinals.entry(name).or_default().extend(list);
+            ordinals.entry(name).or_default().push(list);
         }
     }
     if !ordinals.is_empty() {
+        let ordinals = ordinals.into_iter().map(|(name, lists)| (name, lists.concat())).collect();
         Arc::make_mut(overlay).apply_section(base, section, ordinals, files);
     }
 }

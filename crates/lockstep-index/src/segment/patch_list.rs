@@ -1,0 +1,150 @@
+//! The patches that one update adds to a segment.
+
+use std::ops::Range;
+
+use lockstep_codec::encoding::prefetch_range;
+
+use super::Patch;
+use crate::parallel::sort_by_unique_key;
+
+/// In patches.
+const PREFETCH_DISTANCE: usize = 16;
+
+/// Patches by ascending ordinal.
+pub(crate) trait PatchList: Sync {
+    fn get_length(&self) -> usize;
+
+    fn get_patch(&self, index: usize) -> Patch<'_>;
+
+    fn count_json_bytes(&self) -> usize;
+
+    /// Starts to load the JSON of a patch, without waiting for any of it.
+    fn prefetch_json(&self, index: usize);
+
+    /// Loads the texts ahead, because they lie in the order of their payload.
+    fn iterate_patches(&self, indexes: Range<usize>) -> impl Iterator<Item = Patch<'_>> {
+        let end = indexes.end;
+        indexes.map(move |index| {
+            if index + PREFETCH_DISTANCE < end {
+                self.prefetch_json(index + PREFETCH_DISTANCE);
+            }
+            self.get_patch(index)
+        })
+    }
+}
+
+impl PatchList for Vec<Patch<'_>> {
+    fn get_length(&self) -> usize {
+        self.len()
+    }
+
+    fn count_json_bytes(&self) -> usize {
+        self.iter().map(|patch| patch.json.len()).sum()
+    }
+
+    #[inline]
+    fn get_patch(&self, index: usize) -> Patch<'_> {
+        self[index]
+    }
+
+    #[inline]
+    fn prefetch_json(&self, index: usize) {
+        prefetch_range(self[index].json.as_bytes(), 0, self[index].json.len().min(64));
+    }
+}
+
+/// The location of a patch in a [`PatchBuffer`]. A price list has millions.
+#[derive(Clone, Copy)]
+struct PatchEntry {
+    ordinal: u32,
+    buffer_index: u32,
+    json_start: u32,
+    json_end: u32,
+}
+
+/// The patches that one thread has written, in any order.
+#[derive(Default)]
+pub(crate) struct PatchBuffer {
+    entries: Vec<PatchEntry>,
+    text: String,
+    /// For each patch with versions, the start of its JSON and the end of its `versions`.
+    version_ends: Vec<(u32, u32)>,
+    versions: Vec<u8>,
+}
+
+impl PatchBuffer {
+    pub fn get_length(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn push_patch(&mut self, Patch { ordinal, json, versions }: Patch) {
+        let json_start = self.text.len() as u32;
+        self.text.push_str(json);
+        let json_end = u32::try_from(self.text.len()).expect("a buffer is below 4 GiB");
+        self.entries.push(PatchEntry { ordinal, buffer_index: 0, json_start, json_end });
+        if !versions.is_empty() {
+            self.versions.extend_from_slice(versions);
+            self.version_ends.push((json_start, self.versions.len() as u32));
+        }
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.entries.shrink_to_fit();
+        self.text.shrink_to_fit();
+        self.version_ends.shrink_to_fit();
+        self.versions.shrink_to_fit();
+    }
+
+    #[inline]
+    fn find_versions(&self, json_start: u32) -> &[u8] {
+        let Ok(index) = self.version_ends.binary_search_by_key(&json_start, |&(start, _)| start)
+        else {
+            return &[];
+        };
+        let start = index.checked_sub(1).map_or(0, |previous| self.version_ends[previous].1);
+        &self.versions[start as usize..self.version_ends[index].1 as usize]
+    }
+}
+
+pub(crate) struct SortedPatches {
+    buffers: Vec<PatchBuffer>,
+    entries: Vec<PatchEntry>,
+}
+
+impl SortedPatches {
+    /// No two patches of `buffers` have the same ordinal.
+    pub fn new(mut buffers: Vec<PatchBuffer>) -> Self {
+        let mut entries = Vec::with_capacity(buffers.iter().map(PatchBuffer::get_length).sum());
+        for (buffer, buffer_index) in buffers.iter_mut().zip(0..) {
+            let own_entries = std::mem::take(&mut buffer.entries).into_iter();
+            entries.extend(own_entries.map(|entry| PatchEntry { buffer_index, ..entry }));
+        }
+        sort_by_unique_key(&mut entries, |entry| entry.ordinal);
+        Self { buffers, entries }
+    }
+}
+
+impl PatchList for SortedPatches {
+    fn get_length(&self) -> usize {
+        self.entries.len()
+    }
+
+    fn count_json_bytes(&self) -> usize {
+        self.buffers.iter().map(|buffer| buffer.text.len()).sum()
+    }
+
+    #[inline]
+    fn get_patch(&self, index: usize) -> Patch<'_> {
+        let PatchEntry { ordinal, buffer_index, json_start, json_end } = self.entries[index];
+        let buffer = &self.buffers[buffer_index as usize];
+        let json = &buffer.text[json_start as usize..json_end as usize];
+        Patch { ordinal, json, versions: buffer.find_versions(json_start) }
+    }
+
+    #[inline]
+    fn prefetch_json(&self, index: usize) {
+        let PatchEntry { buffer_index, json_start, json_end, .. } = self.entries[index];
+        let text = self.buffers[buffer_index as usize].text.as_bytes();
+        prefetch_range(text, json_start as usize, (json_end - json_start).min(64) as usize);
+    }
+}
