@@ -109,7 +109,11 @@ mod avx512 {
     use std::arch::x86_64::*;
 
     use super::BitsetWord;
+    use crate::encoding::prefetch_line;
     use crate::lanes::{LANE_COUNT, load_lanes, mask_lanes, splat, store_lanes, store_marks};
+
+    /// In ordinals.
+    const PREFETCH_DISTANCE: usize = 96;
 
     /// Keeps the lanes that `select` returns, given the index of a vector and its values.
     #[inline]
@@ -181,7 +185,23 @@ mod avx512 {
         mark: u32,
     ) {
         let half_count = splat((words.len() * 2).min(i32::MAX as usize) as u32);
+        let (Some(first), Some(last)) = (ordinals.first(), ordinals.last()) else { return };
+        let prefetch =
+            |ordinal: u32| prefetch_line(words, ordinal.wrapping_sub(first_ordinal) as usize / 64);
+        // Gathers overlap few cache misses. One line holds 512 bits.
+        let lines_per_vector =
+            last.wrapping_sub(*first) as usize / 512 * LANE_COUNT / ordinals.len() + 1;
+        let is_sparse = lines_per_vector >= LANE_COUNT;
+        ordinals.iter().take(PREFETCH_DISTANCE).for_each(|&ordinal| prefetch(ordinal));
         for start in (0..ordinals.len()).step_by(LANE_COUNT) {
+            match ordinals.get(start + PREFETCH_DISTANCE..) {
+                Some(later) if is_sparse => {
+                    later.iter().take(LANE_COUNT).for_each(|&it| prefetch(it))
+                }
+                Some([later, ..]) => (0..=lines_per_vector as u32)
+                    .for_each(|line| prefetch(later.wrapping_add(line * 512))),
+                _ => {}
+            }
             let vector =
                 _mm512_sub_epi32(load_lanes(ordinals, start, u32::MAX), splat(first_ordinal));
             let indexes = _mm512_srli_epi32::<5>(vector);

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use self::elias_fano::{EliasFano, write_array, write_ordinals};
 use crate::bitsets::{append_set_bits, set_bits};
-use crate::encoding::{prefetch_range, read_u32, write_u32};
+use crate::encoding::{prefetch_line, prefetch_range, read_u32, write_u32};
 use crate::kernels::{self, CHUNK_LENGTH, PADDING_BYTES};
 use crate::marks::mark_set_bits;
 use crate::sorted_arrays::mark_members;
@@ -27,6 +27,11 @@ const PROBE_COST: u64 = 12;
 /// The same for a probe in a vector.
 #[cfg(target_arch = "x86_64")]
 const VECTOR_PROBE_COST: u64 = 2;
+/// With more entries for each probe, scalar probes overlap their cache misses better.
+#[cfg(target_arch = "x86_64")]
+const MAX_ENTRIES_PER_VECTOR_PROBE: u64 = 128;
+/// A list with at most this many entries is prefetched as a whole.
+const MAX_PREFETCHED_ENTRY_COUNT: u32 = 192;
 const BITMAP_PREFETCH_BYTES: usize = 4096;
 
 /// The caller's description of a list, which the codec only stores.
@@ -223,6 +228,41 @@ impl<'a> PostingList<'a> {
         self.estimate_entries(ordinals) + 4 * PROBE_COST < ordinals.len() as u64 * probe_cost
     }
 
+    /// Starts loading a short list, or the beginning of a long one.
+    #[inline]
+    pub fn prefetch_start(&self) {
+        if self.is_bitmap() {
+            return prefetch_range(self.bytes, 0, 64);
+        }
+        let list = self.open_elias_fano();
+        if self.entry_count <= MAX_PREFETCHED_ENTRY_COUNT {
+            return prefetch_range(self.bytes, 0, list.get_positions_bit() / 8);
+        }
+        [0, list.unary_offset, list.lows_offset, list.lows_offset + 64]
+            .into_iter()
+            .for_each(|offset| prefetch_line(self.bytes, offset));
+    }
+
+    /// Starts loading what probing `ordinals` reads first, unless [`Self::prefetch_start`] loads it.
+    #[inline]
+    pub fn prefetch_samples(&self, ordinals: &[u32]) {
+        if self.is_bitmap() {
+            ordinals.iter().for_each(|&ordinal| prefetch_line(self.bytes, ordinal as usize / 8));
+        } else if self.entry_count > MAX_PREFETCHED_ENTRY_COUNT {
+            let list = self.open_elias_fano();
+            ordinals.iter().for_each(|&ordinal| list.prefetch_sample(ordinal));
+        }
+    }
+
+    /// Waits for [`Self::prefetch_samples`], and starts loading the rest.
+    #[inline]
+    pub fn prefetch_entries(&self, ordinals: &[u32]) {
+        if !self.is_bitmap() && self.entry_count > MAX_PREFETCHED_ENTRY_COUNT {
+            let list = self.open_elias_fano();
+            ordinals.iter().for_each(|&ordinal| list.prefetch_entries(ordinal));
+        }
+    }
+
     /// For each of the ascending `ordinals` that is in the list, sets its element of `marks` to `mark`.
     pub fn mark_members(
         &self,
@@ -245,6 +285,7 @@ impl<'a> PostingList<'a> {
         #[cfg(target_arch = "x86_64")]
         if self.entry_count < vector_probe::MAX_ENTRY_COUNT
             && !self.should_decode(ordinals, VECTOR_PROBE_COST)
+            && self.estimate_entries(ordinals) < length as u64 * MAX_ENTRIES_PER_VECTOR_PROBE
             && vector_probe::is_available()
         {
             let list = self.open_elias_fano();

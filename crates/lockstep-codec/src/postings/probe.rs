@@ -21,12 +21,12 @@ const ELEMENT_STARTS: [u64; MAX_LOW_BITS as usize + 1] = {
 
 impl EliasFano<'_> {
     #[inline(always)]
-    fn prefetch_sample(&self, ordinal: u32) {
+    pub fn prefetch_sample(&self, ordinal: u32) {
         prefetch_u64(self.bytes, self.get_sample_bit(ordinal.min(self.last_ordinal)) / 8);
     }
 
     #[inline(always)]
-    fn prefetch_entries(&self, ordinal: u32) {
+    pub fn prefetch_entries(&self, ordinal: u32) {
         let ordinal = ordinal.min(self.last_ordinal);
         let (index, unary_bit) = self.read_sample(ordinal);
         let index = index + (ordinal >> self.low_bits) % SAMPLE_INTERVAL * 5 / 4;

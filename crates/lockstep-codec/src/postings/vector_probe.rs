@@ -6,6 +6,7 @@
 use std::arch::x86_64::*;
 
 use super::elias_fano::{EliasFano, SAMPLE_INTERVAL};
+use crate::encoding::prefetch_range;
 use crate::kernels::WINDOW_BITS;
 use crate::lanes::{LANE_COUNT, load_lanes, splat, store_marks};
 
@@ -14,6 +15,9 @@ pub(super) const CHUNK_LENGTH: usize = VECTORS_PER_CHUNK * LANE_COUNT;
 
 /// With fewer entries, a sample lies within four bytes, and every bit offset within 31 bits.
 pub(super) const MAX_ENTRY_COUNT: u32 = 1 << 25;
+
+/// Up to this ratio, the probes of a chunk read most cache lines between the first and the last.
+const MAX_PREFETCHED_ENTRIES_PER_PROBE: usize = 160;
 
 /// At index `count << 4 | nibble`, the position in `nibble` of the set bit after the first `count`.
 const NIBBLE_POSITIONS: [u8; 64] = {
@@ -124,6 +128,22 @@ impl EliasFano<'_> {
             let bits = _mm512_mullo_epi32(samples, splat(sample_bits));
             let (window, _) = read_windows::<false>(self.bytes, bits);
             *indexes = _mm512_and_si512(window, splat((1 << sample_bits) - 1));
+        }
+
+        let [(first, first_bit), (last, last_bit)] =
+            [ordinals[0], padding].map(|it| self.read_sample(it));
+        let entry_count = (last.saturating_sub(first) + 2 * SAMPLE_INTERVAL) as usize;
+        if entry_count < ordinals.len() * MAX_PREFETCHED_ENTRIES_PER_PROBE {
+            prefetch_range(
+                self.bytes,
+                first_bit / 8,
+                last_bit.saturating_sub(first_bit).min(entry_count * 4) / 8,
+            );
+            prefetch_range(
+                self.bytes,
+                self.get_low_bit(first) / 8,
+                entry_count * low_bits as usize / 8,
+            );
         }
 
         for (vector, (indexes, counts)) in states.iter_mut().enumerate() {

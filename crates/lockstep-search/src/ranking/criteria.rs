@@ -5,6 +5,7 @@
 //! that has it, or the cost of absence. Then it pays for the length of its title, if one of those
 //! levels has it there.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -55,8 +56,8 @@ pub(super) struct Level {
     /// Bit `n` is set if a member has title length `n`.
     title_lengths: u16,
     /// How many documents have been tested against it as the first level, and how many it had.
-    tested_count: f32,
-    hit_count: f32,
+    tested_count: Cell<f32>,
+    hit_count: Cell<f32>,
 }
 
 impl Level {
@@ -66,6 +67,10 @@ impl Level {
             Titles::Unknown => true,
             Titles::Length(length) => self.title_lengths & (1 | 1 << length) != 0,
         }
+    }
+
+    pub fn get_hit_rate(&self) -> f32 {
+        self.hit_count.get() / self.tested_count.get()
     }
 
     pub fn is_in_titles(&self) -> bool {
@@ -164,8 +169,8 @@ impl<'s> Criteria<'s> {
                     cost: group[0].cost,
                     members: start..start + group.len(),
                     title_lengths,
-                    tested_count: PRIOR_TEST_COUNT,
-                    hit_count: PRIOR_TEST_COUNT * density,
+                    tested_count: PRIOR_TEST_COUNT.into(),
+                    hit_count: (PRIOR_TEST_COUNT * density).into(),
                 });
                 start += group.len();
             }
@@ -196,21 +201,27 @@ impl<'s> Criteria<'s> {
 
     /// The estimated share of candidates that are in the first level of `criterion`.
     pub fn get_hit_rate(&self, criterion: usize) -> f32 {
-        self.get_first_level(criterion).map_or(1.0, |level| level.hit_count / level.tested_count)
+        self.get_first_level(criterion).map_or(1.0, Level::get_hit_rate)
     }
 
     /// Records that `hit_count` of `tested_count` documents with such `titles` are in the first level of
     /// `criterion` that admits them.
     pub fn record_hits(
-        &mut self,
+        &self,
         criterion: usize,
         titles: Titles,
         hit_count: usize,
         tested_count: usize,
     ) {
-        if let Some(level) = self.levels[self.criteria[criterion].levels.clone()].first_mut() {
-            level.hit_count += if level.admit_titles(titles) { hit_count as f32 } else { 0.0 };
-            level.tested_count += tested_count as f32;
+        let add_counts = |level: &Level, hit_count: usize| {
+            level.hit_count.update(|count| count + hit_count as f32);
+            level.tested_count.update(|count| count + tested_count as f32);
+        };
+        for level in &self.levels[self.criteria[criterion].levels.clone()] {
+            if level.admit_titles(titles) {
+                return add_counts(level, hit_count);
+            }
+            add_counts(level, 0);
         }
     }
 
@@ -352,7 +363,11 @@ impl<'s> Criteria<'s> {
     }
 
     /// The remaining levels of `criterion` that can have a document with such `titles`.
-    pub fn iterate_levels(&self, criterion: usize, titles: Titles) -> impl Iterator<Item = &Level> {
+    pub fn iterate_levels(
+        &self,
+        criterion: usize,
+        titles: Titles,
+    ) -> impl Iterator<Item = &Level> + Clone {
         self.levels[self.criteria[criterion].levels.clone()]
             .iter()
             .filter(move |level| level.admit_titles(titles))

@@ -205,6 +205,7 @@ impl<'a> MatchSet<'a> {
         }
         this.query = text.build_query().into();
         expand_alternatives(&this.query.alternatives, &mut this.sets);
+        this.sets.iter_mut().for_each(SourceSet::prefetch_sources);
         if this.query.term_count > 0 {
             this.add_typos(strategy, &mut counter)?;
             this.finish_sources(this.query.term_count);
@@ -225,9 +226,10 @@ impl<'a> MatchSet<'a> {
     }
 
     fn finish_sources(&mut self, term_count: usize) {
-        self.sets
-            .iter_mut()
-            .for_each(|set| set.merged_sources.resize_with(term_count, Default::default));
+        for set in &mut self.sets {
+            set.prefetch_sources();
+            set.merged_sources.resize_with(term_count, Default::default);
+        }
     }
 
     /// By default only a rare word gets one typo, and only one that nothing matches gets two.

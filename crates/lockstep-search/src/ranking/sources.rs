@@ -61,6 +61,7 @@ pub(super) struct SourceSet<'a> {
     pub scalars: Vec<ScalarMatch<'a>>,
     /// For each term, the documents of its short sources. It is empty until all sources are added.
     pub merged_sources: Vec<OnceCell<Vec<u32>>>,
+    prefetched_count: usize,
 }
 
 impl<'a> SourceSet<'a> {
@@ -77,6 +78,17 @@ impl<'a> SourceSet<'a> {
             ordinals: Vec::new(),
             scalars: Vec::new(),
             merged_sources: Vec::new(),
+            prefetched_count: 0,
+        }
+    }
+
+    /// Starts loading the lists that were added since the last call.
+    pub fn prefetch_sources(&mut self) {
+        let start = std::mem::replace(&mut self.prefetched_count, self.sources.len());
+        for source in self.sources.iter().skip(start) {
+            if let Postings::List(list) = &source.postings {
+                list.prefetch_start();
+            }
         }
     }
 

@@ -15,7 +15,7 @@ use super::criteria::{Criteria, Member, Titles};
 use super::filter::DocumentFilter;
 use super::match_scan::{Condition, MatchScan};
 use super::rules::{Cost, NO_MATCH, NO_TITLE, remove_title_length};
-use super::scoring::Batch;
+use super::scoring::{Group, MAX_BATCH_LENGTH, Scorer};
 use super::union::{Run, Scratch, Union};
 
 /// The documents within the sort bound drive the scan once they are this many times fewer than the
@@ -43,7 +43,7 @@ const MAX_JOINED_LENGTH: usize = 1024;
 #[derive(Default)]
 pub(super) struct Workspace {
     pub scratch: Scratch,
-    batch: Batch,
+    scorer: Scorer,
     /// The candidates of one window, and then those of each title length.
     window: Vec<u32>,
     groups: [Vec<u32>; NO_TITLE as usize + 1],
@@ -394,7 +394,7 @@ impl<'s> Step<'_, '_, 's, '_> {
     /// at least `lower_bound`. If their title length is known, they are in the first level of `criterion`.
     fn score_window(&mut self, titles: Titles, criterion: Option<usize>, lower_bound: Cost) {
         let SegmentSearch { segment, criteria, .. } = &mut *self.search;
-        let (Workspace { scratch, batch, window, groups, competitive }, collector) =
+        let (Workspace { scratch, scorer, window, groups, competitive }, collector) =
             (&mut *self.workspace, &mut *self.collector);
         if window.is_empty() {
             return;
@@ -424,23 +424,41 @@ impl<'s> Step<'_, '_, 's, '_> {
         bounds.sort_unstable();
         let driver = criterion.filter(|_| titles != Titles::Unknown);
         for (group_bound, title_length) in bounds {
-            // A short first batch sets a limit that prunes the rest.
-            let (mut group, mut length) = (&groups[usize::from(title_length)][..], 64);
-            while let Some(&first) = group.first()
+            let ordinals = &mut groups[usize::from(title_length)];
+            let (mut start, mut pruned_limit) = (0, NO_MATCH);
+            while let Some(&first) = ordinals.get(start)
                 && let limit = collector.get_cost_limit(segment, first)
                 && group_bound < limit
             {
-                length = collector.capacity.saturating_mul(2).max(length);
-                let ordinals = group.split_off(..length.min(group.len())).unwrap_or_default();
-                ordinals.clone_into(&mut batch.ordinals);
-                batch.score_documents(criteria, (title_length, driver), limit, scratch);
-                if let Some(SortThreshold { min_cost, bound }) = late {
-                    batch.retain_scored(*min_cost, |ordinals| bound.retain_matches(ordinals));
+                let group = Group { title_length, driver, limit };
+                if ordinals.len() - start > MAX_BATCH_LENGTH / 2
+                    && remove_title_length(limit) < remove_title_length(pruned_limit)
+                {
+                    ordinals.drain(..std::mem::take(&mut start));
+                    group.prune_documents(criteria, ordinals, scratch);
+                    pruned_limit = limit;
+                    continue;
                 }
+                let length = if limit == NO_MATCH { collector.capacity } else { MAX_BATCH_LENGTH };
+                let end = ordinals
+                    .len()
+                    .min(start + length.clamp(MAX_BATCH_LENGTH / 2, MAX_BATCH_LENGTH));
                 competitive.clear();
-                competitive.extend(batch.costs.iter().copied().zip(batch.ordinals.iter().copied()));
+                scorer.score_documents(
+                    (criteria, group),
+                    &ordinals[start..end],
+                    competitive,
+                    scratch,
+                );
+                if let Some(SortThreshold { min_cost, bound }) = late {
+                    window.clear();
+                    window.extend(competitive.iter().map(|&(_, ordinal)| ordinal));
+                    bound.retain_matches(window);
+                    competitive
+                        .retain(|(cost, ordinal)| cost < min_cost || window.contains(ordinal));
+                }
                 collector.offer_documents(segment, competitive);
-                length = length.saturating_mul(8);
+                start = end;
             }
         }
     }

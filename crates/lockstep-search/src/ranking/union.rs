@@ -15,6 +15,8 @@ use lockstep_index::text::radix_sort_by_key;
 const MAX_MERGED_RUNS: usize = 4;
 /// Fewer short runs are compared with a batch one by one.
 const MIN_UNITED_RUNS: usize = 3;
+/// More ordinals than this overlap enough cache misses within one list.
+const MAX_PREFETCHED_LENGTH: usize = 32;
 /// Testing one document against a roaring bitmap costs as much as reading and comparing this many.
 const ROARING_TEST_COST: u64 = 24;
 
@@ -58,6 +60,20 @@ impl Run<'_> {
     #[inline]
     pub fn is_bitmap(self) -> bool {
         matches!(self, Self::List(list) if list.is_bitmap())
+    }
+
+    #[inline]
+    pub fn prefetch_samples(self, ordinals: &[u32]) {
+        if let Self::List(list) = self {
+            list.prefetch_samples(ordinals);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_entries(self, ordinals: &[u32]) {
+        if let Self::List(list) = self {
+            list.prefetch_entries(ordinals);
+        }
     }
 
     /// A list repeats a document for each of its positions.
@@ -222,6 +238,10 @@ impl<'s> Union<'s> {
             short_count *= usize::from(short_count >= MIN_UNITED_RUNS);
         }
         let (long, short) = self.runs.split_at(self.runs.len() - short_count);
+        if long.len() > 1 && ordinals.len() <= MAX_PREFETCHED_LENGTH {
+            long.iter().for_each(|run| run.prefetch_samples(ordinals));
+            long.iter().for_each(|run| run.prefetch_entries(ordinals));
+        }
         long.iter().for_each(|run| run.mark_members(ordinals, 1, scratch));
         if !short.is_empty() {
             let Scratch { marks, decoded, words, .. } = scratch;
