@@ -49,13 +49,14 @@ pub(super) struct Member {
     pub document_count: u32,
 }
 
+#[derive(Clone)]
 pub(super) struct Level {
     pub cost: Cost,
     /// Ordered by title length.
     members: Range<usize>,
     /// Bit `n` is set if a member has title length `n`.
     title_lengths: u16,
-    /// How many documents have been tested against it as the first level, and how many it had.
+    /// How many documents have been tested against it, and how many it had.
     tested_count: Cell<f32>,
     hit_count: Cell<f32>,
 }
@@ -73,11 +74,17 @@ impl Level {
         self.hit_count.get() / self.tested_count.get()
     }
 
+    pub fn record_hits(&self, hit_count: u32, tested_count: u32) {
+        self.hit_count.update(|count| count + hit_count as f32);
+        self.tested_count.update(|count| count + tested_count as f32);
+    }
+
     pub fn is_in_titles(&self) -> bool {
         self.title_lengths & 1 == 0
     }
 }
 
+#[derive(Clone)]
 struct Criterion {
     /// The levels whose documents have not all been offered yet, from the cheapest.
     levels: Range<usize>,
@@ -88,16 +95,16 @@ struct Criterion {
 }
 
 /// The criteria of one segment.
+#[derive(Clone)]
 pub(super) struct Criteria<'s> {
     pub set: &'s SourceSet<'s>,
     /// The bits of a cost that count missing terms, and their greatest allowed value.
     missing_mask: Cost,
     max_missing_cost: Cost,
     max_missing_count: u32,
-    /// See [`Self::count_rarest_terms`].
-    rarest_count: u64,
     members: Vec<Member>,
     levels: Vec<Level>,
+    /// The terms come first, in their order.
     criteria: Vec<Criterion>,
 }
 
@@ -183,7 +190,6 @@ impl<'s> Criteria<'s> {
             max_missing_cost: rules.get_unit(TextRule::MissingWords)
                 * u64::from(rule.max_missing_count),
             max_missing_count: rule.max_missing_count,
-            rarest_count: rule.count_rarest_terms(set),
             members,
             levels,
             criteria,
@@ -202,32 +208,6 @@ impl<'s> Criteria<'s> {
     /// The estimated share of candidates that are in the first level of `criterion`.
     pub fn get_hit_rate(&self, criterion: usize) -> f32 {
         self.get_first_level(criterion).map_or(1.0, Level::get_hit_rate)
-    }
-
-    /// Records that `hit_count` of `tested_count` documents with such `titles` are in the first level of
-    /// `criterion` that admits them.
-    pub fn record_hits(
-        &self,
-        criterion: usize,
-        titles: Titles,
-        hit_count: usize,
-        tested_count: usize,
-    ) {
-        let add_counts = |level: &Level, hit_count: usize| {
-            level.hit_count.update(|count| count + hit_count as f32);
-            level.tested_count.update(|count| count + tested_count as f32);
-        };
-        for level in &self.levels[self.criteria[criterion].levels.clone()] {
-            if level.admit_titles(titles) {
-                return add_counts(level, hit_count);
-            }
-            add_counts(level, 0);
-        }
-    }
-
-    /// An upper bound on the number of documents that a scan of all matches tests.
-    pub fn count_rarest_terms(&self) -> u64 {
-        self.rarest_count
     }
 
     pub fn has_titles(&self) -> bool {
@@ -317,8 +297,13 @@ impl<'s> Criteria<'s> {
         self.get_first_level(criterion).map_or(&[], |level| self.get_members(level))
     }
 
+    /// From the cheapest.
+    pub fn get_levels(&self, criterion: usize) -> &[Level] {
+        &self.levels[self.criteria[criterion].levels.clone()]
+    }
+
     pub fn get_first_level(&self, criterion: usize) -> Option<&Level> {
-        self.levels[self.criteria[criterion].levels.clone()].first()
+        self.get_levels(criterion).first()
     }
 
     pub fn get_members(&self, level: &Level) -> &[Member] {
@@ -336,9 +321,27 @@ impl<'s> Criteria<'s> {
     }
 
     /// Declares that every competitive document in the sources of `offered` has been offered.
-    pub fn remove_sources(&mut self, offered: &[Member]) {
+    pub fn remove_members(&mut self, offered: &[Member]) {
         let mut is_offered = vec![false; self.set.sources.len()];
         offered.iter().for_each(|member| is_offered[member.source as usize] = true);
+        self.remove_sources(|source| is_offered[source]);
+    }
+
+    /// Leaves the sources that a document without `term` can be in.
+    pub fn remove_term(&mut self, term: usize) {
+        let sources = &self.set.sources;
+        self.remove_sources(|source| sources[source].coverage.terms >> term & 1 != 0);
+    }
+
+    /// A lower bound on the cost of a document without `term`.
+    pub fn compute_bound_without(&self, term: usize) -> Cost {
+        let increment =
+            self.get_first_level(term).map_or(0, |it| self.get_absence_cost(term) - it.cost);
+        let cost = self.sum_first_levels(Titles::Unknown).saturating_add(increment);
+        if self.is_match(cost) { cost } else { NO_MATCH }
+    }
+
+    fn remove_sources(&mut self, is_removed: impl Fn(usize) -> bool) {
         for criterion in &mut self.criteria {
             let mut level_end = criterion.levels.start;
             for index in criterion.levels.clone() {
@@ -347,7 +350,7 @@ impl<'s> Criteria<'s> {
                 (level.members.end, level.title_lengths) = (members.start, 0);
                 for position in members {
                     let member = self.members[position];
-                    if !is_offered[member.source as usize] {
+                    if !is_removed(member.source as usize) {
                         self.members[level.members.end] = member;
                         level.members.end += 1;
                         level.title_lengths |= 1 << member.title_length;
@@ -363,11 +366,7 @@ impl<'s> Criteria<'s> {
     }
 
     /// The remaining levels of `criterion` that can have a document with such `titles`.
-    pub fn iterate_levels(
-        &self,
-        criterion: usize,
-        titles: Titles,
-    ) -> impl Iterator<Item = &Level> + Clone {
+    fn iterate_levels(&self, criterion: usize, titles: Titles) -> impl Iterator<Item = &Level> {
         self.levels[self.criteria[criterion].levels.clone()]
             .iter()
             .filter(move |level| level.admit_titles(titles))

@@ -5,7 +5,7 @@ use lockstep_codec::marks::{mark_set_bits, retain_marked};
 use lockstep_index::SegmentView;
 use lockstep_index::filter::{SegmentFilter, SplitFilter};
 
-use super::union::{Run, Scratch};
+use super::union::{Run, Scratch, Union};
 
 #[derive(Clone, Copy)]
 pub(super) struct DocumentFilter<'f> {
@@ -56,6 +56,14 @@ impl<'f> DocumentFilter<'f> {
 
     pub fn get_selected_run(&self) -> Option<Run<'f>> {
         self.selected.map(|documents| Run::Roaring(documents, self.document_count as u32))
+    }
+
+    /// Removes the ascending `ordinals` that do not pass.
+    pub fn retain_matches(&self, ordinals: &mut Vec<u32>, scratch: &mut Scratch) {
+        if let Some(run) = self.get_selected_run().filter(|_| !ordinals.is_empty()) {
+            Union::from_run(run).retain_members(true, ordinals, scratch);
+        }
+        self.retain_remaining(ordinals, scratch);
     }
 
     /// Applies everything except [`Self::get_selected_run`].

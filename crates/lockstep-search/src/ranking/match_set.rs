@@ -35,6 +35,10 @@ pub(super) struct MatchRule {
 }
 
 impl MatchRule {
+    pub fn get_all_terms(self) -> TermMask {
+        TermMask::MAX.unbounded_shr((MAX_TERM_COUNT - self.term_count) as u32)
+    }
+
     pub fn build_condition<'s>(self, set: &'s SourceSet<'_>) -> Condition<'s> {
         let (required, optional) =
             (0..self.term_count).partition_map(|term| match self.required_terms >> term & 1 {
@@ -80,6 +84,8 @@ pub(super) struct MatchSet<'a> {
     /// One element for each segment.
     pub sets: Vec<SourceSet<'a>>,
     pub known: Vec<KnownMatches>,
+    /// For each segment, all matches that lack no term, if a match may lack one because they are few.
+    pub complete: Option<Vec<KnownMatches>>,
 }
 
 /// Counts the documents that the tenant may see.
@@ -186,6 +192,7 @@ impl<'a> MatchSet<'a> {
             category_terms: 0,
             sets,
             known,
+            complete: None,
         };
         if let Some(query) = text.build_part_number_query() {
             let (whole, others) = query
@@ -292,12 +299,16 @@ impl<'a> MatchSet<'a> {
         };
         if strategy == MatchingStrategy::Any && self.rule.max_missing_count > 0 {
             let loosest = self.rule.max_missing_count;
-            let is_found = self.tighten_rule(0..=0, counter)?
-                || (loosest > 1 && self.tighten_rule(1..=loosest - 1, counter)?);
-            if !is_found {
+            if self.tighten_rule(0..=0, counter)? {
+                return Ok(());
+            }
+            let complete =
+                std::mem::replace(&mut self.known, vec![KnownMatches::default(); self.sets.len()]);
+            if loosest == 1 || !self.tighten_rule(1..=loosest - 1, counter)? {
                 self.rule.max_missing_count = loosest;
                 self.known.fill(KnownMatches::default());
             }
+            self.complete = (self.rule.max_missing_count == 1).then_some(complete);
         }
         Ok(())
     }
@@ -328,7 +339,6 @@ impl<'a> MatchSet<'a> {
     ) -> Result<bool, WorkError> {
         let (strictest, rule) = (*missing_counts.start(), &mut self.rule);
         rule.max_missing_count = *missing_counts.end();
-        self.known.fill(KnownMatches::default());
         // The missing count, the segment and the ordinal of each match.
         let mut matches: Vec<(u32, usize, u32)> = Vec::new();
         for (number, (set, &filter)) in self.sets.iter().zip(&counter.filters).enumerate() {

@@ -21,6 +21,7 @@ mod scores;
 mod scoring;
 mod source_builder;
 mod sources;
+mod step;
 mod text_search;
 mod top_k;
 mod union;

@@ -1,10 +1,12 @@
-//! Computes the costs of documents with one title length.
+//! Computes the costs of matches, and offers the competitive ones.
 //!
-//! Probing a few documents costs little but the cache misses of each list. So the lists of all criteria
-//! are prefetched together: first those of the first levels, and then the others that are still needed.
+//! Matches are tested from the shortest title, and at first only for the first level of each criterion.
+//! Those that miss one wait, because the others often fill the page. Probing a batch costs little but
+//! the cache misses of each list, so the lists of all criteria are prefetched together.
 
-use lockstep_codec::marks::{charge_unmarked, count_marked};
+use lockstep_codec::marks::count_marked;
 
+use super::collector::{Collector, SortThreshold, SortedSegment};
 use super::criteria::{Criteria, Level, Titles};
 use super::rules::{Cost, NO_TITLE};
 use super::union::{Run, Scratch};
@@ -13,101 +15,114 @@ use crate::query::iterate_terms as iterate_bits;
 /// Bit `n` stands for document `n` of a batch.
 type BatchMask = u64;
 
-pub(super) const MAX_BATCH_LENGTH: usize = BatchMask::BITS as usize;
-/// Only first levels with a lower hit rate prune documents.
-const MAX_PRUNING_HIT_RATE: f32 = 0.7;
+const MAX_BATCH_LENGTH: usize = BatchMask::BITS as usize;
+/// The first batch has this many documents more than the page.
+const SPARE_BATCH_LENGTH: usize = 4;
+/// The processor prefetches the lists of a batch that spans fewer documents.
+const MIN_PREFETCHED_SPAN: u32 = 1 << 15;
 
-/// What holds for all documents that are scored together.
+/// A lower bound on a document's cost that ends in its title length, or [`NO_TITLE`], and its ordinal.
+type Candidate = (Cost, u32);
+
+/// What holds for all documents of a window.
 #[derive(Clone, Copy)]
-pub(super) struct Group {
-    /// Zero if they have no title.
-    pub title_length: u8,
-    /// A criterion whose first level has them all in their titles.
-    pub driver: Option<usize>,
-    /// Documents of this cost are of no interest.
-    pub limit: Cost,
+pub(super) struct WindowBounds {
+    pub titles: Titles,
+    /// A criterion whose first level has them all. It is ignored unless their title length is known.
+    pub criterion: Option<usize>,
+    pub lower_bound: Cost,
 }
 
-impl Group {
-    fn get_titles(self) -> Titles {
-        Titles::Length(self.title_length)
-    }
+/// Memory for scoring.
+#[derive(Default)]
+pub(super) struct Scorer {
+    /// Ascending matches that pass the filter.
+    pub window: Vec<u32>,
+    groups: [Vec<u32>; NO_TITLE as usize + 1],
+    queue: Vec<Candidate>,
+    deferred: Vec<Candidate>,
+    competitive: Vec<Candidate>,
+    batch: Batch,
+}
 
-    fn compute_min_cost(self, criteria: &Criteria<'_>) -> Cost {
-        let length_cost = if self.title_length == 0 { NO_TITLE } else { self.title_length };
-        criteria.sum_first_levels(self.get_titles()).saturating_add(length_cost.into())
-    }
-
-    /// The criteria that documents are tested for, each with its first level and the cost of leaving it.
-    fn iterate_tests<'c>(
-        self,
-        criteria: &'c Criteria<'_>,
-    ) -> impl Iterator<Item = (usize, &'c Level, Cost)> {
-        let indexes =
-            (0..criteria.count_criteria()).filter(move |&index| self.driver != Some(index));
-        indexes.filter_map(move |index| {
-            let mut levels = criteria.iterate_levels(index, self.get_titles());
-            let first = levels.next()?;
-            let next_cost = levels.next().map_or(criteria.get_absence_cost(index), |it| it.cost);
-            Some((index, first, next_cost - first.cost))
-        })
-    }
-
-    /// Removes the `ordinals` that reach the limit even if they are in the second level of each
-    /// criterion whose first level lacks them.
-    pub fn prune_documents(
-        self,
-        criteria: &Criteria<'_>,
-        ordinals: &mut Vec<u32>,
+impl Scorer {
+    /// Offers the competitive documents of `self.window`.
+    pub fn offer_window<'a>(
+        &mut self,
+        (segment, criteria): (&SortedSegment<'a>, &Criteria<'_>),
+        bounds: WindowBounds,
+        collector: &mut Collector<'a, '_>,
         scratch: &mut Scratch,
     ) {
-        let Some(budget) =
-            self.limit.checked_sub(self.compute_min_cost(criteria).saturating_add(1))
-        else {
-            return ordinals.clear();
-        };
-        let tests = self.iterate_tests(criteria);
-        let mut tests = Vec::from_iter(
-            tests.filter(|(_, level, _)| level.get_hit_rate() < MAX_PRUNING_HIT_RATE),
-        );
-        if tests.iter().map(|&(.., penalty)| penalty).fold(0, Cost::saturating_add) <= budget {
+        if self.window.is_empty() {
             return;
         }
-        // The criteria that are likely to use up most of the budget go first.
-        let estimate_charge = |(_, level, penalty): &(usize, &Level, Cost)| {
-            (1.0 - level.get_hit_rate()) * budget.saturating_add(1).min(*penalty) as f32
-        };
-        tests.sort_unstable_by(|left, right| {
-            estimate_charge(right).total_cmp(&estimate_charge(left))
-        });
-        scratch.budgets.clear();
-        scratch.budgets.resize(ordinals.len(), budget);
-        for (index, level, penalty) in tests {
-            if ordinals.len() < MAX_BATCH_LENGTH / 4 {
-                break;
+        let mut threshold = collector.find_sort_threshold(segment);
+        if let Some(threshold) = threshold.take_if(|it| bounds.lower_bound >= it.min_cost) {
+            threshold.bound.retain_matches(&mut self.window);
+        }
+        self.fill_queue(segment, criteria, bounds.titles, collector.get_cost_limit(segment, 0));
+        let Self { window, queue, deferred, competitive, batch, .. } = self;
+        let driver = bounds.criterion.filter(|_| bounds.titles != Titles::Unknown);
+        let first_length =
+            collector.capacity.saturating_add(SPARE_BATCH_LENGTH).min(MAX_BATCH_LENGTH);
+        for defers in [queue.len() > first_length, false] {
+            let (mut rest, mut length) = (&queue[..], first_length);
+            loop {
+                let is_competitive = |&&(bound, ordinal): &&Candidate| {
+                    bound < collector.get_cost_limit(segment, ordinal)
+                };
+                let count = rest.iter().take(length).take_while(is_competitive).count();
+                let Some(candidates @ [_, ..]) = rest.split_off(..count) else { break };
+                batch.load_candidates(candidates);
+                let limit = collector.get_cost_limit(segment, batch.ordinals[0]);
+                batch.probe_levels(criteria, driver, (limit, defers), scratch);
+                batch.split_results(criteria, limit, competitive, deferred);
+                if let Some(SortThreshold { min_cost, bound }) = &threshold {
+                    window.clear();
+                    window.extend(competitive.iter().map(|&(_, ordinal)| ordinal));
+                    bound.retain_matches(window);
+                    competitive
+                        .retain(|(cost, ordinal)| cost < min_cost || window.contains(ordinal));
+                }
+                collector.offer_documents(segment, competitive);
+                length = MAX_BATCH_LENGTH;
             }
-            scratch.clear_marks(ordinals.len());
-            self.iterate_runs(criteria, level)
-                .for_each(|(run, _)| run.mark_members(ordinals, 1, scratch));
-            criteria.record_hits(
-                index,
-                self.get_titles(),
-                count_marked(&scratch.marks),
-                ordinals.len(),
-            );
-            charge_unmarked(ordinals, &mut scratch.budgets, &scratch.marks, penalty);
+            let limit = collector.get_cost_limit(segment, 0);
+            queue.clear();
+            queue.extend(deferred.drain(..).filter(|&(bound, _)| bound < limit));
+            queue.sort_unstable();
         }
     }
 
-    /// The runs of `level` that can have the documents, and whether each is in titles.
-    fn iterate_runs<'c, 's>(
-        self,
-        criteria: &'c Criteria<'s>,
-        level: &Level,
-    ) -> impl Iterator<Item = (Run<'s>, bool)> + use<'c, 's> {
-        let members = criteria.get_members(level).iter();
-        let members = members.filter(move |it| self.get_titles().admit_length(it.title_length));
-        members.map(|member| (criteria.get_run(member), member.title_length > 0))
+    /// Orders the documents of the window by the bound that their title length gives.
+    fn fill_queue(
+        &mut self,
+        segment: &SortedSegment<'_>,
+        criteria: &Criteria<'_>,
+        titles: Titles,
+        limit: Cost,
+    ) {
+        let Self { window, groups, queue, .. } = self;
+        groups.iter_mut().for_each(Vec::clear);
+        match titles {
+            Titles::Length(length) => std::mem::swap(window, &mut groups[usize::from(length)]),
+            Titles::Unknown if !criteria.has_titles() => std::mem::swap(window, &mut groups[0]),
+            Titles::Unknown => {
+                segment.view.text().visit_title_lengths(window, |ordinal, length| {
+                    groups[usize::from(length)].push(ordinal)
+                })
+            }
+        }
+        let groups = (0..).zip(&*groups).filter(|(_, group)| !group.is_empty());
+        let groups = groups
+            .map(|(length, group)| (criteria.compute_lower_bound(Titles::Length(length)), group));
+        let mut groups = Vec::from_iter(groups.filter(|&(bound, _)| bound < limit));
+        groups.sort_unstable_by_key(|&(bound, _)| bound);
+        queue.clear();
+        for (bound, group) in groups {
+            queue.extend(group.iter().map(|&ordinal| (bound, ordinal)));
+        }
     }
 }
 
@@ -119,104 +134,206 @@ struct PendingCriterion {
     level_count: usize,
 }
 
-/// Memory for scoring a batch.
+/// Up to [`MAX_BATCH_LENGTH`] documents.
 #[derive(Default)]
-pub(super) struct Scorer {
-    /// Lower bounds, which are exact once no criterion is pending.
+struct Batch {
+    /// Ascending.
+    ordinals: Vec<u32>,
+    /// Lower bounds, which are exact once no criterion is pending. A document of a removed source gets
+    /// too high a cost.
     costs: Vec<Cost>,
+    /// By title length. The first element has all documents.
+    length_masks: [BatchMask; NO_TITLE as usize + 1],
+    /// The documents whose cost is below the limit, and those with a best match in their title.
+    competitive: BatchMask,
+    in_title: BatchMask,
     pending: Vec<PendingCriterion>,
     selected: Vec<u32>,
 }
 
-impl Scorer {
-    /// Appends the cost and the ordinal of each of the ascending `ordinals` that is below the limit.
-    /// They are at most [`MAX_BATCH_LENGTH`]. A document of a removed source gets too high a cost.
-    pub fn score_documents(
+impl Batch {
+    fn load_candidates(&mut self, candidates: &[Candidate]) {
+        self.costs.clear();
+        self.costs.extend(
+            candidates
+                .iter()
+                .map(|&(bound, it)| (u64::from(it) << 4) | (bound & Cost::from(NO_TITLE))),
+        );
+        self.costs.sort_unstable();
+        self.ordinals.clear();
+        self.length_masks.fill(0);
+        for (position, key) in self.costs.iter_mut().enumerate() {
+            self.ordinals.push((*key >> 4) as u32);
+            *key &= Cost::from(NO_TITLE);
+            self.length_masks[*key as usize] |= 1 << position;
+        }
+        self.competitive = BatchMask::MAX >> (MAX_BATCH_LENGTH - candidates.len());
+        self.length_masks[0] = self.competitive;
+    }
+
+    /// Calls `visit` with each run of `level` that can have some of `documents`, whether it is in titles,
+    /// and the mask and the ordinals of those documents.
+    #[inline]
+    fn visit_runs<'s>(
         &mut self,
-        (criteria, group): (&Criteria<'_>, Group),
-        ordinals: &[u32],
-        output: &mut Vec<(Cost, u32)>,
+        (criteria, level): (&Criteria<'s>, &Level),
+        documents: BatchMask,
+        mut visit: impl FnMut(&mut dyn Iterator<Item = Run<'s>>, bool, BatchMask, &[u32]),
+    ) {
+        for members in criteria
+            .get_members(level)
+            .chunk_by(|left, right| left.title_length == right.title_length)
+        {
+            let title_length = members[0].title_length;
+            let documents = documents & self.length_masks[usize::from(title_length)];
+            let ordinals = if documents == self.length_masks[0] {
+                &self.ordinals
+            } else {
+                self.selected.clear();
+                self.selected
+                    .extend(iterate_bits(documents).map(|position| self.ordinals[position]));
+                &self.selected
+            };
+            if documents != 0 {
+                visit(
+                    &mut members.iter().map(|member| criteria.get_run(member)),
+                    title_length > 0,
+                    documents,
+                    ordinals,
+                );
+            }
+        }
+    }
+
+    /// Tests the documents for the first level of each criterion, and unless it `defers` for the others.
+    fn probe_levels(
+        &mut self,
+        criteria: &Criteria<'_>,
+        driver: Option<usize>,
+        (limit, defers): (Cost, bool),
         scratch: &mut Scratch,
     ) {
-        let Self { costs, pending, selected } = self;
-        let (titles, min_cost) = (group.get_titles(), group.compute_min_cost(criteria));
-        let mut competitive = BatchMask::MAX >> (MAX_BATCH_LENGTH - ordinals.len());
-        let mut in_title = if group.driver.is_some() { competitive } else { 0 };
-        if min_cost >= group.limit {
-            return;
-        }
-        costs.clear();
-        costs.resize(ordinals.len(), min_cost);
+        let base_cost = criteria.sum_first_levels(Titles::Unknown);
+        self.costs.iter_mut().for_each(|cost| *cost = cost.saturating_add(base_cost));
+        self.in_title = if driver.is_some() { self.competitive } else { 0 };
+        let mut pending = std::mem::take(&mut self.pending);
         pending.clear();
-        let tests = group.iterate_tests(criteria);
-        pending.extend(tests.map(|(index, ..)| PendingCriterion {
+        let indexes = (0..criteria.count_criteria())
+            .filter(|&it| driver != Some(it) && !criteria.get_levels(it).is_empty());
+        pending.extend(indexes.map(|index| PendingCriterion {
             index,
-            documents: competitive,
+            documents: self.competitive,
             level_count: 0,
         }));
-        let select_ordinals = |documents: BatchMask, selected: &mut Vec<u32>| {
-            selected.clear();
-            selected.extend(iterate_bits(documents).map(|position| ordinals[position]));
+        // The criteria that are likely to use up most of the margin go first.
+        let estimate_charge = |criterion: &PendingCriterion| {
+            let increment =
+                criteria.get_next_increment(criterion.index).min(limit.saturating_sub(base_cost));
+            (1.0 - criteria.get_hit_rate(criterion.index)) * increment as f32
         };
-        for max_level_count in [1, usize::MAX] {
-            let iterate_levels = |criterion: &PendingCriterion| {
-                let levels = criteria.iterate_levels(criterion.index, titles);
-                let first_cost = levels.clone().next().map_or(0, |first| first.cost);
-                let levels = levels
-                    .take_while(move |level| min_cost + (level.cost - first_cost) < group.limit);
-                levels.take(max_level_count).skip(criterion.level_count)
-            };
-            for prefetch in [Run::prefetch_samples, Run::prefetch_entries] {
-                for criterion in pending.iter().filter(|it| it.documents & competitive != 0) {
-                    select_ordinals(criterion.documents & competitive, selected);
-                    let runs =
-                        iterate_levels(criterion).flat_map(|it| group.iterate_runs(criteria, it));
-                    runs.for_each(|(run, _)| prefetch(run, selected));
+        pending.sort_unstable_by(|left, right| {
+            estimate_charge(right).total_cmp(&estimate_charge(left))
+        });
+        let is_sparse =
+            self.ordinals[self.ordinals.len() - 1] - self.ordinals[0] >= MIN_PREFETCHED_SPAN;
+        for &max_level_count in &[1, usize::MAX][..2 - usize::from(defers)] {
+            for is_first_stage in [true, false].into_iter().filter(|_| is_sparse) {
+                for criterion in &pending {
+                    let (documents, levels) = (
+                        criterion.documents & self.competitive,
+                        criteria.get_levels(criterion.index),
+                    );
+                    let is_affordable = |level: &&Level| {
+                        documents != 0
+                            && base_cost.saturating_add(level.cost - levels[0].cost) < limit
+                    };
+                    for level in levels
+                        .iter()
+                        .take(max_level_count)
+                        .skip(criterion.level_count)
+                        .take_while(is_affordable)
+                    {
+                        self.visit_runs((criteria, level), documents, |runs, _, _, ordinals| {
+                            match is_first_stage {
+                                true => runs.for_each(|run| run.prefetch_samples(ordinals)),
+                                false => runs.for_each(|run| run.prefetch_entries(ordinals)),
+                            }
+                        });
+                    }
                 }
             }
-            for criterion in pending.iter_mut() {
-                let mut levels = criteria
-                    .iterate_levels(criterion.index, titles)
-                    .skip(criterion.level_count)
-                    .peekable();
-                while criterion.level_count < max_level_count
-                    && let documents @ 1.. = criterion.documents & competitive
-                    && let Some(level) = levels.next()
+            for criterion in &mut pending {
+                let level_count = criteria.get_levels(criterion.index).len();
+                while criterion.level_count < level_count.min(max_level_count)
+                    && criterion.documents & self.competitive != 0
                 {
-                    select_ordinals(documents, selected);
-                    scratch.clear_marks(selected.len());
-                    for (run, is_title) in group.iterate_runs(criteria, level) {
-                        run.mark_members(selected, 1 + u32::from(is_title), scratch);
-                    }
-                    if criterion.level_count == 0 {
-                        criteria.record_hits(
-                            criterion.index,
-                            titles,
-                            count_marked(&scratch.marks),
-                            selected.len(),
-                        );
-                    }
-                    let next_cost = levels
-                        .peek()
-                        .map_or(criteria.get_absence_cost(criterion.index), |it| it.cost);
-                    for (position, &mark) in iterate_bits(documents).zip(&scratch.marks) {
-                        let cost = &mut costs[position];
-                        *cost =
-                            cost.saturating_add((next_cost - level.cost) * Cost::from(mark == 0));
-                        criterion.documents &= !(BatchMask::from(mark != 0) << position);
-                        in_title |= BatchMask::from(mark == 2) << position;
-                        competitive &= !(BatchMask::from(*cost >= group.limit) << position);
-                    }
-                    criterion.level_count += 1;
+                    self.probe_level(criteria, criterion, limit, scratch);
+                }
+                if criterion.level_count == level_count {
+                    criterion.documents = 0;
                 }
             }
         }
-        for position in iterate_bits(competitive) {
-            let has_no_title = in_title >> position & 1 == 0;
-            let cost = costs[position] | (Cost::from(NO_TITLE) * Cost::from(has_no_title));
-            output.extend(
-                (cost < group.limit && criteria.is_match(cost))
-                    .then_some((cost, ordinals[position])),
+        self.pending = pending;
+    }
+
+    /// Tests the pending documents of `criterion` for its next level, and charges those that it lacks.
+    fn probe_level(
+        &mut self,
+        criteria: &Criteria<'_>,
+        criterion: &mut PendingCriterion,
+        limit: Cost,
+        scratch: &mut Scratch,
+    ) {
+        let levels = &criteria.get_levels(criterion.index)[criterion.level_count..];
+        let (tested, mut members, mut in_title) = (criterion.documents & self.competitive, 0, 0);
+        self.visit_runs((criteria, &levels[0]), tested, |runs, is_title, documents, ordinals| {
+            scratch.clear_marks(ordinals.len());
+            runs.for_each(|run| run.mark_members(ordinals, 1, scratch));
+            let found = match count_marked(&scratch.marks) {
+                0 => 0,
+                count if count == ordinals.len() => documents,
+                _ => iterate_bits(documents)
+                    .zip(&scratch.marks)
+                    .fold(0, |found, (position, &mark)| found | BatchMask::from(mark) << position),
+            };
+            members |= found;
+            in_title |= if is_title { found } else { 0 };
+        });
+        levels[0].record_hits(members.count_ones(), tested.count_ones());
+        let increment =
+            levels.get(1).map_or(criteria.get_absence_cost(criterion.index), |it| it.cost)
+                - levels[0].cost;
+        for position in iterate_bits(tested & !members) {
+            let cost = &mut self.costs[position];
+            *cost = cost.saturating_add(increment);
+            self.competitive &= !(BatchMask::from(*cost >= limit) << position);
+        }
+        self.in_title |= in_title;
+        criterion.documents &= !members;
+        criterion.level_count += 1;
+    }
+
+    /// Replaces `scored` by the matches whose cost is known and below `limit`. Appends the other
+    /// competitive documents to `deferred`.
+    fn split_results(
+        &self,
+        criteria: &Criteria<'_>,
+        limit: Cost,
+        scored: &mut Vec<Candidate>,
+        deferred: &mut Vec<Candidate>,
+    ) {
+        let pending = self.pending.iter().fold(0, |documents, it| documents | it.documents);
+        deferred.extend(
+            iterate_bits(self.competitive & pending).map(|it| (self.costs[it], self.ordinals[it])),
+        );
+        scored.clear();
+        for position in iterate_bits(self.competitive & !pending) {
+            let has_no_title = self.in_title >> position & 1 == 0;
+            let cost = self.costs[position] | (Cost::from(NO_TITLE) * Cost::from(has_no_title));
+            scored.extend(
+                (cost < limit && criteria.is_match(cost))
+                    .then_some((cost, self.ordinals[position])),
             );
         }
     }

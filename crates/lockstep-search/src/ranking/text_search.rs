@@ -20,9 +20,10 @@ use super::match_scan::{Condition, MatchScan};
 use super::match_set::{KnownMatches, MatchSet};
 use super::rules::{Cost, PageRequest, RuleSet};
 use super::scores::ScoreModel;
+use super::scoring::Scorer;
 use super::sources::{RoleFinder, SourceSet};
-use super::top_k::{SegmentSearch, Workspace, collect_hits};
-use super::union::{Scratch, Union};
+use super::top_k::{SegmentMatches, collect_hits};
+use super::union::Scratch;
 use super::{MatchingStrategy, Ranking, check_searchable};
 use crate::query::{QueryOptions, QueryText};
 use crate::request::{ExcludedAttributes, Restrictions};
@@ -35,6 +36,13 @@ const DEFAULT_SEARCH_CUTOFF_MS: u64 = 1500;
 const MIN_SAMPLE_LENGTH: usize = 16;
 const MIN_WORD_BUDGET: u64 = 32;
 const MAX_WORD_BUDGET: u64 = 4096;
+
+/// Memory that the searches of one thread reuse.
+#[derive(Default)]
+struct Workspace {
+    scratch: Scratch,
+    scorer: Scorer,
+}
 
 thread_local!(static WORKSPACE: RefCell<Workspace> = RefCell::default());
 
@@ -257,19 +265,15 @@ impl<'a> TextSearch<'a> {
         page: &PageRequest<'_>,
         rules: &RuleSet,
         collector: &mut Collector<'a, '_>,
-        workspace: &mut Workspace,
+        Workspace { scratch, scorer }: &mut Workspace,
     ) -> Result<usize, WorkError> {
         let (mut total, mut listed) = (0, Vec::with_capacity(self.matches.sets.len()));
         for (number, set) in self.matches.sets.iter().enumerate() {
             let filter =
                 DocumentFilter::new(set.view, page.filters.map(|filters| &filters[number]));
-            let scratch = &mut workspace.scratch;
             let mut known =
                 self.listed[number].get().unwrap_or(&self.matches.known[number]).clone();
-            if let Some(run) = filter.get_selected_run() {
-                Union::from_run(run).retain_members(true, &mut known.ordinals, scratch);
-            }
-            filter.retain_remaining(&mut known.ordinals, scratch);
+            filter.retain_matches(&mut known.ordinals, scratch);
             self.list_matches(
                 number,
                 filter,
@@ -281,26 +285,31 @@ impl<'a> TextSearch<'a> {
         }
         let scanned_count: f32 = listed.iter().map(|(_, known)| known.scanned_end as f32).sum();
         let density = (scanned_count > 0.0).then(|| (total as f32).max(0.5) / scanned_count);
-        let mut searches = Vec::with_capacity(listed.len());
-        for (number, (set, (filter, known))) in self.matches.sets.iter().zip(&listed).enumerate() {
+        let mut segments = Vec::with_capacity(listed.len());
+        for (number, (set, (filter, known))) in self.matches.sets.iter().zip(listed).enumerate() {
             let has_no_match =
                 known.ordinals.is_empty() && known.scanned_end == set.view.document_count();
-            if page.hit_count > 0
-                && filter.document_count > 0
-                && !set.sources.is_empty()
-                && !has_no_match
+            if page.hit_count == 0
+                || filter.document_count == 0
+                || set.sources.is_empty()
+                || has_no_match
             {
-                let criteria = Criteria::new(&self.matches, set, rules);
-                searches.push(SegmentSearch::new(
-                    collector.open_segment(number, set.view),
-                    criteria,
-                    *filter,
-                    (&known.ordinals, known.scanned_end),
-                    density,
-                ));
+                continue;
             }
+            let mut complete = self.matches.complete.as_ref().map(|it| it[number].ordinals.clone());
+            complete.iter_mut().for_each(|ordinals| filter.retain_matches(ordinals, scratch));
+            let (segment, criteria) = (
+                collector.open_segment(number, set.view),
+                Criteria::new(&self.matches, set, rules),
+            );
+            segments.push(SegmentMatches { segment, criteria, filter, known, complete });
         }
-        collect_hits(&mut searches, collector, (&self.work, workspace))?;
+        collect_hits(
+            &segments,
+            (self.matches.rule, density),
+            collector,
+            (&self.work, scorer, scratch),
+        )?;
         Ok(total)
     }
 
