@@ -93,6 +93,7 @@ impl TaskOperation {
                 IndexOperation::DeleteDocumentsById { .. }
                 | IndexOperation::DeleteDocumentsByFilter { .. }
                 | IndexOperation::DeleteAllDocuments { .. } => TaskType::DocumentDeletion,
+                IndexOperation::RestoreVersions { .. } => TaskType::IndexUpdate,
                 IndexOperation::UpdateSettings { .. } => TaskType::SettingsUpdate,
             },
         }

@@ -89,6 +89,10 @@ pub enum IndexOperation {
         index_uid: String,
         allow_index_creation: bool,
     },
+    /// Payload: versions of documents, as the index engine exports them from a restored index.
+    RestoreVersions {
+        index_uid: String,
+    },
 }
 
 impl IndexOperation {
@@ -143,6 +147,7 @@ impl IndexOperation {
             | Self::DeleteDocumentsById { index_uid, .. }
             | Self::DeleteDocumentsByFilter { index_uid, .. }
             | Self::DeleteAllDocuments { index_uid }
+            | Self::RestoreVersions { index_uid }
             | Self::UpdateSettings { index_uid, .. } => Some(index_uid),
             Self::SwapIndexes { .. } => None,
         }

@@ -181,6 +181,7 @@ fn redirect_operation(operation: &mut IndexOperation, new_uid: &str) -> bool {
         | IndexOperation::DeleteDocumentsById { index_uid, .. }
         | IndexOperation::DeleteDocumentsByFilter { index_uid, .. }
         | IndexOperation::DeleteAllDocuments { index_uid }
+        | IndexOperation::RestoreVersions { index_uid }
         | IndexOperation::UpdateSettings { index_uid, .. } => *index_uid = new_uid.to_owned(),
     }
     true

@@ -35,6 +35,25 @@ fn build_invalid_key_error() -> ApiError {
     api_error!(ErrorCode::InvalidApiKey, "The provided API key is invalid.")
 }
 
+/// Without a master key, any web page that is open on this machine can reach the node. Only local
+/// pages and the node's own get more than a public search key would allow.
+fn check_origin(headers: &HeaderMap, action: Action) -> ApiResult<()> {
+    let Some(origin) = headers.get(hyper::header::ORIGIN) else { return Ok(()) };
+    let origin = hyper::Uri::try_from(origin.as_bytes()).unwrap_or_default();
+    let host = origin.host().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = host == "localhost"
+        || host.parse::<std::net::IpAddr>().is_ok_and(|address| address.is_loopback());
+    let is_own = (origin.authority().zip(headers.get(hyper::header::HOST)))
+        .is_some_and(|(authority, own_host)| authority.as_str() == own_host);
+    if is_local || is_own || action == Action::Search {
+        return Ok(());
+    }
+    Err(api_error!(
+        ErrorCode::MissingMasterKey,
+        "This node has no `--master-key`, so pages of a remote `Origin` may only search."
+    ))
+}
+
 pub(crate) struct Authenticator {
     /// The master key, then the previous one. Empty if authentication is disabled.
     master_keys: Vec<String>,
@@ -119,6 +138,7 @@ impl Authenticator {
         has_passed_barrier: bool,
     ) -> ApiResult<Access> {
         if self.master_keys.is_empty() {
+            check_origin(headers, action)?;
             return Ok(Access::default());
         }
         let token = get_bearer_token(headers).ok_or_else(|| {

@@ -2,8 +2,8 @@
 
 use lockstep_cluster::backup::{BackupLocation, ReplayRequest, encode_record};
 use lockstep_parameters::{Fields, Parameters};
-use lockstep_tasks::UpdateBackups;
-use lockstep_types::{BatchUid, ErrorCode, TaskUid, TimestampMicros};
+use lockstep_tasks::{TaskOperation, UpdateBackups};
+use lockstep_types::{BatchUid, ErrorCode, IndexOperation, TaskUid, TimestampMicros};
 use schemars::JsonSchema;
 use serde::Serialize;
 
@@ -12,8 +12,10 @@ use crate::auth::Access;
 use crate::parameters::{parse_integer, validate_index_uid};
 use crate::request::Request;
 use crate::response::{ApiResult, api_error, build_empty_response, build_response, respond_ok};
+use crate::write::submit_task;
 
 const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
+const MAX_VERSIONS_BODY_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 pub(super) struct ArchiveUpdate {
@@ -112,4 +114,11 @@ pub(super) async fn replay_index(api: &Api, request: &mut Request, access: &Acce
         &api.call_node(|node| async move { node.backups().replay_index_tasks(replay).await })
             .await?,
     )
+}
+
+pub(super) async fn restore_versions(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let payload = request.body.read_json_text(MAX_VERSIONS_BODY_BYTES).await?;
+    let operation = IndexOperation::RestoreVersions { index_uid: request.index_uid.clone() };
+    let details = serde_json::json!({});
+    submit_task(api, request, TaskOperation::Index(operation), Some(payload), details).await
 }

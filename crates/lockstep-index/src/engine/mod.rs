@@ -174,7 +174,12 @@ impl Engine {
     fn scrub_version(&self, verifies_documents: bool) -> io::Result<Option<AppliedPosition>> {
         let Components { files, publisher, checkpointer, preparer, .. } = &*self.components;
         let Some(version) = publisher.get_version() else { return Ok(None) };
-        files.verify_modified_files()?;
+        // An overlay is rebuilt below. Any other modified file that is damaged fails the scrub.
+        if let Err(error) = files.verify_modified_files()
+            && maintenance::find_corrupt_overlays(&version).is_empty()
+        {
+            return Err(error);
+        }
         let threads = PoolThreads::wait_for_spare_time(1, MAX_SPARE_TIME_TIMEOUT, || false);
         let corrupt_overlays = threads.create_pool("index-scrub")?.install(|| {
             // The documents are read through their maps, whose page faults read nothing ahead.
@@ -187,9 +192,14 @@ impl Engine {
             }
             io::Result::Ok(maintenance::find_corrupt_overlays(&version))
         })?;
+        let has_corrupt_overlays = !corrupt_overlays.is_empty();
         for segment in corrupt_overlays {
             self.foreground_pool
                 .install(|| maintenance::rebuild_overlay(files, publisher, preparer, segment))?;
+        }
+        if has_corrupt_overlays {
+            preparer.cache.clear();
+            files.forget_damaged_files()?;
         }
         checkpointer.repair_checkpoint_file()?;
         *self.components.suspected_corruption.lock() = None;

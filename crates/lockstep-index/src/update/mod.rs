@@ -33,6 +33,7 @@ pub(crate) use self::preparation::*;
 use self::summary::DocumentCounts;
 use crate::merge::{MergePolicy, plan_merges};
 use crate::storage::FileStore;
+use crate::versioning::restore_versions;
 use crate::{IndexView, SettingsPatch, Version};
 
 /// Applies one task to a version that is not yet published.
@@ -125,6 +126,13 @@ impl<'a> TaskApplier<'a> {
                     }
                     Ok(counts)
                 });
+            }
+            IndexOperation::RestoreVersions { index_uid } => {
+                let payload = (*self.get_payload()?.bytes).as_ref();
+                self.change_index(index_uid, false, |index| {
+                    index.metadata.epoch = task.uid;
+                    restore_versions(files, index, payload)
+                })?;
             }
             IndexOperation::UpdateSettings { index_uid, allow_index_creation } => {
                 let (patch, prepared) = match preparation {

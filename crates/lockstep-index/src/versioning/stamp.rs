@@ -41,6 +41,11 @@ impl Stamp {
         })
     }
 
+    /// Whether [`Self::iterate_versions`] covers any number of fields.
+    pub(super) fn is_well_formed(&self) -> bool {
+        self.runs.last().is_some_and(|(_, length)| *length == 0)
+    }
+
     pub fn get_newest_version(&self) -> WriteVersion {
         self.runs.iter().map(|run| run.0).fold(self.floor, Ord::max)
     }

@@ -27,11 +27,19 @@ pub(crate) struct FeedFloor {
 }
 
 /// A value in the `FloorTable`. Its key is an absent id, or a control character and a time token.
-#[derive(Serialize, Deserialize)]
-struct FloorEntry {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct FloorEntry {
     version: WriteVersion,
     /// `None` for the time of a token, which stamps refer to for as long as they exist.
-    expiry_day: Option<u64>,
+    pub expiry_day: Option<u64>,
+}
+
+/// The part of a [`VersionState`] that another index can adopt.
+#[derive(Serialize, Deserialize)]
+pub(super) struct IndexVersions {
+    kind: Option<VersionKind>,
+    min_version: WriteVersion,
+    feed_floors: Vec<FeedFloor>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,19 +147,29 @@ impl VersionState {
         let (task_version, expiry_day) =
             (WriteVersion::from_timestamp(time), compute_expiry_day(time));
         let token_key = time_token.map(format_token_key);
+        let token_entry = FloorEntry { version: task_version, expiry_day: None };
+        let token_entry = token_key.as_deref().map(|key| (key, token_entry));
+        let floors = floors.map(|(id, floor)| {
+            let version = floor.resolve_token(|_| task_version);
+            (id, FloorEntry { version, expiry_day: Some(expiry_day) })
+        });
+        self.insert_floors(files, table, floors.chain(token_entry))?;
+        self.drop_expired_floors(files, table, time / MICROS_PER_DAY)
+    }
+
+    /// The keys must be distinct.
+    pub(super) fn insert_floors<'a>(
+        &mut self,
+        files: &FileStore,
+        table: &mut FloorTable,
+        floors: impl Iterator<Item = (&'a str, FloorEntry)>,
+    ) -> io::Result<()> {
         let (mut values, mut entries) = (Vec::new(), Vec::new());
-        let mut push_entry = |key, entry: FloorEntry| {
+        for (key, entry) in floors {
             let start = values.len();
             postcard::to_io(&entry, &mut values).expect("writing to a Vec cannot fail");
             entries.push((key, start..values.len()));
-        };
-        if let Some(key) = &token_key {
-            push_entry(key.as_str(), FloorEntry { version: task_version, expiry_day: None });
-        }
-        for (id, floor) in floors {
-            let version = floor.resolve_token(|_| task_version);
-            push_entry(id, FloorEntry { version, expiry_day: Some(expiry_day) });
-            self.next_expiry_day.get_or_insert(expiry_day);
+            self.next_expiry_day = self.next_expiry_day.into_iter().chain(entry.expiry_day).min();
         }
         let entries = entries.into_iter().map(|(key, range)| (key, &values[range]));
         let entries = entries.inspect(|(key, value)| {
@@ -159,8 +177,20 @@ impl VersionState {
                 XxHash3_128::oneshot(key.as_bytes()).wrapping_mul(XxHash3_128::oneshot(value) | 1);
             self.floor_hash_sum = self.floor_hash_sum.wrapping_add(hash);
         });
-        table.insert_entries(files, entries)?;
-        self.drop_expired_floors(files, table, time / MICROS_PER_DAY)
+        table.insert_entries(files, entries)
+    }
+
+    pub(super) fn export_index_versions(&self) -> IndexVersions {
+        let Self { kind, min_version, feed_floors, .. } = self.clone();
+        IndexVersions { kind, min_version, feed_floors }
+    }
+
+    pub(super) fn import_index_versions(&mut self, versions: IndexVersions) {
+        IndexVersions {
+            kind: self.kind,
+            min_version: self.min_version,
+            feed_floors: self.feed_floors,
+        } = versions;
     }
 
     /// Reads the table at most once a day.
@@ -199,7 +229,7 @@ fn compute_expiry_day(time: TimestampMicros) -> u64 {
     time / MICROS_PER_DAY + FLOOR_LIFETIME_DAYS + 1
 }
 
-fn decode_floor(value: &[u8]) -> FloorEntry {
+pub(super) fn decode_floor(value: &[u8]) -> FloorEntry {
     postcard::from_bytes(value).expect("a verified floor is well formed")
 }
 

@@ -164,8 +164,9 @@ fn the_scrub_rebuilds_a_corrupt_overlay_also_after_its_compaction() {
             assert_eq!(get_layer_count(&engine), 1);
         }
         assert_eq!(count_price(&engine, 7), 0, "the corruption must hide the price");
+        assert!(engine.engine.run_checked_read(|| ()).is_err());
         assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
-        assert_eq!(count_price(&engine, 7), 1);
+        assert_eq!(engine.engine.run_checked_read(|| count_price(&engine, 7)).unwrap(), 1);
     }
 }
 

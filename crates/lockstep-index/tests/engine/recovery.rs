@@ -234,3 +234,48 @@ fn an_idle_engine_frees_the_inputs_of_a_merge() {
     let position = engine.get_position();
     assert_eq!(engine.reopen().engine.load_committed_state().unwrap(), position);
 }
+
+fn count_files(engine: &TestEngine, extension: &str) -> usize {
+    let names = fs::read_dir(engine.directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    names.filter(|path| path.extension().is_some_and(|actual| actual == extension)).count()
+}
+
+#[test]
+fn a_download_stays_until_a_commit_reaches_its_target() {
+    let (source, engine) = (TestEngine::new(), TestEngine::new());
+    (0..2).for_each(|_| drop(source.apply_task(create_price_task(0..9, 1))));
+    let (file, _) = engine.engine.set_transfer_target(&source.commit_checkpoint()).unwrap()[0];
+    engine.engine.append_to_download(file, 0, &[0]).unwrap();
+    for expected_count in [1, 0] {
+        engine.apply_task(create_settings_task());
+        engine.commit_checkpoint();
+        assert_eq!(count_files(&engine, "download"), expected_count);
+    }
+}
+
+#[test]
+fn a_transfer_target_frees_the_files_of_earlier_transfers() {
+    let source = create_loaded_engine();
+    let first = source.commit_checkpoint();
+    let second = Checkpoint { files: Vec::new(), ..(*first).clone() };
+    for has_damaged_checkpoint in [false, true] {
+        let mut engine = TestEngine::new();
+        if has_damaged_checkpoint {
+            engine.apply_task(create_price_task(0..9, 1));
+            flip_bit(get_path(&engine, engine.commit_checkpoint().files[0]));
+            engine = engine.reopen();
+            engine.engine.load_committed_state().unwrap_err();
+        }
+        let original_count = count_files(&engine, "index");
+        for (file, _) in engine.engine.set_transfer_target(&first).unwrap() {
+            let bytes = source.engine.read_file_range(file, 0, usize::MAX).unwrap();
+            engine.engine.append_to_download(file, 0, &bytes).unwrap();
+        }
+        engine.engine.set_transfer_target(&second).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while count_files(&engine, "index") != original_count {
+            assert!(Instant::now() < deadline, "the files of the first transfer remain");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}

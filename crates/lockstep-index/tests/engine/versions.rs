@@ -286,3 +286,65 @@ fn writes_conflict_on_an_id_unless_their_versions_differ() {
     }
     assert_eq!(read_set(create_rows(0..5, 2).into_full_feed(None, 0)), None);
 }
+
+/// Repeats the steps of `lockstep restore-index`.
+fn copy_index(original: &TestEngine) -> TestEngine {
+    let copy = TestEngine::new();
+    copy.apply_task(Task::update_settings(json!({ "filterableAttributes": ["supplier"] })));
+    copy.apply_task(Task::replace_documents(list_values(original)));
+    copy.apply_task(Task::update_settings(json!({ "versionAttribute": "v" })));
+    for payload in original.get_index().export_versions() {
+        let operation = IndexOperation::RestoreVersions { index_uid: INDEX_UID.into() };
+        let task = Task::new(operation, String::from_utf8(payload).unwrap());
+        assert_eq!(copy.apply_task(task).error, None);
+    }
+    copy
+}
+
+#[test]
+fn a_restored_copy_judges_late_writes_like_its_original() {
+    let random = &mut StdRng::seed_from_u64(2);
+    for round in 0..60 {
+        let mut generate_task = || {
+            let version = random.random_range(0..9);
+            let task = generate_write(random, version);
+            match (round % 2, random.random_bool(0.15)) {
+                (0, _) => task.with_version(version),
+                (_, false) => task.with_version(format_time(version as u64)),
+                (_, true) => task,
+            }
+        };
+        let mut original = create_engine();
+        original.clock_offset = 604 * MINUTE_MICROS;
+        (0..4).for_each(|_| drop(original.apply_task(generate_task())));
+        let mut copy = copy_index(&original);
+        (original.clock_offset, copy.clock_offset) = (610 * MINUTE_MICROS, 610 * MINUTE_MICROS);
+        for task in [(); 4].map(|()| generate_task()) {
+            assert_eq!(copy.apply_task(task.clone()), original.apply_task(task), "round {round}");
+            assert_eq!(list_values(&copy), list_values(&original), "round {round}");
+        }
+        assert_eq!(copy.engine.scrub_state().unwrap(), copy.get_position());
+    }
+}
+
+#[test]
+fn restored_versions_span_several_payloads_and_invalid_ones_fail_their_task() {
+    let original = create_engine();
+    let create_rows =
+        |price| Value::from_iter((0..10_000).map(|id| json!({ "id": id, "price": price })));
+    original.apply_task(Task::replace_documents(create_rows(1)).with_version(5));
+    original.apply_task(Task::delete_documents(Value::from_iter(0..5000)).with_version(6));
+    let copy = copy_index(&original);
+    copy.apply_task(Task::replace_documents(create_rows(2)).with_version(4));
+    assert_eq!(list_values(&copy), list_values(&original));
+
+    let version = json!({ "value": 1, "step": 0, "time_token": 0 });
+    let create_payload = |id: &str, runs| json!({ "floors": {}, "stamps": { id: { "floor": version, "runs": runs } } });
+    for payload in
+        [json!([]), create_payload("0", json!([[version, 0]])), create_payload("5000", json!([]))]
+    {
+        let task =
+            Task::new(IndexOperation::RestoreVersions { index_uid: INDEX_UID.into() }, payload);
+        assert_eq!(get_error_code(copy.apply_task(task)), Some(ErrorCode::InvalidDocumentVersion));
+    }
+}

@@ -89,6 +89,12 @@ impl TaskState {
         self.header.last_timestamp = replay.enqueued_at.max(self.header.last_timestamp);
         // A task without a record was deleted from the history.
         if let Some(task) = record {
+            if let Some(key) = &replay.client_key {
+                let Task { uid, task_type, enqueued_at, .. } = task;
+                let index_uid = task.index_uid.as_deref().map(Into::into);
+                self.idempotency
+                    .insert(**key, crate::TaskSummary { uid, index_uid, task_type, enqueued_at });
+            }
             let (status, batch_uid, error) = (TaskStatus::Enqueued, None, None);
             let (started_at, finished_at) = (None, None);
             self.tasks.insert(Task { status, batch_uid, error, started_at, finished_at, ..task });

@@ -81,6 +81,7 @@ pub(super) fn register_task(
             is_failed_by_operator: false,
             engine_version: record.engine_version,
             original_enqueued_at: record.original_enqueued_at,
+            client_key: Some(record.idempotency_key).filter(|key| !key.is_generated).map(Box::new),
         },
     );
     state.idempotency.insert(record.idempotency_key, summary.clone());

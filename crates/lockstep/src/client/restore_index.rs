@@ -266,6 +266,12 @@ impl IndexRestore<'_> {
             let settings = json!({"versionAttribute": version_attribute});
             self.run_task(Method::PATCH, settings_path, settings).await?;
         }
+        for payload in index.export_versions() {
+            let path = format!("/cluster/restore-versions/{}", self.copy_uid);
+            let request =
+                TaskRequest::new(Method::POST, path, "application/json".into(), payload.into());
+            self.submitter.run_task(&request).await?;
+        }
         Ok(())
     }
 

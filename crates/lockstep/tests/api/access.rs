@@ -188,3 +188,24 @@ async fn backup_is_private_in_a_directory_that_already_existed() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn remote_web_page_can_only_search_a_cluster_without_a_master_key() -> Result<()> {
+    let options = ClusterOptions { master_key: None, ..create_options(1, &[]) };
+    let cluster = Cluster::start(options).await?;
+    let client = cluster.get_client(0);
+    load_parts(&client).await?;
+    let get_status = async |method, path, origin| {
+        let request = client.build_request(method, path).header("Origin", origin);
+        anyhow::Ok(request.send().await?.status().as_u16())
+    };
+    for origin in ["https://shop.example", "http://localhost.example", "null"] {
+        assert_eq!(get_status(Method::DELETE, "/indexes/parts", origin).await?, 401);
+        assert_eq!(get_status(Method::GET, DOCUMENTS_PATH, origin).await?, 401);
+        assert_eq!(get_status(Method::GET, SEARCH_PATH, origin).await?, 200);
+    }
+    for origin in ["http://localhost:3000", "http://[::1]:3000", &client.url] {
+        assert_eq!(get_status(Method::GET, DOCUMENTS_PATH, origin).await?, 200);
+    }
+    Ok(())
+}

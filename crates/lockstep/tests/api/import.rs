@@ -139,6 +139,20 @@ async fn every_container_gives_the_same_documents() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn a_digit_mask_keeps_the_leading_zeros_of_a_part_number() -> Result<()> {
+    let (shop, mut workbook) = (Shop::start().await?, rust_xlsxwriter::Workbook::new());
+    let sheet = workbook.add_worksheet().write_row(0, 0, ["id", "oem", "long", "price"])?;
+    for (column, format) in (0..).zip(["00000", "000\\-000", "00", "0.00"]) {
+        let format = rust_xlsxwriter::Format::new().set_num_format(format);
+        sheet.write_with_format(1, column, 123, &format)?;
+    }
+    shop.import("a.xlsx", &workbook.save_to_buffer()?, "--index a").await?;
+    let expected = json!([{"id": "00123", "oem": "000-123", "long": "123", "price": 123}]);
+    assert_eq!(shop.list_documents("a").await?, expected);
+    Ok(())
+}
+
 /// Meilisearch 1.5.1 wrote the dump, and gave the key `shop` this value.
 #[tokio::test]
 async fn a_meilisearch_dump_keeps_its_documents_settings_and_key_values() -> Result<()> {

@@ -260,3 +260,43 @@ async fn survivor_recovers_with_an_index_behind_or_ahead_of_its_log() -> Result<
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn restores_keep_versions_and_idempotency_keys() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    let client = cluster.get_client(0);
+    let settings = json!({"versionAttribute": "v"});
+    client.run_task(Method::PATCH, "/indexes/catalog/settings", &settings).await?;
+    let mut follower = spawn_follower(&cluster, &client.url)?;
+    wait_for_archive(&cluster).await?;
+    let (feed_path, feed) = (format!("{DOCUMENTS_PATH}?version=1"), generate_parts(0..2));
+    client.run_task(Method::POST, &feed_path, &feed).await?;
+    let change_price = async |client: &Client| {
+        let request = client.build_request(Method::PUT, &format!("{DOCUMENTS_PATH}?version=2"));
+        let request =
+            request.header("Idempotency-Key", "price").json(&json!([{"id": 0, "price": 9}]));
+        anyhow::Ok(request.send().await?.json::<Value>().await?["taskUid"].as_u64())
+    };
+    let price_uid = change_price(&client).await?;
+    client
+        .run_task(Method::POST, &format!("{DOCUMENTS_PATH}/delete-batch?version=2"), &json!([1]))
+        .await?;
+    let mistake_uid = client.run_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
+    wait_for_archive(&cluster).await?;
+    follower.kill().await?;
+
+    let path = get_backup_path(&cluster);
+    cluster.wipe_disk(0)?;
+    run_on_data_directory(&cluster, 0, &["restore", &path]).await?;
+    cluster.start_node(0)?;
+    let client = cluster.get_client(0);
+    wait_until("the node is fresh", async || client.get_json("/health/fresh").await).await?;
+    assert!(price_uid.is_some() && change_price(&client).await? == price_uid);
+
+    let until_uid = (mistake_uid - 1).to_string();
+    let restore = ["restore-index", &path, "--index", "catalog", "--url", &client.url];
+    cluster.run_command(&[&restore[..], &["--until-task", &until_uid]].concat()).await?;
+    client.run_task(Method::POST, &feed_path, &feed).await?;
+    assert_eq!(read_prices(&client, "catalog").await?, BTreeMap::from([(0, 9)]));
+    Ok(())
+}

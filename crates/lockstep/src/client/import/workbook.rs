@@ -53,9 +53,13 @@ fn read_cells(bytes: &[u8], sheet: Option<&str>) -> Result<BTreeMap<u32, Vec<(u3
     for name in names.iter().filter(|name| sheet.is_none_or(|sheet| sheet == *name)) {
         let mut cells = BTreeMap::<_, Vec<_>>::new();
         let mut reader = workbook.worksheet_cells_reader(name)?;
-        while let Some(cell) = reader.next_cell()? {
-            let (row, column) = cell.get_position();
-            match Data::from(cell.get_value().clone()) {
+        while let Some((cell, style_id)) = reader.next_cell_with_style_id()? {
+            let ((row, column), value) =
+                (cell.get_position(), Data::from(cell.get_value().clone()));
+            let format =
+                reader.styles().get(style_id).and_then(|style| style.number_format.as_ref());
+            let code = format.and_then(|format| apply_digit_mask(&value, &format.format_code));
+            match code.map_or(value, Data::String) {
                 Data::Empty => {}
                 Data::String(text) if text.trim().is_empty() => {}
                 value => cells.entry(row).or_default().push((column, value)),
@@ -78,6 +82,27 @@ fn read_cells(bytes: &[u8], sheet: Option<&str>) -> Result<BTreeMap<u32, Vec<(u3
         }
     }
     Ok(cells)
+}
+
+/// Returns an integer as the sheet shows it under a format such as `00000` or `000-000`. Such a cell
+/// is a code, whose leading zeros and separators exist only in its format.
+fn apply_digit_mask(cell: &Data, format_code: &str) -> Option<String> {
+    let mask = format_code.replace(['\\', '"'], "");
+    let digit_count = mask.matches('0').count();
+    if digit_count < 2 || !mask.chars().all(|character| "0- ".contains(character)) {
+        return None;
+    }
+    let mut digits = format!("{:0>digit_count$}", format_cell(cell));
+    if matches!(cell, Data::String(_)) || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        return None;
+    }
+    let masked_digits = digits.split_off(digits.len() - digit_count);
+    let mut masked_digits = masked_digits.chars();
+    digits.extend(mask.chars().filter_map(|character| match character {
+        '0' => masked_digits.next(),
+        separator => Some(separator),
+    }));
+    Some(digits)
 }
 
 fn has_type_suffix(label: &str) -> bool {

@@ -1,0 +1,124 @@
+//! Carries the versions of an index to a copy of its documents, for `lockstep restore-index`.
+//! Without them, a late feed would revert prices and restore deleted parts in that copy.
+
+use std::collections::BTreeMap;
+
+use lockstep_types::{ApiError, ErrorCode};
+use serde::{Deserialize, Serialize};
+
+use super::state::{FloorEntry, IndexVersions, decode_floor};
+use super::{Stamp, TaskTime, VersionRules};
+use crate::merge::PATCH_GARBAGE_WEIGHT;
+use crate::segment::{Patch, SegmentBuilder, hash_document_id};
+use crate::storage::FileStore;
+use crate::totals::TotalsDelta;
+use crate::update::TaskError;
+use crate::{IndexView, extract_document_id};
+
+/// Keeps the applier's time for one payload near that of a small write.
+const ENTRIES_PER_PAYLOAD: usize = 4096;
+
+/// The payload of `IndexOperation::RestoreVersions`. Ids are escaped.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct VersionPayload {
+    /// Only in the first payload.
+    index: Option<IndexVersions>,
+    floors: BTreeMap<String, FloorEntry>,
+    stamps: BTreeMap<String, Stamp>,
+}
+
+fn create_rules(index: &IndexView) -> Option<VersionRules<'_>> {
+    Some(VersionRules {
+        attribute: index.settings().version_attribute.as_deref()?,
+        state: &index.metadata.versions,
+        floors: &index.floors,
+        task_time: TaskTime::Known(0),
+    })
+}
+
+impl IndexView {
+    /// Returns the payloads of the `RestoreVersions` tasks that give another index, with the same
+    /// documents and `versionAttribute`, the versions of this one.
+    pub fn export_versions(&self) -> impl Iterator<Item = Vec<u8>> {
+        let payloads = create_rules(self).into_iter().flat_map(move |rules| {
+            let floors = self.floors.iterate_entries().map(|(id, value)| (id, decode_floor(value)));
+            // The other entries are the times of tokens, which the exported stamps no longer have.
+            let mut floors = floors.filter(|(_, floor)| floor.expiry_day.is_some());
+            let addresses = self.segments.iter().flat_map(|segment| {
+                let ordinals = segment.live().iter();
+                let stamped = ordinals.filter(|ordinal| !segment.get_versions(*ordinal).is_empty());
+                stamped.map(move |ordinal| (segment, ordinal))
+            });
+            let mut document = String::new();
+            let mut stamps = addresses.filter_map(move |(segment, ordinal)| {
+                segment.load_document(ordinal, &mut document);
+                let id = extract_document_id(&document, self.primary_key()?).ok()?.to_owned();
+                Some((id, rules.decode_stamp(&document, segment.get_versions(ordinal))))
+            });
+            let later_payloads = std::iter::from_fn(move || {
+                let floors = floors.by_ref().take(ENTRIES_PER_PAYLOAD);
+                let floors = BTreeMap::from_iter(floors.map(|(id, floor)| (id.to_owned(), floor)));
+                let stamps = stamps.by_ref().take(ENTRIES_PER_PAYLOAD - floors.len());
+                let stamps = BTreeMap::from_iter(stamps);
+                (floors.len() + stamps.len() > 0).then_some(VersionPayload {
+                    index: None,
+                    floors,
+                    stamps,
+                })
+            });
+            let index = Some(rules.state.export_index_versions());
+            std::iter::once(VersionPayload { index, ..Default::default() }).chain(later_payloads)
+        });
+        payloads.map(|payload| serde_json::to_vec(&payload).expect("the keys are strings"))
+    }
+}
+
+/// Applies one payload of [`IndexView::export_versions`].
+pub(crate) fn restore_versions(
+    files: &FileStore,
+    index: &mut IndexView,
+    payload: &[u8],
+) -> Result<(), TaskError> {
+    let create_error = |cause: String| {
+        ApiError::new(
+            ErrorCode::InvalidDocumentVersion,
+            format!("Cannot restore versions: {cause}."),
+        )
+    };
+    let payload: VersionPayload =
+        serde_json::from_slice(payload).map_err(|error| create_error(error.to_string()))?;
+    if create_rules(index).is_none() {
+        return Err(create_error("the index has no `versionAttribute`".into()).into());
+    }
+    if let Some(versions) = payload.index {
+        index.metadata.versions.import_index_versions(versions);
+    }
+    let floors = payload.floors.iter().map(|(id, floor)| (id.as_str(), *floor));
+    index.metadata.versions.insert_floors(files, &mut index.floors, floors)?;
+
+    let original = index.clone();
+    let rules = create_rules(&original).expect("the attribute is unchanged");
+    let (mut document, mut totals) = (String::new(), TotalsDelta::default());
+    let mut changes = vec![BTreeMap::new(); index.segments.len()];
+    for (id, stamp) in &payload.stamps {
+        let address = original.load_document(id, &mut document).filter(|_| stamp.is_well_formed());
+        let address = address.ok_or_else(|| {
+            create_error(format!("document `{id:.100}` is missing or has an invalid stamp"))
+        })?;
+        let (segment, mut bytes) = (&original.segments[address.segment_index], Vec::new());
+        rules.encode_stamp(&document, stamp, &mut bytes);
+        totals.count_stamp(hash_document_id(id), segment.get_versions(address.ordinal), -1);
+        totals.count_stamp(hash_document_id(id), &bytes, 1);
+        let json = segment.patches.find_patch(address.ordinal).unwrap_or("{}");
+        changes[address.segment_index].insert(address.ordinal, (json, bytes));
+    }
+    for (segment, changes) in index.segments.iter_mut().zip(&changes) {
+        let patches =
+            changes.iter().map(|(&ordinal, (json, versions))| Patch { ordinal, json, versions });
+        segment.add_patches(SegmentBuilder::new(files, &original), &Vec::from_iter(patches))?;
+        segment.metadata.garbage_weight += changes.len() as u64 * PATCH_GARBAGE_WEIGHT;
+    }
+    index.metadata.totals.apply_delta(&totals, 0);
+    Ok(())
+}
