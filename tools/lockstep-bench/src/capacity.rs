@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
@@ -13,20 +13,31 @@ use crate::report::Report;
 
 pub const P99_LIMIT_MS: f64 = 20.0;
 
+/// The warm-up that finds the peak throughput changes its rate this often.
+const PEAK_ROUND_DURATION: Duration = Duration::from_secs(2);
+const FIRST_PEAK_RATE_PER_CORE: f64 = 500.0;
+/// The first step's share of the peak throughput, which is measured without updates.
+const INITIAL_UTILIZATION: f64 = 0.75;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct CapacityOptions {
-    /// Searches per second per core in the first step. Later steps raise or lower it, then bisect.
-    #[arg(long, default_value_t = 2000.0)]
-    pub initial_rate_per_core: f64,
+    /// Searches per second per core in the first step. Later steps raise or lower it, then bisect
+    /// [default: three quarters of the peak throughput, which the warm-up then measures].
+    #[arg(long)]
+    pub initial_rate_per_core: Option<f64>,
     /// The factor between the rates of two steps, until one step has passed and one has failed.
-    #[arg(long, default_value_t = 2.0)]
+    #[arg(long, default_value_t = 1.2)]
     pub step_factor: f64,
+    /// The most steps. With 0, `main-job` only loads its `--data-dir`.
     #[arg(long, default_value_t = 6)]
     pub steps: u32,
+    /// Stop once a rate has failed that is this close to one that has passed.
+    #[arg(long, default_value_t = 5.0)]
+    pub resolution_percent: f64,
     /// Length of each step. Every step contains one bulk task of documents.
     #[arg(long, default_value_t = 20)]
     pub step_seconds: u64,
-    #[arg(long, default_value_t = 5)]
+    #[arg(long, default_value_t = 16)]
     pub warmup_seconds: u64,
     /// Idle time before each later step. Without it, a step inherits the unfinished merge of the
     /// previous bulk task, which the reference workload sends five minutes earlier.
@@ -37,6 +48,50 @@ pub struct CapacityOptions {
     pub curve: Option<PathBuf>,
 }
 
+/// The highest rate that has passed and the lowest that has failed.
+#[derive(Default)]
+struct RateBounds {
+    passed: Option<f64>,
+    failed: Option<f64>,
+}
+
+impl RateBounds {
+    /// Returns the rate of the next step, or `None` once the bounds are close enough.
+    fn record_step(&mut self, rate: f64, has_passed: bool, options: &CapacityOptions) -> Option<f64> {
+        *(if has_passed { &mut self.passed } else { &mut self.failed }) = Some(rate);
+        match (self.passed, self.failed) {
+            (Some(passed), Some(failed)) => {
+                let gap_percent = (failed / passed - 1.0) * 100.0;
+                (gap_percent > options.resolution_percent).then(|| (passed * failed).sqrt())
+            }
+            (Some(_), None) => Some(rate * options.step_factor),
+            (None, _) => Some(rate / options.step_factor),
+        }
+    }
+}
+
+/// Warms the system up at rates slightly above its throughput, and returns the highest throughput.
+async fn measure_peak_rate(
+    driver: &Arc<Driver>,
+    mut rate: f64,
+    duration: Duration,
+    wrong_answers: &mut Vec<String>,
+) -> Result<f64> {
+    let (start_time, mut peak_rate) = (Instant::now(), 1.0_f64);
+    loop {
+        let report = driver.run_warmup(rate, PEAK_ROUND_DURATION).await?;
+        // The last answers arrive about one latency after the round.
+        let seconds = PEAK_ROUND_DURATION.as_secs_f64() + report.get_search_quantile_ms(0.5).min(1000.0) / 1000.0;
+        let served_rate = report.correct_count as f64 / seconds;
+        wrong_answers.extend(report.wrong_answers);
+        peak_rate = peak_rate.max(served_rate);
+        if start_time.elapsed() >= duration {
+            return Ok(peak_rate);
+        }
+        rate = peak_rate * if served_rate > 0.95 * rate { 1.8 } else { 1.15 };
+    }
+}
+
 /// Prints each step, the report of the best step, and the headline figure. Then fails if any answer
 /// was wrong.
 pub async fn measure_capacity(
@@ -44,11 +99,22 @@ pub async fn measure_capacity(
     options: &CapacityOptions,
     core_count: usize,
 ) -> Result<()> {
-    let mut rate = options.initial_rate_per_core * core_count as f64;
-    let warmup = driver.run_warmup(rate, Duration::from_secs(options.warmup_seconds)).await?;
-    let mut wrong_answers = warmup.wrong_answers;
-    let mut best: Option<(f64, Report)> = None;
-    let mut failed_rate = None;
+    let (core_count, mut wrong_answers) = (core_count as f64, Vec::new());
+    let warmup_duration = Duration::from_secs(options.warmup_seconds);
+    let mut rate = match options.initial_rate_per_core {
+        Some(rate_per_core) => {
+            let rate = rate_per_core * core_count;
+            wrong_answers = driver.run_warmup(rate, warmup_duration).await?.wrong_answers;
+            rate
+        }
+        None => {
+            let rate = FIRST_PEAK_RATE_PER_CORE * core_count;
+            let peak_rate = measure_peak_rate(driver, rate, warmup_duration, &mut wrong_answers).await?;
+            println!("peak throughput without updates: {:.0} per core", peak_rate / core_count);
+            peak_rate * INITIAL_UTILIZATION
+        }
+    };
+    let (mut best_report, mut bounds) = (Report::default(), RateBounds::default());
     for step in 0..options.steps {
         if step > 0 {
             tokio::time::sleep(Duration::from_secs(options.pause_seconds)).await;
@@ -57,30 +123,28 @@ pub async fn measure_capacity(
         wrong_answers.extend(report.wrong_answers.iter().cloned());
         let [p50, p99] = [0.5, 0.99].map(|quantile| report.get_search_quantile_ms(quantile));
         println!(
-            "{rate:.0} searches/s offered: p50 {p50:.1} ms, p99 {p99:.1} ms, {} failed",
+            "{rate:.0} searches/s offered ({:.0} per core): p50 {p50:.1} ms, p99 {p99:.1} ms, {} failed",
+            rate / core_count,
             report.count_failed_searches()
         );
         if let Some(path) = &options.curve {
             let mut file = File::options().create(true).append(true).open(path)?;
-            writeln!(file, "{},{p50},{p99}", rate / core_count as f64)?;
+            writeln!(file, "{},{p50},{p99}", rate / core_count)?;
         }
         if p99 <= P99_LIMIT_MS {
-            best = Some((rate, report));
-        } else {
-            failed_rate = Some(rate);
+            best_report = report;
         }
-        rate = match (&best, failed_rate) {
-            (Some((passed_rate, _)), Some(failed_rate)) => (passed_rate + failed_rate) / 2.0,
-            (Some(_), None) => rate * options.step_factor,
-            (None, _) => rate / options.step_factor,
-        };
+        match bounds.record_step(rate, p99 <= P99_LIMIT_MS, options) {
+            Some(next_rate) => rate = next_rate,
+            None => break,
+        }
     }
-    let report = best.map(|(_, report)| report).unwrap_or_default();
-    let rate_per_core =
-        report.correct_count as f64 / options.step_seconds as f64 / core_count as f64;
-    println!(
-        "{report}\n{rate_per_core:.0} correct searches/s per core at p99 <= {P99_LIMIT_MS} ms"
-    );
+    let rate_per_core = best_report.correct_count as f64 / options.step_seconds as f64 / core_count;
+    println!("{best_report}");
+    if let Some(failed_rate) = bounds.failed {
+        println!("the lowest rate that failed is {:.0} per core", failed_rate / core_count);
+    }
+    println!("{rate_per_core:.0} correct searches/s per core at p99 <= {P99_LIMIT_MS} ms");
     ensure!(
         wrong_answers.is_empty(),
         "{} answers were wrong, first: {}",
@@ -88,4 +152,23 @@ pub async fn measure_capacity(
         wrong_answers[0]
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn four_steps_resolve_a_capacity_near_the_initial_rate() {
+        let matches = CapacityOptions::augment_args(Command::new("test")).get_matches_from(["test"]);
+        let options = CapacityOptions::from_arg_matches(&matches).unwrap();
+        for capacity in (840..1200).map(f64::from) {
+            let mut bounds = RateBounds::default();
+            let run_step = |&rate: &f64| bounds.record_step(rate, rate <= capacity, &options);
+            assert_eq!(std::iter::successors(Some(1000.0), run_step).count(), 4);
+            assert!((capacity / 1.05..=capacity).contains(&bounds.passed.unwrap()));
+        }
+    }
 }

@@ -11,6 +11,7 @@ use lockstep_bench::compare::{CompareOptions, compare_servers};
 use lockstep_bench::driver::{Driver, DriverOptions};
 use lockstep_bench::load::{fill_task_history, load_catalog, time_bulk_tasks};
 use lockstep_bench::local_cluster::{LocalCluster, LocalClusterOptions};
+use lockstep_bench::model::Model;
 use lockstep_bench::relevance::{RelevanceOptions, measure_relevance};
 use lockstep_bench::stress::{StressOptions, run_stress};
 use lockstep_bench::target::{Target, TargetOptions};
@@ -151,8 +152,12 @@ fn main() -> Result<()> {
                     driver.model_file.get_or_insert(cluster.data_directory.join("model.json"));
                 if !model_file.exists() {
                     load_catalog(&target, catalog).await?;
+                    Model::new(catalog).save_file(model_file)?;
                 }
                 cluster.wait_until_idle().await?;
+                if capacity.steps == 0 {
+                    return Ok(());
+                }
                 measure_capacity(
                     &Driver::new(target, catalog, driver).await?,
                     &capacity,
