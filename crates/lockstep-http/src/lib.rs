@@ -85,6 +85,11 @@ impl Api {
         self.is_shutting_down.store(true, Ordering::Relaxed);
     }
 
+    /// Counts the searches and other index reads since the start.
+    pub fn count_admitted_searches(&self) -> u64 {
+        self.search_admission.count_admitted_searches()
+    }
+
     fn is_shutting_down(&self) -> bool {
         self.is_shutting_down.load(Ordering::Relaxed)
     }

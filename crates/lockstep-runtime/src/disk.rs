@@ -64,6 +64,10 @@ pub trait DiskFile: Send + Sync + 'static {
         self.map_bytes()
     }
 
+    /// Reads what the page cache lacks of the file in units that can be mapped as huge pages. It
+    /// is only advice, so errors are left to later reads.
+    fn load_huge_pages(&self) {}
+
     /// Allocates `byte_count` zeros in an empty file, and maps them for writing. What the file
     /// contains afterward is undefined.
     fn map_as_scratch(&self, byte_count: usize) -> io::Result<MutableBytes> {

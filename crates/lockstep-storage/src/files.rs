@@ -229,6 +229,9 @@ impl FileStore {
 
     /// Verifies and maps a file.
     pub fn open_file(&self, id: IndexFile) -> io::Result<Arc<StoredFile>> {
+        if let Ok(file) = self.disk().open_file(&self.get_path(id.hash), OpenMode::Read) {
+            file.load_huge_pages();
+        }
         self.verify_file(id, |_| {})?;
         let register = || Ok(self.register_file(id, &self.get_path(id.hash))?.0);
         self.find_intact_file(id).map_or_else(register, Ok)

@@ -15,6 +15,7 @@ mod usage;
 use std::io;
 use std::ops::Range;
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -78,6 +79,7 @@ impl AsRef<[u8]> for LargeResponse {
 pub(crate) struct SearchAdmission {
     permits: Semaphore,
     permit_count: usize,
+    admitted_count: AtomicU64,
     token_usages: Box<[Usage]>,
     queue: WaitQueue,
     refusal_permits: Semaphore,
@@ -90,6 +92,7 @@ impl SearchAdmission {
         Ok(Self {
             permits: Semaphore::new(config.max_concurrent_searches),
             permit_count: config.max_concurrent_searches,
+            admitted_count: AtomicU64::new(0),
             token_usages: (0..TOKEN_BUCKET_COUNT).map(|_| Usage::default()).collect(),
             queue: WaitQueue::new(config.max_waiting_searches),
             refusal_permits: Semaphore::new(MAX_REFUSAL_BURST),
@@ -123,8 +126,12 @@ impl SearchAdmission {
             }
         }
         drop(wait_guard);
-        if self.refusal_permits.available_permits() < MAX_REFUSAL_BURST {
-            self.refusal_permits.add_permits(REFUSALS_PER_ADMISSION);
+        self.admitted_count.fetch_add(1, Relaxed);
+        match self.refusal_permits.available_permits() {
+            // Only clients that retry without end use up a whole burst.
+            0 => self.refusal_permits.add_permits(1),
+            1..MAX_REFUSAL_BURST => self.refusal_permits.add_permits(REFUSALS_PER_ADMISSION),
+            _ => {}
         }
         yield_to_io().await;
         Ok(SearchPermit {
@@ -175,6 +182,10 @@ impl SearchAdmission {
         if let Ok(Ok(permit)) = timeout(MAX_REFUSAL_DELAY, self.refusal_permits.acquire()).await {
             permit.forget();
         }
+    }
+
+    pub(crate) fn count_admitted_searches(&self) -> u64 {
+        self.admitted_count.load(Relaxed)
     }
 
     pub(crate) fn count_waiting_searches(&self) -> usize {

@@ -111,7 +111,7 @@ async fn immediate_retries_cause_a_bounded_number_of_refusals() {
     let [admission_count, refusal_count] = counts.into_inner();
     assert!(admission_count >= 9990, "admission_count is {admission_count}");
     // Without pacing, there are almost 100 refusals per admission.
-    assert!(refusal_count <= 4 * admission_count, "refusal_count is {refusal_count}");
+    assert!(refusal_count <= 2 * admission_count, "refusal_count is {refusal_count}");
 }
 
 #[tokio::test(start_paused = true)]

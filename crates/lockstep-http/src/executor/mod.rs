@@ -7,8 +7,10 @@
 //! - One worker per core is active. Between two searches it polls every ready task and, each
 //!   millisecond, the I/O driver, so requests are read, queued and refused without a context switch.
 //! - All workers share two FIFO queues, so no task waits behind one particular search.
-//! - A watchdog activates a spare worker for each one that is stalled in a slow poll.
+//! - A watchdog activates a spare worker for each one that is stalled in a slow poll, and more
+//!   while searches wait for pages of the index to be read from disk.
 
+mod paging;
 mod placement;
 
 use std::cell::Cell;
@@ -25,6 +27,7 @@ use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Handle, Runtime};
 
+use self::paging::PagingMonitor;
 use crate::HttpConfig;
 
 /// Workers beyond the search permits, for I/O and for slow handlers that take no permit.
@@ -80,8 +83,8 @@ struct State {
     /// One for each worker.
     poll_starts: Vec<Option<PollStart>>,
     polling_count: usize,
-    /// The number of stalled workers at the last tick.
-    stalled_count: usize,
+    /// The active workers beyond one per core, as of the last tick.
+    spare_count: usize,
     is_driver_taken: bool,
     /// Interrupts the worker that sleeps in the I/O driver.
     driver_waker: Option<Waker>,
@@ -135,7 +138,7 @@ impl Scheduler {
     fn wake_worker(&self, state: &mut MutexGuard<State>) {
         if let Some(waker) = state.driver_waker.take() {
             MutexGuard::unlocked(state, || waker.wake());
-        } else if state.count_active_workers() < self.core_count + state.stalled_count
+        } else if state.count_active_workers() < self.core_count + state.spare_count
             && let Some(worker_index) = state.inactive_workers.pop()
         {
             MutexGuard::unlocked(state, || self.activations[worker_index].notify_one());
@@ -147,7 +150,7 @@ impl Scheduler {
         let mut state = self.state.lock();
         loop {
             // Neither condition can deactivate the last active worker.
-            if state.count_active_workers() > self.core_count + state.stalled_count
+            if state.count_active_workers() > self.core_count + state.spare_count
                 || (state.is_driver_taken && state.count_queued_tasks() == 0)
             {
                 state.inactive_workers.push(worker_index);
@@ -223,13 +226,18 @@ impl Scheduler {
     }
 
     fn run_watchdog(&self) {
+        let mut paging_monitor = PagingMonitor::new(self.core_count);
         let mut state = self.state.lock();
         loop {
-            MutexGuard::unlocked(&mut state, || thread::sleep(WATCHDOG_INTERVAL));
+            let paging_count = MutexGuard::unlocked(&mut state, || {
+                thread::sleep(WATCHDOG_INTERVAL);
+                paging_monitor.count_spare_workers()
+            });
             state.tick += 1;
             let starts = state.poll_starts.iter().flatten();
-            state.stalled_count =
+            let stalled_count =
                 starts.filter(|start| state.tick - start.tick >= STALL_TICK_COUNT).count();
+            state.spare_count = stalled_count + paging_count;
             let has_polled_driver = std::mem::take(&mut state.has_polled_driver);
             if state.count_queued_tasks() > 0 || !(has_polled_driver || state.is_driver_taken) {
                 self.wake_worker(&mut state);

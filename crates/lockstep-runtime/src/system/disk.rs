@@ -158,6 +158,16 @@ impl DiskFile for SystemFile {
         Ok(Arc::new(map))
     }
 
+    /// `read` caches a file in units of at most the device's readahead, by default 128 KiB.
+    #[cfg(target_os = "linux")]
+    fn load_huge_pages(&self) {
+        // SAFETY: the bytes of the map are never accessed.
+        let _ = unsafe { memmap2::Mmap::map(&self.0) }.and_then(|map| {
+            map.advise(memmap2::Advice::HugePage)?;
+            map.advise(memmap2::Advice::PopulateRead)
+        });
+    }
+
     #[cfg(target_os = "linux")]
     fn map_as_scratch(&self, byte_count: usize) -> io::Result<MutableBytes> {
         // A write to a hole would raise SIGBUS on a full disk.

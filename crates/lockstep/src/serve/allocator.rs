@@ -1,12 +1,18 @@
-//! Returns freed memory to the kernel (journal/heap.md).
+//! Decides when freed memory returns to the kernel (journal/heap.md).
 //!
-//! By itself, mimalloc does that in whichever thread frees a page after the delay has passed. That
-//! is usually a search, and in an idle process it is no thread at all.
+//! By itself, mimalloc purges in whichever thread frees a page after a delay, or a large block. That
+//! is often a search, and in an idle process it is no thread at all. Under a hypervisor that takes
+//! free pages back, using purged memory again also costs seconds per gigabyte.
 
+use std::ffi::c_long;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use mimalloc::sys::mi_option_arena_purge_min_size;
+use lockstep_http::Api;
+use mimalloc::sys::{
+    mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_purge_delay,
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CHECKS_PER_PURGE: u64 = 10;
@@ -14,22 +20,85 @@ const CHECKS_PER_PURGE: u64 = 10;
 /// By these checks the log is replayed, and the threads that did so have ended.
 const STARTUP_PURGE_CHECKS: [u64; 3] = [20, 40, 150];
 
-const SLICE_KIB: std::ffi::c_long = 64;
+/// A node is busy for a minute after a second with this many searches.
+const MIN_BUSY_SEARCH_COUNT: u64 = 100;
+const BUSY_CHECK_COUNT: u64 = 600;
+/// A busy node keeps its free memory, unless less than this fraction of the heap's limit is left.
+const HEADROOM_DIVISOR: u64 = 8;
 
-/// Starts a thread that purges more often than mimalloc's own delay of 4 s. It keeps partly used
-/// huge pages, except after the start and while the heap exceeds `max_heap_bytes`.
-pub(super) fn start_purge_thread(max_heap_bytes: u64) -> io::Result<()> {
+const SLICE_KIB: c_long = 64;
+/// Exceeds every block in KiB, and every pause between two checks in milliseconds.
+const UNREACHED_OPTION_VALUE: c_long = 1 << 30;
+
+#[derive(Default)]
+struct PurgeSchedule {
+    check: u64,
+    /// At the last multiple of `CHECKS_PER_PURGE`.
+    search_count: u64,
+    last_busy_check: Option<u64>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Action {
+    /// Frees nothing, and keeps mimalloc from doing so.
+    Retain,
+    Wait,
+    Purge,
+    PurgeWithinHugePages,
+}
+
+impl PurgeSchedule {
+    fn select_action(&mut self, search_count: u64, heap_bytes: u64, max_heap_bytes: u64) -> Action {
+        self.check += 1;
+        if search_count - self.search_count >= MIN_BUSY_SEARCH_COUNT {
+            self.last_busy_check = Some(self.check);
+        }
+        let is_purge_due = self.check.is_multiple_of(CHECKS_PER_PURGE);
+        if is_purge_due {
+            self.search_count = search_count;
+        }
+        let is_busy = self.last_busy_check.is_some_and(|last| self.check < last + BUSY_CHECK_COUNT);
+        if heap_bytes > max_heap_bytes {
+            Action::PurgeWithinHugePages
+        } else if is_busy && heap_bytes <= max_heap_bytes - max_heap_bytes / HEADROOM_DIVISOR {
+            Action::Retain
+        } else if !is_busy && STARTUP_PURGE_CHECKS.contains(&self.check) {
+            Action::PurgeWithinHugePages
+        } else if is_purge_due {
+            Action::Purge
+        } else {
+            Action::Wait
+        }
+    }
+}
+
+/// Starts the thread that purges. The caller sets the result once the node serves requests.
+pub(super) fn start_purge_thread(max_heap_bytes: u64) -> io::Result<Arc<OnceLock<Arc<Api>>>> {
+    let api = Arc::new(OnceLock::<Arc<Api>>::new());
+    let result = api.clone();
     let purge_periodically = move || {
-        for check in 1.. {
+        let mut schedule = PurgeSchedule::default();
+        let immediate_kib = mimalloc::option_get(mi_option_arena_purge_immediate_size);
+        mimalloc::option_set(mi_option_purge_delay, UNREACHED_OPTION_VALUE);
+        loop {
             thread::sleep(CHECK_INTERVAL);
-            if STARTUP_PURGE_CHECKS.contains(&check) || read_heap_bytes() > Some(max_heap_bytes) {
-                purge_within_huge_pages();
-            } else if check % CHECKS_PER_PURGE == 0 {
-                mimalloc::collect(true);
+            let search_count = api.get().map_or(0, |api| api.count_admitted_searches());
+            // A heap of unknown size is never retained.
+            let heap_bytes = read_heap_bytes().unwrap_or(max_heap_bytes);
+            let action = schedule.select_action(search_count, heap_bytes, max_heap_bytes);
+            mimalloc::option_set(
+                mi_option_arena_purge_immediate_size,
+                if action == Action::Retain { UNREACHED_OPTION_VALUE } else { immediate_kib },
+            );
+            match action {
+                Action::Retain | Action::Wait => {}
+                Action::Purge => mimalloc::collect(true),
+                Action::PurgeWithinHugePages => purge_within_huge_pages(),
             }
         }
     };
-    thread::Builder::new().name("heap-purge".to_owned()).spawn(purge_periodically).map(drop)
+    thread::Builder::new().name("heap-purge".to_owned()).spawn(purge_periodically)?;
+    Ok(result)
 }
 
 /// Frees up to a third of the heap, and makes later use of that memory slower.
@@ -47,4 +116,27 @@ fn read_heap_bytes() -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let size_kib = status.split_once("RssAnon:")?.1.split_whitespace().next()?;
     Some(size_kib.parse::<u64>().ok()? << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_node_with_headroom_retains_free_memory() {
+        let (mut schedule, mut search_count) = (PurgeSchedule::default(), 0);
+        let mut select_after = |check_count, searches_per_check, heap_bytes| {
+            let select_action = |_| {
+                search_count += searches_per_check;
+                schedule.select_action(search_count, heap_bytes, 800)
+            };
+            (0..check_count).map(select_action).fold(Action::Wait, |_, action| action)
+        };
+        assert_eq!(select_after(10, 1, 100), Action::Purge);
+        assert_eq!(select_after(10, 50, 700), Action::Retain);
+        assert_eq!(select_after(10, 50, 701), Action::Purge);
+        assert_eq!(select_after(10, 50, 801), Action::PurgeWithinHugePages);
+        assert_eq!(select_after(BUSY_CHECK_COUNT - 10, 0, 100), Action::Retain);
+        assert_eq!(select_after(10, 0, 100), Action::Purge);
+    }
 }

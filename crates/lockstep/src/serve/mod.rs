@@ -42,7 +42,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         drain_timeout,
         ..
     } = options.build_config()?;
-    allocator::start_purge_thread(http.memory_budget.limit_bytes())?;
+    let purge_thread_api = allocator::start_purge_thread(http.memory_budget.limit_bytes())?;
     http.max_connections = system_limits::fit_connection_limit(http.max_connections);
     let executor = Executor::start(&http)?;
     let http_runtime = executor.get_runtime().clone();
@@ -98,6 +98,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         std::process::exit(1)
     });
     let api = Api::new(http, executor, node.clone(), engine, cluster_runtime.handle().clone())?;
+    purge_thread_api.get_or_init(|| api.clone());
     cluster_runtime.block_on(node.wait_for_startup());
     let (name, version) = (&node.config().name, env!("CARGO_PKG_VERSION"));
     tracing::info!(name, version, %http_address, %peer_address, "node started");
