@@ -57,7 +57,12 @@ struct RateBounds {
 
 impl RateBounds {
     /// Returns the rate of the next step, or `None` once the bounds are close enough.
-    fn record_step(&mut self, rate: f64, has_passed: bool, options: &CapacityOptions) -> Option<f64> {
+    fn record_step(
+        &mut self,
+        rate: f64,
+        has_passed: bool,
+        options: &CapacityOptions,
+    ) -> Option<f64> {
         *(if has_passed { &mut self.passed } else { &mut self.failed }) = Some(rate);
         match (self.passed, self.failed) {
             (Some(passed), Some(failed)) => {
@@ -81,7 +86,8 @@ async fn measure_peak_rate(
     loop {
         let report = driver.run_warmup(rate, PEAK_ROUND_DURATION).await?;
         // The last answers arrive about one latency after the round.
-        let seconds = PEAK_ROUND_DURATION.as_secs_f64() + report.get_search_quantile_ms(0.5).min(1000.0) / 1000.0;
+        let seconds = PEAK_ROUND_DURATION.as_secs_f64()
+            + report.get_search_quantile_ms(0.5).min(1000.0) / 1000.0;
         let served_rate = report.correct_count as f64 / seconds;
         wrong_answers.extend(report.wrong_answers);
         peak_rate = peak_rate.max(served_rate);
@@ -109,7 +115,8 @@ pub async fn measure_capacity(
         }
         None => {
             let rate = FIRST_PEAK_RATE_PER_CORE * core_count;
-            let peak_rate = measure_peak_rate(driver, rate, warmup_duration, &mut wrong_answers).await?;
+            let peak_rate =
+                measure_peak_rate(driver, rate, warmup_duration, &mut wrong_answers).await?;
             println!("peak throughput without updates: {:.0} per core", peak_rate / core_count);
             peak_rate * INITIAL_UTILIZATION
         }
@@ -162,7 +169,8 @@ mod tests {
 
     #[test]
     fn four_steps_resolve_a_capacity_near_the_initial_rate() {
-        let matches = CapacityOptions::augment_args(Command::new("test")).get_matches_from(["test"]);
+        let matches =
+            CapacityOptions::augment_args(Command::new("test")).get_matches_from(["test"]);
         let options = CapacityOptions::from_arg_matches(&matches).unwrap();
         for capacity in (840..1200).map(f64::from) {
             let mut bounds = RateBounds::default();
