@@ -65,6 +65,12 @@ impl Totals {
         self.size_class_counts.iter().enumerate().rev().map(take_class).sum()
     }
 
+    /// Estimates the JSON of the documents that have at least `min_bytes`, a power of two.
+    pub fn estimate_bytes_from(&self, min_bytes: u64) -> u64 {
+        let count = self.size_class_counts[min_bytes.ilog2() as usize..].iter().sum();
+        if count == 0 { 0 } else { self.estimate_largest_documents_bytes(count) }
+    }
+
     /// The sequences of the insertions in `delta` are relative to `first_sequence`.
     pub fn apply_delta(&mut self, delta: &TotalsDelta, first_sequence: u64) {
         add_product(&mut self.hash_sum, delta.hash_sum, 1);

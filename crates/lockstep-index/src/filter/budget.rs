@@ -4,6 +4,8 @@
 //! index's totals, never from its segments or caches. Each is about the time in nanoseconds that the
 //! operation takes when most documents match.
 
+use lockstep_types::WorkContext;
+
 use super::{Condition, Expression, Filter};
 use crate::IndexView;
 
@@ -12,11 +14,17 @@ const MAX_CHARGED_DOCUMENT_COUNT: u64 = 16_000_000;
 /// Looking one value up in the dictionaries of all segments.
 const LOOKUP_UNITS: u64 = 2000;
 
+/// A document of this size can repeat one word so often that its positions dominate a phrase's cost.
+const MIN_LONG_DOCUMENT_BYTES: u64 = 16 << 10;
+/// A request may have this many texts with phrases on any index.
+const MIN_PHRASE_TEXT_COUNT: u64 = 8;
+
 /// The size of an index, as far as work depends on it.
 #[derive(Clone, Copy)]
 pub struct WorkScale {
     document_count: u64,
     document_bytes: u64,
+    long_document_bytes: u64,
 }
 
 impl WorkScale {
@@ -24,7 +32,8 @@ impl WorkScale {
         let count = index.document_count();
         let document_count = count.min(MAX_CHARGED_DOCUMENT_COUNT);
         let mean_bytes = index.metadata.totals.document_bytes / count.max(1);
-        Self { document_count, document_bytes: document_count * mean_bytes }
+        let long_document_bytes = index.metadata.totals.estimate_bytes_from(MIN_LONG_DOCUMENT_BYTES);
+        Self { document_count, document_bytes: document_count * mean_bytes, long_document_bytes }
     }
 
     /// The number of documents, or that of the values if each has `value_bytes` of JSON. Few
@@ -39,8 +48,10 @@ impl WorkScale {
     }
 
     /// Matching one text, whose own budget shortens it instead of refusing it.
-    pub fn get_text_units(self) -> u64 {
-        10 * LOOKUP_UNITS + self.document_count / 8
+    pub fn get_text_units(self, has_phrase: bool) -> u64 {
+        let max_phrase_units = WorkContext::REQUEST_UNITS / (MIN_PHRASE_TEXT_COUNT + 1);
+        let phrase_units = if has_phrase { self.long_document_bytes.min(max_phrase_units) } else { 0 };
+        10 * LOOKUP_UNITS + self.document_count / 8 + phrase_units
     }
 
     /// Reading one field of every match under `distinct`.

@@ -54,6 +54,16 @@ fn fetching_documents_is_charged_by_document_size() {
 }
 
 #[test]
+fn phrases_are_charged_by_the_size_of_long_documents() {
+    let fits_query = |repetition_count, query: &str| {
+        let engine = index_values((0..10).map(|_| json!("a aa ".repeat(repetition_count))));
+        fits_budget(&engine, &json!({"q": query, "limit": 0}), 1_000_000)
+    };
+    assert!(fits_query(3000, "\"a a\"") && fits_query(50_000, "a a"));
+    assert!(!fits_query(50_000, "\"a a\""));
+}
+
+#[test]
 fn highlights_crops_and_positions_are_charged_by_text_size() {
     let engine = index_values(std::iter::once(json!("pan ".repeat(15_000))));
     for body in [
