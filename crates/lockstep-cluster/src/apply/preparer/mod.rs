@@ -7,6 +7,7 @@ mod round;
 use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use crashes::CrashCounter;
 use lockstep_payload::{PayloadError, UploadDescriptor};
@@ -25,6 +26,10 @@ use crate::replica::{
 };
 
 const MIN_LARGE_TASK_BYTES: u64 = 8 << 20;
+
+/// A replica that was late with one large task loses its lease. If it then skipped the preparation
+/// of the next one, it would be later still.
+const MAX_LEASE_AGE: Duration = Duration::from_secs(30);
 
 /// The estimated work of applying a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,8 +216,8 @@ impl Preparer {
     }
 
     /// A preparation against an older version makes the applier slower, so a backlog would feed
-    /// itself. A large task waits for as long as this replica is fresh and applying, which also
-    /// slows its sender. Any other task is left unprepared after one lease period.
+    /// itself. A large task waits for as long as this replica is applying and has recently had a
+    /// lease, which also slows its sender. Any other task is left unprepared after one lease period.
     async fn wait_for_preceding_task(&self, task_uid: TaskUid, is_large: bool) -> bool {
         let deadline = Instant::now() + self.context.config.preparation_timeout;
         loop {
@@ -220,7 +225,9 @@ impl Preparer {
                 return true;
             }
             let is_applying = self.state.get_phase() == ApplierPhase::Applying;
-            if !(is_large && is_applying && self.leases.is_fresh() && Instant::now() < deadline) {
+            let granted_at = self.leases.get_notice().granted_at;
+            let is_recent = granted_at.is_some_and(|time| self.context.get_time() < time + MAX_LEASE_AGE);
+            if !(is_large && is_applying && is_recent && Instant::now() < deadline) {
                 return false;
             }
         }

@@ -83,7 +83,8 @@ impl Preparer {
                 if pending.is_empty() {
                     return Ok(());
                 }
-                if replies.values().any(|reply| *reply == Some(PreparationReply::Prepared)) {
+                // Unless a majority has prepared the task, every later task would wait for it.
+                if has_majority(&view, |id| replies.get(id) == Some(&Some(PreparationReply::Prepared))) {
                     let minority_time =
                         MIN_MINORITY_TIME + started_at.elapsed() / MINORITY_TIME_DIVISOR;
                     deadline = deadline.min(Instant::now() + minority_time);
