@@ -23,7 +23,7 @@ On 3 million documents with 20 small tasks in between, applying took 12 ms after
 
 The cost grows with the overlap. At ten times the reference task rate, a list of 977,000 prices took 1 s to apply, after four tasks of about 100,000 prices each had been applied during its upload and preparation. Small tasks then had a p99 of 880 ms (two runs).
 
-A merge moves documents, and the rebase treats moved documents as changed. That is always correct but slow for a large merge, so a finished large merge waits for the preparations of its index. That wait first ended after 180 s, although the leader waits 300 s for a preparation, so a merge could replace the segments of a slow reindexing before its task was registered. This is one possible cause, not confirmed by a log, of a settings task that was registered after 283 s under the stress generator and then held the applier for 239 s. The wait now lasts as long as a preparation is kept, 600 s. Another possible cause remains: a merge counts as small by the mean document size of its index, and a small merge never waits.
+A merge moves documents, and the rebase treats moved documents as changed. That is always correct but slow for a large merge, so a finished large merge waits for the preparations of its index. [extreme-requests.md](extreme-requests.md) has the cases that this missed.
 
 ## Bugs
 

@@ -48,6 +48,9 @@ tail allocates over 100 MB, and a chunk that is created meanwhile keeps a whole 
 mimalloc's purging seemed to change nothing, but those runs were invalid: their saved directory had an
 outdated index format, so the log's tail was never released.
 
+With the chunks packed into blocks of 256 KiB, the keys' index in one hash table, and three purges
+within huge pages after a start, the figure is 68 MB (one run).
+
 Loading a million tasks takes 235 ms, and deleting them holds the lock for 14 ms instead of 1.3 s
 (`time_listings`, before the second change). A listing by time now decompresses a dozen chunks, and
 takes 1 ms instead of 0.1. The total of an unfiltered batch listing is counted, in 7 ms outside the lock.

@@ -85,7 +85,8 @@ fn check_facet_searchable(settings: &Settings, path: &str) -> Result<(), ApiErro
 enum ValueMatcher {
     All,
     Prefix(String),
-    Typos(Box<TypoAutomaton>),
+    /// With the length of the query in bytes.
+    Typos(Box<TypoAutomaton>, usize),
 }
 
 impl ValueMatcher {
@@ -108,7 +109,7 @@ impl ValueMatcher {
             .then(|| TypoAutomaton::new(&query, max_typos, true))
             .flatten()
         {
-            Some(automaton) => Self::Typos(Box::new(automaton)),
+            Some(automaton) => Self::Typos(Box::new(automaton), query.len()),
             None if query.is_empty() => Self::All,
             None => Self::Prefix(query),
         }
@@ -121,11 +122,27 @@ impl ValueMatcher {
                 match value.bytes().zip(prefix.bytes()).find(|(left, right)| left != right) {
                     // Folding cannot remove a difference at an ASCII byte.
                     Some((byte, _)) if byte.is_ascii_graphic() => false,
-                    _ => fold_text(value).starts_with(prefix),
+                    _ => fold_start(value, prefix.len()).starts_with(prefix),
                 }
             }
-            Self::Typos(automaton) => automaton.count_typos(&fold_text(value)).is_some(),
+            Self::Typos(automaton, query_bytes) => {
+                automaton.count_typos(&fold_start(value, *query_bytes)).is_some()
+            }
         }
+    }
+}
+
+/// Folds enough of `text` to compare its start with a query of `query_bytes`. A value can have megabytes.
+fn fold_start(text: &str, query_bytes: usize) -> Cow<'_, str> {
+    // A matching start has at most two more characters than the query, each of up to four bytes.
+    let min_bytes = 4 * (query_bytes + 16);
+    let mut length = 2 * min_bytes;
+    loop {
+        let folded = fold_text(&text[..text.floor_char_boundary(length)]);
+        if length >= text.len() || folded.len() >= min_bytes {
+            return folded;
+        }
+        length *= 2;
     }
 }
 
@@ -135,4 +152,20 @@ fn fold_text(text: &str) -> Cow<'_, str> {
         return Cow::Borrowed(text);
     }
     text.split(' ').map(normalize_text).join(" ").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_start_of_a_long_value_is_folded() {
+        for (start, expected) in
+            [("Škoda".into(), "skoda"), (format!("s{}k", "\u{30c}".repeat(999)), "sk")]
+        {
+            let value: String = start + &"é".repeat(1_000_000);
+            let folded = fold_start(&value, expected.len());
+            assert!(folded.starts_with(expected) && folded.len() < 10_000, "{}", folded.len());
+        }
+    }
 }

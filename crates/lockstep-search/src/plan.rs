@@ -50,7 +50,8 @@ impl<'a> RequestContext<'a> {
         if let Some(text) = self.texts.iter().find(|text| text.is_text_of(index, request)) {
             return Ok(text.clone());
         }
-        self.work.charge_units(WorkScale::new(index).get_text_units(request.query.contains('"')))?;
+        self.work
+            .charge_units(WorkScale::new(index).get_text_units(request.query.contains('"')))?;
         let text = Rc::new(SharedText::new(index, request, self.work)?);
         self.texts.truncate(MAX_TEXT_COUNT - 1);
         self.texts.insert(0, text.clone());

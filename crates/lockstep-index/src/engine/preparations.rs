@@ -11,7 +11,7 @@ use crate::merge::SegmentPin;
 use crate::priority::{CpuClocks, ReserveWorkers};
 use crate::update::{MIN_BULK_INPUT_BYTES, Preparation};
 
-/// A preparation that is neither applied nor discarded is dropped after this time.
+/// A preparation that is neither applied nor discarded is dropped this long after it last ran.
 const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);
 
 /// A batch waits in steps of this length for a preparation. It gives up after one step without
@@ -42,7 +42,7 @@ struct Entry {
     operation: IndexOperation,
     payload_hash: Digest,
     input_bytes: u64,
-    created_at: Instant,
+    active_at: Instant,
     slot: Arc<Slot>,
 }
 
@@ -68,12 +68,12 @@ impl PreparationCache {
     ) -> io::Result<()> {
         let mut entries = self.entries.lock();
         let position = find_entry(&entries, operation, payload_hash).unwrap_or_else(|| {
-            let (operation, created_at) = (operation.clone(), Instant::now());
+            let (operation, active_at) = (operation.clone(), Instant::now());
             entries.push(Entry {
                 operation,
                 payload_hash,
                 input_bytes,
-                created_at,
+                active_at,
                 slot: Arc::default(),
             });
             entries.len() - 1
@@ -154,7 +154,12 @@ impl PreparationCache {
     }
 
     pub fn discard_expired(&self) {
-        self.discard_entries(|entry| entry.created_at.elapsed() > PREPARATION_LIFETIME);
+        self.discard_entries(|entry| {
+            if entry.slot.preparation.is_locked() {
+                entry.active_at = Instant::now();
+            }
+            entry.active_at.elapsed() > PREPARATION_LIFETIME
+        });
     }
 
     pub fn clear(&self) {

@@ -32,7 +32,8 @@ impl WorkScale {
         let count = index.document_count();
         let document_count = count.min(MAX_CHARGED_DOCUMENT_COUNT);
         let mean_bytes = index.metadata.totals.document_bytes / count.max(1);
-        let long_document_bytes = index.metadata.totals.estimate_bytes_from(MIN_LONG_DOCUMENT_BYTES);
+        let long_document_bytes =
+            index.metadata.totals.estimate_bytes_from(MIN_LONG_DOCUMENT_BYTES);
         Self { document_count, document_bytes: document_count * mean_bytes, long_document_bytes }
     }
 
@@ -50,7 +51,8 @@ impl WorkScale {
     /// Matching one text, whose own budget shortens it instead of refusing it.
     pub fn get_text_units(self, has_phrase: bool) -> u64 {
         let max_phrase_units = WorkContext::REQUEST_UNITS / (MIN_PHRASE_TEXT_COUNT + 1);
-        let phrase_units = if has_phrase { self.long_document_bytes.min(max_phrase_units) } else { 0 };
+        let phrase_units =
+            if has_phrase { self.long_document_bytes.min(max_phrase_units) } else { 0 };
         10 * LOOKUP_UNITS + self.document_count / 8 + phrase_units
     }
 

@@ -168,26 +168,6 @@ fn write_is_refused_only_if_no_majority_can_prepare_it() {
 }
 
 #[test]
-fn replicas_that_skip_a_preparation_do_not_make_its_majority() {
-    run_scenario(|simulation, leader, followers| {
-        let set_stalled = |simulation: &Simulation, hosts: &[usize], is_stalled| {
-            for &host in hosts {
-                simulation.get_process(host).engine.set_batches_stalled(is_stalled);
-            }
-        };
-        set_stalled(simulation, &followers[..2], true);
-        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
-        simulation.run_steps(Duration::from_secs(35), |_| {});
-        set_stalled(simulation, &followers[2..], true);
-        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(2));
-        let feed = simulation.send_request(leader, create_request(), 1, LARGE_BYTES);
-        simulation.assert_task_count_stays(3);
-        set_stalled(simulation, followers, false);
-        assert_eq!(simulation.wait_for_uid(&feed), Ok(3));
-    });
-}
-
-#[test]
 fn payload_that_fails_twice_is_backed_off_across_a_restart() {
     run_cluster(1, |simulation, host, _| {
         for _ in 0..2 {

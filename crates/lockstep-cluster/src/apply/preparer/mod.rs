@@ -226,7 +226,8 @@ impl Preparer {
             }
             let is_applying = self.state.get_phase() == ApplierPhase::Applying;
             let granted_at = self.leases.get_notice().granted_at;
-            let is_recent = granted_at.is_some_and(|time| self.context.get_time() < time + MAX_LEASE_AGE);
+            let is_recent =
+                granted_at.is_some_and(|time| self.context.get_time() < time + MAX_LEASE_AGE);
             if !(is_large && is_applying && is_recent && Instant::now() < deadline) {
                 return false;
             }

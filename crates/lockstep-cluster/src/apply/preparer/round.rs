@@ -9,7 +9,6 @@ use lockstep_types::{ApiError, ErrorCode, IndexOperation, NodeId, PayloadRef};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Preparation, PreparationFailure, PreparationReply, Preparer, TaskCost};
-use crate::consensus::ClusterView;
 use crate::replica::join_member_names;
 
 /// How often the wait is reconsidered, since a dead replica's lease expires without an event.
@@ -24,10 +23,32 @@ const MINORITY_TIME_DIVISOR: u32 = 4;
 /// The replies so far. `None` stands for a member that did not answer.
 type Replies = BTreeMap<NodeId, Option<PreparationReply>>;
 
-fn has_majority(view: &ClusterView, includes: impl Fn(&NodeId) -> bool) -> bool {
-    view.voter_sets
-        .iter()
-        .all(|voters| voters.iter().filter(|id| includes(id)).count() > voters.len() / 2)
+/// What a majority of every voter set has replied.
+#[derive(Debug, PartialEq, Eq)]
+enum Majority {
+    Impossible,
+    Undecided,
+    /// Some of it has skipped the task. Registering it now would make every later task wait for it.
+    Able,
+    Prepared,
+}
+
+fn find_majority(voter_sets: &[BTreeSet<NodeId>], replies: &Replies) -> Majority {
+    use PreparationReply::{Prepared, Skipped};
+    let has_majority = |includes: fn(Option<&Option<PreparationReply>>) -> bool| {
+        voter_sets.iter().all(|voters| {
+            voters.iter().filter(|id| includes(replies.get(id))).count() > voters.len() / 2
+        })
+    };
+    if has_majority(|reply| matches!(reply, Some(Some(Prepared)))) {
+        Majority::Prepared
+    } else if has_majority(|reply| matches!(reply, Some(Some(Prepared | Skipped)))) {
+        Majority::Able
+    } else if has_majority(|reply| matches!(reply, None | Some(Some(Prepared | Skipped)))) {
+        Majority::Undecided
+    } else {
+        Majority::Impossible
+    }
 }
 
 impl Preparer {
@@ -65,30 +86,20 @@ impl Preparer {
             }));
         let mut replies = Replies::new();
         loop {
-            let is_able = |id: &NodeId| {
-                matches!(
-                    replies.get(id),
-                    Some(Some(PreparationReply::Prepared | PreparationReply::Skipped))
-                )
-            };
-            if !has_majority(&view, |id| is_able(id) || !replies.contains_key(id)) {
-                return Err(replies);
-            }
             let mut holders = self.leases.list_other_holders();
             holders.extend(self.leases.is_fresh().then_some(view.node_id));
             let pending = BTreeSet::from_iter(
                 view.members.keys().filter(|id| holders.contains(id) && !replies.contains_key(id)),
             );
-            if has_majority(&view, is_able) {
-                if pending.is_empty() {
-                    return Ok(());
-                }
-                // Unless a majority has prepared the task, every later task would wait for it.
-                if has_majority(&view, |id| replies.get(id) == Some(&Some(PreparationReply::Prepared))) {
+            match find_majority(&view.voter_sets, &replies) {
+                Majority::Impossible => return Err(replies),
+                Majority::Able | Majority::Prepared if pending.is_empty() => return Ok(()),
+                Majority::Prepared => {
                     let minority_time =
                         MIN_MINORITY_TIME + started_at.elapsed() / MINORITY_TIME_DIVISOR;
                     deadline = deadline.min(Instant::now() + minority_time);
                 }
+                Majority::Able | Majority::Undecided => {}
             }
             if Instant::now() >= deadline {
                 let (members, elapsed) = (join_member_names(&view, pending), started_at.elapsed());
@@ -130,4 +141,24 @@ fn build_refusal(failure: PreparationFailure) -> ApiError {
     let message =
         format!("The write was not registered, because too few voters can prepare it: {cause}.");
     ApiError::new(code, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::PreparationReply::{Prepared, Skipped};
+    use super::*;
+
+    #[test]
+    fn a_replica_that_skips_a_task_neither_refuses_it_nor_hastens_its_registration() {
+        for (replies, expected) in [
+            (vec![Some(Prepared)], Majority::Undecided),
+            (vec![Some(Prepared), Some(Skipped)], Majority::Able),
+            (vec![Some(Prepared), Some(Skipped), None], Majority::Able),
+            (vec![Some(Prepared), Some(Prepared)], Majority::Prepared),
+            (vec![Some(Prepared), None, None], Majority::Impossible),
+        ] {
+            let replies = Replies::from_iter((1..).zip(replies));
+            assert_eq!(find_majority(&[BTreeSet::from([1, 2, 3])], &replies), expected);
+        }
+    }
 }
