@@ -405,3 +405,27 @@ fn the_scrub_repairs_damage_that_the_page_cache_hides() {
     let disk = disk.end_process(Some(&SeededRandom::new(0)));
     assert_recovery(&disk, &positions, positions.last().copied());
 }
+
+/// Each crash is followed by many power losses, which keep different subsets of the unsynced names.
+#[test]
+fn a_checkpoint_is_never_durable_before_the_names_of_its_files() {
+    for operation_count in 0.. {
+        let disk = FaultyDisk::default();
+        let engine = open_engine(&disk);
+        engine.load_committed_state().unwrap();
+        (0..2).for_each(|uid| drop(engine.apply_batch(&create_batch(uid)).unwrap()));
+        let checkpoint = engine.create_checkpoint().unwrap().unwrap();
+        disk.disk.schedule_crash(Some(operation_count));
+        engine.commit_checkpoint(&checkpoint).unwrap();
+        if !disk.disk.has_crashed() {
+            return;
+        }
+        let image = disk.end_process(None).disk.lock_image().clone();
+        for seed in 0..64 {
+            let disk = FaultyDisk::default();
+            *disk.disk.lock_image() = image.clone();
+            disk.disk.lock_image().lose_power(&SeededRandom::new(seed));
+            open_engine(&disk).load_committed_state().unwrap();
+        }
+    }
+}

@@ -135,8 +135,10 @@ mod tests {
         use CatchUpStage::*;
         let config = ReplicaConfig::default();
         let mut tracker = CatchUpTracker::default();
+        assert!(!tracker.has_completed_round());
         let stages = [1000, 400, 300, 100, 90].map(|download_bytes| {
             tracker.complete_round(download_bytes, &config, Duration::ZERO);
+            assert!(tracker.has_completed_round());
             tracker.get_stage(Duration::ZERO)
         });
         let expected =

@@ -106,6 +106,17 @@ mod tests {
     use crate::{Engine, IndexView};
 
     #[test]
+    fn reads_take_at_least_as_long_as_the_rate_requires() {
+        let directory = tempfile::tempdir().unwrap();
+        let (files, start) = (FileStore::open_system(directory.path()).unwrap(), Instant::now());
+        let mut scrubber = Scrubber::new(files, 40 << 20);
+        scrubber.throttle_reads(1 << 19);
+        assert_eq!(scrubber.step_bytes, 1 << 19);
+        (1..8).for_each(|_| scrubber.throttle_reads(1 << 19));
+        assert!(start.elapsed() >= Duration::from_millis(100));
+    }
+
+    #[test]
     fn documents_must_match_the_digest_although_every_file_is_intact() {
         let directory = tempfile::tempdir().unwrap();
         let engine = Engine::open(directory.path(), Default::default()).unwrap();
