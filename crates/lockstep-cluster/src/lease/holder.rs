@@ -136,7 +136,9 @@ impl LeaseHolder {
         );
         let confirmation = async {
             let replies = self.context.call_members(&LogWait(log_index), timeout).await;
-            if !(is_applied && replies.values().all(|reply| *reply == Ok(true))) {
+            // A stopping node may no longer run the task that records changes of the members.
+            let is_stopping = self.state.get_progress().is_shutting_down;
+            if is_stopping || !(is_applied && replies.values().all(|reply| *reply == Ok(true))) {
                 std::future::pending().await
             }
             // A member that was just removed is not asked, and may still hold its last lease.

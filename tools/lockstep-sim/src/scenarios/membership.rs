@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::{HOST_COUNT, run_scenario};
+use lockstep_tasks::{ApiKey, ApiKeyChange};
+
+use super::*;
 
 #[test]
 fn cluster_version_rises_only_when_every_member_supports_it() {
@@ -21,5 +23,26 @@ fn cluster_version_rises_only_when_every_member_supports_it() {
         simulation.run_steps(Duration::from_secs(2), |simulation| {
             assert!(simulation.hosts[0].get_node().is_none(), "the older release has started");
         });
+    });
+}
+
+/// Seed 1533 of an earlier release: the node had missed the removal of a lease holder.
+#[test]
+fn key_change_on_a_stopping_node_outlasts_every_lease() {
+    run_scenario(|simulation, _, followers| {
+        simulation.run_for_millis(3000);
+        let mut time_key_creation = |uid: &str, is_stopping| {
+            let (key, started_at) =
+                (ApiKey { uid: uid.into(), ..ApiKey::default() }, simulation.now);
+            let result = simulation.call_node(followers[0], |node| async move {
+                if is_stopping {
+                    node.begin_shutdown().await;
+                }
+                node.update_api_key(ApiKeyChange::Create(key.into()), None).await
+            });
+            result.map(|_| simulation.now - started_at).unwrap()
+        };
+        assert!(time_key_creation("first", false) < WRITE_DURATION);
+        assert!(time_key_creation("second", true) > LEASE_DURATION);
     });
 }
