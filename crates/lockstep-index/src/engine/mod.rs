@@ -299,7 +299,9 @@ impl IndexEngine for Engine {
         let read =
             || read_write_set(&*self.components.publisher.get_version()?, operation, payload);
         let is_small = get_payload_size(payload) < MIN_PARALLEL_PAYLOAD_BYTES;
-        catch_failures(|| Ok(if is_small { read() } else { self.foreground_pool.install(read) }))
+        // A bulk payload takes a second of every core, which must not delay searches.
+        let pool = &self.components.preparer.nice_pool;
+        catch_failures(|| Ok(if is_small { read() } else { pool.install(read) }))
     }
 
     fn discard_preparation(&self, payload_hash: Digest) {

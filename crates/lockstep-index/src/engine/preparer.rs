@@ -49,8 +49,8 @@ pub(super) struct Preparer {
     oversized_merge_lock: Arc<RwLock<()>>,
     memory_budget: MemoryBudget,
     thread_count: usize,
-    /// Runs small preparations and all rebases, which must outpace the batches.
-    nice_pool: ThreadPool,
+    /// Runs small preparations, reads of write sets, and all rebases, which must outpace the batches.
+    pub nice_pool: ThreadPool,
     nice_pool_clocks: CpuClocks,
     bulk_preparation_lock: Mutex<()>,
     /// One is held by each preparation of a smaller payload that runs on a background pool.

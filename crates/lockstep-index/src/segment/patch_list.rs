@@ -1,11 +1,12 @@
 //! The patches that one update adds to a segment.
 
+use std::convert::Infallible;
 use std::ops::Range;
 
 use lockstep_codec::encoding::prefetch_range;
 
 use super::Patch;
-use crate::parallel::sort_by_unique_key;
+use crate::parallel::{map_in_parallel, sort_by_unique_key};
 
 /// In patches.
 const PREFETCH_DISTANCE: usize = 16;
@@ -53,14 +54,9 @@ impl PatchList for Vec<Patch<'_>> {
     }
 }
 
-/// The location of a patch in a [`PatchBuffer`]. A price list has millions.
-#[derive(Clone, Copy)]
-struct PatchEntry {
-    ordinal: u32,
-    buffer_index: u32,
-    json_start: u32,
-    json_end: u32,
-}
+/// The ordinal of a patch, the index of its [`PatchBuffer`], and the start and end of its JSON in
+/// that. A price list has millions.
+type PatchEntry = [u32; 4];
 
 /// The patches that one thread has written, in any order.
 #[derive(Default)]
@@ -81,7 +77,7 @@ impl PatchBuffer {
         let json_start = self.text.len() as u32;
         self.text.push_str(json);
         let json_end = u32::try_from(self.text.len()).expect("a buffer is below 4 GiB");
-        self.entries.push(PatchEntry { ordinal, buffer_index: 0, json_start, json_end });
+        self.entries.push([ordinal, 0, json_start, json_end]);
         if !versions.is_empty() {
             self.versions.extend_from_slice(versions);
             self.version_ends.push((json_start, self.versions.len() as u32));
@@ -114,12 +110,20 @@ pub(crate) struct SortedPatches {
 impl SortedPatches {
     /// No two patches of `buffers` have the same ordinal.
     pub fn new(mut buffers: Vec<PatchBuffer>) -> Self {
-        let mut entries = Vec::with_capacity(buffers.iter().map(PatchBuffer::get_length).sum());
-        for (buffer, buffer_index) in buffers.iter_mut().zip(0..) {
-            let own_entries = std::mem::take(&mut buffer.entries).into_iter();
-            entries.extend(own_entries.map(|entry| PatchEntry { buffer_index, ..entry }));
-        }
-        sort_by_unique_key(&mut entries, |entry| entry.ordinal);
+        // Touching fresh pages takes most of the time, so the copy runs on all threads.
+        let mut entries = vec![[0; 4]; buffers.iter().map(PatchBuffer::get_length).sum()];
+        let mut rest = &mut entries[..];
+        let copies = buffers.iter_mut().zip(0..).map(|(buffer, buffer_index)| {
+            let targets = rest.split_off_mut(..buffer.get_length()).expect("the lengths add up");
+            (std::mem::take(&mut buffer.entries), buffer_index, targets)
+        });
+        let Ok(_) = map_in_parallel(copies.collect(), |(sources, buffer_index, targets)| {
+            for (target, [ordinal, _, json_start, json_end]) in targets.iter_mut().zip(sources) {
+                *target = [ordinal, buffer_index, json_start, json_end];
+            }
+            Ok::<_, Infallible>(())
+        });
+        sort_by_unique_key(&mut entries, |&[ordinal, ..]| ordinal);
         Self { buffers, entries }
     }
 }
@@ -135,7 +139,7 @@ impl PatchList for SortedPatches {
 
     #[inline]
     fn get_patch(&self, index: usize) -> Patch<'_> {
-        let PatchEntry { ordinal, buffer_index, json_start, json_end } = self.entries[index];
+        let [ordinal, buffer_index, json_start, json_end] = self.entries[index];
         let buffer = &self.buffers[buffer_index as usize];
         let json = &buffer.text[json_start as usize..json_end as usize];
         Patch { ordinal, json, versions: buffer.find_versions(json_start) }
@@ -143,7 +147,7 @@ impl PatchList for SortedPatches {
 
     #[inline]
     fn prefetch_json(&self, index: usize) {
-        let PatchEntry { buffer_index, json_start, json_end, .. } = self.entries[index];
+        let [_, buffer_index, json_start, json_end] = self.entries[index];
         let text = self.buffers[buffer_index as usize].text.as_bytes();
         prefetch_range(text, json_start as usize, (json_end - json_start).min(64) as usize);
     }

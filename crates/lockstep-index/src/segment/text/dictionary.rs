@@ -61,18 +61,16 @@ pub(super) struct Node {
     pub end: Offsets,
 }
 
-/// Appends a bucket of at most 255 terms, given as suffix and end offsets. Returns its pointer.
+/// Appends a bucket of at most 255 terms, each given as the length that it shares with the
+/// previous one, its other bytes and its end offsets. Returns its pointer.
 pub(super) fn write_bucket<'a>(
     output: &mut Vec<u8>,
     mut start: Offsets,
-    terms: impl ExactSizeIterator<Item = (&'a [u8], Offsets)>,
+    terms: impl ExactSizeIterator<Item = (usize, &'a [u8], Offsets)>,
 ) -> u32 {
     let pointer = output.len() as u32 | BUCKET_FLAG;
     output.push(terms.len() as u8);
-    let mut previous: &[u8] = &[];
-    for (term, end) in terms {
-        let shared = count_shared_bytes(previous, term);
-        let suffix = &term[shared..];
+    for (shared, suffix, end) in terms {
         let (inline_count, list_count) = (end.inline - start.inline, end.list - start.list);
         let flag = if (inline_count, list_count) == (1, 0) { SINGLE_OCCURRENCE_FLAG } else { 0 };
         output.push(
@@ -90,7 +88,7 @@ pub(super) fn write_bucket<'a>(
                 write_varint(output, list_count);
             }
         }
-        (previous, start) = (term, end);
+        start = end;
     }
     pointer
 }
@@ -129,7 +127,7 @@ pub(super) fn write_branch(
 }
 
 #[inline]
-fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+pub(super) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }
 

@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::io::{self, Write};
 
 use super::dictionary::{NO_COVER, Node, Offsets, PostingsRange, TermIterator};
+use super::encoding::prefetch_line;
 use super::field_groups::{FieldGroup, FieldGroups};
 use super::section::{
     SectionTables, Shard, WINDOW_HEAP_BYTES, get_namespace, group_windows, write_section,
@@ -120,6 +121,9 @@ impl Cursor<'_> {
             self.inline.clear();
             self.inline_start = start.inline;
             self.input.reader.read_inline_positions(batch, &mut self.inline);
+            for occurrence in &self.inline {
+                prefetch_line(self.input.ordinal_map, occurrence.ordinal as usize);
+            }
             for occurrence in &mut self.inline {
                 occurrence.ordinal = self.input.ordinal_map[occurrence.ordinal as usize];
                 occurrence.field = self.field_map[occurrence.field as usize];

@@ -95,9 +95,9 @@ impl ShardPostings {
         }
     }
 
-    /// `occurrences` is sorted by ordinal. Returns the end of the term's postings.
+    /// `occurrences` is sorted by ordinal.
     #[inline]
-    pub fn write_term(&mut self, occurrences: &[Occurrence]) -> Offsets {
+    pub fn write_term(&mut self, occurrences: &[Occurrence]) {
         if occurrences.len() < MIN_LIST_LENGTH {
             occurrences.iter().for_each(|&occurrence| self.write_inline(occurrence));
         } else {
@@ -106,7 +106,6 @@ impl ShardPostings {
             groups.drain_groups(|groups| self.write_groups(groups));
             self.groups = groups;
         }
-        self.get_end()
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Occurrence;
-use super::dictionary::{NO_COVER, Node, Offsets, write_branch, write_bucket};
+use super::dictionary::{NO_COVER, Node, Offsets, count_shared_bytes, write_branch, write_bucket};
 use super::encoding::append_short_bytes;
 use super::field_groups::FieldGroups;
 use super::section::{SectionTables, Shard, get_namespace};
@@ -32,6 +32,8 @@ pub(super) struct ShardWriter {
     term_bytes: Vec<u8>,
     /// Starts with a sentinel, so that term `n` spans from `terms[n]` to `terms[n + 1]`.
     terms: Vec<Term>,
+    /// For each term, the length of the prefix that it shares with the previous one.
+    shared_lengths: Vec<u8>,
     postings: ShardPostings,
     dictionary: Vec<u8>,
 }
@@ -45,6 +47,7 @@ impl ShardWriter {
                 .max(MIN_COVER_COST),
             term_bytes: Vec::new(),
             terms: vec![Term { text_end: 0, end: Offsets::default() }],
+            shared_lengths: Vec::new(),
             postings: ShardPostings::new(tables, namespace == Namespace::Words),
             dictionary: Vec::new(),
         }
@@ -54,16 +57,23 @@ impl ShardWriter {
     #[inline]
     pub fn add_term(&mut self, suffix: &[u8], occurrences: &[Occurrence]) {
         if !occurrences.is_empty() {
-            append_short_bytes(&mut self.term_bytes, suffix);
-            let end = self.postings.write_term(occurrences);
-            self.terms.push(Term { text_end: self.term_bytes.len(), end });
+            self.postings.write_term(occurrences);
+            self.push_term(suffix);
         }
     }
 
     /// Like [`Self::add_term`], for at least `MIN_LIST_LENGTH` occurrences. Empties `groups`.
     pub fn add_frequent_term(&mut self, suffix: &[u8], groups: &mut FieldGroups) {
-        self.term_bytes.extend_from_slice(suffix);
         groups.drain_groups(|groups| self.postings.write_groups(groups));
+        self.push_term(suffix);
+    }
+
+    /// Records the term whose postings were written last.
+    #[inline]
+    fn push_term(&mut self, suffix: &[u8]) {
+        let previous = &self.term_bytes[self.terms[self.terms.len().saturating_sub(2)].text_end..];
+        self.shared_lengths.push(count_shared_bytes(previous, suffix) as u8);
+        append_short_bytes(&mut self.term_bytes, suffix);
         self.terms.push(Term { text_end: self.term_bytes.len(), end: self.postings.get_end() });
     }
 
@@ -105,8 +115,13 @@ impl ShardWriter {
             );
         let max_bucket_terms = if is_word { MAX_WORD_BUCKET_TERMS } else { MAX_OTHER_BUCKET_TERMS };
         if terms.len() <= max_bucket_terms && !needs_cover {
-            let entries = self.terms[terms.start..=terms.end].windows(2).map(|pair| {
-                (&self.term_bytes[pair[0].text_end + depth..pair[1].text_end], pair[1].end)
+            let shared_lengths = self.shared_lengths[terms.clone()].iter();
+            let pairs = self.terms[terms.start..=terms.end].windows(2).zip(shared_lengths);
+            // The first term shares at most `depth` bytes with one outside the node.
+            let entries = pairs.map(|(pair, &shared)| {
+                let start = pair[0].text_end + usize::from(shared).max(depth);
+                let suffix = &self.term_bytes[start..pair[1].text_end];
+                (usize::from(shared).saturating_sub(depth), suffix, pair[1].end)
             });
             return (
                 Node { pointer: write_bucket(&mut self.dictionary, start, entries), start, end },
@@ -121,8 +136,8 @@ impl ShardWriter {
         let mut dominant_child = None;
         while first < terms.end {
             let label = self.term_bytes[self.terms[first].text_end + depth];
-            let count = self.terms[first..terms.end]
-                .partition_point(|previous| self.term_bytes[previous.text_end + depth] == label);
+            let others = &self.shared_lengths[first + 1..terms.end];
+            let count = 1 + memchr::memchr(depth as u8, others).unwrap_or(others.len());
             let (child, cover) = self.write_node(first..first + count, depth + 1);
             if cover != NO_COVER
                 && self.postings.get_expansion_cost(child.start, child.end) * 4 > cost * 3

@@ -1,6 +1,7 @@
 //! The pages of the row table that updates have changed, and reading rows through them.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use super::lane::{EXCEPTION, LaneCoding};
 use super::{Lane, MAX_WORD_COUNT, PAGE_LENGTH};
 use crate::columns::layout::{FIRST_VALUE_CODE, MISSING_CODE};
 use crate::columns::{BATCH_SIZE, Column, ColumnKind, Columns};
+use crate::parallel::map_in_parallel;
 use crate::{SegmentView, get_top_level_name};
 
 /// A row starts loading this many rows before it is read.
@@ -69,11 +71,16 @@ impl RowChanges {
     ) {
         self.stamp = stamp;
         self.logs.resize_with(base.rows.lanes.len(), Arc::default);
-        for (index, layout) in base.rows.lanes.iter().enumerate() {
-            let Some(ordinals) = ordinals.get(get_top_level_name(&layout.path)) else { continue };
+        let changed_lanes = base.rows.lanes.iter().enumerate().filter_map(|(index, layout)| {
+            Some((index, &layout.path, ordinals.get(get_top_level_name(&layout.path))?))
+        });
+        let Ok(encoded) = map_in_parallel(changed_lanes.collect(), |(index, path, ordinals)| {
             let lane = Lane::new(base, index);
-            let updated = update.get_table().find_column(ColumnKind::Values, &layout.path);
+            let updated = update.get_table().find_column(ColumnKind::Values, path);
             let codes = encode_rows(lane, &lane.get_column(), updated, ordinals);
+            Ok::<_, Infallible>((index, lane, ordinals, codes))
+        });
+        for (index, lane, ordinals, codes) in encoded {
             self.inexact_lanes |= u32::from(codes.iter().any(|code| code % 2 == 0)) << index;
             self.exception_lanes |= u32::from(codes.contains(&(EXCEPTION as u16))) << index;
             self.write_lane(base, lane, ordinals, &codes);

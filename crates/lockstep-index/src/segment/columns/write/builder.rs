@@ -21,8 +21,8 @@ const PATH_BYTES: usize = 500;
 const VALUE_BYTES: usize = 160;
 const ENTRY_BYTES: usize = 24;
 
-/// Bounds the cache of a column whose integers are sparse.
-const MAX_CACHED_INTEGERS_PER_ENTRY: usize = 8;
+/// Bounds the cache of a column whose numbers are sparse.
+const MAX_CACHED_CODES_PER_ENTRY: usize = 8;
 
 /// Accumulates the values of filterable, sortable and distinct fields.
 pub(crate) struct ColumnsBuilder<'a> {
@@ -60,8 +60,8 @@ struct PathTargets {
 #[derive(Default)]
 struct ColumnBuilder {
     number_codes: HashMap<Number, u32>,
-    /// A cache of `number_codes` by the value of a small integer, in which zero is no entry.
-    integer_codes: Vec<u32>,
+    /// A cache of `number_codes` by [`compute_cache_index`], in which zero is no entry.
+    cached_codes: Vec<u32>,
     string_codes: HashMap<CompactString, u32>,
     /// Pairs of an ordinal and a code.
     entries: Vec<(u32, u32)>,
@@ -287,10 +287,10 @@ impl ColumnBuilder {
     ) -> u32 {
         match value {
             FlatValue::Number(digits) => {
-                let integer = parse_small_integer(digits).unwrap_or(usize::MAX);
-                match self.integer_codes.get(integer) {
+                let index = compute_cache_index(digits).unwrap_or(usize::MAX);
+                match self.cached_codes.get(index) {
                     Some(&code @ 1..) => code,
-                    _ => self.intern_number(context, digits, integer),
+                    _ => self.intern_number(context, digits, index),
                 }
             }
             FlatValue::Bool(value) => {
@@ -307,8 +307,8 @@ impl ColumnBuilder {
         }
     }
 
-    /// `integer` is the index of `digits` in `integer_codes`, which may be out of bounds.
-    fn intern_number(&mut self, context: &mut BuildContext, digits: &str, integer: usize) -> u32 {
+    /// `index` is that of `digits` in `cached_codes`, which may be out of bounds.
+    fn intern_number(&mut self, context: &mut BuildContext, digits: &str, index: usize) -> u32 {
         let (Some(number), next_code) = (Number::parse(digits), self.get_code_count()) else {
             return OTHER_CODE;
         };
@@ -316,11 +316,11 @@ impl ColumnBuilder {
             context.heap_bytes += VALUE_BYTES;
             next_code
         });
-        if integer < self.entries.len() * MAX_CACHED_INTEGERS_PER_ENTRY {
-            let added_count = (integer + 1).saturating_sub(self.integer_codes.len());
+        if index < self.entries.len() * MAX_CACHED_CODES_PER_ENTRY {
+            let added_count = (index + 1).saturating_sub(self.cached_codes.len());
             context.heap_bytes += added_count * size_of::<u32>();
-            self.integer_codes.resize(self.integer_codes.len() + added_count, 0);
-            self.integer_codes[integer] = code;
+            self.cached_codes.resize(self.cached_codes.len() + added_count, 0);
+            self.cached_codes[index] = code;
         }
         code
     }
@@ -349,13 +349,21 @@ impl ColumnBuilder {
     }
 }
 
-/// Returns the value of a JSON number that consists of at most six digits.
+/// For a short JSON number with no decimals or with two, returns a small integer that determines it.
 #[inline]
-fn parse_small_integer(digits: &str) -> Option<usize> {
-    let append_digit = |value: usize, byte: u8| {
-        byte.is_ascii_digit().then(|| value * 10 + usize::from(byte - b'0'))
+fn compute_cache_index(digits: &str) -> Option<usize> {
+    let parse_digits = |initial: usize, digits: &[u8]| {
+        digits.iter().try_fold(initial, |value, byte| {
+            byte.is_ascii_digit().then(|| value * 10 + usize::from(byte - b'0'))
+        })
     };
-    (digits.len() <= 6).then(|| digits.bytes().try_fold(0, append_digit))?
+    match digits.as_bytes() {
+        bytes if bytes.len() > 7 => None,
+        [integer @ .., b'.', tenths, hundredths] => {
+            Some(parse_digits(parse_digits(0, integer)?, &[*tenths, *hundredths])? * 2 + 1)
+        }
+        integer => Some(parse_digits(0, integer)? * 2),
+    }
 }
 
 struct BuiltColumn<'a> {

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::large_documents::LargeDocumentPermit;
+use super::merge::write_layer_in_parallel;
 use super::{ColumnsBuilder, MergeInput, OrdinalTranslation, write_merged_section};
 use crate::columns::Columns;
+use crate::columns::layout::ColumnKind;
 use crate::parallel::{map_in_parallel, split_range};
 use crate::storage::{FileStore, SpilledFile, spill_bytes};
 use crate::{FlatDocument, Settings};
@@ -18,6 +20,9 @@ const MAX_TASK_LENGTH: u32 = 1 << 19;
 const MAX_BUILDER_BYTES: usize = 48 << 20;
 /// Further chunks are files.
 const MAX_HEAP_CHUNK_BYTES: usize = 192 << 20;
+
+/// The columns of an overlay layer are encoded at the same time if it has at most this many.
+const MAX_PARALLEL_COLUMN_COUNT: u32 = 4;
 
 struct Chunk {
     first_ordinal: u32,
@@ -109,7 +114,15 @@ impl ChunkWriter<'_> {
             }));
             let document_count = input_count.checked_sub(1).map_or(0, |last| get_ordinal(last) + 1);
             let settings = Some(settings).filter(|_| is_segment);
-            write_merged_section(sink, files, &inputs, document_count, settings)?;
+            let is_narrow = |chunk: &Chunk| {
+                let column_count = chunk.columns.get_table().count_columns(ColumnKind::Values);
+                chunk.file.is_none() && column_count <= MAX_PARALLEL_COLUMN_COUNT
+            };
+            if !is_segment && chunks.clone().all(is_narrow) {
+                write_layer_in_parallel(sink, files, &inputs, document_count)?;
+            } else {
+                write_merged_section(sink, files, &inputs, document_count, settings)?;
+            }
             chunks.flat_map(|chunk| &chunk.file).try_for_each(|file| file.verify_content())?;
         }
         Ok(tasks.into_iter().map(|(result, ..)| result).collect())

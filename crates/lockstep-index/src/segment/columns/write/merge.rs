@@ -14,8 +14,11 @@ use crate::columns::layer::Layer;
 use crate::columns::layout::{ColumnKind, FIRST_VALUE_CODE, SectionLayout, TableLayout};
 use crate::columns::rows::RowTableBuilder;
 use crate::columns::{Column, ColumnOverlay, ColumnValue, Table};
+use crate::parallel::map_in_parallel;
 use crate::storage::FileStore;
 use crate::{Settings, get_top_level_name};
+
+const COPY_CHUNK_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 pub(in crate::segment::columns) enum OrdinalTranslation<'a> {
@@ -109,6 +112,58 @@ fn merge_tables(
     Ok(TableLayout { document_count, directories })
 }
 
+/// Iterates over the columns of `inputs` in the order of their paths.
+fn iterate_columns<'a>(
+    inputs: &[MergeInput<'a>],
+    kind: ColumnKind,
+) -> impl Iterator<Item = (&'a str, MergedColumn<'a>)> {
+    let paths = inputs.iter().enumerate().map(move |(position, input)| {
+        input.iterate_paths(kind).map(move |(index, path)| (path, position, index))
+    });
+    paths.kmerge().peekable().batching(move |paths| {
+        let (path, mut source) = (paths.peek()?.0, MergedColumn::default());
+        while let Some((_, position, index)) = paths.next_if(|&(other, ..)| other == path) {
+            let input = inputs[position];
+            let column = input.table.get_column(kind, index);
+            let code_offset = source.value_count;
+            source.value_count += column.get_code_count() - FIRST_VALUE_CODE;
+            let (translation, newer) = (input.translation, input.list_newer_layers(path));
+            source.parts.push(ColumnPart { column, translation, newer, code_offset });
+        }
+        Some((path, source))
+    })
+}
+
+/// Like [`write_merged_section`] for an overlay layer with few columns, such as a price list's.
+/// Encodes the columns at the same time, and so holds all of them in memory.
+pub(super) fn write_layer_in_parallel(
+    sink: &mut dyn Write,
+    files: &FileStore,
+    inputs: &[MergeInput<'_>],
+    document_count: u32,
+) -> io::Result<()> {
+    let encode_to_memory = |(path, source)| {
+        let mut bytes = Vec::new();
+        let mut output = Output::new(&mut bytes, Some(files));
+        let encoded = encode_column(&mut output, &source, document_count, None);
+        output.flush()?;
+        io::Result::Ok(encoded.map(|encoded| (path, bytes, encoded.layout)))
+    };
+    let sources = iterate_columns(inputs, ColumnKind::Values).collect();
+    let (mut output, mut offsets) = (Output::new(sink, Some(files)), Vec::new());
+    for (path, bytes, layout) in map_in_parallel(sources, encode_to_memory)?.into_iter().flatten() {
+        let (start, ()) = output.write_column(|output| {
+            bytes.chunks(COPY_CHUNK_BYTES).for_each(|chunk| output.append_bytes(chunk))
+        });
+        offsets.push(output.write_record(path, start, &layout));
+    }
+    let (elements, count) =
+        merge_columns(&mut output, inputs, ColumnKind::Elements, document_count, None)?;
+    let directories = [&offsets[..], &elements[..count]].map(|list| output.write_slice(list));
+    let rows = RowTableBuilder::new(None).write(&mut output);
+    output.finish(&SectionLayout { table: TableLayout { document_count, directories }, rows })
+}
+
 /// Returns an array that starts with the offsets of the records, and their number.
 fn merge_columns(
     output: &mut Output,
@@ -119,19 +174,7 @@ fn merge_columns(
 ) -> io::Result<(super::Scratch<u64>, usize)> {
     let max_count = inputs.iter().map(|input| input.table.count_columns(kind) as usize).sum();
     let (mut offsets, mut count) = (output.create_scratch(max_count), 0);
-    let paths = inputs.iter().enumerate().map(|(position, input)| {
-        input.iterate_paths(kind).map(move |(index, path)| (path, position, index))
-    });
-    for (path, group) in &paths.kmerge().chunk_by(|&(path, ..)| path) {
-        let mut source = MergedColumn { parts: Vec::new(), value_count: 0 };
-        for (_, position, index) in group {
-            let input = inputs[position];
-            let column = input.table.get_column(kind, index);
-            let code_offset = source.value_count;
-            source.value_count += column.get_code_count() - FIRST_VALUE_CODE;
-            let (translation, newer) = (input.translation, input.list_newer_layers(path));
-            source.parts.push(ColumnPart { column, translation, newer, code_offset });
-        }
+    for (path, source) in iterate_columns(inputs, kind) {
         let rows = rows.as_deref_mut().map(|rows| (rows, path));
         let Some(mut encoded) = encode_column(output, &source, document_count, rows) else {
             continue;
@@ -153,6 +196,7 @@ fn merge_columns(
 }
 
 /// The columns of one path. Source codes number the values of one part after those of another.
+#[derive(Default)]
 struct MergedColumn<'a> {
     parts: Vec<ColumnPart<'a>>,
     value_count: u32,

@@ -152,6 +152,10 @@ impl<'a> Output<'a> {
         let offset = self.get_offset() as u64;
         self.append_value(layout);
         self.append_bytes(&offset.to_le_bytes());
+        self.flush()
+    }
+
+    pub fn flush(mut self) -> io::Result<()> {
         self.flush_buffer(0);
         self.take_error()
     }
