@@ -47,7 +47,7 @@ pub(crate) fn rank_distinct<'a>(
 ) -> Result<QueryResult<'a>, ApiError> {
     plan.work.charge_units(WorkScale::new(plan.index).get_distinct_units())?;
     let (count, needs_total) =
-        (scope.hit_range.end, scope.needs_exact_total || scope.facet_paths.is_some());
+        (scope.hit_range.end, scope.needs_exact_total || scope.facets.is_some());
     let mut capacity = count.saturating_mul(ROUND_GROWTH);
     let mut result = plan.rank_documents(0..capacity, needs_total)?;
     let mut groups = Groups::new(plan.index, path, plan.work);

@@ -12,7 +12,7 @@ use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::json;
 
 use crate::FacetSearchRequest;
-use crate::facets::FacetCounter;
+use crate::facets::{FacetCounter, FacetRequest};
 use crate::json::{write_member, write_processing_time};
 use crate::plan::{QueryScope, RequestContext};
 use crate::search::{get_distinct_path, run_query};
@@ -30,14 +30,12 @@ pub fn execute_facet_search(
     let (settings, path) = (index.settings(), request.facet_name.as_str());
     check_facet_searchable(settings, path)?;
     work.charge_units(WorkScale::new(index).get_field_units())?;
-    let (search, paths) = (&request.search, [path]);
+    let search = &request.search;
+    let mut facets = [FacetRequest::new(index, path, search.facet_order, None)];
+    facets[0].is_searched = true;
     let distinct = get_distinct_path(index, search, None);
-    let scope = QueryScope {
-        hit_range: 0..0,
-        needs_exact_total: false,
-        facet_paths: Some(&paths),
-        distinct,
-    };
+    let scope =
+        QueryScope { hit_range: 0..0, needs_exact_total: false, facets: Some(&facets), distinct };
     let result = run_query(&mut RequestContext::new(work), (index, index_uid), search, &scope)?;
 
     let matcher = &ValueMatcher::new(
@@ -47,11 +45,8 @@ pub fn execute_facet_search(
     );
     let counter =
         FacetCounter::new(index, &result.matches, (search.filter.as_ref(), distinct), work);
-    let order = search.facet_order.unwrap_or_else(|| settings.faceting.get_order(path));
-    let selection = (order, settings.faceting.max_values_per_facet);
     let accept = |text: &str| !text.is_empty() && matcher.matches_value(text);
-    counter.prepare_facets(vec![(path, None)]);
-    let values = counter.count_facet(path, selection, Some(&accept))?.values;
+    let values = counter.count_facet(facets[0], Some(&accept))?.values;
     let hits: Vec<_> = values
         .iter()
         .map(|entry| json!({"value": entry.value.original, "count": entry.count}))

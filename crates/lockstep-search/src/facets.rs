@@ -32,6 +32,52 @@ pub(crate) struct Facet<'a> {
     bounds: Option<(Number, Number)>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct FacetRequest<'a> {
+    pub path: &'a str,
+    order: FacetOrder,
+    limit: usize,
+    /// Whether only some values are accepted, as in a facet search.
+    pub is_searched: bool,
+}
+
+impl<'a> FacetRequest<'a> {
+    /// With `merged_limit`, asks for the values that [`Facets::merge`] needs for exact counts.
+    /// `order` overrides the index's setting.
+    pub fn new(
+        index: &IndexView,
+        path: &'a str,
+        order: Option<FacetOrder>,
+        merged_limit: Option<usize>,
+    ) -> Self {
+        let faceting = &index.settings().faceting;
+        let order = order.unwrap_or_else(|| faceting.get_order(path));
+        let limit = match merged_limit {
+            // A value that is rare in each index may be among the most frequent of all.
+            Some(_) if order != FacetOrder::Alpha => usize::MAX,
+            limit => limit.unwrap_or(faceting.max_values_per_facet),
+        };
+        Self { path, order, limit, is_searched: false }
+    }
+
+    /// The number of first values in ascending order that decide the facet, unless all do.
+    fn get_value_limit(self) -> Option<usize> {
+        (self.order == FacetOrder::Alpha && !self.is_searched).then_some(self.limit)
+    }
+}
+
+/// Returns the path and the value limit of those `facets` that count whole documents.
+pub(crate) fn list_prepared_facets<'a>(
+    facets: &[FacetRequest<'a>],
+    filter: Option<&Filter>,
+    distinct: Option<&str>,
+) -> Vec<(&'a str, Option<usize>)> {
+    let has_elements = filter.is_some_and(Filter::has_element_condition);
+    let facets =
+        facets.iter().filter(|it| distinct.is_none() && !(has_elements && it.path.contains('.')));
+    facets.map(|facet| (facet.path, facet.get_value_limit())).collect()
+}
+
 /// The ordinals of a segment's matches, and their groups.
 type SegmentGroups = (Vec<u32>, Vec<u32>);
 
@@ -57,21 +103,14 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         Self { index, matches, filter, distinct, work, groups: OnceCell::new() }
     }
 
-    /// Announces the facets that will be counted, each with the result of [`get_value_limit`].
-    pub fn prepare_facets(&self, mut facets: Vec<(&str, Option<usize>)>) {
-        let has_elements = self.filter.is_some_and(Filter::has_element_condition);
-        facets.retain(|(path, _)| self.distinct.is_none() && !(has_elements && path.contains('.')));
-        self.matches.iter().for_each(|matches| matches.prepare_facets(&facets));
-    }
-
     /// Returns the first `limit` values in `order` whose normalized text is accepted, and the
     /// numeric bounds of all values.
     pub fn count_facet(
         &self,
-        path: &str,
-        (order, limit): (FacetOrder, usize),
+        request: FacetRequest<'_>,
         accept: Option<&dyn Fn(&str) -> bool>,
     ) -> Result<Facet<'a>, ApiError> {
+        let FacetRequest { path, order, limit, .. } = request;
         self.work.check_cancellation()?;
         if let Some(distinct) = self.distinct {
             let mut counts = self.count_groups(path, distinct)?;
@@ -87,7 +126,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
                 bounds,
             });
         }
-        let value_limit = get_value_limit((order, limit)).filter(|_| accept.is_none());
+        let value_limit = request.get_value_limit();
         let mut counts = FacetCounts::default();
         for (segment, matches) in self.index.segments().iter().zip(self.matches) {
             if matches.count_documents() > 0 {
@@ -137,11 +176,6 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
             counts.map(|(value, groups)| ValueCount { value, count: groups.cardinality() });
         Ok(counts.sorted_unstable_by_key(|entry| entry.value).collect())
     }
-}
-
-/// The number of first values in ascending order that decide a facet, unless all do.
-fn get_value_limit((order, limit): (FacetOrder, usize)) -> Option<usize> {
-    (order == FacetOrder::Alpha).then_some(limit)
 }
 
 /// Sums the counts of equal values of an ascending sequence, and returns the first `limit` in
@@ -200,30 +234,12 @@ fn unite_bounds(bounds: impl Iterator<Item = (Number, Number)>) -> Option<(Numbe
 }
 
 impl<'a> Facets<'a> {
-    /// With `merged_limit`, keeps the values that [`Self::merge`] needs for exact counts.
-    /// `order` overrides the index's setting.
     pub fn compute(
         counter: &FacetCounter<'a, '_>,
-        paths: &[&'a str],
-        order: Option<FacetOrder>,
-        merged_limit: Option<usize>,
+        facets: &[FacetRequest<'a>],
     ) -> Result<Self, ApiError> {
-        let faceting = &counter.index.settings().faceting;
-        let get_selection = |path: &str| {
-            let order = order.unwrap_or_else(|| faceting.get_order(path));
-            let limit = match merged_limit {
-                // A value that is rare in each index may be among the most frequent of all.
-                Some(_) if order != FacetOrder::Alpha => usize::MAX,
-                limit => limit.unwrap_or(faceting.max_values_per_facet),
-            };
-            (order, limit)
-        };
-        counter.prepare_facets(
-            paths.iter().map(|&it| (it, get_value_limit(get_selection(it)))).collect(),
-        );
-        let compute_facet =
-            |&path: &&'a str| Ok((path, counter.count_facet(path, get_selection(path), None)?));
-        paths.iter().map(compute_facet).collect::<Result<_, _>>().map(Self)
+        let compute_facet = |&it: &FacetRequest<'a>| Ok((it.path, counter.count_facet(it, None)?));
+        facets.iter().map(compute_facet).collect::<Result<_, _>>().map(Self)
     }
 
     /// Merges the facets of several indexes, keeping `limit` values of each.

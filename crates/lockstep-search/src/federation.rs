@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::distinct::{RECORDED_VALUE_UNITS, charge_values, count_distinct};
 use crate::facet_paths::resolve_facet_paths;
-use crate::facets::{FacetCounter, Facets};
+use crate::facets::{FacetCounter, FacetRequest, Facets};
 use crate::hits::HitWriter;
 use crate::json::{write_key, write_member, write_separator};
 use crate::plan::{QueryResult, QueryScope, RequestContext};
@@ -98,7 +98,7 @@ fn execute_federation<'a>(
         let scope = QueryScope {
             hit_range: 0..hit_range.end.min(index.settings().pagination.max_total_hits),
             needs_exact_total: federation.pagination.is_numbered(),
-            facet_paths: paths.map(|(_, paths)| &paths[..]).or(is_shared.then_some(&[])),
+            facets: paths.map(|(_, paths)| &paths[..]).or(is_shared.then_some(&[])),
             distinct,
         };
         let mut result = run_query(context, (index, &query.index_uid), &query.request, &scope)
@@ -132,13 +132,7 @@ fn execute_federation<'a>(
             let matches = union.as_ref().unwrap_or(&result.matches);
             let counter = FacetCounter::new(index, matches, (filter, *distinct), context.work);
             let (index_uid, paths) = &facet_paths[position];
-            facets.push((
-                position,
-                (
-                    *index_uid,
-                    Facets::compute(&counter, paths, None, federation.merged_facet_limit)?,
-                ),
-            ));
+            facets.push((position, (*index_uid, Facets::compute(&counter, paths)?)));
         }
     }
     let facets =
@@ -309,7 +303,7 @@ fn resolve_paths_by_index<'a>(
     queries: &[IndexQuery],
     federation: &'a Federation,
     work: &WorkContext,
-) -> Result<Vec<(&'a str, Vec<&'a str>)>, ApiError> {
+) -> Result<Vec<(&'a str, Vec<FacetRequest<'a>>)>, ApiError> {
     let mut paths_by_index = Vec::new();
     for (index_uid, patterns) in &federation.facets_by_index {
         let add_context =
@@ -319,7 +313,10 @@ fn resolve_paths_by_index<'a>(
         let restrictions = query.map(|it| it.request.restrictions.clone()).unwrap_or_default();
         let paths =
             resolve_facet_paths(index, patterns, &restrictions, work).map_err(add_context)?;
-        paths_by_index.extend(query.map(|_| (index_uid.as_str(), paths)));
+        let facets = paths
+            .into_iter()
+            .map(|it| FacetRequest::new(index, it, None, federation.merged_facet_limit));
+        paths_by_index.extend(query.map(|_| (index_uid.as_str(), facets.collect())));
     }
     Ok(paths_by_index)
 }

@@ -18,6 +18,7 @@ use lockstep_index::{IndexView, RankingRule, SegmentView};
 use lockstep_types::{ApiError, WorkContext};
 
 use crate::SearchRequest;
+use crate::facets::{FacetRequest, list_prepared_facets};
 use crate::paging::PageBuilder;
 use crate::ranking::Ranking;
 use crate::text::SharedText;
@@ -31,13 +32,14 @@ const MIN_TRAVERSAL_SELECTIVITY: f64 = 1.0 / 64.0;
 pub(crate) struct RequestContext<'a> {
     pub work: &'a WorkContext,
     texts: Vec<Rc<SharedText<'a>>>,
+    text_count: usize,
     /// Present if several queries count facets.
     pub rows: Option<Rc<RequestRows<'a>>>,
 }
 
 impl<'a> RequestContext<'a> {
     pub fn new(work: &'a WorkContext) -> Self {
-        Self { work, texts: Vec::new(), rows: None }
+        Self { work, texts: Vec::new(), text_count: 0, rows: None }
     }
 
     fn get_text(
@@ -52,7 +54,8 @@ impl<'a> RequestContext<'a> {
         }
         self.work
             .charge_units(WorkScale::new(index).get_text_units(request.query.contains('"')))?;
-        let text = Rc::new(SharedText::new(index, request, self.work)?);
+        self.text_count += 1;
+        let text = Rc::new(SharedText::new(index, request, self.text_count, self.work)?);
         self.texts.truncate(MAX_TEXT_COUNT - 1);
         self.texts.insert(0, text.clone());
         Ok(text)
@@ -64,8 +67,8 @@ pub(crate) struct QueryScope<'a, 'p> {
     pub hit_range: Range<usize>,
     /// Under `distinct`, an estimate of the total is not enough.
     pub needs_exact_total: bool,
-    /// Present if all matches are needed, with the paths that will be counted.
-    pub facet_paths: Option<&'p [&'p str]>,
+    /// Present if all matches are needed, with the facets that will be counted.
+    pub facets: Option<&'p [FacetRequest<'p>]>,
     pub distinct: Option<&'a str>,
 }
 
@@ -89,7 +92,8 @@ pub(crate) struct QueryPlan<'a, 'p> {
     request_rows: Option<Rc<RequestRows<'a>>>,
     /// The order of documents that the text does not tell apart.
     criteria: Vec<(&'a str, SortDirection)>,
-    facet_paths: &'p [&'p str],
+    /// See [`MatchOutputs::facets`].
+    facets: Vec<(&'p str, Option<usize>)>,
 }
 
 /// `request` must be valid for `index`.
@@ -107,7 +111,11 @@ pub(crate) fn plan_query<'a, 'p>(
         text: context.get_text(index, request)?,
         request_rows: context.rows.clone(),
         criteria: list_criteria(index, request),
-        facet_paths: scope.facet_paths.unwrap_or_default(),
+        facets: list_prepared_facets(
+            scope.facets.unwrap_or_default(),
+            request.filter.as_ref(),
+            scope.distinct,
+        ),
     };
     let (scale, count) = (WorkScale::new(index), scope.hit_range.end);
     plan.work.charge_units(
@@ -184,7 +192,11 @@ impl<'a> QueryPlan<'a, '_> {
             total_hits: ranking.total_hits,
             is_degraded: ranking.degraded,
             ranking: Some(keep_hits(ranking, range)),
-            matches: matches.map(|(segment, it)| MatchSet::from_documents(segment, it)).collect(),
+            matches: matches
+                .map(|(segment, it)| {
+                    MatchSet::from_documents(segment, it).prepare_facets(&self.describe_outputs(0))
+                })
+                .collect(),
         })
     }
 
@@ -203,7 +215,7 @@ impl<'a> QueryPlan<'a, '_> {
     fn describe_outputs(&self, count: usize) -> MatchOutputs<'_> {
         let criterion = self.criteria.first().filter(|_| !self.text.has_terms());
         let sort_path = criterion.filter(|_| count > 0).map(|&(path, _)| path);
-        MatchOutputs { facet_paths: self.facet_paths, sort_path }
+        MatchOutputs { facets: &self.facets, sort_path }
     }
 
     /// Returns the hits at the positions `range` among the documents of `page`.
@@ -219,15 +231,13 @@ impl<'a> QueryPlan<'a, '_> {
     }
 
     fn rank_matches(&self, range: Range<usize>) -> Result<QueryResult<'a>, ApiError> {
-        let texts = self.text.has_terms().then(|| self.text.find_matches()).transpose()?;
+        let texts = self.text.has_terms().then(|| self.text.open_matches());
         let (outputs, mut matches, mut filters) =
             (self.describe_outputs(range.end), Vec::new(), Vec::new());
         for (number, segment) in self.index.segments().iter().enumerate() {
             let text = texts.map(|texts| &texts[number]);
-            let filter = text
-                .is_none_or(|it| !it.documents.is_empty())
-                .then(|| self.bind_filter(segment))
-                .flatten();
+            self.work.check_cancellation()?;
+            let filter = self.bind_filter(segment);
             matches.push(select_matches(
                 segment,
                 filter.as_ref(),

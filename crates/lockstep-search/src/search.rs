@@ -10,7 +10,7 @@ use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use crate::SearchRequest;
 use crate::distinct::rank_distinct;
 use crate::facet_paths::{is_filterable, resolve_facet_paths};
-use crate::facets::{FacetCounter, Facets};
+use crate::facets::{FacetCounter, FacetRequest, Facets};
 use crate::hits::HitWriter;
 use crate::json::{write_member, write_processing_time};
 use crate::plan::{QueryResult, QueryScope, RequestContext, plan_query};
@@ -47,10 +47,12 @@ pub(crate) fn write_search<'a>(
     let facet_paths = (request.facets.as_deref())
         .map(|patterns| resolve_facet_paths(index, patterns, &request.restrictions, work))
         .transpose()?;
+    let create_request = |path| FacetRequest::new(index, path, request.facet_order, None);
+    let facets = facet_paths.map(|paths| Vec::from_iter(paths.into_iter().map(create_request)));
     let scope = QueryScope {
         hit_range: request.pagination.get_hit_range(index.settings().pagination.max_total_hits),
         needs_exact_total: request.pagination.is_numbered(),
-        facet_paths: facet_paths.as_deref().filter(|paths| !paths.is_empty()),
+        facets: facets.as_deref().filter(|facets| !facets.is_empty()),
         distinct: get_distinct_path(index, request, None),
     };
     let result = run_query(context, (index, index_uid), request, &scope)?;
@@ -69,18 +71,14 @@ pub(crate) fn write_search<'a>(
     output.push(b']');
     write_member(output, "query", &request.query);
     write_pagination(request.pagination, result.total_hits, output);
-    if let Some(paths) = &facet_paths {
+    if let Some(facets) = &facets {
         let counter = FacetCounter::new(
             index,
             &result.matches,
             (request.filter.as_ref(), scope.distinct),
             work,
         );
-        Facets::compute(&counter, paths, request.facet_order, None)?.write_members(
-            "facetDistribution",
-            "facetStats",
-            output,
-        );
+        Facets::compute(&counter, facets)?.write_members("facetDistribution", "facetStats", output);
         crate::response_size::check_response_size(output)?;
     }
     finish_response(start_time, result.is_degraded, output);
@@ -199,7 +197,7 @@ fn execute_query<'a>(
     let plan = plan_query(context, index, request, scope)?;
     let result = match scope.distinct {
         Some(path) => rank_distinct(&plan, path, scope)?,
-        None => plan.rank_documents(scope.hit_range.clone(), scope.facet_paths.is_some())?,
+        None => plan.rank_documents(scope.hit_range.clone(), scope.facets.is_some())?,
     };
     // A canceled filter has given a wrong result.
     plan.work.check_cancellation()?;

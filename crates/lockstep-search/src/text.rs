@@ -1,11 +1,11 @@
 //! The text of a search, which the queries of one request share.
 
 use std::cell::OnceCell;
-use std::sync::Arc;
+use std::rc::Rc;
 
 use lockstep_index::IndexView;
+use lockstep_index::columns::TextMatches;
 use lockstep_index::filter::SplitFilter;
-use lockstep_index::text::TermDocuments;
 use lockstep_types::{ApiError, WorkContext};
 
 use crate::SearchRequest;
@@ -15,14 +15,17 @@ pub(crate) struct SharedText<'a> {
     pub index: &'a IndexView,
     /// The first query with this text.
     request: &'a SearchRequest,
-    search: TextSearch<'a>,
-    matches: OnceCell<Vec<Arc<TermDocuments>>>,
+    search: Rc<TextSearch<'a>>,
+    /// Tells apart the texts of one request.
+    id: usize,
+    matches: OnceCell<Vec<Rc<dyn TextMatches + 'a>>>,
 }
 
 impl<'a> SharedText<'a> {
     pub fn new(
         index: &'a IndexView,
         request: &'a SearchRequest,
+        id: usize,
         work: &WorkContext,
     ) -> Result<Self, ApiError> {
         let text = TextRequest {
@@ -35,7 +38,8 @@ impl<'a> SharedText<'a> {
         Ok(Self {
             index,
             request,
-            search: TextSearch::new(index, &text, work)?,
+            search: TextSearch::new(index, &text, work)?.into(),
+            id,
             matches: OnceCell::new(),
         })
     }
@@ -58,14 +62,10 @@ impl<'a> SharedText<'a> {
     }
 
     /// Returns the documents of each segment that match the text. They may include deleted ones.
-    pub fn find_matches(&self) -> Result<&[Arc<TermDocuments>], ApiError> {
-        if self.matches.get().is_none() {
-            let sets =
-                (0..self.index.segments().len()).map(|number| self.search.find_matches(number));
-            let sets = sets.collect::<Result<_, _>>()?;
-            self.matches.get_or_init(|| sets);
-        }
-        Ok(self.matches.get().map_or(&[], |sets| sets))
+    pub fn open_matches(&self) -> &[Rc<dyn TextMatches + 'a>] {
+        let numbers = 0..self.index.segments().len();
+        self.matches
+            .get_or_init(|| numbers.map(|it| self.search.open_matches(it, self.id)).collect())
     }
 
     /// Returns the first `hit_count` hits of `request` among `filters`, and the total up to

@@ -4,7 +4,7 @@
 //! rows to read, and searches that share them share those rows. The other conditions test the rows.
 //! Where the rows would be a large part of the segment, bitmaps evaluate the whole filter instead.
 
-use std::sync::Arc;
+use std::rc::Rc;
 
 use croaring::Bitmap;
 
@@ -12,14 +12,16 @@ use super::node::{Node, Operation};
 use super::{Condition, Expression, SegmentFilter};
 use crate::SegmentView;
 use crate::columns::rows::{CachedRows, LaneSet, RowBlock, RowMatches};
-use crate::columns::{Anchor, CacheKey, Column, MatchOutputs, MatchSet, RequestRows};
-use crate::text::TermDocuments;
+use crate::columns::{Anchor, CacheKey, Column, MatchOutputs, MatchSet, RequestRows, TextMatches};
 
 /// Rows are read for at most this fraction of a segment, or for at most this many documents.
 const MAX_ROW_FRACTION: f64 = 0.25;
 const MAX_ROW_COUNT_OF_SMALL_SEGMENT: f64 = 2048.0;
 /// A condition is a driver up to this selectivity.
 const MAX_DRIVER_SELECTIVITY: f64 = 0.25;
+/// The text is tested on the documents of the drivers, without an estimate of its matches, if they
+/// are at most this fraction of the segment.
+const MAX_TESTED_FRACTION: f64 = 1.0 / 24.0;
 /// A further condition is a driver if it has this many times fewer documents than there would be
 /// rows without it.
 const DRIVER_RATIO: f64 = 16.0;
@@ -37,41 +39,64 @@ const MIN_CACHED_POSTING_COUNT: f64 = 256.0;
 pub fn select_matches<'a>(
     segment: &'a SegmentView,
     filter: Option<&SegmentFilter<'_>>,
-    text: Option<&Arc<TermDocuments>>,
+    text: Option<&Rc<dyn TextMatches + 'a>>,
     outputs: &MatchOutputs<'_>,
     request_rows: Option<&RequestRows<'a>>,
 ) -> MatchSet<'a> {
-    let text_anchor =
-        text.map(|text| Anchor::from_term(text.base.as_ref().unwrap_or(text).clone()));
-    let Some(filter) = filter else {
-        if let Some(text) = text.filter(|text| text.base.is_some()) {
-            let documents = text.documents.andnot(segment.get_deleted());
-            return MatchSet::from_documents(segment, documents)
-                .with_anchors(Vec::from_iter(text_anchor));
-        }
-        let anchor = text_anchor.unwrap_or_else(|| Anchor::from_all_documents(segment));
-        return MatchSet::from_anchor(segment, anchor);
-    };
-    let plan = RowPlan::new(segment, &filter.root, text.map(|text| &**text));
+    let conjuncts = filter.map_or(&[][..], |filter| filter.root.list_conjuncts());
+    let plan = RowPlan::new(segment, conjuncts, text.map(|text| &**text));
     let output_lanes = outputs.list_lanes(segment);
-    let lanes = output_lanes.unite_with(list_lanes(segment, &plan.tests));
     let max_row_count =
         (plan.document_count * MAX_ROW_FRACTION).max(MAX_ROW_COUNT_OF_SMALL_SEGMENT);
-    if filter.list_lanes(lanes).is_empty() || plan.row_count > max_row_count {
-        let documents = match text {
-            Some(text) => filter.select_documents(&text.documents).andnot(segment.get_deleted()),
-            None => filter.evaluate(),
-        };
-        let anchors =
-            text_anchor.map_or_else(|| filter.find_anchors(documents.cardinality()), |it| vec![it]);
-        return MatchSet::from_documents(segment, documents).with_anchors(anchors);
-    }
+    let is_dense = plan.row_count > max_row_count;
+    let matches = match (filter, text) {
+        (None, None) => MatchSet::from_anchor(segment, Anchor::from_all_documents(segment)),
+        (None, Some(text)) if is_dense || text.get_base().is_some() => {
+            return MatchSet::from_text(segment, text, outputs);
+        }
+        (Some(filter), text)
+            if is_dense || filter.list_lanes(output_lanes).is_empty() && text.is_none() =>
+        {
+            let text = text.map(|text| text.find_documents(segment));
+            let documents = match &text {
+                Some((text, _)) => filter.select_documents(text).andnot(segment.get_deleted()),
+                None => filter.evaluate(),
+            };
+            let anchors = match text {
+                Some((_, anchor)) => Vec::from_iter(anchor),
+                None => filter.find_anchors(documents.cardinality()),
+            };
+            MatchSet::from_documents(segment, documents).with_anchors(anchors)
+        }
+        _ => {
+            let is_canceled = || filter.is_some_and(SegmentFilter::is_canceled);
+            MatchSet::from_rows(
+                segment,
+                select_rows(segment, &plan, output_lanes, (request_rows, is_canceled)),
+            )
+        }
+    };
+    matches.prepare_facets(outputs)
+}
+
+fn select_rows<'a>(
+    segment: &'a SegmentView,
+    plan: &RowPlan<'_, '_>,
+    output_lanes: LaneSet,
+    (request_rows, is_canceled): (Option<&RequestRows<'a>>, impl Fn() -> bool),
+) -> RowMatches {
+    let lanes = output_lanes.unite_with(list_lanes(segment, &plan.tests));
     let mut rows = RowMatches::default();
     for source in plan.list_sources() {
-        let list_ordinals = || Some(plan.list_ordinals(source)).filter(|_| !filter.is_canceled());
-        let cached = plan.compute_key(source).and_then(|key| match request_rows {
-            Some(request_rows) => request_rows.find_rows(segment, key, lanes, list_ordinals),
-            None => CachedRows::find(segment, key, lanes, list_ordinals),
+        let list_ordinals = || Some(plan.list_ordinals(source)).filter(|_| !is_canceled());
+        let cached = plan.compute_key(source).and_then(|(key, can_repeat)| {
+            let find_cached =
+                || can_repeat.then(|| CachedRows::find(segment, key, lanes, list_ordinals))?;
+            let Some(request_rows) = request_rows else { return find_cached() };
+            request_rows.find_rows(segment, key, lanes, || {
+                find_cached()
+                    .or_else(|| Some(CachedRows::new(segment, list_ordinals()?, lanes).into()))
+            })
         });
         if let Some(cached) = cached {
             rows.add_cached(&cached, |block, mask| retain_rows(&plan.tests, block, mask));
@@ -84,7 +109,7 @@ pub fn select_matches<'a>(
             retain_rows(&tests, block, mask)
         });
     }
-    MatchSet::from_rows(segment, rows)
+    rows
 }
 
 fn list_lanes(segment: &SegmentView, tests: &[&Node]) -> LaneSet {
@@ -110,13 +135,14 @@ enum RowSource<'p> {
 /// The conjuncts of a filter, divided into drivers and tests.
 struct RowPlan<'p, 'f> {
     segment: &'p SegmentView,
-    text: Option<&'p TermDocuments>,
+    text: Option<&'p dyn TextMatches>,
+    /// Absent if the drivers are so selective that only their documents are tested for the text.
+    text_count: Option<f64>,
     drivers: Vec<&'p Node<'f>>,
     tests: Vec<&'p Node<'f>>,
     document_count: f64,
-    /// The expected size of the intersection of the text and the drivers, and the sum of their sizes.
+    /// The expected size of the intersection of the text and the drivers.
     row_count: f64,
-    posting_count: f64,
 }
 
 fn is_range(node: &Node) -> bool {
@@ -134,17 +160,20 @@ fn split_postings<'p>(node: &'p Node) -> Option<(&'p Column<'p>, Vec<u32>)> {
 }
 
 impl<'p, 'f> RowPlan<'p, 'f> {
-    fn new(segment: &'p SegmentView, root: &'p Node<'f>, text: Option<&'p TermDocuments>) -> Self {
+    fn new(
+        segment: &'p SegmentView,
+        conjuncts: &'p [Node<'f>],
+        text: Option<&'p dyn TextMatches>,
+    ) -> Self {
         let document_count = f64::from(segment.document_count());
-        let text_count = text.map(|text| text.documents.cardinality() as f64);
         let mut plan = Self {
             segment,
             text,
+            text_count: None,
             drivers: Vec::new(),
-            tests: root.list_conjuncts().iter().collect(),
+            tests: conjuncts.iter().collect(),
             document_count,
-            row_count: text_count.unwrap_or(document_count),
-            posting_count: text_count.unwrap_or(0.0),
+            row_count: document_count,
         };
         // An update of a driver's field invalidates the cached rows, so one such driver is enough.
         plan.add_drivers(|plan, node| {
@@ -155,10 +184,14 @@ impl<'p, 'f> RowPlan<'p, 'f> {
                     || plan.count_postings(node) < plan.row_count
                     || is_stable())
         });
-        if text.is_none() && plan.drivers.is_empty() {
+        if let Some(text) = text.filter(|_| plan.row_count > document_count * MAX_TESTED_FRACTION) {
+            plan.row_count *=
+                *plan.text_count.insert(text.estimate_count() as f64) / document_count;
+        } else if plan.drivers.is_empty() {
             plan.choose_first_driver();
         }
-        if !matches!(plan.list_sources()[..], [RowSource::Posting(..), ..]) {
+        let has_posting = matches!(plan.list_sources()[..], [RowSource::Posting(..), ..]);
+        if !has_posting && text.is_some() == plan.text_count.is_some() {
             plan.add_drivers(|plan, node| {
                 plan.count_postings(node) * DRIVER_RATIO <= plan.row_count
             });
@@ -218,7 +251,6 @@ impl<'p, 'f> RowPlan<'p, 'f> {
     fn add_drivers(&mut self, is_driver: impl Fn(&Self, &Node<'f>) -> bool) {
         for node in std::mem::take(&mut self.tests) {
             if is_driver(self, node) {
-                self.posting_count += self.count_postings(node);
                 self.row_count *= node.selectivity;
                 self.drivers.push(node);
             } else {
@@ -227,42 +259,60 @@ impl<'p, 'f> RowPlan<'p, 'f> {
         }
     }
 
-    /// Identifies the result of [`Self::list_ordinals`] among all versions of the segment. Returns
-    /// `None` if it is too small to cache.
-    fn compute_key(&self, source: RowSource) -> Option<CacheKey> {
+    /// Identifies the result of [`Self::list_ordinals`], and says whether it does so among all
+    /// searches and versions, or only in this request. Returns `None` if it is too small to keep.
+    fn compute_key(&self, source: RowSource) -> Option<(CacheKey, bool)> {
         if let RowSource::Posting(column, code) = source {
             let is_large = column.count_postings(code..code + 1) as f64 >= MIN_CACHED_POSTING_COUNT;
-            return is_large.then(|| column.compute_posting_key(code));
-        } else if self.posting_count < MIN_CACHED_POSTING_COUNT {
+            return is_large.then(|| (column.compute_posting_key(code), true));
+        }
+        let posting_count: f64 = self.drivers.iter().map(|node| self.count_postings(node)).sum();
+        if self.text.is_none() && posting_count < MIN_CACHED_POSTING_COUNT {
             return None;
         }
+        let base = self.text.filter(|_| self.text_count.is_some()).and_then(TextMatches::get_base);
+        let base_key = base.filter(|base| base.others.is_empty()).map(|base| base.key);
+        let text_id = self.text.filter(|_| base_key.is_none()).map(TextMatches::get_id);
         let (expressions, mut stamps) =
             (self.drivers.iter().map(|node| node.expression), Vec::new());
         for expression in expressions.clone() {
             expression.visit_paths(&mut |path| stamps.push(self.segment.overlay().get_stamp(path)));
         }
-        Some(CacheKey::new((self.text.map(|text| text.key), Vec::from_iter(expressions), stamps)))
+        let key = CacheKey::new((base_key, text_id, Vec::from_iter(expressions), stamps));
+        Some((key, text_id.is_none()))
     }
 
     /// Returns the intersection of the text and the drivers, deleted documents included.
     fn list_ordinals(&self, source: RowSource) -> Vec<u32> {
-        if let RowSource::Posting(column, code) = source {
-            return column.list_posting(code);
-        } else if let (None, [Node { operation: Operation::Leaf(leaf), .. }]) =
-            (self.text, &self.drivers[..])
+        let driver_count = self.drivers.first().map(|node| self.count_postings(node));
+        match (source, self.text, driver_count) {
+            (RowSource::Posting(column, code), ..) => column.list_posting(code),
+            (_, None, _) => self.list_driver_ordinals(),
+            (_, Some(text), Some(driver_count))
+                if self
+                    .text_count
+                    .is_none_or(|it| it * POSTINGS_PER_GATHERED_ROW > driver_count) =>
+            {
+                text.list_matches(Some(&self.list_driver_ordinals()))
+            }
+            (_, Some(text), _) => {
+                let mut ordinals = text.list_matches(None);
+                for node in &self.drivers {
+                    let length = node.retain_matches(&mut ordinals);
+                    ordinals.truncate(length);
+                }
+                ordinals
+            }
+        }
+    }
+
+    fn list_driver_ordinals(&self) -> Vec<u32> {
+        if let [Node { operation: Operation::Leaf(leaf), .. }] = &self.drivers[..]
             && let Some(ordinals) = leaf.field.list_documents(&leaf.codes)
         {
             return ordinals;
         }
-        let drivers = self.drivers.iter().copied();
-        let documents = match self.text {
-            Some(text) if self.drivers.is_empty() => return text.documents.to_vec(),
-            Some(text) => Node::select_conjunction(drivers, &text.documents),
-            None => Node::select_conjunction(
-                drivers,
-                &Bitmap::from_range(0..self.segment.document_count()),
-            ),
-        };
-        documents.to_vec()
+        let all_documents = Bitmap::from_range(0..self.segment.document_count());
+        Node::select_conjunction(self.drivers.iter().copied(), &all_documents).to_vec()
     }
 }

@@ -1,39 +1,27 @@
-//! The complete matches of a query that many documents match, for facets.
+//! The complete matches of a query in one segment, for facets.
 //!
-//! Few combinations of words are that frequent, so they repeat, and the segment caches their matches.
+//! Few combinations of words are frequent, so they repeat, and the segment caches their facet counts.
 //! A query that also has a rare word that may be missing never repeats. But its matches are those of
-//! the frequent words and a few more, so it shares their entry, and their facet counts.
+//! the frequent words, its *base*, and a few more, so it shares their counts.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::cell::OnceCell;
+use std::rc::Rc;
 
 use croaring::Bitmap;
 use lockstep_index::SegmentView;
-use lockstep_index::text::{DocumentSetBuilder, TermDocuments};
+use lockstep_index::columns::{BatchVisitor, TextBase, TextMatches, visit_windows};
+use lockstep_index::text::DocumentSetBuilder;
 
 use super::filter::DocumentFilter;
 use super::match_scan::{Condition, MatchScan};
-use super::union::{Scratch, Union};
+use super::text_search::{TextSearch, with_scratch};
+use super::union::{Run, Scratch, Union};
 
 /// A query is broad if it has at least this many matches, and one in this many documents.
-const MIN_MATCH_COUNT: u64 = 2048;
-const MIN_MATCH_RATIO: u64 = 512;
+const MIN_MATCH_COUNT: u64 = 1024;
+const MIN_MATCH_RATIO: u64 = 2048;
 /// A term is rare if it has fewer documents than one in this many of the matches.
 const RARE_TERM_RATIO: u64 = 2;
-
-pub(super) fn create_uncached_set(
-    documents: Bitmap,
-    base: Option<Arc<TermDocuments>>,
-) -> Arc<TermDocuments> {
-    static NEXT_SET_ID: AtomicU64 = AtomicU64::new(0);
-    // No section has this id.
-    let key = (u64::MAX, NEXT_SET_ID.fetch_add(1, Relaxed).into());
-    Arc::new(TermDocuments { key, documents, base })
-}
-
-pub(super) fn is_broad(view: &SegmentView, match_count: u64) -> bool {
-    match_count >= MIN_MATCH_COUNT.max(u64::from(view.document_count()) / MIN_MATCH_RATIO)
-}
 
 /// The matches of `condition` before deletes and filters, which are about `match_count`.
 pub(super) fn collect_bitmap(
@@ -50,29 +38,101 @@ pub(super) fn collect_bitmap(
     builder.finish()
 }
 
-/// Like [`collect_bitmap`], through the segment's cache.
-pub(super) fn find_broad_matches(
-    view: &SegmentView,
-    mut condition: Condition<'_>,
-    match_count: u64,
-    scratch: &mut Scratch,
-) -> Arc<TermDocuments> {
-    let (mut frequent, mut rare_runs) = (condition.clone(), Vec::new());
-    for union in &mut frequent.optional {
-        if union.document_count * RARE_TERM_RATIO < match_count {
-            rare_runs.extend_from_slice(std::mem::take(union).get_runs());
+pub(super) struct SegmentText<'a> {
+    search: Rc<TextSearch<'a>>,
+    number: usize,
+    id: usize,
+    estimated_count: OnceCell<u64>,
+    base: OnceCell<Option<TextBase>>,
+}
+
+impl<'a> SegmentText<'a> {
+    pub fn new(search: Rc<TextSearch<'a>>, number: usize, id: usize) -> Self {
+        Self { search, number, id, estimated_count: OnceCell::new(), base: OnceCell::new() }
+    }
+
+    fn visit_condition<'s>(
+        &self,
+        mut condition: Condition<'s>,
+        among: Option<&'s [u32]>,
+        visit: BatchVisitor,
+    ) {
+        condition.required.extend(among.map(|ordinals| Union::from_run(Run::Array(ordinals))));
+        let filter = DocumentFilter::accept_all(self.search.get_view(self.number));
+        let mut scan = MatchScan::new(condition, filter, 0);
+        while with_scratch(|scratch| scan.advance(usize::MAX, scratch)) {
+            visit(&scan.ordinals);
         }
     }
-    let base = view.text().get_term_documents(&frequent.clone().describe_matches(), || {
-        collect_bitmap(view, frequent, match_count, scratch)
-    });
-    if rare_runs.is_empty() {
-        return base;
+
+    /// Returns the condition of the base, and the runs of the rare terms that it lacks.
+    fn split_condition(&self) -> Option<(Condition<'_>, Vec<Run<'_>>)> {
+        let (mut frequent, mut rare_runs) = (self.search.build_condition(self.number)?, Vec::new());
+        for union in &mut frequent.optional {
+            if union.document_count * RARE_TERM_RATIO < self.estimate_count() {
+                rare_runs.extend_from_slice(std::mem::take(union).get_runs());
+            }
+        }
+        Some((frequent, rare_runs))
     }
-    condition.required.push(Union::from_iter(rare_runs));
-    let others = collect_bitmap(view, condition, 0, scratch);
-    match others.is_subset(&base.documents) {
-        true => base,
-        false => create_uncached_set(base.documents.or(&others), Some(base)),
+
+    fn find_base(&self) -> Option<TextBase> {
+        self.estimate_count();
+        let is_broad = self.search.get_listed(self.number).is_none();
+        let (frequent, rare_runs) = is_broad.then(|| self.split_condition())??;
+        let mut others = Vec::new();
+        if !rare_runs.is_empty() {
+            let (mut condition, mut members) =
+                (self.search.build_condition(self.number)?, Vec::new());
+            condition.required.push(Union::from_iter(rare_runs));
+            self.visit_condition(condition, None, &mut |batch| others.extend_from_slice(batch));
+            self.visit_base(Some(&others), &mut |batch| members.extend_from_slice(batch));
+            let mut members = members.iter().peekable();
+            others.retain(|ordinal| members.next_if_eq(&ordinal).is_none());
+        }
+        let text = self.search.get_view(self.number).text();
+        Some(TextBase { key: text.compute_set_key(&frequent.describe_matches()), others })
+    }
+}
+
+impl TextMatches for SegmentText<'_> {
+    fn get_id(&self) -> usize {
+        self.id
+    }
+
+    fn estimate_count(&self) -> u64 {
+        *self.estimated_count.get_or_init(|| {
+            let document_count = u64::from(self.search.get_view(self.number).document_count());
+            let min_count = MIN_MATCH_COUNT.max(document_count / MIN_MATCH_RATIO);
+            let count = self.search.sample_matches(self.number, |count| count >= min_count);
+            count.unwrap_or(document_count)
+        })
+    }
+
+    fn get_base(&self) -> Option<&TextBase> {
+        self.base.get_or_init(|| self.find_base()).as_ref()
+    }
+
+    fn visit_matches(&self, among: Option<&[u32]>, visit: BatchVisitor) {
+        match (self.search.get_listed(self.number), among) {
+            (Some(listed), None) => visit(listed),
+            (Some(listed), Some(_)) => {
+                let condition = Condition::from_union(Union::from_run(Run::Array(listed)));
+                self.visit_condition(condition, among, visit)
+            }
+            (None, _) => match self.search.build_condition(self.number) {
+                Some(condition) => self.visit_condition(condition, among, visit),
+                None => {
+                    let mut documents = self.search.find_unnegated(self.number);
+                    among.inspect(|ordinals| documents.and_inplace(&Bitmap::of(ordinals)));
+                    visit_windows(&documents, |ordinals| visit(ordinals));
+                }
+            },
+        }
+    }
+
+    fn visit_base(&self, among: Option<&[u32]>, visit: BatchVisitor) {
+        let (frequent, _) = self.split_condition().expect("a text with a base has terms");
+        self.visit_condition(frequent, among, visit);
     }
 }

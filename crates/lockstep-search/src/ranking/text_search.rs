@@ -7,12 +7,11 @@ use std::sync::Arc;
 use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language};
-use lockstep_index::columns::select_top_documents;
-use lockstep_index::text::TermDocuments;
+use lockstep_index::columns::{TextMatches, select_top_documents};
 use lockstep_index::{IndexView, Locale, SegmentView, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, WorkContext, WorkError};
 
-use super::broad_matches::{collect_bitmap, create_uncached_set, find_broad_matches, is_broad};
+use super::broad_matches::{SegmentText, collect_bitmap};
 use super::collector::Collector;
 use super::criteria::Criteria;
 use super::filter::DocumentFilter;
@@ -46,6 +45,10 @@ struct Workspace {
 
 thread_local!(static WORKSPACE: RefCell<Workspace> = RefCell::default());
 
+pub(super) fn with_scratch<T>(run: impl FnOnce(&mut Scratch) -> T) -> T {
+    WORKSPACE.with_borrow_mut(|workspace| run(&mut workspace.scratch))
+}
+
 /// What decides which documents match.
 #[derive(Clone, Copy)]
 pub struct TextRequest<'a> {
@@ -62,7 +65,7 @@ pub struct TextSearch<'a> {
     excluded: &'a ExcludedAttributes,
     work: WorkContext,
     matches: MatchSet<'a>,
-    /// For each segment, all matches if [`Self::find_matches`] has listed them.
+    /// For each segment, all matches if [`Self::sample_matches`] has listed them.
     listed: Vec<OnceCell<KnownMatches>>,
 }
 
@@ -145,34 +148,57 @@ impl<'a> TextSearch<'a> {
         self.matches.query.is_degraded
     }
 
-    /// The matches in segment `number`. They may include deleted documents and those of other tenants.
-    pub fn find_matches(&self, number: usize) -> Result<Arc<TermDocuments>, ApiError> {
-        self.work.check_cancellation()?;
+    /// The matches in segment `number`. They include deleted documents and those of other tenants.
+    pub fn open_matches(self: &Rc<Self>, number: usize, id: usize) -> Rc<dyn TextMatches + 'a> {
+        Rc::new(SegmentText::new(self.clone(), number, id))
+    }
+
+    pub(super) fn get_view(&self, number: usize) -> &'a SegmentView {
+        self.matches.sets[number].view
+    }
+
+    /// Returns `None` if the text has only negations.
+    pub(super) fn build_condition(&self, number: usize) -> Option<Condition<'_>> {
         let (set, rule) = (&self.matches.sets[number], self.matches.rule);
-        let (view, filter) = (set.view, DocumentFilter::accept_all(set.view));
-        WORKSPACE.with_borrow_mut(|Workspace { scratch, .. }| {
-            if rule.term_count == 0 {
-                return Ok(create_uncached_set(
-                    self.remove_negated(number, view.live().clone(), scratch),
-                    None,
-                ));
-            }
-            let mut known = self.matches.known[number].clone();
-            self.list_matches(number, filter, (&mut known, MIN_SAMPLE_LENGTH), scratch)?;
+        (rule.term_count > 0).then(|| rule.build_condition(set))
+    }
+
+    /// The live documents of segment `number` that have no negated term.
+    pub(super) fn find_unnegated(&self, number: usize) -> Bitmap {
+        with_scratch(|it| self.remove_negated(number, self.get_view(number).live().clone(), it))
+    }
+
+    /// Estimates the number of matches in segment `number` from the first. Unless they are many,
+    /// lists all of them for [`Self::get_listed`] and for ranking. Returns `None` if the text has
+    /// only negations.
+    pub(super) fn sample_matches(
+        &self,
+        number: usize,
+        is_many: impl Fn(u64) -> bool,
+    ) -> Option<u64> {
+        if self.matches.rule.term_count == 0 {
+            return None;
+        }
+        let (view, mut known) = (self.get_view(number), self.matches.known[number].clone());
+        let list_matches = |known: &mut KnownMatches, count| {
+            let filter = DocumentFilter::accept_all(view);
+            // A canceled search discards its result.
+            let _ = with_scratch(|it| self.list_matches(number, filter, (known, count), it));
+        };
+        if self.listed[number].get().is_none() {
+            list_matches(&mut known, MIN_SAMPLE_LENGTH);
             let match_count = known.ordinals.len() as u64 * u64::from(view.document_count())
                 / u64::from(known.scanned_end.max(1));
-            if known.scanned_end < view.document_count() && is_broad(view, match_count) {
-                return Ok(find_broad_matches(
-                    view,
-                    rule.build_condition(set),
-                    match_count,
-                    scratch,
-                ));
+            if known.scanned_end < view.document_count() && is_many(match_count) {
+                return Some(match_count);
             }
-            self.list_matches(number, filter, (&mut known, usize::MAX), scratch)?;
-            let known = self.listed[number].get_or_init(|| known);
-            Ok(create_uncached_set(Bitmap::of(&known.ordinals), None))
-        })
+            list_matches(&mut known, usize::MAX);
+        }
+        Some(self.listed[number].get_or_init(|| known).ordinals.len() as u64)
+    }
+
+    pub(super) fn get_listed(&self, number: usize) -> Option<&[u32]> {
+        Some(&self.listed[number].get()?.ordinals)
     }
 
     fn remove_negated(

@@ -332,6 +332,38 @@ fn repeated_category_pages_match_the_model() {
     }
 }
 
+/// The counts of a frequent text are cached, and must follow every kind of update. The queries of a
+/// multi-search share their rows.
+#[test]
+fn repeated_storefront_searches_match_the_model() {
+    let mut scenario = Scenario::new(4, 30_000);
+    let paths = ["brand", "family", "price", "sold", "stock"];
+    for round in 0..12 {
+        for text in ["", "p", "pad", "hose", "rotors"] {
+            let conditions = [generate_equality("brand", "b2"), generate_equality("family", "f1")];
+            let selections = [&conditions[..0], &conditions[..1], &conditions[1..], &conditions];
+            let create_query = |conditions: &[(String, Predicate)]| {
+                let filter = conditions.iter().map(|(condition, _)| condition).collect_vec();
+                json!({"indexUid": INDEX_UID, "q": text, "filter": filter, "facets": paths, "limit": 0})
+            };
+            let queries = selections.map(create_query);
+            let response = scenario.engine.run_multi_search(json!({"queries": queries})).unwrap();
+            for (number, conditions) in selections.iter().enumerate() {
+                let is_match = |document: &&Value| {
+                    let mut words = document["name"].as_str().unwrap().split(' ');
+                    words.any(|word| word.starts_with(text.trim_end_matches('s')))
+                        && conditions.iter().all(|(_, test)| test(document))
+                };
+                let matches = scenario.documents.iter().filter(is_match).collect_vec();
+                let path =
+                    paths[if number == 0 && round % 2 == 0 { 2 } else { (round + number) % 5 }];
+                check_facet(&response["results"][number], &matches, (path, None), &queries[number]);
+            }
+        }
+        scenario.apply_random_task();
+    }
+}
+
 #[test]
 fn deep_sorted_pages_match_the_model() {
     let mut scenario = Scenario::new(1, 12_000);

@@ -4,18 +4,16 @@
 //! The number of its live documents, and their count for each code of a column, are computed on
 //! first use. A later version of the segment subtracts only the documents deleted since.
 
-use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Instant;
 
 use croaring::Bitmap;
 
 use super::Column;
-use super::anchor_store::{AnchorKey, CountTable};
+use super::column_cache::{AnchorKey, CountTable};
 use super::count::adjust_counts;
 use crate::SegmentView;
 use crate::segment::LiveSetId;
-use crate::text::TermDocuments;
 
 /// Counting this many documents anew costs about as much as reading one ordinal of the delete log.
 const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
@@ -24,39 +22,17 @@ const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
 const MIN_MEMBER_COUNT: u64 = 512;
 const MAX_DOCUMENTS_PER_MEMBER: u64 = 1024;
 
-#[derive(Clone)]
-pub(crate) enum AnchorDocuments {
-    Shared(Arc<Bitmap>),
-    Term(Arc<TermDocuments>),
-}
-
-impl Deref for AnchorDocuments {
-    type Target = Bitmap;
-
-    fn deref(&self) -> &Bitmap {
-        match self {
-            Self::Shared(documents) => documents,
-            Self::Term(term) => &term.documents,
-        }
-    }
-}
-
 /// A set of ordinals that is likely to be mostly contained in the candidates.
 #[derive(Clone)]
 pub(crate) struct Anchor {
     pub key: AnchorKey,
-    pub documents: AnchorDocuments,
+    pub documents: Arc<Bitmap>,
 }
 
 impl Anchor {
-    pub fn from_term(term: Arc<TermDocuments>) -> Self {
-        let (section_id, terms) = term.key;
-        Self { key: AnchorKey::Terms { section_id, terms }, documents: AnchorDocuments::Term(term) }
-    }
-
     pub fn from_all_documents(segment: &SegmentView) -> Self {
         let documents = Arc::new(Bitmap::from_range(0..segment.document_count()));
-        Self { key: AnchorKey::AllDocuments, documents: AnchorDocuments::Shared(documents) }
+        Self { key: None, documents }
     }
 
     /// Whether its counts are worth keeping.
@@ -67,25 +43,20 @@ impl Anchor {
 
     /// Returns the documents of the anchor that were deleted since the live set `id`, unless they
     /// are unknown or counting anew is cheaper.
-    pub(super) fn list_deletes_since(
-        &self,
-        segment: &SegmentView,
-        id: LiveSetId,
-    ) -> Option<Bitmap> {
+    fn list_deletes_since(&self, segment: &SegmentView, id: LiveSetId) -> Option<Bitmap> {
         let max_cost = self.documents.cardinality() / DOCUMENTS_PER_LOGGED_ORDINAL;
         Some(segment.live.log.list_deletes_since(id, max_cost as usize)?.and(&self.documents))
     }
 
     pub(super) fn count_live_documents(&self, segment: &SegmentView) -> u64 {
-        if self.key == AnchorKey::AllDocuments {
+        if self.key.is_none() {
             return segment.live_count().into();
         } else if segment.live_count() == segment.document_count() {
             return self.documents.cardinality();
         } else if !self.is_large(segment) {
             return self.documents.andnot_cardinality(segment.get_deleted());
         }
-        let (cache, current_id) =
-            (&segment.columns().caches.anchors.live_counts, segment.live.log.id);
+        let (cache, current_id) = (&segment.columns().caches.live_counts, segment.live.log.id);
         let updated_count = match cache.get(&self.key).as_deref() {
             Some(&(id, count)) if id == current_id => return count,
             Some(&(id, count)) => {
@@ -107,8 +78,7 @@ impl Anchor {
 
     /// Returns the counts of the anchor's live documents in `column`, which is one of `segment`.
     pub(super) fn get_table(&self, segment: &SegmentView, column: &Column) -> Arc<CountTable> {
-        let (cache, key) =
-            (&segment.columns().caches.anchors.tables, (self.key, column.record.offset));
+        let (cache, key) = (&segment.columns().caches.tables, (self.key, column.record.offset));
         let live_set_id = segment.live.log.id;
         let update = match cache.get(&key) {
             Some(table) if table.live_set_id == live_set_id => return table,
@@ -120,7 +90,7 @@ impl Anchor {
         let start_time = Instant::now();
         let (counts, delta, documents) = match update {
             Some((counts, deleted)) => (counts, -1, deleted),
-            None if self.key == AnchorKey::AllDocuments => {
+            None if self.key.is_none() => {
                 let counts = codes.map(|code| column.count_postings(code..code + 1) as u32);
                 (counts.collect(), -1, segment.get_deleted().clone())
             }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::anchor_store::AnchorStore;
 use super::rows::{RowSetCache, SummaryCache};
 use super::{CacheKey, CodeSet};
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
+use crate::segment::LiveSetId;
 
 /// A set with more than one in this many documents also gets a bitset.
 const MAX_BITSET_RATIO: u64 = 32;
@@ -40,7 +40,16 @@ impl MatchingDocuments {
     }
 }
 
-/// Each key starts with the offset of a column.
+/// Identifies a set of documents for as long as the section lives. `None` stands for all.
+pub(crate) type AnchorKey = Option<CacheKey>;
+
+pub(super) struct CountTable {
+    pub live_set_id: LiveSetId,
+    /// By code.
+    pub counts: Vec<u32>,
+}
+
+/// A `usize` in a key is the offset of a column.
 #[derive(Default)]
 pub(super) struct ColumnCaches {
     /// The number of documents that the section has values for.
@@ -49,7 +58,10 @@ pub(super) struct ColumnCaches {
     pub matches: SectionCache<(usize, CacheKey), MatchingDocuments>,
     pub bitmaps: SectionCache<(usize, u32), Bitmap>,
     pub element_counts: SectionCache<(usize, CacheKey), [(u32, u32)]>,
-    pub anchors: AnchorStore,
+    /// By anchor. Each entry is exact for the live set that it names.
+    pub live_counts: SectionCache<AnchorKey, (LiveSetId, u64)>,
+    pub tables: SectionCache<(AnchorKey, usize), CountTable>,
+    pub text_bases: SectionCache<CacheKey, Bitmap>,
     pub row_sets: RowSetCache,
     pub summaries: SummaryCache,
 }

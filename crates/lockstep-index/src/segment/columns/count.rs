@@ -9,7 +9,9 @@ use std::borrow::Cow;
 use croaring::Bitmap;
 
 use super::layout::FIRST_VALUE_CODE;
-use super::rows::{Histogram, LaneFacet, add_documents, find_summary, subtract_documents};
+use super::rows::{
+    Histogram, LaneFacet, SummarySource, add_documents, find_summary, subtract_documents,
+};
 use super::*;
 use crate::SegmentView;
 
@@ -87,18 +89,29 @@ impl Decomposition {
         let widened =
             facets.iter().map(|&(lane, count)| (lane, count.map(|it| it.saturating_mul(factor))));
         let widened = Vec::from_iter(widened);
-        let summaries = self.anchors.iter().map(|anchor| find_summary(segment, anchor, &widened));
+        let summaries = self
+            .anchors
+            .iter()
+            .map(|it| find_summary(segment, &SummarySource::from_anchor(it), &widened).1);
         let mut histograms = summaries.reduce(|mut sums, others| {
             for ((sum, other), (lane, _)) in sums.iter_mut().zip(others).zip(facets) {
                 sum.add_histogram(*lane, other);
             }
             sums
         })?;
-        if !self.added.is_empty() {
-            add_documents(segment, &self.added, &widened, &mut histograms);
-        }
+        add_documents(
+            segment,
+            |visit| visit_windows(&self.added, |it| visit(it)),
+            &widened,
+            &mut histograms,
+        );
         for documents in self.subtracted.iter().filter(|it| !it.is_empty()) {
-            subtract_documents(segment, documents, facets, &mut histograms);
+            subtract_documents(
+                segment,
+                |visit| visit_windows(documents, |it| visit(it)),
+                facets,
+                &mut histograms,
+            );
         }
         let mut pairs = facets.iter().zip(&histograms);
         pairs.all(|(&(lane, count), it)| it.is_sufficient(lane, count)).then_some(histograms)

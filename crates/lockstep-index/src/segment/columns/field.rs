@@ -219,8 +219,8 @@ impl<'a> FieldView<'a> {
     pub(crate) fn find_anchors(&self, codes: &[Arc<CodeSet>]) -> Vec<Anchor> {
         let (Some(column), Some(codes)) = (&self.base, codes.last()) else { return Vec::new() };
         let create_anchor = |codes: Range<u32>, documents| Anchor {
-            key: AnchorKey::Hash(CacheKey::new((column.record.offset, codes))),
-            documents: AnchorDocuments::Shared(documents),
+            key: Some(CacheKey::new((column.record.offset, codes))),
+            documents,
         };
         let base_codes = codes.iterate_ranges().flatten();
         if base_codes.clone().nth(MAX_ANCHOR_CODES).is_none() {

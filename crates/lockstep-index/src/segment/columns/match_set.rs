@@ -1,13 +1,16 @@
 //! The matches of a search in one segment, and the cheapest way to count and to order them.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::OnceCell;
+use std::rc::Rc;
 
 use croaring::Bitmap;
 use lockstep_codec::bitsets::contains_bit;
 
 use super::count::{Decomposition, adjust_counts, count_documents, count_ordinals};
 use super::field::subtract_all;
-use super::rows::{Histogram, Lane, LaneFacet, LaneSet, RowMatches, add_documents};
+use super::rows::{
+    Histogram, Lane, LaneFacet, LaneSet, RowMatches, SummarySource, add_documents, find_summary,
+};
 use super::*;
 use crate::SegmentView;
 
@@ -22,27 +25,36 @@ const LARGE_DICTIONARY_RATIO: usize = 8;
 /// What a search will ask of its matches.
 #[derive(Clone, Copy, Default)]
 pub struct MatchOutputs<'a> {
-    pub facet_paths: &'a [&'a str],
+    /// The path and the `value_limit` of each later call of [`MatchSet::count_facet`].
+    pub facets: &'a [(&'a str, Option<usize>)],
     /// The first sort criterion.
     pub sort_path: Option<&'a str>,
 }
 
 impl MatchOutputs<'_> {
     pub(crate) fn list_lanes(&self, segment: &SegmentView) -> LaneSet {
-        let (mut lanes, paths) = (LaneSet::default(), self.facet_paths.iter().copied());
+        let (mut lanes, paths) = (LaneSet::default(), self.facets.iter().map(|&(path, _)| path));
         paths.chain(self.sort_path).for_each(|path| lanes.add_path(segment, path));
         lanes
     }
+
+    fn list_lane_facets<'s>(&self, segment: &'s SegmentView) -> Vec<LaneFacet<'s>> {
+        Vec::from_iter(self.facets.iter().filter_map(|&(path, limit)| {
+            let lane = Lane::find(segment.columns(), segment.overlay(), path)?;
+            Some((lane, limit.map(|limit| limit.max(1))))
+        }))
+    }
 }
 
-/// Live documents as rows, as a bitmap or as an anchor. The bitmap is computed on first use.
+/// Live documents as rows, a text, an anchor or a bitmap. The bitmap is computed on first use.
 pub struct MatchSet<'a> {
     segment: &'a SegmentView,
     count: u64,
     documents: OnceCell<Bitmap>,
     rows: Option<RowMatches>,
+    text: Option<Rc<dyn TextMatches + 'a>>,
     /// The results of [`Self::prepare_facets`], with the index of each one's lane.
-    histograms: RefCell<Vec<(usize, Histogram)>>,
+    histograms: Vec<(usize, Histogram)>,
     /// Large sets that probably make up most of the documents.
     anchors: Vec<Anchor>,
     /// Whether the documents are the live ones of the only anchor.
@@ -52,12 +64,13 @@ pub struct MatchSet<'a> {
 
 impl<'a> MatchSet<'a> {
     fn new(segment: &'a SegmentView, count: u64) -> Self {
-        let (documents, rows, histograms, anchors, decomposition) = Default::default();
+        let (documents, rows, text, histograms, anchors, decomposition) = Default::default();
         Self {
             segment,
             count,
             documents,
             rows,
+            text,
             histograms,
             anchors,
             is_anchor: false,
@@ -88,6 +101,41 @@ impl<'a> MatchSet<'a> {
         Self { rows: rows.into(), ..set }
     }
 
+    /// The counts of a frequent text are cached, so most searches need not find its documents.
+    pub(crate) fn from_text(
+        segment: &'a SegmentView,
+        text: &Rc<dyn TextMatches + 'a>,
+        outputs: &MatchOutputs<'_>,
+    ) -> Self {
+        let (facets, base) = (outputs.list_lane_facets(segment), text.get_base());
+        let Some(TextBase { key, others }) =
+            base.filter(|_| facets.len() == outputs.facets.len().max(1))
+        else {
+            return match text.find_documents(segment) {
+                (_, Some(anchor)) if base.is_some_and(|it| it.others.is_empty()) => {
+                    Self::from_anchor(segment, anchor)
+                }
+                (documents, anchor) => {
+                    Self::from_documents(segment, documents.andnot(segment.get_deleted()))
+                        .with_anchors(Vec::from_iter(anchor))
+                }
+            }
+            .prepare_facets(outputs);
+        };
+        let visit_documents =
+            Box::new(|among: Option<&[u32]>, visit: BatchVisitor| text.visit_base(among, visit));
+        let source = SummarySource {
+            key: Some(*key),
+            estimated_count: text.estimate_count(),
+            visit_documents,
+        };
+        let (base_count, mut histograms) = find_summary(segment, &source, &facets);
+        let count =
+            base_count + add_documents(segment, |visit| visit(others), &facets, &mut histograms);
+        let histograms = facets.iter().map(|(lane, _)| lane.index).zip(histograms).collect();
+        Self { text: Some(text.clone()), histograms, ..Self::new(segment, count) }
+    }
+
     pub fn count_documents(&self) -> u64 {
         self.count
     }
@@ -96,9 +144,11 @@ impl<'a> MatchSet<'a> {
         if self.count == u64::from(self.segment.live_count()) {
             return self.segment.live();
         }
-        self.documents.get_or_init(|| match &self.rows {
-            Some(rows) => Bitmap::of(&rows.list_ordinals(usize::MAX)),
-            None => self.anchors[0].documents.andnot(self.segment.get_deleted()),
+        let deleted = || self.segment.get_deleted();
+        self.documents.get_or_init(|| match (&self.rows, &self.text) {
+            (Some(rows), _) => Bitmap::of(&rows.list_ordinals(usize::MAX)),
+            (None, Some(text)) => text.find_documents(self.segment).0.andnot(deleted()),
+            (None, None) => self.anchors[0].documents.andnot(deleted()),
         })
     }
 
@@ -127,14 +177,9 @@ impl<'a> MatchSet<'a> {
         ordinals
     }
 
-    /// Counts the facets that have a lane, in one pass. Each comes with the `value_limit` of its
-    /// later call of [`Self::count_facet`].
-    pub fn prepare_facets(&self, facets: &[(&str, Option<usize>)]) {
-        let segment = self.segment;
-        let facets = Vec::from_iter(facets.iter().filter_map(|&(path, limit)| {
-            let lane = Lane::find(segment.columns(), segment.overlay(), path)?;
-            Some((lane, limit.map(|limit| limit.max(1))))
-        }));
+    /// Counts the facets of `outputs` that have a lane, in one pass.
+    pub fn prepare_facets(mut self, outputs: &MatchOutputs<'_>) -> Self {
+        let (segment, facets) = (self.segment, outputs.list_lane_facets(self.segment));
         let is_dense = self.count * MIN_GATHER_RATIO > segment.document_count().into();
         let prefers_forward = is_dense && self.rows.is_none() && !self.is_anchor;
         if self.count > 0
@@ -143,8 +188,9 @@ impl<'a> MatchSet<'a> {
                 .any(|(lane, _)| !prefers_forward || facets.len() > 1 || lane.is_sampled())
         {
             let lanes = facets.iter().map(|(lane, _)| lane.index);
-            self.histograms.replace(lanes.zip(self.count_lanes(&facets)).collect());
+            self.histograms = lanes.zip(self.count_lanes(&facets)).collect();
         }
+        self
     }
 
     fn count_lanes(&self, facets: &[LaneFacet<'a>]) -> Vec<Histogram> {
@@ -162,7 +208,12 @@ impl<'a> MatchSet<'a> {
         };
         self.rows.as_ref().and_then(count_rows).or_else(count_parts).unwrap_or_else(|| {
             let mut histograms = vec![Histogram::default(); facets.len()];
-            add_documents(self.segment, self.get_candidates(), facets, &mut histograms);
+            add_documents(
+                self.segment,
+                |visit| visit_windows(self.get_candidates(), |it| visit(it)),
+                facets,
+                &mut histograms,
+            );
             histograms
         })
     }
@@ -170,12 +221,6 @@ impl<'a> MatchSet<'a> {
     /// Like [`Self::get_documents`], but may include deleted documents.
     fn get_candidates(&self) -> &Bitmap {
         if self.is_anchor { &self.anchors[0].documents } else { self.get_documents() }
-    }
-
-    fn take_histogram(&self, lane: Lane<'a>, value_limit: Option<usize>) -> Option<Histogram> {
-        let mut histograms = self.histograms.borrow_mut();
-        let position = histograms.iter().position(|(index, _)| *index == lane.index)?;
-        Some(histograms.swap_remove(position).1).filter(|it| it.is_sufficient(lane, value_limit))
     }
 
     /// Adds the counts of the values of `field` to `output`. With `value_limit`, only that many
@@ -197,7 +242,8 @@ impl<'a> MatchSet<'a> {
         }
         let (base, value_limit) = (field.base.as_ref(), value_limit.map(|limit| limit.max(1)));
         if let Some((lane, column)) = field.lane.zip(base)
-            && let Some(histogram) = self.take_histogram(lane, value_limit)
+            && let Some((_, histogram)) = self.histograms.iter().find(|it| it.0 == lane.index)
+            && histogram.is_sufficient(lane, value_limit)
         {
             let (counts, others) = histogram.resolve_codes(lane, column);
             output.columns.push(counts);

@@ -12,7 +12,6 @@
 //! answers do not depend on the segment layout.
 
 mod anchor;
-mod anchor_store;
 mod cache_key;
 mod code_ranges;
 mod code_set;
@@ -37,12 +36,12 @@ mod sort_key;
 mod string_lookup;
 mod string_table;
 mod table;
+mod text_matches;
 mod top;
 mod value;
 mod write;
 
-pub(crate) use anchor::{Anchor, AnchorDocuments};
-pub use anchor_store::AnchorKey;
+pub(crate) use anchor::Anchor;
 pub use cache_key::CacheKey;
 pub(crate) use code_set::CodeSet;
 pub(crate) use column::Column;
@@ -58,12 +57,14 @@ pub use match_set::{MatchOutputs, MatchSet};
 pub use overlay::ColumnOverlay;
 pub(crate) use overlay::{CompactedLayers, merge_columns};
 pub use rows::RequestRows;
-pub(crate) use select::{compact_ordinals, filter_bitmap, visit_batches, visit_windows};
+pub use select::visit_windows;
+pub(crate) use select::{compact_ordinals, filter_bitmap, visit_batches};
 pub use sort::{SortBound, TopSelection};
 pub use sort_key::{SortDirection, SortKey};
 pub(crate) use string_lookup::find_equal_strings;
 pub use table::Columns;
 pub(crate) use table::Table;
+pub use text_matches::{BatchVisitor, TextBase, TextMatches};
 pub use top::select_top_documents;
 pub use value::{ColumnValue, Number, ValueKey, normalize_facet_text};
 pub(crate) use value::{DATE_TIME_LENGTH, is_quantity, normalize_timestamp};

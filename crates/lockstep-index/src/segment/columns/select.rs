@@ -22,7 +22,7 @@ const MAX_UNITED_BITMAP_COUNT: usize = 8;
 
 /// Calls `visit` with ascending parts of the ordinals of `bitmap` that fit the level 2 cache.
 #[inline]
-pub(crate) fn visit_windows(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
+pub fn visit_windows(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
     // Unlike a cursor, `to_vec` is vectorized.
     let (count, end) = (bitmap.cardinality(), u64::from(bitmap.maximum().unwrap_or(0)) + 1);
     if count <= MAX_DECODED_ORDINALS {

@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use croaring::Bitmap;
-
 use super::phrases::find_phrase;
-use super::{Occurrence, TermDocuments, TermRange, TextReader, TypoAutomaton, sort_by_ordinal};
+use super::{Occurrence, TermRange, TextReader, TypoAutomaton, sort_by_ordinal};
 use crate::Settings;
 use crate::analysis::AttributeRole;
-use crate::cache::estimate_bitmap_bytes;
+use crate::columns::CacheKey;
 
 /// A phrase whose rarest word has fewer documents is found about as fast as a cache entry.
 const MIN_CACHED_PHRASE_LENGTH: u32 = 256;
@@ -33,20 +31,9 @@ impl TextReader {
         roles
     }
 
-    /// The result of `compute`. `description` must determine it, given this section.
-    pub fn get_term_documents(
-        &self,
-        description: &[u8],
-        compute: impl FnOnce() -> Bitmap,
-    ) -> Arc<TermDocuments> {
-        let hash = blake3::hash(description);
-        let terms = u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
-        self.caches.term_documents.get_or_compute(self.get_document_count(), terms, || {
-            let documents = compute();
-            let byte_count = estimate_bitmap_bytes(&documents);
-            let key = (self.caches.section_id, terms);
-            (Arc::new(TermDocuments { key, documents, base: None }), byte_count)
-        })
+    /// Returns the key of the set of documents that `description` determines in this section.
+    pub fn compute_set_key(&self, description: &[u8]) -> CacheKey {
+        CacheKey::new((self.caches.section_id, description))
     }
 
     /// The words that match with at least one typo, and their typo counts. The ranges of a prefix

@@ -46,7 +46,7 @@ mod typos;
 mod word_filter;
 
 pub use builder::TextBuilder;
-pub use cache::TermDocuments;
+
 pub use document_set::DocumentSetBuilder;
 pub use lockstep_codec::bitsets::append_set_bits;
 use lockstep_codec::encoding;

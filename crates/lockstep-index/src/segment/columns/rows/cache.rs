@@ -35,13 +35,13 @@ pub(crate) type RowSetCache = SectionCache<CacheKey, Mutex<Arc<CachedRows>>>;
 pub struct RequestRows<'a>(RefCell<Vec<(&'a SegmentView, CacheKey, Arc<CachedRows>)>>);
 
 impl<'a> RequestRows<'a> {
-    /// Like [`CachedRows::find`], but also keeps a set that the cache does not admit.
+    /// Returns the rows of the set `key` with `lanes`. `read_rows` supplies them at their first use.
     pub(crate) fn find_rows(
         &self,
         segment: &'a SegmentView,
         key: CacheKey,
         lanes: LaneSet,
-        list_ordinals: impl Fn() -> Option<Vec<u32>>,
+        read_rows: impl FnOnce() -> Option<Arc<CachedRows>>,
     ) -> Option<Arc<CachedRows>> {
         let mut sets = self.0.borrow_mut();
         if let Some((.., rows)) =
@@ -52,8 +52,7 @@ impl<'a> RequestRows<'a> {
             }
             return Some(rows.clone());
         }
-        let rows = CachedRows::find(segment, key, lanes, &list_ordinals)
-            .or_else(|| Some(CachedRows::new(segment, list_ordinals()?, lanes).into()))?;
+        let rows = read_rows()?;
         let row_count: usize = sets.iter().map(|(.., it)| it.rows.ordinals.len()).sum();
         if sets.len() == MAX_REQUEST_SET_COUNT || row_count > MAX_REQUEST_ROW_COUNT {
             sets.clear();
@@ -77,7 +76,7 @@ pub(crate) struct CachedRows {
 
 impl CachedRows {
     /// Gathers the rows of the ascending `ordinals`.
-    fn new(segment: &SegmentView, mut ordinals: Vec<u32>, lanes: LaneSet) -> Self {
+    pub fn new(segment: &SegmentView, mut ordinals: Vec<u32>, lanes: LaneSet) -> Self {
         let changes = &segment.overlay().rows;
         ordinals.shrink_to_fit();
         Self {

@@ -212,16 +212,22 @@ impl Histogram {
         }
     }
 
-    /// Applies the `changes` of the documents that satisfy `is_counted`.
-    pub(super) fn apply_changes<'c>(
-        &mut self,
+    /// Returns those of `changes` that enter or leave the window, or move in it.
+    pub(super) fn select_changes<'c>(
+        &self,
         lane: Lane,
         changes: impl Iterator<Item = &'c CodeChange>,
-        is_counted: impl Fn(u32) -> bool,
-    ) {
+    ) -> Vec<CodeChange> {
         let is_in_window = self.create_window_test(lane);
-        let changes = changes.filter(|it| is_in_window(it.old_code) || is_in_window(it.new_code));
-        let changes = Vec::from_iter(changes.filter(|change| is_counted(change.ordinal)));
+        changes
+            .filter(|it| is_in_window(it.old_code) || is_in_window(it.new_code))
+            .copied()
+            .collect()
+    }
+
+    /// `changes` must be of documents that the histogram counts.
+    pub(super) fn apply_changes(&mut self, lane: Lane, changes: &[CodeChange]) {
+        let is_in_window = self.create_window_test(lane);
         let count_codes = |get_code: fn(&CodeChange) -> u16| {
             let rows = changes.iter().map(|change| (get_code(change), change.ordinal));
             let rows = rows.filter(|&(code, _)| is_in_window(code)).sorted_unstable();

@@ -38,7 +38,7 @@ pub(crate) use self::matches::RowMatches;
 pub(super) use self::pages::RowChanges;
 pub(crate) use self::row_set::{RowBlock, RowSet};
 pub(super) use self::summary::{
-    LaneFacet, SummaryCache, add_documents, find_summary, subtract_documents,
+    LaneFacet, SummaryCache, SummarySource, add_documents, find_summary, subtract_documents,
 };
 
 /// The words of a row are stored apart, so that a search reads only those that it needs.
