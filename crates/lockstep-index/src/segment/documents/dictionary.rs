@@ -22,10 +22,14 @@ const CODE_BATCH_LENGTH: usize = 1024;
 /// An 8-byte read at any bit offset holds this many codes.
 const CODES_PER_WINDOW: usize = 56 / MAX_CODE_BITS as usize;
 
+/// The part of a training sample in which the tokens are counted.
+const COUNTED_SAMPLE_BYTES: usize = 1 << 20;
+
 pub(crate) struct Dictionary {
-    /// Padded to a fixed stride, so that a token's address needs no load.
+    /// Padded to a fixed stride, so that a token's address needs no load. The last byte of a shorter
+    /// token is its length, so that decoding reads one cache line for it.
     tokens: Vec<[u8; MAX_TOKEN_BYTES]>,
-    /// Each is at most `MAX_TOKEN_BYTES`.
+    /// For compression.
     token_lengths: Vec<u8>,
     /// At least 8, so that the padding of a document cannot hold a code.
     code_bits: usize,
@@ -43,7 +47,22 @@ impl Dictionary {
         let trained = onpair::Parser::train_rows(sample, config).dict;
         let view = trained.as_view();
         let tokens = (0..trained.num_tokens()).map(|code| view.token(code as u16));
-        Self::open(&serialize_tokens(tokens))
+        // JSON has no control characters, which would pass for a length.
+        let is_valid = |token: &&[u8]| token.get(MAX_TOKEN_BYTES - 1).is_none_or(|&last| usize::from(last) >= MAX_TOKEN_BYTES);
+        Self::open(&serialize_tokens(tokens.filter(is_valid))).sort_by_frequency(sample)
+    }
+
+    /// Puts the frequent tokens of `sample` first, so that they share cache lines and pages.
+    fn sort_by_frequency(&self, sample: &[Vec<u8>]) -> Arc<Self> {
+        let step = sample.iter().map(Vec::len).sum::<usize>() / COUNTED_SAMPLE_BYTES + 1;
+        let texts = Vec::from_iter(sample.iter().step_by(step).map(Vec::as_slice));
+        let (compressed, ranges) = self.compress_texts(&texts);
+        let mut tokens = Vec::from_iter(self.iterate_tokens().map(|token| (0u32, token)));
+        for range in ranges {
+            self.visit_codes(&compressed[range], |code| tokens[usize::from(code)].0 += 1);
+        }
+        tokens.sort_by_key(|&(count, _)| std::cmp::Reverse(count));
+        Self::open(&serialize_tokens(tokens.into_iter().map(|(_, token)| token)))
     }
 
     /// Reads the result of [`Self::serialize`]. Equal dictionaries are one value in the process, so
@@ -59,6 +78,7 @@ impl Dictionary {
         while let Some((&length, rest)) = bytes.split_first() {
             let (token, mut padded);
             ((token, bytes), padded) = (rest.split_at(length.into()), [0; MAX_TOKEN_BYTES]);
+            padded[MAX_TOKEN_BYTES - 1] = length;
             padded[..token.len()].copy_from_slice(token);
             tokens.push(padded);
             token_lengths.push(length);
@@ -82,7 +102,7 @@ impl Dictionary {
 
     fn get_matcher(&self) -> &TokenMatcher {
         let tokens = self.tokens.iter().zip(&self.token_lengths);
-        let tokens = tokens.map(|(&token, &length)| (Window::from_le_bytes(token), length.into()));
+        let tokens = tokens.map(|(&token, &length)| (truncate_window(Window::from_le_bytes(token), length.into()), length.into()));
         self.matcher.get_or_init(|| TokenMatcher::new(tokens))
     }
 
@@ -103,7 +123,7 @@ impl Dictionary {
         std::array::from_fn(|lane| {
             let (code, length) = (candidates[lane], self.get_token_length(candidates[lane]));
             let token = Window::from_le_bytes(self.tokens[usize::from(code)]);
-            if token == truncate_window(windows[lane], length) && length <= texts[lane].len() {
+            if truncate_window(token ^ windows[lane], length) == 0 && length <= texts[lane].len() {
                 (code, length)
             } else {
                 (matcher.get_byte_code(windows[lane]), 1)
@@ -216,17 +236,16 @@ impl Dictionary {
 
     /// Appends the text whose compressed form is `bytes` to `output`.
     pub fn decompress_text(&self, bytes: &[u8], output: &mut Vec<u8>) {
-        let (tokens, token_lengths) = (&self.tokens[..], &self.token_lengths[..self.tokens.len()]);
+        let tokens = &self.tokens[..];
         for batch in bytes.chunks(CODE_BATCH_LENGTH / 8 * self.code_bits) {
             output.reserve(CODE_BATCH_LENGTH.min(batch.len()) * MAX_TOKEN_BYTES);
             let (text, mut length) = (output.spare_capacity_mut(), 0);
             self.visit_codes(batch, |code| {
-                text[length..length + MAX_TOKEN_BYTES]
-                    .write_copy_of_slice(&tokens[usize::from(code)]);
-                length += usize::from(token_lengths[usize::from(code)]);
+                let token = &tokens[usize::from(code)];
+                text[length..length + MAX_TOKEN_BYTES].write_copy_of_slice(token);
+                length += usize::from(token[MAX_TOKEN_BYTES - 1]).min(MAX_TOKEN_BYTES);
             });
-            // SAFETY: `open` accepts no token that is longer than the `MAX_TOKEN_BYTES` bytes that
-            // were written for it, and the lengths are on the heap.
+            // SAFETY: `length` has advanced by at most the bytes that were written for each token.
             unsafe { output.set_len(output.len() + length) };
         }
     }
