@@ -64,10 +64,11 @@ impl TextReader {
             self.iterate_lists(terms).any(|list| list.document_count >= MIN_CACHED_PHRASE_LENGTH)
         };
         if !words.iter().all(is_frequent) {
-            return output.extend(find_phrase(self, words));
+            return find_phrase(self, words, output);
         }
         let compute = || {
-            let mut occurrences = find_phrase(self, words);
+            let mut occurrences = Vec::new();
+            find_phrase(self, words, &mut occurrences);
             sort_by_ordinal(&mut occurrences);
             (occurrences.into(), size_of_val(words))
         };

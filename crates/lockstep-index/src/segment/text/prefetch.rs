@@ -39,12 +39,14 @@ impl<'a> TermKey<'a> {
 
 /// Returns the terms of each of `lookups`, and starts to load their postings.
 pub fn find_all_terms<'a>(
-    mut lookups: impl Iterator<Item = (&'a TextReader, &'a TermKey<'a>)>,
+    mut lookups: impl Iterator<Item = (&'a TextReader, &'a TermKey<'a>)> + Clone,
     lookup_count: usize,
 ) -> Vec<Option<TermRange>> {
     let mut results = vec![None; lookup_count];
     let mut pending = Vec::with_capacity(lookup_count.min(MAX_CONCURRENT_LOOKUPS));
     for first in (0..lookup_count).step_by(MAX_CONCURRENT_LOOKUPS) {
+        let next_lookups = lookups.clone().take(MAX_CONCURRENT_LOOKUPS);
+        next_lookups.for_each(|(reader, key)| reader.prefetch_shard(key.shard_number.into()));
         for (index, (reader, key)) in (first..first + MAX_CONCURRENT_LOOKUPS).zip(&mut lookups) {
             if let Some((dictionary, root)) = reader.get_dictionary(key.shard_number.into()) {
                 match key.filter_bits {

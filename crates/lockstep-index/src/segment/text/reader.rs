@@ -8,8 +8,8 @@ use lockstep_codec::postings::{DESCRIPTOR_BYTES, PostingList};
 
 use super::cache::Caches;
 use super::dictionary::{Dictionary, NO_COVER, Node, PostingsRange};
-use super::encoding::{create_invalid_data_error, prefetch_range};
-use super::section::{Footer, InlineFormat, SHARD_COUNT, Shard, get_shard_number};
+use super::encoding::{create_invalid_data_error, prefetch_line, prefetch_range};
+use super::section::{Footer, InlineFormat, OpenShard, SHARD_COUNT, SectionTables, get_shard_number};
 use super::shard_postings::read_cover;
 use super::typo_search::TypoSearch;
 use super::{ANY_TITLE, Field, Occurrence, TermRange, TypoAutomaton, is_union_field};
@@ -17,9 +17,12 @@ use crate::analysis::Namespace;
 
 pub struct TextReader {
     bytes: Bytes,
-    footer: Footer,
+    tables: SectionTables,
+    /// Ordered by number.
+    shards: Vec<OpenShard>,
+    title_lengths: usize,
     inline_format: InlineFormat,
-    /// For each shard number, its index in `footer.shards`, or `u16::MAX`.
+    /// For each shard number, its index in `shards`, or `u16::MAX`.
     shard_indexes: Box<[u16; SHARD_COUNT]>,
     pub(super) caches: Caches,
 }
@@ -37,21 +40,23 @@ impl TextReader {
         Ok(Self {
             bytes,
             inline_format: footer.tables.get_inline_format(),
-            footer,
+            tables: footer.tables,
+            shards: footer.shards.iter().map(OpenShard::new).collect(),
+            title_lengths: footer.title_lengths,
             shard_indexes,
             caches: Caches::new(),
         })
     }
 
     pub fn get_document_count(&self) -> u32 {
-        self.footer.tables.document_count
+        self.tables.document_count
     }
 
     /// Calls `visit` with each of `ordinals` and its [`Field::title_length`], or zero without a title.
     #[inline]
     pub fn visit_title_lengths(&self, ordinals: &[u32], visit: impl FnMut(u32, u8)) {
         super::title_lengths::visit_lengths(
-            &self.bytes[self.footer.title_lengths..],
+            &self.bytes[self.title_lengths..],
             ordinals,
             visit,
         );
@@ -59,20 +64,32 @@ impl TextReader {
 
     /// Sorted.
     pub fn get_fields(&self) -> &[Field] {
-        &self.footer.tables.fields
+        &self.tables.fields
     }
 
     /// Iterates over the number and the size in bytes of each shard.
     pub(super) fn iterate_shard_sizes(&self) -> impl Iterator<Item = (usize, usize)> {
-        let starts = self.footer.shards.iter().map(|(_, shard)| shard.word_filter);
-        let ends = starts.skip(1).chain([self.bytes.len()]);
-        let shards = self.footer.shards.iter().zip(ends);
-        shards.map(|((number, shard), end)| (usize::from(*number), end - shard.word_filter))
+        let ends = self.shards.iter().map(|shard| shard.start).skip(1).chain([self.bytes.len()]);
+        self.shards.iter().zip(ends).map(|(shard, end)| (shard.number.into(), end - shard.start))
+    }
+
+    /// The bytes of the section from one of the `parts` of `shard` on.
+    #[inline]
+    fn get_part(&self, shard: &OpenShard, offset: u32) -> &[u8] {
+        &self.bytes[shard.start + offset as usize..]
+    }
+
+    /// Starts loading what [`Self::get_dictionary`] reads.
+    #[inline]
+    pub(super) fn prefetch_shard(&self, number: usize) {
+        if let Some(shard) = self.get_shard(number) {
+            prefetch_line(std::slice::from_ref(shard), 0);
+        }
     }
 
     #[inline]
-    fn get_shard(&self, number: usize) -> Option<&Shard<usize>> {
-        self.footer.shards.get(self.shard_indexes[number] as usize).map(|(_, shard)| shard)
+    fn get_shard(&self, number: usize) -> Option<&OpenShard> {
+        self.shards.get(self.shard_indexes[number] as usize)
     }
 
     #[inline]
@@ -80,11 +97,11 @@ impl TextReader {
         let shard = self.get_shard(shard_number)?;
         Some((
             Dictionary {
-                bytes: &self.bytes[shard.dictionary..],
-                word_filter: &self.bytes[shard.word_filter..shard.dictionary],
+                bytes: self.get_part(shard, shard.parts.dictionary),
+                word_filter: &self.get_part(shard, 0)[..shard.parts.dictionary as usize],
                 shard_number: shard_number as u16,
             },
-            shard.root,
+            shard.parts.root,
         ))
     }
 
@@ -148,16 +165,16 @@ impl TextReader {
         let PostingsRange { start, end, cover } = terms.postings;
         let shard = self.get_term_shard(terms);
         if cover != NO_COVER {
-            return prefetch_range(&self.bytes, shard.covers + cover as usize, 64);
+            return prefetch_range(self.get_part(shard, shard.parts.covers), cover as usize, 64);
         }
         if start.inline < end.inline {
-            let bytes = &self.bytes[shard.inline..];
+            let bytes = self.get_part(shard, shard.parts.inline);
             self.inline_format.prefetch_occurrences(bytes, start.inline..end.inline);
         }
         if start.list < end.list {
             prefetch_range(
-                &self.bytes,
-                shard.descriptors + start.list as usize * DESCRIPTOR_BYTES,
+                self.get_part(shard, shard.parts.descriptors),
+                start.list as usize * DESCRIPTOR_BYTES,
                 (end.list - start.list) as usize * DESCRIPTOR_BYTES,
             );
         }
@@ -168,8 +185,8 @@ impl TextReader {
     pub fn iterate_inline(&self, terms: TermRange) -> impl ExactSizeIterator<Item = Occurrence> {
         let PostingsRange { start, end, cover } = terms.postings;
         let indexes = if cover == NO_COVER { start.inline..end.inline } else { 0..0 };
-        self.inline_format
-            .iterate_occurrences(&self.bytes[self.get_term_shard(terms).inline..], indexes)
+        let shard = self.get_term_shard(terms);
+        self.inline_format.iterate_occurrences(self.get_part(shard, shard.parts.inline), indexes)
     }
 
     /// Appends the posting lists of `terms`.
@@ -179,7 +196,7 @@ impl TextReader {
         if cover == NO_COVER {
             return lists.extend(self.iterate_lists(terms));
         }
-        lists.extend(read_cover(&self.bytes[shard.covers..], cover).map(|(index, is_covered)| {
+        lists.extend(read_cover(self.get_part(shard, shard.parts.covers), cover).map(|(index, is_covered)| {
             let mut list = self.open_list(shard, index);
             list.label.is_covered = is_covered;
             list
@@ -187,6 +204,13 @@ impl TextReader {
         // The title union of a cover is its last list, and covers all its titles.
         let has_title_union = lists.last().is_some_and(|last| last.label.field == ANY_TITLE);
         lists[first..].iter_mut().for_each(|list| list.label.is_title_covered = has_title_union);
+    }
+
+    /// The position of element `index` of [`Self::iterate_inline`] for one word.
+    pub(super) fn read_inline_position(&self, word: TermRange, index: u32) -> u32 {
+        let (shard, index) = (self.get_term_shard(word), word.postings.start.inline + index);
+        let bits = shard.parts.position_bits;
+        read_bits(self.get_part(shard, shard.parts.inline_positions), index as usize * usize::from(bits), bits)
     }
 
     /// Appends the inline occurrences of `terms` with their positions.
@@ -198,11 +222,11 @@ impl TextReader {
         let (shard, first) = (self.get_term_shard(terms), occurrences.len());
         let indexes = terms.postings.start.inline..terms.postings.end.inline;
         self.inline_format.append_occurrences(
-            &self.bytes[shard.inline..],
+            self.get_part(shard, shard.parts.inline),
             indexes.clone(),
             occurrences,
         );
-        let (positions, bits) = (&self.bytes[shard.inline_positions..], shard.position_bits);
+        let (positions, bits) = (self.get_part(shard, shard.parts.inline_positions), shard.parts.position_bits);
         for (occurrence, index) in occurrences[first..].iter_mut().zip(indexes) {
             occurrence.position = read_bits(positions, index as usize * usize::from(bits), bits);
         }
@@ -239,12 +263,12 @@ impl TextReader {
     }
 
     #[inline]
-    fn get_term_shard(&self, terms: TermRange) -> &Shard<usize> {
+    fn get_term_shard(&self, terms: TermRange) -> &OpenShard {
         self.get_shard(terms.shard_number as usize).expect("the range comes from this reader")
     }
 
     #[inline]
-    fn open_list(&self, shard: &Shard<usize>, index: u32) -> PostingList<'_> {
-        PostingList::open(&self.bytes[shard.descriptors..], &self.bytes[shard.bodies..], index)
+    fn open_list(&self, shard: &OpenShard, index: u32) -> PostingList<'_> {
+        PostingList::open(self.get_part(shard, shard.parts.descriptors), self.get_part(shard, shard.parts.bodies), index)
     }
 }

@@ -146,6 +146,36 @@ pub(super) struct Shard<Part> {
     pub bodies: Part,
 }
 
+/// A shard of an open section. Every lookup reads one, so it fills one cache line.
+#[repr(align(64))]
+pub(super) struct OpenShard {
+    pub number: u16,
+    /// The offset of the first part in the section.
+    pub start: usize,
+    /// Offsets from `start`.
+    pub parts: Shard<u32>,
+}
+
+const _: () = assert!(size_of::<OpenShard>() == 64);
+
+impl OpenShard {
+    pub fn new((number, shard): &(u16, Shard<usize>)) -> Self {
+        let get_distance = |offset: usize| offset.wrapping_sub(shard.word_filter) as u32;
+        let parts = Shard {
+            root: shard.root,
+            word_filter: 0,
+            dictionary: get_distance(shard.dictionary),
+            inline: get_distance(shard.inline),
+            inline_positions: get_distance(shard.inline_positions),
+            position_bits: shard.position_bits,
+            covers: get_distance(shard.covers),
+            descriptors: get_distance(shard.descriptors),
+            bodies: get_distance(shard.bodies),
+        };
+        Self { number: *number, start: shard.word_filter, parts }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Footer<Tables = SectionTables> {
     pub tables: Tables,
@@ -229,6 +259,8 @@ pub(super) fn write_section(
                 descriptors: write_part(shard.descriptors)?,
                 bodies: write_part(shard.bodies)?,
             };
+            let bodies_offset = u32::try_from(offsets.bodies - offsets.word_filter);
+            bodies_offset.map_err(|_| io::Error::other(format!("text shard {number} exceeds 4 GiB")))?;
             shards.push((number as u16, offsets));
         }
     }
