@@ -48,7 +48,9 @@ impl Dictionary {
         let view = trained.as_view();
         let tokens = (0..trained.num_tokens()).map(|code| view.token(code as u16));
         // JSON has no control characters, which would pass for a length.
-        let is_valid = |token: &&[u8]| token.get(MAX_TOKEN_BYTES - 1).is_none_or(|&last| usize::from(last) >= MAX_TOKEN_BYTES);
+        let is_valid = |token: &&[u8]| {
+            token.get(MAX_TOKEN_BYTES - 1).is_none_or(|&last| usize::from(last) >= MAX_TOKEN_BYTES)
+        };
         Self::open(&serialize_tokens(tokens.filter(is_valid))).sort_by_frequency(sample)
     }
 
@@ -102,7 +104,9 @@ impl Dictionary {
 
     fn get_matcher(&self) -> &TokenMatcher {
         let tokens = self.tokens.iter().zip(&self.token_lengths);
-        let tokens = tokens.map(|(&token, &length)| (truncate_window(Window::from_le_bytes(token), length.into()), length.into()));
+        let tokens = tokens.map(|(&token, &length)| {
+            (truncate_window(Window::from_le_bytes(token), length.into()), length.into())
+        });
         self.matcher.get_or_init(|| TokenMatcher::new(tokens))
     }
 

@@ -96,8 +96,12 @@ pub(super) fn find_phrase(
             .chunk_by(|left, right| left.field == right.field);
         let postings = (lists.map(|list| (list.label.field, FieldPostings::List(list))))
             .chain(groups.map(|group| (group[0].field, FieldPostings::Inline(group))));
-        field_words
-            .extend(postings.map(|(field, postings)| FieldWord { field, terms, offset, postings }));
+        field_words.extend(postings.map(|(field, postings)| FieldWord {
+            field,
+            terms,
+            offset,
+            postings,
+        }));
     }
     field_words.sort_unstable_by_key(|word| (word.field, word.count_entries()));
     let mut buffers = Buffers::default();

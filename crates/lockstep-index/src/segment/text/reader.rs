@@ -9,7 +9,9 @@ use lockstep_codec::postings::{DESCRIPTOR_BYTES, PostingList};
 use super::cache::Caches;
 use super::dictionary::{Dictionary, NO_COVER, Node, PostingsRange};
 use super::encoding::{create_invalid_data_error, prefetch_line, prefetch_range};
-use super::section::{Footer, InlineFormat, OpenShard, SHARD_COUNT, SectionTables, get_shard_number};
+use super::section::{
+    Footer, InlineFormat, OpenShard, SHARD_COUNT, SectionTables, get_shard_number,
+};
 use super::shard_postings::read_cover;
 use super::typo_search::TypoSearch;
 use super::{ANY_TITLE, Field, Occurrence, TermRange, TypoAutomaton, is_union_field};
@@ -55,11 +57,7 @@ impl TextReader {
     /// Calls `visit` with each of `ordinals` and its [`Field::title_length`], or zero without a title.
     #[inline]
     pub fn visit_title_lengths(&self, ordinals: &[u32], visit: impl FnMut(u32, u8)) {
-        super::title_lengths::visit_lengths(
-            &self.bytes[self.title_lengths..],
-            ordinals,
-            visit,
-        );
+        super::title_lengths::visit_lengths(&self.bytes[self.title_lengths..], ordinals, visit);
     }
 
     /// Sorted.
@@ -196,11 +194,13 @@ impl TextReader {
         if cover == NO_COVER {
             return lists.extend(self.iterate_lists(terms));
         }
-        lists.extend(read_cover(self.get_part(shard, shard.parts.covers), cover).map(|(index, is_covered)| {
-            let mut list = self.open_list(shard, index);
-            list.label.is_covered = is_covered;
-            list
-        }));
+        lists.extend(read_cover(self.get_part(shard, shard.parts.covers), cover).map(
+            |(index, is_covered)| {
+                let mut list = self.open_list(shard, index);
+                list.label.is_covered = is_covered;
+                list
+            },
+        ));
         // The title union of a cover is its last list, and covers all its titles.
         let has_title_union = lists.last().is_some_and(|last| last.label.field == ANY_TITLE);
         lists[first..].iter_mut().for_each(|list| list.label.is_title_covered = has_title_union);
@@ -210,7 +210,11 @@ impl TextReader {
     pub(super) fn read_inline_position(&self, word: TermRange, index: u32) -> u32 {
         let (shard, index) = (self.get_term_shard(word), word.postings.start.inline + index);
         let bits = shard.parts.position_bits;
-        read_bits(self.get_part(shard, shard.parts.inline_positions), index as usize * usize::from(bits), bits)
+        read_bits(
+            self.get_part(shard, shard.parts.inline_positions),
+            index as usize * usize::from(bits),
+            bits,
+        )
     }
 
     /// Appends the inline occurrences of `terms` with their positions.
@@ -226,7 +230,8 @@ impl TextReader {
             indexes.clone(),
             occurrences,
         );
-        let (positions, bits) = (self.get_part(shard, shard.parts.inline_positions), shard.parts.position_bits);
+        let (positions, bits) =
+            (self.get_part(shard, shard.parts.inline_positions), shard.parts.position_bits);
         for (occurrence, index) in occurrences[first..].iter_mut().zip(indexes) {
             occurrence.position = read_bits(positions, index as usize * usize::from(bits), bits);
         }
@@ -269,6 +274,10 @@ impl TextReader {
 
     #[inline]
     fn open_list(&self, shard: &OpenShard, index: u32) -> PostingList<'_> {
-        PostingList::open(self.get_part(shard, shard.parts.descriptors), self.get_part(shard, shard.parts.bodies), index)
+        PostingList::open(
+            self.get_part(shard, shard.parts.descriptors),
+            self.get_part(shard, shard.parts.bodies),
+            index,
+        )
     }
 }

@@ -260,7 +260,8 @@ pub(super) fn write_section(
                 bodies: write_part(shard.bodies)?,
             };
             let bodies_offset = u32::try_from(offsets.bodies - offsets.word_filter);
-            bodies_offset.map_err(|_| io::Error::other(format!("text shard {number} exceeds 4 GiB")))?;
+            bodies_offset
+                .map_err(|_| io::Error::other(format!("text shard {number} exceeds 4 GiB")))?;
             shards.push((number as u16, offsets));
         }
     }

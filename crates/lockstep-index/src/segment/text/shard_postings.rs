@@ -16,11 +16,11 @@ use super::{ANY_FIELD, ANY_TITLE, Occurrence, is_union_field, radix_sort_by_key}
 pub(super) const MIN_LIST_LENGTH: usize = 48;
 /// Probing lists with fewer documents than this one by one is cheap enough without a union.
 const MIN_UNION_LENGTH: usize = 512;
-/// A union with one in this many documents is a bitmap. It is then up to four times as large as the
-/// list would be, and five times as fast to probe.
-const UNION_BITMAP_RATIO: usize = 32;
+/// A union with one in this many documents is a bitmap. It is then up to 2.5 times as large as the
+/// list would be, and twice as fast to probe. journal/index-size.md compares other ratios.
+const UNION_BITMAP_RATIO: usize = 16;
 /// The titles of a term or prefix get a bitmap from one in this many documents.
-const TITLE_BITMAP_RATIO: usize = 24;
+const TITLE_BITMAP_RATIO: usize = 12;
 /// The same for a list of one field, which ranking probes less often.
 const FIELD_BITMAP_RATIO: usize = 8;
 
@@ -33,15 +33,16 @@ struct UnionPolicy {
     max_copied_percent: usize,
 }
 
-const TERM_UNION: UnionPolicy =
-    UnionPolicy { dense_ratio: UNION_BITMAP_RATIO, max_copied_percent: 55 };
+const TERM_UNION: UnionPolicy = UnionPolicy { dense_ratio: 32, max_copied_percent: 55 };
 /// A posting is in the covers of several prefixes, so their unions copy less.
-const COVER_UNION: UnionPolicy = UnionPolicy { dense_ratio: 12, max_copied_percent: 12 };
+const COVER_UNION: UnionPolicy = UnionPolicy { dense_ratio: 3, max_copied_percent: 12 };
 
 /// Expanding a prefix costs one unit per inline occurrence, and at most this much per list.
 const MAX_LIST_EXPANSION_COST: u32 = 256;
 /// A cover refers to this many of the longest lists instead of copying them.
 const MAX_REFERENCED_LISTS: usize = 8;
+/// The least share of a dense cover's postings in such a list.
+const MIN_REFERENCED_PERCENT: usize = 3;
 
 pub(super) struct ShardPostings {
     document_count: usize,
@@ -256,8 +257,12 @@ impl ShardPostings {
         copied.retain(|&(field, ..)| !is_union_field(field));
         copied.sort_unstable_by_key(|&(_, length, index)| (length, index));
         let total = occurrences.len() + copied.iter().map(|(_, length, _)| length.0).sum::<usize>();
+        // A sparse union would copy a shorter list anyway, and a search would read one more.
+        let is_dense = total * COVER_UNION.dense_ratio >= self.document_count;
+        let min_percent =
+            if is_dense { MIN_REFERENCED_PERCENT } else { COVER_UNION.max_copied_percent };
         let referenced_count = (copied.iter().take(MAX_REFERENCED_LISTS))
-            .take_while(|(_, length, _)| length.0 * MAX_REFERENCED_LISTS * 4 >= total)
+            .take_while(|(_, length, _)| length.0 * 100 >= total * min_percent)
             .count();
         let mut lists = Vec::from_iter(copied.drain(..referenced_count).map(|(.., index)| index));
         copied.sort_unstable();
