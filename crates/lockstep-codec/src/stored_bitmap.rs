@@ -3,7 +3,11 @@
 //! The library either copies and validates a bitmap or trusts its bytes. A posting that a search
 //! reads once needs neither.
 
+use std::ops::Range;
+
 use crate::bitsets::append_set_bits;
+use crate::marks::mark_set_bits;
+use crate::sorted_arrays::mark_members;
 
 /// The words of a bitset of the 65,536 ordinals with one key.
 pub const CONTAINER_WORD_COUNT: usize = 1024;
@@ -12,6 +16,9 @@ const MAX_ARRAY_LENGTH: usize = 4096;
 const COOKIE_WITH_RUNS: u16 = 12347;
 /// A bitmap with runs and fewer containers has no offsets.
 const MIN_COUNT_WITH_OFFSETS: usize = 4;
+
+/// A binary search in an array costs about as much as decoding and comparing this many members.
+const SEARCH_COST: usize = 32;
 
 /// The members that share their upper 16 bits.
 #[derive(Clone, Copy)]
@@ -52,6 +59,70 @@ pub fn iterate_containers(bytes: &[u8]) -> impl Iterator<Item = (u32, Container<
         };
         (key << 16, container)
     })
+}
+
+/// A bitmap whose containers can be found by their ordinals.
+pub struct StoredBitmap<'a> {
+    containers: Vec<(u32, Container<'a>)>,
+    pub cardinality: u32,
+}
+
+impl<'a> StoredBitmap<'a> {
+    pub fn open(bytes: &'a [u8], cardinality: u32) -> Self {
+        Self { containers: iterate_containers(bytes).collect(), cardinality }
+    }
+
+    fn select_containers(&self, range: Range<u32>) -> impl Iterator<Item = (u32, Container<'a>)> {
+        let start = self.containers.partition_point(|(first, _)| first | 0xffff < range.start);
+        self.containers[start..].iter().copied().take_while(move |(first, _)| *first < range.end)
+    }
+
+    /// Appends the members in `range`, in order.
+    pub fn append_ordinals(&self, range: Range<u32>, output: &mut Vec<u32>) {
+        for (first, container) in self.select_containers(range.clone()) {
+            let start = output.len();
+            container.append_ordinals(first, output);
+            if first < range.start || first | 0xffff >= range.end {
+                let [skipped, kept] = [range.start, range.end]
+                    .map(|bound| output[start..].partition_point(|&it| it < bound));
+                output.truncate(start + kept);
+                output.drain(start..start + skipped);
+            }
+        }
+    }
+
+    /// For each of the ascending `ordinals` that is a member, sets its element of `marks` to `mark`.
+    pub fn mark_members(
+        &self,
+        ordinals: &[u32],
+        marks: &mut [u32],
+        mark: u32,
+        buffer: &mut Vec<u32>,
+    ) {
+        let (Some(&least), Some(&greatest)) = (ordinals.first(), ordinals.last()) else { return };
+        let mut end = 0;
+        for (first, container) in self.select_containers(least..greatest + 1) {
+            let start = end + ordinals[end..].partition_point(|&ordinal| ordinal < first);
+            end = start + ordinals[start..].partition_point(|&ordinal| ordinal <= first | 0xffff);
+            let (ordinals, marks) = (&ordinals[start..end], &mut marks[start..end]);
+            match container {
+                _ if ordinals.is_empty() => {}
+                Container::Bitset(words) => mark_set_bits((words, first), ordinals, marks, mark),
+                Container::Array(members) if ordinals.len() * SEARCH_COST < members.len() => {
+                    for (element, &ordinal) in marks.iter_mut().zip(ordinals) {
+                        let found = members
+                            .binary_search_by_key(&(ordinal as u16), |&it| u16::from_le_bytes(it));
+                        *element = found.map_or(*element, |_| mark);
+                    }
+                }
+                _ => {
+                    buffer.clear();
+                    container.append_ordinals(first, buffer);
+                    mark_members(ordinals, buffer, marks, mark);
+                }
+            }
+        }
+    }
 }
 
 impl Container<'_> {

@@ -4,7 +4,6 @@
 //! counts finds its matches first and then ranks only those. Without text, the columns select the
 //! first documents, and the ranking only orders them.
 
-use std::borrow::Cow;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -202,8 +201,7 @@ impl<'a> QueryPlan<'a, '_> {
 
     /// Returns the first `count` hits among the `documents` of each segment, which all match.
     pub fn rank_among(&self, documents: &[Bitmap], count: usize) -> Result<Ranking<'a>, ApiError> {
-        let filters =
-            documents.iter().map(|it| SplitFilter { documents: Cow::Borrowed(it), deferred: None });
+        let filters = documents.iter().map(SplitFilter::from);
         self.text.rank_documents(self.request, Some(&Vec::from_iter(filters)), count, 0)
     }
 
@@ -266,10 +264,7 @@ impl<'a> QueryPlan<'a, '_> {
                 Some(filter) if matches.count_documents() > MAX_CONVERTED_MATCH_COUNT => {
                     filter.evaluate_selective()
                 }
-                _ => SplitFilter {
-                    documents: Cow::Borrowed(matches.get_documents()),
-                    deferred: None,
-                },
+                _ => SplitFilter::from(matches.get_documents()),
             });
             let filters = self.request.filter.is_some().then(|| Vec::from_iter(filters));
             let ranking =

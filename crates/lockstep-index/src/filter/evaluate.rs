@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use croaring::Bitmap;
+use lockstep_codec::stored_bitmap::StoredBitmap;
 
 use super::Expression;
 use super::bind::Binder;
@@ -25,15 +26,24 @@ const MIN_STEP_RATIO: u32 = 8;
 /// The cost of finding and ranking one match by evaluating the filter, in postings traversed.
 const EVALUATION_PROBES_PER_MATCH: usize = 16;
 
-/// A partly evaluated filter. It matches the members of `documents` that `deferred` accepts.
+/// The documents that the selective conditions of a filter accept.
+pub enum Selection<'a> {
+    /// They are live.
+    Bitmap(Cow<'a, Bitmap>),
+    /// These two are the posting of one value, and include deleted documents.
+    Ordinals(Vec<u32>),
+    Posting(StoredBitmap<'a>),
+}
+
+/// A partly evaluated filter. It matches the live members of `documents` that `deferred` accepts.
 pub struct SplitFilter<'a> {
-    pub documents: Cow<'a, Bitmap>,
+    pub documents: Selection<'a>,
     pub deferred: Option<SegmentFilter<'a>>,
 }
 
-impl From<Bitmap> for SplitFilter<'_> {
-    fn from(documents: Bitmap) -> Self {
-        Self { documents: Cow::Owned(documents), deferred: None }
+impl<'a> From<&'a Bitmap> for SplitFilter<'a> {
+    fn from(documents: &'a Bitmap) -> Self {
+        Self { documents: Selection::Bitmap(Cow::Borrowed(documents)), deferred: None }
     }
 }
 
@@ -87,6 +97,24 @@ impl<'a> SegmentFilter<'a> {
     pub fn evaluate_selective(self) -> SplitFilter<'a> {
         let Self { segment, root, work, .. } = self;
         let (expression, mut operands) = (root.expression, root.into_conjuncts());
+        let split_filter = |documents, deferred: Vec<Node<'a>>| {
+            let root =
+                (!deferred.is_empty()).then(|| Node::new(expression, Operation::And(deferred)));
+            SplitFilter {
+                documents,
+                deferred: root.map(|root| Self { segment, root, work, lanes: OnceLock::new() }),
+            }
+        };
+        // A posting is read in place, and only as far as the search gets.
+        if let Operation::Leaf(leaf) = &operands[0].operation
+            && let Some((column, codes)) = leaf.field.split_postings(&leaf.codes)
+            && let [code] = codes[..]
+        {
+            let documents = column
+                .open_posting(code)
+                .map_or_else(|| Selection::Ordinals(column.list_posting(code)), Selection::Posting);
+            return split_filter(documents, operands.split_off(1));
+        }
         let mut documents = Cow::Borrowed(segment.live());
         let mut selectivity = 1.0;
         let deferrable = operands.iter().rev().take_while(|operand| {
@@ -96,15 +124,11 @@ impl<'a> SegmentFilter<'a> {
         let first_deferrable = operands.len() - deferrable.count();
         for index in 0..operands.len() {
             if index >= first_deferrable && documents.cardinality() >= MIN_DEFERRED_DOCUMENTS {
-                let root = Node::new(expression, Operation::And(operands.split_off(index)));
-                return SplitFilter {
-                    documents,
-                    deferred: Some(Self { segment, root, work, lanes: OnceLock::new() }),
-                };
+                return split_filter(Selection::Bitmap(documents), operands.split_off(index));
             }
             documents = Cow::Owned(operands[index].select_documents(&documents));
         }
-        SplitFilter { documents, deferred: None }
+        split_filter(Selection::Bitmap(documents), Vec::new())
     }
 
     /// Removes the ordinals that do not match, whether or not they are live.

@@ -20,7 +20,7 @@ use self::bind::Binder;
 pub use self::budget::WorkScale;
 use self::condition::Condition;
 pub use self::deletion::{check_deletion_filter, evaluate_deletion_filter, parse_deletion_filter};
-pub use self::evaluate::{SegmentFilter, SplitFilter};
+pub use self::evaluate::{SegmentFilter, Selection, SplitFilter};
 pub use self::plan::select_matches;
 use crate::columns::FieldView;
 use crate::{FilterableFeatures, IndexView, SegmentView, Settings};

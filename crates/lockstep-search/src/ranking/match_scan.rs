@@ -111,7 +111,7 @@ impl<'s> MatchScan<'s> {
         filter: DocumentFilter<'s>,
         first_ordinal: u32,
     ) -> Self {
-        condition.required.extend(filter.get_selected_run().map(Union::from_run));
+        condition.required.extend(filter.selected.map(Union::from_run));
         condition.simplify();
         let Condition { required: mut unions, mut optional, slack, negated } = condition;
         let (required_count, segment_length) = (unions.len(), filter.segment_length);

@@ -401,11 +401,9 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
 
     /// The documents that can still win by their sort key, if they are few against `remaining_count`.
     fn narrow_by_sort_key(&self, remaining_count: u64) -> Option<Vec<u32>> {
-        let SegmentSearch { segment, filter, lower_bound, .. } = &*self.search;
+        let SegmentSearch { segment, lower_bound, .. } = &*self.search;
         let SortThreshold { min_cost, bound } = self.collector.find_sort_threshold(segment)?;
         (*lower_bound >= min_cost && bound.estimate_matches() * SORT_DRIVER_COST < remaining_count)
-            .then(|| {
-                bound.select_documents(filter.selected.unwrap_or(segment.view.live())).to_vec()
-            })
+            .then(|| bound.select_documents(segment.view.live()).to_vec())
     }
 }

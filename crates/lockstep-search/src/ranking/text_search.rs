@@ -8,6 +8,7 @@ use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language};
 use lockstep_index::columns::{TextMatches, select_top_documents};
+use lockstep_index::filter::{Selection, SplitFilter};
 use lockstep_index::{IndexView, Locale, SegmentView, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, WorkContext, WorkError};
 
@@ -350,13 +351,17 @@ impl<'a> TextSearch<'a> {
         for (number, view) in self.index.segments().iter().enumerate() {
             let filter = page.filters.map(|filters| &filters[number]);
             let documents = match filter {
-                _ if self.has_terms() || filter.is_some_and(|filter| filter.deferred.is_some()) => {
+                Some(SplitFilter { documents: Selection::Bitmap(documents), deferred: None })
+                    if !self.has_terms() =>
+                {
+                    &**documents
+                }
+                None if !self.has_terms() => view.live(),
+                _ => {
                     let documents =
                         DocumentFilter::new(view, filter).select_documents(view, view.live());
                     &self.remove_negated(number, documents, scratch)
                 }
-                Some(filter) => &*filter.documents,
-                None => view.live(),
             };
             total += documents.cardinality() as usize;
             if page.hit_count > 0 {

@@ -8,6 +8,7 @@ use lockstep_codec::bitsets::set_bits;
 use lockstep_codec::marks::{mark_set_bits, remove_repeats, retain_marked};
 use lockstep_codec::postings::PostingList;
 use lockstep_codec::sorted_arrays::{mark_members, merge_sorted};
+use lockstep_codec::stored_bitmap::StoredBitmap;
 use lockstep_index::scalars::ScalarMatch;
 use lockstep_index::text::radix_sort_by_key;
 
@@ -36,6 +37,7 @@ pub(super) enum Run<'s> {
     List(&'s PostingList<'s>),
     Array(&'s [u32]),
     Scalars(&'s ScalarMatch<'s>),
+    Posting(&'s StoredBitmap<'s>),
     /// With its cardinality.
     Roaring(&'s Bitmap, u32),
 }
@@ -53,6 +55,7 @@ impl Run<'_> {
             Self::List(list) => list.document_count.into(),
             Self::Array(ordinals) => ordinals.len() as u64,
             Self::Scalars(scalars) => scalars.estimate_count().into(),
+            Self::Posting(posting) => posting.cardinality.into(),
             Self::Roaring(_, count) => count.into(),
         }
     }
@@ -77,11 +80,12 @@ impl Run<'_> {
     }
 
     /// A list repeats a document for each of its positions.
-    fn append_ordinals(self, range: Range<u32>, output: &mut Vec<u32>) {
+    pub fn append_ordinals(self, range: Range<u32>, output: &mut Vec<u32>) {
         match self {
             Self::List(list) => list.append_ordinals(range, output),
             Self::Array(ordinals) => output.extend_from_slice(select_range(ordinals, range)),
             Self::Scalars(scalars) => scalars.append_ordinals(range, output),
+            Self::Posting(posting) => posting.append_ordinals(range, output),
             Self::Roaring(bitmap, _) => {
                 let (start, mut cursor) = (output.len(), bitmap.cursor());
                 output.resize(start + bitmap.range_cardinality(range.clone()) as usize, 0);
@@ -104,6 +108,7 @@ impl Run<'_> {
                 mark_members(ordinals, select_range(members, range), marks, mark)
             }
             Self::Scalars(scalars) => scalars.mark_members(ordinals, marks, mark),
+            Self::Posting(posting) => posting.mark_members(ordinals, marks, mark, decoded),
             Self::Roaring(bitmap, count) => {
                 let end = u64::from(bitmap.maximum().unwrap_or(0)) + 1;
                 let member_count = u64::from(count) * range.len() as u64 / end;
@@ -271,7 +276,7 @@ impl<'s> Union<'s> {
                     output.extend(0_usize.to_le_bytes());
                     scalars.append_description(output);
                 }
-                Run::Array(_) | Run::Roaring(..) => {
+                Run::Array(_) | Run::Posting(_) | Run::Roaring(..) => {
                     let mut ordinals = Vec::new();
                     run.append_ordinals(0..u32::MAX, &mut ordinals);
                     output.extend(ordinals.len().to_le_bytes());

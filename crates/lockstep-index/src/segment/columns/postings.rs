@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use lockstep_codec::bitsets::contains_bit;
-use lockstep_codec::stored_bitmap::{CONTAINER_WORD_COUNT, iterate_containers};
+use lockstep_codec::stored_bitmap::{CONTAINER_WORD_COUNT, StoredBitmap, iterate_containers};
 
 use super::column::Postings;
 use super::{BATCH_SIZE, CacheKey, CodeSet, Column};
 
-impl Column<'_> {
+impl<'a> Column<'a> {
     /// Identifies the documents of `code` in the column's section.
     pub fn compute_posting_key(&self, code: u32) -> CacheKey {
         CacheKey::new((self.record.offset, code..code + 1))
@@ -25,6 +25,12 @@ impl Column<'_> {
             container.append_ordinals(first, &mut ordinals);
         }
         ordinals
+    }
+
+    /// Returns `None` if the posting of `code` is a short list.
+    pub fn open_posting(&self, code: u32) -> Option<StoredBitmap<'a>> {
+        let bytes = self.get_bitmap_bytes(self.find_postings(code..code + 1).bitmaps.next()?);
+        Some(StoredBitmap::open(bytes, self.count_postings(code..code + 1) as u32))
     }
 
     /// Calls `visit` with batches of the entries of the postings of `codes`, in no particular order.
@@ -108,6 +114,25 @@ mod tests {
         for (tag, code) in column.get_numeric_codes().enumerate() {
             let expected = (0..300_000).filter(|&it| get_tag(it) == tag);
             assert!(column.list_posting(code).into_iter().eq(expected), "{tag}");
+
+            if let Some(posting) = column.open_posting(code) {
+                for range in [0..300_000, 7..70_500, 65_536..131_072, 70_900..70_901] {
+                    let mut members = Vec::new();
+                    posting.append_ordinals(range.clone(), &mut members);
+                    assert!(
+                        members.into_iter().eq(range.filter(|&it| get_tag(it) == tag)),
+                        "{tag}"
+                    );
+                }
+                for step in [1, 7, 4001] {
+                    let ordinals = Vec::from_iter((3..60_000).chain(70_500..310_000).step_by(step));
+                    let mut marks = vec![0; ordinals.len()];
+                    posting.mark_members(&ordinals, &mut marks, 1, &mut Vec::new());
+                    let expected =
+                        ordinals.iter().map(|&it| u32::from(it < 300_000 && get_tag(it) == tag));
+                    assert!(marks.into_iter().eq(expected), "{tag}");
+                }
+            }
 
             let codes = CodeSet::new(&column, [code..code + 1, first_code + 4..first_code + 5]);
             let mut ordinals = Vec::from_iter((0..60_000).chain(140_000..300_000).step_by(5));
