@@ -26,6 +26,9 @@ pub const MAX_MIN_TASK_TIMEOUT_MS: u64 = 60_000;
 /// Connections above [`HttpConfig::max_connections`] that stay open to receive their refusal.
 pub const MAX_REFUSED_CONNECTION_COUNT: usize = 64;
 
+/// [`HttpConfig::max_concurrent_searches`] is multiplied by this while searches wait for the disk.
+pub const PAGING_CONCURRENCY_FACTOR: usize = 2;
+
 /// PEM files for HTTPS.
 #[derive(Clone, Debug)]
 pub struct TlsFiles {

@@ -63,8 +63,11 @@ impl Api {
     ) -> io::Result<Arc<Self>> {
         let api = Arc::new(Self {
             authenticator: auth::Authenticator::start(&config, node.clone(), &cluster_runtime),
+            search_admission: admission::SearchAdmission::start(
+                &config,
+                executor.share_paging_flag(),
+            )?,
             executor,
-            search_admission: admission::SearchAdmission::start(&config)?,
             usage: Arc::default(),
             connections: Default::default(),
             metrics: metrics::Metrics::new(),

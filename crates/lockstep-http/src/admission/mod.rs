@@ -15,7 +15,8 @@ mod usage;
 use std::io;
 use std::ops::Range;
 use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +28,7 @@ use self::disconnects::{DisconnectMonitor, MonitoredSearch};
 use self::queue::{WaitGuard, WaitQueue};
 pub(crate) use self::usage::{Resource, Usage, UsageGuard, get_key_share};
 use crate::HttpConfig;
+use crate::config::PAGING_CONCURRENCY_FACTOR;
 use crate::executor::yield_to_io;
 use crate::response::{ApiResult, api_error};
 
@@ -77,8 +79,10 @@ impl AsRef<[u8]> for LargeResponse {
 }
 
 pub(crate) struct SearchAdmission {
+    /// Every semaphore has `PAGING_CONCURRENCY_FACTOR` permits for each search that it allows.
     permits: Semaphore,
-    permit_count: usize,
+    max_search_count: usize,
+    is_paging: Arc<AtomicBool>,
     admitted_count: AtomicU64,
     token_usages: Box<[Usage]>,
     queue: WaitQueue,
@@ -88,10 +92,11 @@ pub(crate) struct SearchAdmission {
 }
 
 impl SearchAdmission {
-    pub(crate) fn start(config: &HttpConfig) -> io::Result<Self> {
+    pub(crate) fn start(config: &HttpConfig, is_paging: Arc<AtomicBool>) -> io::Result<Self> {
         Ok(Self {
-            permits: Semaphore::new(config.max_concurrent_searches),
-            permit_count: config.max_concurrent_searches,
+            permits: create_semaphore(config.max_concurrent_searches),
+            max_search_count: config.max_concurrent_searches,
+            is_paging,
             admitted_count: AtomicU64::new(0),
             token_usages: (0..TOKEN_BUCKET_COUNT).map(|_| Usage::default()).collect(),
             queue: WaitQueue::new(config.max_waiting_searches),
@@ -109,20 +114,22 @@ impl SearchAdmission {
         has_waited: bool,
     ) -> ApiResult<SearchPermit<'a>> {
         // By default there are two permits per core, so a core is idle.
-        if self.permits.available_permits() > self.permit_count / 2 {
+        if self.permits.available_permits() > self.max_search_count * PAGING_CONCURRENCY_FACTOR / 2
+        {
             self.queue.double_limit();
         }
+        let permit_count = self.get_permits_per_search();
         let mut permits = [const { None }; 3];
         let (mut wait_guard, mut deadline) = (None, None);
         for (permit, semaphore) in permits.iter_mut().zip(self.list_semaphores(sender)) {
             let Some(semaphore) = semaphore else { continue };
-            *permit = semaphore.try_acquire().ok();
+            *permit = semaphore.try_acquire_many(permit_count).ok();
             if permit.is_none() {
                 if wait_guard.is_none() && !has_waited {
                     wait_guard = Some(self.enter_queue(sender)?);
                 }
                 let deadline = *deadline.get_or_insert_with(|| Instant::now() + MAX_WAIT_DURATION);
-                *permit = Some(wait_for_permit(semaphore, deadline).await?);
+                *permit = Some(wait_for_permits(semaphore, permit_count, deadline).await?);
             }
         }
         drop(wait_guard);
@@ -141,14 +148,18 @@ impl SearchAdmission {
         })
     }
 
+    fn get_permits_per_search(&self) -> u32 {
+        if self.is_paging.load(Relaxed) { 1 } else { PAGING_CONCURRENCY_FACTOR as u32 }
+    }
+
     fn get_token_usage(&self, sender: Sender<'_>) -> Option<&Usage> {
         sender.token_hash.map(|hash| &self.token_usages[hash as usize % TOKEN_BUCKET_COUNT])
     }
 
     fn list_semaphores<'a>(&'a self, sender: Sender<'a>) -> [Option<&'a Semaphore>; 3] {
-        let key_share = get_key_share(self.permit_count);
+        let key_share = get_key_share(self.max_search_count);
         let get_permits = |usage: Option<&'a Usage>, count| {
-            usage.map(|usage| usage.search_permits.get_or_init(|| Semaphore::new(count)))
+            usage.map(|usage| usage.search_permits.get_or_init(|| create_semaphore(count)))
         };
         [
             get_permits(self.get_token_usage(sender), get_key_share(key_share)),
@@ -160,7 +171,9 @@ impl SearchAdmission {
     /// Refuses a search that the queue would refuse, before it is parsed.
     pub(crate) fn check_capacity(&self, sender: Sender<'_>) -> ApiResult<()> {
         let semaphores = self.list_semaphores(sender);
-        if semaphores.iter().flatten().any(|semaphore| semaphore.available_permits() == 0) {
+        let permit_count = self.get_permits_per_search() as usize;
+        if semaphores.iter().flatten().any(|semaphore| semaphore.available_permits() < permit_count)
+        {
             self.enter_queue(sender)?;
         }
         Ok(())
@@ -224,11 +237,16 @@ impl SearchAdmission {
     }
 }
 
-async fn wait_for_permit(
+fn create_semaphore(search_count: usize) -> Semaphore {
+    Semaphore::new(search_count * PAGING_CONCURRENCY_FACTOR)
+}
+
+async fn wait_for_permits(
     semaphore: &Semaphore,
+    permit_count: u32,
     deadline: Instant,
 ) -> ApiResult<SemaphorePermit<'_>> {
-    match tokio::time::timeout_at(deadline, semaphore.acquire()).await {
+    match tokio::time::timeout_at(deadline, semaphore.acquire_many(permit_count)).await {
         Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
         Err(_) => Err(api_error!(
             ErrorCode::TooManySearchRequests,

@@ -10,7 +10,7 @@ fn start_admission(permit_count: usize, max_waiting_searches: usize) -> SearchAd
         max_waiting_searches,
         ..HttpConfig::default()
     };
-    SearchAdmission::start(&config).unwrap()
+    SearchAdmission::start(&config, Arc::default()).unwrap()
 }
 
 /// Sends `count` searches of 1 ms at once, and returns how many were served.
@@ -63,6 +63,19 @@ async fn bursts_below_the_capacity_are_served_after_an_overload() {
     for _ in 0..10 {
         assert_eq!(count_served(&admission, sender, false, 128).await, 128);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_searches_execute_at_once_while_the_node_is_paging() {
+    let (admission, usage) = (start_admission(4, 8), Usage::default());
+    let count_permits = |key_usage| {
+        let sender = Sender { key_usage, token_hash: None };
+        let acquire_permit = || admission.acquire_permit(sender, false).now_or_never();
+        Vec::from_iter(std::iter::from_fn(acquire_permit)).len()
+    };
+    assert_eq!([None, Some(&usage)].map(count_permits), [4, 3]);
+    admission.is_paging.store(true, Relaxed);
+    assert_eq!([None, Some(&usage)].map(count_permits), [8, 6]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,7 +165,7 @@ async fn uploads_are_paced_only_while_searches_are_backlogged() {
 #[test]
 fn large_responses_draw_on_the_memory_budget_until_they_are_sent() {
     let config = HttpConfig { memory_budget: MemoryBudget::new(8 << 20), ..HttpConfig::default() };
-    let admission = SearchAdmission::start(&config).unwrap();
+    let admission = SearchAdmission::start(&config, Arc::default()).unwrap();
     let admit = |size_bytes| admission.admit_response(vec![0; size_bytes]);
     let unsent_response = admit(8 << 20).unwrap();
     assert!(admit(MAX_SMALL_RESPONSE_BYTES).is_ok());

@@ -18,6 +18,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -29,6 +30,7 @@ use tokio::runtime::{Handle, Runtime};
 
 use self::paging::PagingMonitor;
 use crate::HttpConfig;
+use crate::config::PAGING_CONCURRENCY_FACTOR;
 
 /// Workers beyond the search permits, for I/O and for slow handlers that take no permit.
 const EXTRA_WORKER_COUNT: usize = 16;
@@ -114,6 +116,7 @@ struct Scheduler {
     /// One for each worker.
     activations: Vec<Condvar>,
     poll_started: Condvar,
+    is_paging: Arc<AtomicBool>,
 }
 
 impl Scheduler {
@@ -226,7 +229,7 @@ impl Scheduler {
     }
 
     fn run_watchdog(&self) {
-        let mut paging_monitor = PagingMonitor::new(self.core_count);
+        let mut paging_monitor = PagingMonitor::new(self.core_count, self.is_paging.clone());
         let mut state = self.state.lock();
         loop {
             let paging_count = MutexGuard::unlocked(&mut state, || {
@@ -255,7 +258,8 @@ pub struct Executor(Arc<Scheduler>);
 impl Executor {
     pub fn start(config: &HttpConfig) -> io::Result<Self> {
         let core_count = thread::available_parallelism()?.get();
-        Self::start_workers(core_count, config.max_concurrent_searches + EXTRA_WORKER_COUNT)
+        let search_count = config.max_concurrent_searches * PAGING_CONCURRENCY_FACTOR;
+        Self::start_workers(core_count, search_count + EXTRA_WORKER_COUNT)
     }
 
     fn start_workers(core_count: usize, worker_count: usize) -> io::Result<Self> {
@@ -266,6 +270,7 @@ impl Executor {
             state: Mutex::new(state),
             activations: (0..worker_count).map(|_| Condvar::new()).collect(),
             poll_started: Condvar::new(),
+            is_paging: Arc::default(),
         });
         for worker_index in 0..worker_count {
             let scheduler = scheduler.clone();
@@ -281,6 +286,11 @@ impl Executor {
     /// Returns the tokio runtime whose sockets and timers the workers drive.
     pub fn get_runtime(&self) -> &Handle {
         self.0.runtime.handle()
+    }
+
+    /// The flag is set while searches often wait for pages to be read from disk.
+    pub(crate) fn share_paging_flag(&self) -> Arc<AtomicBool> {
+        self.0.is_paging.clone()
     }
 
     /// The output is `None` if `future` panics. Dropping the task cancels it, unless it is detached.

@@ -3,6 +3,8 @@
 //! A search then waits for several reads, each too short for its worker to count as stalled. More
 //! workers than cores keep the cores and the disk busy meanwhile.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -14,13 +16,14 @@ pub(super) struct PagingMonitor {
     core_count: usize,
     sample_time: Instant,
     fault_count: u64,
-    is_paging: bool,
+    is_paging: Arc<AtomicBool>,
 }
 
 impl PagingMonitor {
-    pub fn new(core_count: usize) -> Self {
+    /// Keeps `is_paging` current.
+    pub fn new(core_count: usize, is_paging: Arc<AtomicBool>) -> Self {
         let (sample_time, fault_count) = (Instant::now(), count_major_faults());
-        Self { core_count, sample_time, fault_count, is_paging: false }
+        Self { core_count, sample_time, fault_count, is_paging }
     }
 
     pub fn count_spare_workers(&mut self) -> usize {
@@ -28,10 +31,11 @@ impl PagingMonitor {
         if duration >= SAMPLE_INTERVAL {
             let previous_count = std::mem::replace(&mut self.fault_count, count_major_faults());
             let fault_rate = (self.fault_count - previous_count) as f64 / duration.as_secs_f64();
-            self.is_paging = fault_rate >= MIN_FAULTS_PER_CORE_SECOND * self.core_count as f64;
+            let min_rate = MIN_FAULTS_PER_CORE_SECOND * self.core_count as f64;
+            self.is_paging.store(fault_rate >= min_rate, Relaxed);
             self.sample_time += duration;
         }
-        if self.is_paging { SPARE_WORKERS_PER_CORE * self.core_count } else { 0 }
+        if self.is_paging.load(Relaxed) { SPARE_WORKERS_PER_CORE * self.core_count } else { 0 }
     }
 }
 
