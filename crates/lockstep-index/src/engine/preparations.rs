@@ -8,20 +8,22 @@ use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
 use crate::merge::SegmentPin;
-use crate::priority::{CpuClocks, ReserveWorkers};
+use crate::priority::ReserveWorkers;
 use crate::update::{MIN_BULK_INPUT_BYTES, Preparation};
 
 /// A preparation that is neither applied nor discarded is dropped this long after it last ran.
 const PREPARATION_LIFETIME: Duration = Duration::from_secs(600);
 
-/// A batch waits in steps of this length for a preparation. It gives up after one step without
-/// progress, unless the task has the bulk size.
+/// A batch waits in steps of this length for a preparation.
 const WAIT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A step has progress if the preparation's threads use this much CPU time in it.
 const MIN_PROGRESS_CPU_TIME: Duration = Duration::from_millis(8);
 
-/// A bulk preparation may be without progress for as long as indexing its input at this rate takes.
+/// A preparation may be without progress for this fraction of the CPU time that it has used.
+const STALL_DIVISOR: u32 = 8;
+
+/// A bulk preparation may also be without progress for as long as indexing its input at this rate takes.
 const MIN_PREPARATION_BYTES_PER_SECOND: f64 = 20e6;
 
 /// An estimate of the time that a batch takes for `input_bytes` without a preparation.
@@ -95,22 +97,23 @@ impl PreparationCache {
 
     /// Removes the preparation of `task`. If it is still running, the caller lends it its priority,
     /// and waits while it makes progress: repeating it would take longer, and twice the memory.
-    /// `shared_clocks` are those of the pool that runs the preparations without one of their own.
+    /// `read_shared_cpu_time` reads the clocks of the pool for preparations without their own.
     pub fn take_preparation(
         &self,
         task: &TaskInput,
-        shared_clocks: &CpuClocks,
+        read_shared_cpu_time: impl Fn() -> Duration,
     ) -> Option<Arc<Preparation>> {
         let mut entries = self.entries.lock();
         let position = find_entry(&entries, task.operation.as_ref()?, task.payload.as_ref()?.hash)?;
         let Entry { slot, input_bytes, .. } = entries.swap_remove(position);
         drop(entries);
-        let mut stall_budget = if input_bytes < MIN_BULK_INPUT_BYTES {
+        let mut stall_duration = Duration::ZERO;
+        let mut max_stall_duration = if input_bytes < MIN_BULK_INPUT_BYTES {
             Duration::ZERO
         } else {
             estimate_duration(input_bytes)
         };
-        let read_cpu_time = || slot.reserve.clocks.read_sum() + shared_clocks.read_sum();
+        let read_cpu_time = || slot.reserve.clocks.read_sum() + read_shared_cpu_time();
         let preparation = loop {
             if let Some(preparation) = slot.preparation.try_lock() {
                 break preparation.clone();
@@ -120,8 +123,12 @@ impl PreparationCache {
                 break preparation.clone();
             }
             if read_cpu_time() < cpu_time + MIN_PROGRESS_CPU_TIME {
-                let Some(rest) = stall_budget.checked_sub(WAIT_INTERVAL) else { break None };
-                stall_budget = rest;
+                stall_duration += WAIT_INTERVAL;
+            }
+            max_stall_duration =
+                max_stall_duration.max(slot.reserve.clocks.read_sum() / STALL_DIVISOR);
+            if stall_duration > max_stall_duration {
+                break None;
             }
             slot.reserve.start_workers();
         };
@@ -181,4 +188,56 @@ fn find_entry(
     entries
         .iter()
         .position(|entry| entry.payload_hash == payload_hash && entry.operation == *operation)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::mpsc;
+
+    use lockstep_types::{ApiError, ErrorCode, VerifiedPayload};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_waits_for_a_running_preparation_only_while_it_makes_progress() {
+        let operation = IndexOperation::DeleteAllDocuments { index_uid: "parts".into() };
+        let payload = VerifiedPayload { hash: Digest([0; 32]), bytes: Arc::new("") };
+        let task = TaskInput {
+            uid: 0,
+            enqueued_at: 0,
+            operation: Some(operation.clone()),
+            payload: Some(payload),
+        };
+        for cpu_time_per_read in [WAIT_INTERVAL, Duration::ZERO] {
+            let (cache, read_count) = (PreparationCache::default(), Cell::new(0));
+            let ((start_sender, start_receiver), (end_sender, end_receiver)) =
+                (mpsc::channel(), mpsc::channel());
+            let prepare = move |_: &Slot| {
+                start_sender.send(()).unwrap();
+                end_receiver.recv().unwrap();
+                let error = ApiError::new(ErrorCode::BadRequest, "any result");
+                Ok(Some(Preparation::InvalidPayload {
+                    primary_key: None,
+                    version_attribute: None,
+                    error,
+                }))
+            };
+            let read_cpu_time = || {
+                if read_count.replace(read_count.get() + 1) == 20 {
+                    end_sender.send(()).unwrap();
+                }
+                cpu_time_per_read * read_count.get()
+            };
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    cache.prepare_once(&operation, Digest([0; 32]), 1, None, |_| true, prepare)
+                });
+                start_receiver.recv().unwrap();
+                let preparation = cache.take_preparation(&task, read_cpu_time);
+                end_sender.send(()).ok();
+                assert_eq!(preparation.is_some(), !cpu_time_per_read.is_zero());
+            });
+        }
+    }
 }

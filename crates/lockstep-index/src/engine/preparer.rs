@@ -144,7 +144,7 @@ impl Preparer {
     }
 
     pub fn take_preparation(&self, task: &TaskInput) -> Option<Arc<Preparation>> {
-        self.cache.take_preparation(task, &self.nice_pool_clocks)
+        self.cache.take_preparation(task, || self.nice_pool_clocks.read_sum())
     }
 
     /// Catches up with the tasks that were applied while `preparation` was built. A slow one also

@@ -6,8 +6,9 @@ use std::time::Duration;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
-/// Longer than it takes to apply an ordinary entry.
-const MAX_EXECUTOR_WAIT: Duration = Duration::from_millis(1);
+/// Longer than it takes to apply an ordinary entry, also for a thread that is preempted meanwhile.
+/// Each longer wait starts a thread, whose allocator pages outlast it.
+const MAX_EXECUTOR_WAIT: Duration = Duration::from_millis(5);
 
 /// Runs `operation` on this thread, after moving the thread's other tasks to another thread.
 pub fn leave_executor<T>(operation: impl FnOnce() -> T) -> T {
