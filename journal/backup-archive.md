@@ -36,3 +36,14 @@ The first plan held the swap from the client, across requests. A load balancer s
 another node, and the hold lives on one. So one request catches up, holds, replays the rest and
 registers the swap. It holds only after a round of replay under 250 ms, and every step has an
 idempotency key, so the client simply repeats it.
+
+## Versions and keys in a restore
+
+`restore-index` uploaded the documents and then enabled `versionAttribute`, which restarts every
+document from its stored value. A late feed then reverted a restored price and brought back a deleted
+part. Repeating the versions through public writes would take one task for each distinct version. One
+floor at the newest version would drop late writes that should apply. So an internal operation carries
+stamps and floors, 4,096 to a task, as patches without fields.
+
+`restore` rebuilt archived tasks without their idempotency keys, so a client's retry after the restore
+applied an old change again. The replay record now has the client's key.

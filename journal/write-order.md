@@ -109,3 +109,13 @@ sent. It replaces the rule that a late first attempt is repeated. Confirming eve
 the last 200 ms, but add a log entry and a round trip to each acknowledgement. The need for a
 confirmation is not in the log, and the first version let a new leader register such a write without
 one. The submitter now remembers its confirmation, and a new leader requires it of every queued write.
+
+The delay was first measured from the term's first attempt. A request that had waited through an
+election, or in a slow upload, then looked young, although its client's timeout could end during the
+transit. The age now counts from the request's arrival. What remains is a client that gives up within
+200 ms, and a close that the network delivers after the client's next write has reached another node.
+Confirming every write would remove the first. Nothing on the server removes the second, since the node
+cannot tell that client from one that still waits. `versionAttribute` covers both.
+
+The exhaustive model has this step: its first client may give up while an attempt is in transit. Each
+of the four rules of the confirmation has a counterexample.
