@@ -188,3 +188,22 @@ impl ResultExchange {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::Member;
+
+    #[test]
+    fn voter_asks_only_voters_and_no_node_asks_its_own_former_id() {
+        let create_member = |name: &str| Member { name: name.into(), ..Member::default() };
+        let members = (1..).zip(["a", "b", "c", "d", "e", "b"].map(create_member)).collect();
+        let view =
+            ClusterView { members, voter_sets: vec![(1..=3).collect()], ..Default::default() };
+        let list_peers = |node_id, name| {
+            Vec::from_iter(iterate_peers(&ClusterView { node_id, ..view.clone() }, name, node_id))
+        };
+        assert_eq!(list_peers(2, "b"), [3, 1]);
+        assert_eq!(list_peers(6, "b"), [1, 3, 4, 5]);
+    }
+}

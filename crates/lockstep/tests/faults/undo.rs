@@ -192,7 +192,7 @@ async fn restore_until_a_task_keeps_later_key_revocations() -> Result<()> {
 }
 
 #[tokio::test]
-async fn backup_keeps_generations_and_refuses_an_older_state() -> Result<()> {
+async fn backup_keeps_generations_and_refuses_an_older_state_or_another_cluster() -> Result<()> {
     let mut cluster = start_cluster(1).await?;
     let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
     let backup = ["backup", &path, "--url", &client.url, "--keep-generations", "2"];
@@ -216,6 +216,15 @@ async fn backup_keeps_generations_and_refuses_an_older_state() -> Result<()> {
     cluster.verify_convergence().await?;
     let error = cluster.run_command(&backup).await.unwrap_err();
     assert!(error.to_string().contains("is older than the directory's newest"), "{error}");
+
+    // An emptied cluster soon has more tasks than the backup, so its state is not older.
+    cluster.wipe_disk(0)?;
+    cluster.verify_convergence().await?;
+    for _ in 0..30 {
+        client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    }
+    let error = cluster.run_command(&backup).await.unwrap_err();
+    assert!(error.to_string().contains("holds backups of cluster"), "{error}");
     Ok(())
 }
 

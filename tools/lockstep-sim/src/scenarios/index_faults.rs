@@ -211,3 +211,32 @@ fn confirmation_passes_over_stalled_peers() {
         assert!(duration < WRITE_DURATION, "the task was visible after {duration:?}");
     });
 }
+
+#[test]
+fn result_of_one_replica_finishes_no_task() {
+    run_cluster(2, |simulation, leader, followers| {
+        simulation.get_process(followers[0]).engine.set_batches_stalled(true);
+        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        simulation.run_for_millis(35_000);
+        assert!(!simulation.is_finished(leader, task_uid));
+        let status = simulation.call_node(leader, async |node| node.get_cluster_status().await);
+        let blocker = status.replication.blockers.batch;
+        assert_eq!(blocker.as_deref(), Some("batch 1 waits for replicas to apply it"));
+    });
+}
+
+#[test]
+fn failed_checkpoint_is_reported_until_one_succeeds() {
+    run_cluster(3, |simulation, leader, followers| {
+        simulation.wait_for_truncation();
+        let get_error = |simulation: &Simulation| simulation.get_status(followers[0]).replica.error;
+        let checkpoint_count = simulation.get_counters(followers[0]).checkpoint_count;
+        simulation.time_completion(leader);
+        simulation.hosts[followers[0]].disk.set_sync_failure(true);
+        simulation.wait_until(|simulation| get_error(simulation).is_some());
+        assert!(get_error(simulation).unwrap().starts_with("cannot take a checkpoint"));
+        simulation.hosts[followers[0]].disk.set_sync_failure(false);
+        simulation.wait_until(|simulation| get_error(simulation).is_none());
+        assert_eq!(simulation.get_counters(followers[0]).checkpoint_count, checkpoint_count + 1);
+    });
+}
