@@ -124,3 +124,23 @@ The file of an applied payload therefore moves to `payloads.spare/`, and the nex
 declared size overwrites it. A file is reused only if no map, link or writer refers to it, because a
 prepared task reads its payload through a map. Orphans are freed at once. The gain on such a disk is
 not measured.
+
+A payload was still freed whenever its deletion came before the end of its staged copy, which links the
+same file for 3-6 s. On hosts that happened to three of ten copies. The deletion now waits.
+
+## Thousands of tasks a second
+
+512 clients sent one-row writes to five hosts. A payload lives for about 6 s, so the journal's 1,024 slots
+held 170 a second, and every other one took a file, two fsyncs and a deletion on every node: 2.5 cores, at
+3,200-3,500 tasks/s. On hosts with slower disks, followers fell 25 s behind and stayed there, because the
+applier waited for the local write of each payload of a finished batch.
+
+| Option | Verdict |
+| --- | --- |
+| More slots | 18,000 of them are 290 MB, which a start reads |
+| A ring of records without slots | Needs compaction for the one record that a pin retains |
+| **One fsync for all waiting payloads, packed into shared slots** | Chosen. Past 256 used slots, writes are spaced by up to 15 ms so that slots fill |
+
+The same hosts then registered 6,000 tasks/s without a payload file or a lagging follower. That run also
+had two smaller changes, whose own gain was not measured: the table of file locks is no longer scanned for
+each lock (4% of the leader's executor), and the leader spaces its passes over more than 64 writes.

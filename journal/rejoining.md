@@ -70,10 +70,29 @@ cores, so those times are upper bounds. In the last case replay covered 4,800 ba
 stopped gaining, and was replaced by a copy of 1.3 GB that took 17 s. Choosing the copy at once, by
 comparing the backlog's bytes with the missing index bytes, would have been faster. It was not tried.
 
-## Open: freshness on a link that is slower than the stream
+## Freshness on a link that is slower than the stream
 
-A test required such a node to pass `/health/fresh` while the stream ran. Since a lease needs 0.5 s
-without lag, that took 135-185 s in three runs on a loaded machine. In two more the node was not fresh
-after 120 and 200 s, although it installed a newer checkpoint every 15-65 s. Why the throttling of bulk
-writes did not suffice there was not traced. The test now requires that the node follows the stream
-through checkpoints, and that it converges once the stream and the link's limit end.
+A test requires such a node to pass `/health/fresh` while the stream runs, which the throttling of bulk
+writes makes possible. It took 135-185 s in three runs on a loaded machine, and in two more the node was
+not fresh after 120 and 200 s. We first took the test for impossible, and weakened it. That was wrong: the
+node spent its link on bytes that it would never use.
+
+| Traffic beside the snapshot | Why it continued | Now |
+| --- | --- | --- |
+| A copy of every new upload, ten a second | Ignoring announcements only delayed the copy until the leader's request to store it | The node declines, and copies only if the others form no majority within 1 s |
+| The copies that had begun | The origin keeps an upload while anyone reads it, so they outlasted the throttling | They end when the catch-up begins |
+| Two repairs of 2 MB payloads, with 3 MB in flight | Repairs did not know of the transfer. Their queue also made the snapshot's chunks shrink to 16 KiB | Large repairs wait for the transfer |
+
+The three were found by reading and changed together. The strict test then passed in 48 s, at a load
+average of 45.
+
+## An empty node on separate hosts
+
+One run took 163 s for 12 GB of JSON, and its log was not kept. On five other 8-core hosts at 12,000
+searches/s, the same build copied 6.0 GB in 15.7 s and was fresh after 19 s. That is 385 MB/s, against
+180-260 MB/s for the first release's 25 GB and 313 MB/s for its best run. The searches of that run had a
+p99 under 15 ms in every second of the copy.
+
+The log showed one weakness. A connection attempt timed out behind the chunks on the link, and that
+source was dropped for the whole round. On a slower host all sources could go that way, and a chunk's
+request now reconnects twice first.

@@ -133,3 +133,31 @@ Three runs without injected delays, on the machine's disk. The slowest acknowled
 | Leader killed | Paused | Cut off | Sent SIGTERM |
 | --- | --- | --- | --- |
 | 272, 296, 288 | 696, 723, 693 | 716, 770, 686 | 12, 9, 33 |
+
+## Trace on separate hosts
+
+One run on five hosts had acknowledgements at p50 23 and p99 71 ms. We suspected thread hops, search
+threads, timers, and fsyncs behind merges. A build that timed every peer call, handler, blocking job and
+wakeup ran on five other 8-core hosts, with 12 million documents, 12,000 searches/s and 400 tasks a minute.
+
+| Step | p50, ms | p99, ms |
+| --- | --- | --- |
+| Round trip of an empty call | 2.0-2.7 | 4.4-7.8 |
+| fsync | 0.6-0.8 | 1.6-3.0 |
+| Wait for a thread; for the executor afterward | 0.1; 0.1 | 0.1-0.7; 0.2-0.8 |
+| Payload on a majority | 3.2 | 7.0 |
+| Log entry committed | 4.2 | 6.3 |
+| Applying a batch | 1.1-1.6 | 9-11 (tasks of megabytes) |
+| Acknowledged, at the client | 13.2-14.1 | 22.8-23.0 |
+| Visible on all five, at the client | 17.4-19.2 | 33.3-37.6 |
+
+Four round trips, counting the client's, and two fsyncs are 10.6 ms, so the path is within 3 ms of its
+roofline, and none of the suspects matters. A second run had p99s of 21.8 and 31.6 ms.
+
+With a 300 MB task every 45 s, the p99s of the generator that did not send it were 50-60 and 128-136 ms. No
+local step grew beyond 10 ms, but empty calls to one node took 40-110 ms, a few times after each bulk task.
+Wrong guess: TRIM. Those took 1-65 ms, at other moments. The stalls coincided with the guest's reports of
+free pages to its hypervisor, which follow 2 s after a process frees memory. A program that only mapped,
+touched and unmapped 1 GB on an idle node stopped its network for 95 ms, and needed 3.8 s to touch the pages.
+So on such hosts the tail follows the memory that a bulk task allocates and frees, in the heap and in the page
+cache, and no change to the write path removes it.
