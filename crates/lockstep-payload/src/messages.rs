@@ -30,12 +30,13 @@ pub(crate) struct AnnounceUpload {
     pub expected_bytes: u64,
 }
 
-/// Asks the origin which node to read a chunk from. The response is `None` if the client has not
-/// sent that chunk yet.
+/// Asks the origin which node to read a run of chunks from. The response is `None` if the client has
+/// not sent all of them yet.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LocateChunk {
     pub upload_id: UploadId,
     pub offset: u64,
+    pub chunk_count: u32,
     /// The address at which the caller will serve the chunk to the next member.
     pub relay_address: Option<String>,
     pub is_voter: bool,
@@ -43,9 +44,9 @@ pub(crate) struct LocateChunk {
     pub is_retry: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ChunkLocation {
-    /// 0 past the end of the upload.
+    /// Of the whole run, and 0 past the end of the upload.
     pub length: u32,
     /// `None` for the origin.
     pub relay_address: Option<String>,

@@ -12,13 +12,13 @@ use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use crate::local::staging::{StagedFile, StagedWriter};
 use crate::messages::call_peer;
 use crate::messages::{
-    AnnounceUpload, ChunkSource, LocateChunk, ProbePayload, ReadChunk, ReportUpload, UploadId,
+    AnnounceUpload, ChunkLocation, ChunkSource, LocateChunk, ProbePayload, ReadChunk, ReportUpload, UploadId,
 };
 use crate::tracker::Tracker;
 use crate::{PayloadError, PayloadStore};
@@ -29,6 +29,9 @@ pub(crate) const WINDOW_CHUNK_COUNT: usize = 6;
 const MAX_WINDOW_CHUNK_COUNT: usize = 64;
 /// A chunk takes two round trips, so 256 KiB for each millisecond of one is about 130 MB/s.
 const ROUND_TRIP_PER_CHUNK: Duration = Duration::from_millis(1);
+/// A non-voter locates this many chunks at once, or the origin would answer more requests for
+/// locations than it can send chunks.
+const NON_VOTER_RUN_CHUNK_COUNT: u32 = 8;
 const MIN_RELAY_TIMEOUT: Duration = Duration::from_millis(200);
 /// A relay may take this many times as long as the last read from the origin.
 const RELAY_TIMEOUT_FACTOR: u32 = 3;
@@ -95,10 +98,13 @@ pub(crate) fn join_upload(store: &PayloadStore, announcement: AnnounceUpload) ->
             store.state.config.disk_reserve_bytes,
         );
         let upload = StagedUpload::new(&writer, None);
+        let members = store.get_members();
         let copy = Arc::new(UploadCopy {
             store: store.clone(),
             upload: upload.clone(),
             announcement,
+            is_voter: members.local_id.is_some_and(|id| members.voter_ids.contains(&id)),
+            locations: Mutex::default(),
             origin_read_time: Mutex::default(),
             window: Window::default(),
         });
@@ -145,6 +151,9 @@ struct UploadCopy {
     store: PayloadStore,
     upload: Arc<StagedUpload>,
     announcement: AnnounceUpload,
+    is_voter: bool,
+    /// By the offset of a run, for the runs in the window.
+    locations: Mutex<BTreeMap<u64, Arc<OnceCell<ChunkLocation>>>>,
     origin_read_time: Mutex<Duration>,
     window: Window,
 }
@@ -180,46 +189,62 @@ impl UploadCopy {
         }
     }
 
-    async fn fetch_chunk(&self, offset: u64) -> Result<Bytes, PayloadError> {
-        let (store, config) = (&self.store, &self.store.state.config);
-        let (upload_id, origin) = (self.announcement.upload_id, &self.announcement.origin_address);
-        let members = store.get_members();
-        let is_voter = members.local_id.is_some_and(|id| members.voter_ids.contains(&id));
-        let relay_address = members.local_address.clone();
-        let mut locate =
-            LocateChunk { upload_id, offset, relay_address, is_voter, is_retry: false };
-        let read = loop {
-            let started_at = Instant::now();
-            let Some(location) = call_peer(store, origin, &locate, config.call_timeout).await?
-            else {
-                continue;
-            };
-            self.window.record_location(started_at.elapsed(), location.depth);
-            if location.length == 0 {
-                return Ok(Bytes::new());
+    /// Returns the location of the `chunk_count` chunks at `offset`, once the client has sent them.
+    async fn locate_run(&self, offset: u64, chunk_count: u32, is_retry: bool) -> Result<ChunkLocation, PayloadError> {
+        let AnnounceUpload { upload_id, origin_address, .. } = &self.announcement;
+        let (relay_address, is_voter) = (self.store.get_members().local_address.clone(), self.is_voter);
+        let request = LocateChunk { upload_id: *upload_id, offset, chunk_count, relay_address, is_voter, is_retry };
+        loop {
+            let (started_at, timeout) = (Instant::now(), self.store.state.config.call_timeout);
+            if let Some(location) = call_peer(&self.store, origin_address, &request, timeout).await? {
+                self.window.record_location(started_at.elapsed(), location.depth, chunk_count);
+                return Ok(location);
             }
-            let read = ReadChunk {
-                source: ChunkSource::Upload(upload_id),
-                offset,
-                length: location.length,
-            };
-            let Some(relay) = &location.relay_address else { break read };
-            let timeout = MIN_RELAY_TIMEOUT + *self.origin_read_time.lock() * RELAY_TIMEOUT_FACTOR;
-            // A member outwaits its relay, which may have to find another relay itself.
-            let timeout = timeout + timeout * (location.depth + u32::from(!is_voter)) / 4;
-            let timeout = timeout.min(config.get_chunk_timeout());
-            if let Ok(Ok(chunk)) = store.state.endpoint.call(relay, &read, timeout).await {
-                return Ok(chunk);
-            }
-            // The non-voters are too many for the origin, so they first try a voter.
-            if is_voter || std::mem::replace(&mut locate.is_retry, true) {
-                break read;
-            }
+        }
+    }
+
+    async fn locate_chunk(&self, offset: u64) -> Result<ChunkLocation, PayloadError> {
+        let chunk_count = if self.is_voter { 1 } else { NON_VOTER_RUN_CHUNK_COUNT };
+        let chunk_bytes = self.announcement.chunk_bytes;
+        let run_bytes = u64::from(chunk_bytes * chunk_count);
+        let run_offset = offset - offset % run_bytes;
+        let run = {
+            let mut locations = self.locations.lock();
+            locations.retain(|start, _| start + run_bytes > self.upload.file.get_written_bytes());
+            locations.entry(run_offset).or_default().clone()
         };
-        let started_at = Instant::now();
-        let chunk = call_peer(store, origin, &read, config.get_chunk_timeout()).await?;
+        let run = run.get_or_try_init(|| self.locate_run(run_offset, chunk_count, false)).await?;
+        let length = run.length.saturating_sub((offset - run_offset) as u32).min(chunk_bytes);
+        Ok(ChunkLocation { length, ..run.clone() })
+    }
+
+    async fn fetch_chunk(&self, offset: u64) -> Result<Bytes, PayloadError> {
+        let location = self.locate_chunk(offset).await?;
+        if location.length == 0 {
+            return Ok(Bytes::new());
+        }
+        let source = ChunkSource::Upload(self.announcement.upload_id);
+        let read = ReadChunk { source, offset, length: location.length };
+        let mut chunk = self.read_from_relay(&location, &read).await;
+        // The non-voters are too many for the origin, so they first try a voter.
+        if chunk.is_none() && location.relay_address.is_some() && !self.is_voter {
+            chunk = self.read_from_relay(&self.locate_run(offset, 1, true).await?, &read).await;
+        }
+        if let Some(chunk) = chunk {
+            return Ok(chunk);
+        }
+        let (started_at, timeout) = (Instant::now(), self.store.state.config.get_chunk_timeout());
+        let chunk = call_peer(&self.store, &self.announcement.origin_address, &read, timeout).await?;
         *self.origin_read_time.lock() = started_at.elapsed();
         Ok(chunk)
+    }
+
+    async fn read_from_relay(&self, location: &ChunkLocation, read: &ReadChunk) -> Option<Bytes> {
+        let timeout = MIN_RELAY_TIMEOUT + *self.origin_read_time.lock() * RELAY_TIMEOUT_FACTOR;
+        // A member outwaits its relay, which may have to find another relay itself.
+        let timeout = timeout + timeout * (location.depth + u32::from(!self.is_voter)) / 4;
+        let timeout = timeout.min(self.store.state.config.get_chunk_timeout());
+        self.store.state.endpoint.call(location.relay_address.as_ref()?, read, timeout).await.ok()?.ok()
     }
 }
 
@@ -227,21 +252,23 @@ impl UploadCopy {
 /// flight apart from its transmission: with the round trip, and with the depth in the relay tree.
 #[derive(Default)]
 pub(crate) struct Window {
-    /// The shortest round trip, and the last depth.
+    /// The shortest round trip, and the chunks that the last location adds to the window.
     path: Mutex<Option<(Duration, u32)>>,
 }
 
 impl Window {
-    pub fn record_location(&self, round_trip: Duration, depth: u32) {
+    fn record_location(&self, round_trip: Duration, depth: u32, run_chunk_count: u32) {
+        // The first chunk of a run waits for its last.
+        let extra_count = 3 * depth + 2 * (run_chunk_count - 1);
         let mut path = self.path.lock();
-        *path = Some((path.map_or(round_trip, |(shortest, _)| shortest.min(round_trip)), depth));
+        *path = Some((path.map_or(round_trip, |(shortest, _)| shortest.min(round_trip)), extra_count));
     }
 
     fn get_chunk_count(&self) -> usize {
-        let (round_trip, depth) = self.path.lock().unwrap_or_default();
+        let (round_trip, extra_count) = self.path.lock().unwrap_or_default();
         let distance_count = round_trip.as_micros() / ROUND_TRIP_PER_CHUNK.as_micros();
         MAX_WINDOW_CHUNK_COUNT
-            .min((distance_count as usize).max(WINDOW_CHUNK_COUNT) + 3 * depth as usize)
+            .min((distance_count as usize).max(WINDOW_CHUNK_COUNT) + extra_count as usize)
     }
 }
 

@@ -143,9 +143,13 @@ impl PayloadStore {
         let config = &self.state.config;
         let upload = get_upload(self, request.upload_id)?;
         let tracker = upload.get_tracker()?;
-        let range = upload.file.wait_for_range(request.offset, config.chunk_bytes as u32);
+        let chunk_bytes = config.chunk_bytes as u32;
+        let range = upload.file.wait_for_range(request.offset, chunk_bytes.saturating_mul(request.chunk_count));
         let Ok(length) = timeout(config.get_poll_interval(), range).await else { return Ok(None) };
         let mut location = ChunkLocation { length: length?, relay_address: None, depth: 0 };
+        if location.length == 0 {
+            return Ok(Some(location));
+        }
         if !request.is_voter {
             // The last voter of the chain is the one whose link is not yet in use.
             let voter_count = self.get_members().list_voter_peers().count();
