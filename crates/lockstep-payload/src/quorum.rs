@@ -15,6 +15,8 @@ use crate::messages::{StorePayload, StoreStatus, UploadContent};
 use crate::relay::join_upload;
 use crate::{PayloadError, PayloadStore, UploadDescriptor, compute_hash};
 
+const NON_VOTER_FAN_OUT: usize = 6;
+
 impl PayloadStore {
     /// Stores `upload` as `id` on every member, and returns once a majority of each of
     /// `voter_sets` has fsynced it (I6). After an error the caller closes `id`. `may_use_reserve` is
@@ -75,21 +77,24 @@ impl PayloadStore {
         Err(summarize_errors(&errors))
     }
 
-    /// Passes `request` on to its relay targets. One that misses it fetches the payload when it
-    /// needs it.
+    /// Passes `request` on to its relay targets, as a tree. A voter sends it once, because its next
+    /// messages are on the path of the acknowledgement. A target that misses it fetches the payload
+    /// when it needs it.
     fn relay_request(&self, request: &StorePayload) {
-        for &member_id in &request.relay_target_ids {
+        let members = self.get_members();
+        let is_voter = members.local_id.is_some_and(|id| members.voter_ids.contains(&id));
+        let fan_out = if is_voter { 1 } else { NON_VOTER_FAN_OUT };
+        let target_ids = &request.relay_target_ids;
+        for ids in target_ids.chunks(target_ids.len().div_ceil(fan_out).max(1)) {
+            let (member_id, relay_target_ids) = (ids[0], ids[1..].to_vec());
             let (store, content) = (self.clone(), request.content.clone());
-            let request = StorePayload {
-                member_id,
-                content,
-                is_needed: false,
-                relay_target_ids: Vec::new(),
-                ..*request
-            };
-            tokio::spawn(
-                async move { store.store_on_member(&request, std::future::ready(())).await },
-            );
+            let request =
+                StorePayload { member_id, content, is_needed: false, relay_target_ids, ..*request };
+            tokio::spawn(async move {
+                if store.store_on_member(&request, std::future::ready(())).await.is_err() {
+                    store.relay_request(&request);
+                }
+            });
         }
     }
 

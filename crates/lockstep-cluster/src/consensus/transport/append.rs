@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use futures::future::FutureExt;
 use futures::stream::{self, BoxStream, FuturesOrdered, Stream, StreamExt};
@@ -14,7 +15,7 @@ use openraft::errors::RPCError;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::commit_filter::CommitFilter;
 use super::history::History;
@@ -33,6 +34,8 @@ const MAX_PIPELINED_ENTRY_COUNT: usize = 2048;
 /// The reply to an append waits for up to two commits of the follower's log, and a timeout interrupts
 /// the stream. The transport detects a dead peer by itself.
 const APPEND_TIMEOUT_FACTOR: u32 = 4;
+/// Lets the acknowledgement of a write, and the voters' messages, leave before those of all read replicas.
+const READ_REPLICA_DELAY: Duration = Duration::from_micros(500);
 
 type AppendRequest = AppendEntriesRequest<RaftTypes>;
 pub(super) type AppendResponse = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
@@ -295,6 +298,7 @@ impl Replicator {
                 applied.wait_for(|position| position.term == term && position.index >= last.index);
             if timeout(self.peer.context.config.raft.heartbeat_interval, committed).await.is_ok() {
                 request.leader_commit = request.leader_commit.max(Some(last));
+                sleep(READ_REPLICA_DELAY).await;
             }
         }
         request
