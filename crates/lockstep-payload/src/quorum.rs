@@ -91,7 +91,8 @@ impl PayloadStore {
             let request =
                 StorePayload { member_id, content, is_needed: false, relay_target_ids, ..*request };
             tokio::spawn(async move {
-                if store.store_on_member(&request, std::future::ready(())).await.is_err() {
+                let result = store.store_on_member(&request, std::future::ready(())).await;
+                if matches!(result, Err(PayloadError::Transfer(_))) {
                     store.relay_request(&request);
                 }
             });

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
-use std::time::Duration;
 
 use futures::future::FutureExt;
 use futures::stream::{self, BoxStream, FuturesOrdered, Stream, StreamExt};
@@ -15,11 +14,12 @@ use openraft::errors::RPCError;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::commit_filter::CommitFilter;
 use super::history::History;
 use super::message::{Peer, RaftMessage, Received, Rejection, build_rpc_error, register_handler};
+use super::pacing::ReadReplicaPacer;
 use crate::consensus::context::Context;
 use crate::consensus::quorum::{Introduction, Process, Round};
 use crate::consensus::storage::Raft;
@@ -34,8 +34,6 @@ const MAX_PIPELINED_ENTRY_COUNT: usize = 2048;
 /// The reply to an append waits for up to two commits of the follower's log, and a timeout interrupts
 /// the stream. The transport detects a dead peer by itself.
 const APPEND_TIMEOUT_FACTOR: u32 = 4;
-/// Lets the acknowledgement of a write, and the voters' messages, leave before those of all read replicas.
-const READ_REPLICA_DELAY: Duration = Duration::from_micros(500);
 
 type AppendRequest = AppendEntriesRequest<RaftTypes>;
 pub(super) type AppendResponse = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
@@ -130,6 +128,7 @@ async fn handle_append(
 pub(super) struct Replicator {
     pub peer: Peer,
     acknowledgement: Acknowledgement,
+    pacer: Arc<ReadReplicaPacer>,
     /// The earliest time of the next heartbeat to a read replica. `None` unless this sends heartbeats.
     next_heartbeat_at: Option<Instant>,
     /// Lets only one of several withheld acknowledgements send entries.
@@ -137,9 +136,9 @@ pub(super) struct Replicator {
 }
 
 impl Replicator {
-    pub fn new(peer: Peer, acknowledgement: Acknowledgement, sends_heartbeats: bool) -> Self {
+    pub fn new(peer: Peer, acknowledgement: Acknowledgement, pacer: Arc<ReadReplicaPacer>, sends_heartbeats: bool) -> Self {
         let next_heartbeat_at = sends_heartbeats.then(Instant::now);
-        Self { peer, acknowledgement, next_heartbeat_at, later_entries_lock: Default::default() }
+        Self { peer, acknowledgement, pacer, next_heartbeat_at, later_entries_lock: Default::default() }
     }
 
     /// Sends `requests` as they arrive, and yields their responses in the same order.
@@ -149,7 +148,14 @@ impl Replicator {
     ) -> BoxStream<'_, AppendResponse> {
         self.limit_heartbeat_rate().await;
         let client = &*self;
-        let mut requests = requests.then(|request| client.wait_for_commit(request)).boxed().fuse();
+        let requests = stream::unfold(requests.boxed(), move |mut requests| async move {
+            let request = match client.next_heartbeat_at.is_none() && client.is_read_replica() {
+                true => client.pacer.take_request(&mut requests).await,
+                false => requests.next().await,
+            };
+            Some((request?, requests))
+        });
+        let mut requests = requests.boxed().fuse();
         let mut responses = FuturesOrdered::new();
         let mut pending_entry_count = 0;
         let mut commit_filter = CommitFilter::default();
@@ -285,22 +291,5 @@ impl Replicator {
             let interval = self.peer.context.config.raft.heartbeat_interval * 2;
             self.next_heartbeat_at = Some(Instant::now() + interval);
         }
-    }
-
-    /// Gives a read replica each entry after its commit, in one message instead of two.
-    async fn wait_for_commit(&self, mut request: AppendRequest) -> AppendRequest {
-        let last = request.entries.last().map(|entry| entry.log_id);
-        if let Some(last) = last.filter(|_| self.is_read_replica()) {
-            let mut applied = self.peer.context.stores.state.watch_applied();
-            // A position of a later term may belong to a log that has replaced these entries.
-            let term = request.vote.leader_id.term;
-            let committed =
-                applied.wait_for(|position| position.term == term && position.index >= last.index);
-            if timeout(self.peer.context.config.raft.heartbeat_interval, committed).await.is_ok() {
-                request.leader_commit = request.leader_commit.max(Some(last));
-                sleep(READ_REPLICA_DELAY).await;
-            }
-        }
-        request
     }
 }

@@ -4,6 +4,7 @@ mod append;
 mod commit_filter;
 mod history;
 mod message;
+mod pacing;
 mod snapshot;
 mod vote;
 
@@ -24,6 +25,7 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use pacing::ReadReplicaPacer;
 use snapshot::SnapshotTransfers;
 pub(super) use vote::VoteHandler;
 
@@ -50,18 +52,20 @@ pub(super) struct RaftNetwork {
     context: Arc<Context>,
     snapshots: Arc<SnapshotTransfers>,
     acknowledgements: BTreeMap<NodeId, Acknowledgement>,
+    pacer: Arc<ReadReplicaPacer>,
 }
 
 impl RaftNetwork {
     pub fn new(context: Arc<Context>, snapshots: Arc<SnapshotTransfers>) -> Self {
-        Self { context, snapshots, acknowledgements: BTreeMap::new() }
+        let pacer = ReadReplicaPacer::start(context.clone());
+        Self { context, snapshots, acknowledgements: BTreeMap::new(), pacer }
     }
 
     fn create_client(&mut self, id: NodeId, member: &Member, sends_heartbeats: bool) -> PeerClient {
         let (name, address) = (member.name.clone(), member.address.clone());
         let peer = Peer { context: self.context.clone(), id, name, address };
         let acknowledgement = self.acknowledgements.entry(id).or_default().clone();
-        let replicator = Replicator::new(peer, acknowledgement, sends_heartbeats);
+        let replicator = Replicator::new(peer, acknowledgement, self.pacer.clone(), sends_heartbeats);
         PeerClient { replicator, snapshots: self.snapshots.clone() }
     }
 }
