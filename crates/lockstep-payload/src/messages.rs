@@ -66,12 +66,16 @@ pub(crate) enum ChunkSource {
     Payload(PayloadId),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ReadChunk {
     pub source: ChunkSource,
     pub offset: u64,
     pub length: u32,
 }
+
+/// A non-voter's read from one of its many relays.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RelayChunk(pub ReadChunk);
 
 /// A short read that does not queue behind bulk transfers.
 #[derive(Serialize, Deserialize)]
@@ -97,6 +101,18 @@ pub(crate) enum StoreStatus {
     InProgress,
     /// The member is catching up, and copies the upload only for a request with `is_needed`.
     Deferred,
+}
+
+impl From<RelayChunk> for ReadChunk {
+    fn from(request: RelayChunk) -> Self {
+        request.0
+    }
+}
+
+impl From<ProbePayload> for ReadChunk {
+    fn from(request: ProbePayload) -> Self {
+        request.0
+    }
 }
 
 /// Repeats a call whose request or response was lost. An unreachable peer fails it at once.

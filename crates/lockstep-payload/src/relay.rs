@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use crate::local::staging::{StagedFile, StagedWriter};
 use crate::messages::call_peer;
 use crate::messages::{
-    AnnounceUpload, ChunkLocation, ChunkSource, LocateChunk, ProbePayload, ReadChunk, ReportUpload, UploadId,
+    AnnounceUpload, ChunkLocation, ChunkSource, LocateChunk, ReadChunk, RelayChunk, ReportUpload, UploadId,
 };
 use crate::tracker::Tracker;
 use crate::{PayloadError, PayloadStore};
@@ -128,18 +128,11 @@ pub(crate) async fn handle_announce(
     Ok(())
 }
 
-pub(crate) async fn handle_probe(
-    store: &PayloadStore,
-    request: ProbePayload,
-) -> Result<Bytes, PayloadError> {
-    handle_read(store, request.0).await
-}
-
 pub(crate) async fn handle_read(
     store: &PayloadStore,
-    request: ReadChunk,
+    request: impl Into<ReadChunk>,
 ) -> Result<Bytes, PayloadError> {
-    let ReadChunk { source, offset, length } = request;
+    let ReadChunk { source, offset, length } = request.into();
     store.state.sent_bytes.fetch_add(length.into(), Ordering::Relaxed);
     match source {
         ChunkSource::Upload(id) => get_upload(store, id)?.read_chunk(offset, length).await,
@@ -204,13 +197,16 @@ impl UploadCopy {
     }
 
     async fn locate_chunk(&self, offset: u64) -> Result<ChunkLocation, PayloadError> {
-        let chunk_count = if self.is_voter { 1 } else { NON_VOTER_RUN_CHUNK_COUNT };
         let chunk_bytes = self.announcement.chunk_bytes;
+        // The first chunks order the members by speed, before a whole run depends on one relay.
+        let is_first_run = offset < u64::from(chunk_bytes * NON_VOTER_RUN_CHUNK_COUNT);
+        let chunk_count = if self.is_voter || is_first_run { 1 } else { NON_VOTER_RUN_CHUNK_COUNT };
         let run_bytes = u64::from(chunk_bytes * chunk_count);
         let run_offset = offset - offset % run_bytes;
         let run = {
             let mut locations = self.locations.lock();
-            locations.retain(|start, _| start + run_bytes > self.upload.file.get_written_bytes());
+            let written_bytes = self.upload.file.get_written_bytes();
+            locations.retain(|start, _| start + run_bytes > written_bytes);
             locations.entry(run_offset).or_default().clone()
         };
         let run = run.get_or_try_init(|| self.locate_run(run_offset, chunk_count, false)).await?;
@@ -244,7 +240,12 @@ impl UploadCopy {
         // A member outwaits its relay, which may have to find another relay itself.
         let timeout = timeout + timeout * (location.depth + u32::from(!self.is_voter)) / 4;
         let timeout = timeout.min(self.store.state.config.get_chunk_timeout());
-        self.store.state.endpoint.call(location.relay_address.as_ref()?, read, timeout).await.ok()?.ok()
+        let (endpoint, address) = (&self.store.state.endpoint, location.relay_address.as_ref()?);
+        let response = match self.is_voter {
+            true => endpoint.call(address, read, timeout).await,
+            false => endpoint.call(address, &RelayChunk(*read), timeout).await,
+        };
+        response.ok()?.ok()
     }
 }
 

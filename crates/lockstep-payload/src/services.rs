@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lockstep_runtime::{Lane, Request};
 
 use crate::messages::{
-    AnnounceUpload, ChunkLocation, LocateChunk, ProbePayload, ReadChunk, ReportUpload,
+    AnnounceUpload, ChunkLocation, LocateChunk, ProbePayload, ReadChunk, RelayChunk, ReportUpload,
     StorePayload, StoreStatus,
 };
 use crate::{PayloadError, PayloadStore, relay};
@@ -32,6 +32,7 @@ define_services! {
     LocateChunk => Option<ChunkLocation>, "payload.locate", Payload, PayloadStore::handle_locate;
     ReportUpload => (), "payload.report", Payload, PayloadStore::handle_report;
     ReadChunk => Bytes, "payload.read", Bulk, relay::handle_read;
-    ProbePayload => Bytes, "payload.probe", Payload, relay::handle_probe;
+    ProbePayload => Bytes, "payload.probe", Payload, relay::handle_read;
+    RelayChunk => Bytes, "payload.relay", Relay, relay::handle_read;
     StorePayload => StoreStatus, "payload.store", Payload, PayloadStore::handle_store;
 }

@@ -52,7 +52,7 @@ impl Network for ModelNetwork {
         sleep(self.round_trip / 2).await;
         let handler = self.hosts.lock()[address].handler.clone();
         let response = tokio::spawn(handler.handle_request(request)).await.unwrap();
-        let size_bytes = if lane == Lane::Bulk { response.len() * SCALE } else { 0 };
+        let size_bytes = if lane.carries_chunks() { response.len() * SCALE } else { 0 };
         let duration = Duration::from_secs_f64(size_bytes as f64 / LINK_BYTES_PER_SECOND);
         let occupy_link = |address: &str| {
             let duration = duration * if Some(address) == self.slow_address { 40 } else { 1 };

@@ -20,8 +20,16 @@ pub enum Lane {
     Payload,
     /// Chunks of large payloads and snapshots. Concurrent calls use several connections.
     Bulk,
+    /// Like `Bulk`, for chunks that come from many peers in turn, so one connection to each suffices.
+    Relay,
     /// Client requests that one node forwards to another.
     Forward,
+}
+
+impl Lane {
+    pub fn carries_chunks(self) -> bool {
+        matches!(self, Self::Bulk | Self::Relay)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ClusterConfig;
 
+const LARGE_CLUSTER_MEMBER_COUNT: usize = 16;
+
 /// A member's record in the Raft membership.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -75,6 +77,11 @@ impl ClusterView {
 
     pub fn is_voter(&self, node_id: NodeId) -> bool {
         self.voter_sets.iter().any(|voters| voters.contains(&node_id))
+    }
+
+    /// Whether the leader's messages to read replicas are worth reducing at some cost in their latency.
+    pub(crate) fn is_large(&self) -> bool {
+        self.members.len() >= LARGE_CLUSTER_MEMBER_COUNT
     }
 
     /// Whether this node leads `term` and a majority has answered it recently.

@@ -25,8 +25,6 @@ use crate::snapshot::SnapshotClient;
 /// How far the leader's wall clock may be ahead of this node's in a staleness estimate.
 const WALL_CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(1);
 
-const LARGE_CLUSTER_MEMBER_COUNT: usize = 16;
-
 struct Renewal {
     session_nonce: u64,
     requested_at: Duration,
@@ -326,7 +324,7 @@ impl LeaseHolder {
     /// In a large cluster, read replicas with a young lease renew half as often.
     fn may_skip_renewal(&self) -> bool {
         let view = self.context.consensus.get_view();
-        view.members.len() >= LARGE_CLUSTER_MEMBER_COUNT
+        view.is_large()
             && !view.is_voter(view.node_id)
             && self.stays_fresh_for(self.context.config.lease_duration * 3 / 4)
     }

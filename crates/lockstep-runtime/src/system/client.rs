@@ -33,10 +33,12 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const INCOMPATIBLE_PEER_DELAY: Duration = Duration::from_secs(2);
 /// Bulk connections compete with each other, and so stall for longer on a saturated link.
 const BULK_IDLE_TIMEOUT_SECONDS: u8 = 10;
+/// A connection for chunks is closed after one to two of these without a call.
+const UNUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
 
 fn get_max_connection_count(lane: Lane) -> usize {
     match lane {
-        Lane::Raft | Lane::Control | Lane::Payload => 1,
+        Lane::Raft | Lane::Control | Lane::Payload | Lane::Relay => 1,
         Lane::Forward => 4,
         Lane::Bulk => 16,
     }
@@ -80,6 +82,8 @@ struct ConnectionState {
 struct CallTable {
     responders: HashMap<u64, oneshot::Sender<Result<Bytes, NetworkError>>>,
     is_closed: bool,
+    /// Whether a call has begun or was pending since the last check for unused connections.
+    is_used: bool,
 }
 
 /// A registered call. Dropping it cancels the call.
@@ -95,7 +99,7 @@ impl Drop for PendingCall {
         let is_canceled = calls.responders.remove(&self.call_id).is_some()
             && self.connection.state.handshake.get() == Some(&Ok(()));
         // Abandoned chunks would otherwise queue ahead of their own retries on a slow link.
-        if is_canceled && self.lane == Lane::Bulk && calls.responders.is_empty() {
+        if is_canceled && self.lane.carries_chunks() && calls.responders.is_empty() {
             calls.is_closed = true;
             self.connection.task.abort();
         }
@@ -143,6 +147,7 @@ impl TcpNetwork {
             let mut calls = connection.state.calls.lock();
             if !calls.is_closed {
                 calls.responders.insert(call_id, responder);
+                calls.is_used = true;
                 return PendingCall { connection: connection.clone(), lane, call_id };
             }
         }
@@ -200,12 +205,15 @@ async fn run_connection(
     let result = match connect_stream(&resolver, &address, lane, &secrets).await {
         Ok(Session { stream, idle_timeout, .. }) => {
             let _ = state.handshake.set(Ok(()));
-            connection::exchange_frames(stream, idle_timeout, outgoing, |frame| {
+            let exchange = connection::exchange_frames(stream, idle_timeout, outgoing, |frame| {
                 if let Some(responder) = state.calls.lock().responders.remove(&frame.call_id) {
                     let _ = responder.send(Ok(frame.body));
                 }
-            })
-            .await
+            });
+            tokio::select! {
+                result = exchange => result,
+                () = close_when_unused(&state), if lane.carries_chunks() => Ok(()),
+            }
         }
         Err(error) => {
             let _ = state.handshake.set(Err(match &error {
@@ -234,6 +242,20 @@ async fn run_connection(
     }
 }
 
+/// Without this, the keepalives of the connections from past transfers would grow with the square of
+/// the member count.
+async fn close_when_unused(state: &ConnectionState) {
+    loop {
+        tokio::time::sleep(UNUSED_CONNECTION_TIMEOUT).await;
+        let mut calls = state.calls.lock();
+        let is_busy = !calls.responders.is_empty();
+        if !(std::mem::replace(&mut calls.is_used, is_busy) || is_busy) {
+            calls.is_closed = true;
+            return;
+        }
+    }
+}
+
 async fn connect_stream(
     resolver: &Resolver,
     address: &str,
@@ -250,6 +272,6 @@ async fn connect_stream(
         return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
     }
     let idle_timeout_seconds =
-        if lane == Lane::Bulk { BULK_IDLE_TIMEOUT_SECONDS } else { MIN_IDLE_TIMEOUT_SECONDS };
+        if lane.carries_chunks() { BULK_IDLE_TIMEOUT_SECONDS } else { MIN_IDLE_TIMEOUT_SECONDS };
     open_session(stream, Side::Caller, secrets, idle_timeout_seconds).await
 }

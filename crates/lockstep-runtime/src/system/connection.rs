@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::MAX_MESSAGE_BYTES;
 
 pub(super) const MIN_IDLE_TIMEOUT_SECONDS: u8 = 2;
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
+const KEEPALIVES_PER_IDLE_TIMEOUT: u32 = 5;
 const KEEPALIVE_CALL_ID: u64 = 0;
 const FRAME_HEADER_BYTES: usize = 12;
 const BUFFER_BYTES: usize = 16 << 10;
@@ -46,18 +46,19 @@ pub(super) async fn exchange_frames(
     let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
         biased;
-        result = write_frames(writer, outgoing) => result,
+        result = write_frames(writer, idle_timeout / KEEPALIVES_PER_IDLE_TIMEOUT, outgoing) => result,
         Err(error) = read_frames(reader, idle_timeout, on_frame) => Err(error),
     }
 }
 
 async fn write_frames(
     writer: impl AsyncWrite + Unpin,
+    keepalive_interval: Duration,
     mut outgoing: mpsc::Receiver<Frame>,
 ) -> io::Result<()> {
     let mut writer = BufWriter::with_capacity(BUFFER_BYTES, writer);
     loop {
-        let frame = match timeout(KEEPALIVE_INTERVAL, outgoing.recv()).await {
+        let frame = match timeout(keepalive_interval, outgoing.recv()).await {
             Ok(Some(frame)) => frame,
             Ok(None) => return Ok(()),
             Err(_) => Frame { call_id: KEEPALIVE_CALL_ID, body: Bytes::new() },

@@ -288,7 +288,8 @@ impl Replicator {
     async fn limit_heartbeat_rate(&mut self) {
         if let Some(due_at) = self.next_heartbeat_at.filter(|_| self.is_read_replica()) {
             sleep_until(due_at).await;
-            let interval = self.peer.context.config.raft.heartbeat_interval * 2;
+            let factor = if self.peer.context.get_view().is_large() { 4 } else { 2 };
+            let interval = self.peer.context.config.raft.heartbeat_interval * factor;
             self.next_heartbeat_at = Some(Instant::now() + interval);
         }
     }

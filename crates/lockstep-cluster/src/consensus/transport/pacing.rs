@@ -19,7 +19,7 @@ use crate::consensus::context::Context;
 const RELEASE_DELAY: Duration = Duration::from_micros(500);
 /// Bounds the leader's share of work for read replicas under a burst of writes.
 const RELEASE_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(100);
-/// How long a stream's other events, such as its end, may wait.
+/// How long other entries, and the end of a stream, may wait.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct ReadReplicaPacer {
@@ -47,11 +47,16 @@ impl ReadReplicaPacer {
 }
 
 async fn run_releases(context: Arc<Context>, released: Arc<Notify>) {
-    let mut applied = context.stores.state.watch_applied();
+    let (mut applied, mut released_batch_uid) = (context.stores.state.watch_applied(), None);
     loop {
         let view = context.views.wait_for_view(|view| view.get_leading_term().is_some()).await;
         if applied.changed().await.is_err() {
             return;
+        }
+        // In a large cluster other entries, mostly `FinishBatch`, travel with the next batch.
+        let batch_uid = context.stores.state.read_state(|state| state.tasks.last_started_batch_uid());
+        if std::mem::replace(&mut released_batch_uid, batch_uid) == batch_uid && view.is_large() {
+            continue;
         }
         sleep(RELEASE_DELAY).await;
         applied.mark_unchanged();
