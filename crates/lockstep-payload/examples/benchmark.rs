@@ -34,7 +34,7 @@ struct LimitedNetwork {
 impl Network for LimitedNetwork {
     async fn call(&self, address: &str, lane: Lane, request: Bytes) -> Result<Bytes, NetworkError> {
         let response = self.inner.call(address, lane, request).await?;
-        if lane == Lane::Bulk && self.bytes_per_second.is_finite() {
+        if lane.carries_chunks() && self.bytes_per_second.is_finite() {
             let duration = Duration::from_secs_f64(response.len() as f64 / self.bytes_per_second);
             let arrival_time = *self
                 .idle_times
