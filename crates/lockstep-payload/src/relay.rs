@@ -18,7 +18,8 @@ use tokio::time::Instant;
 use crate::local::staging::{StagedFile, StagedWriter};
 use crate::messages::call_peer;
 use crate::messages::{
-    AnnounceUpload, ChunkLocation, ChunkSource, LocateChunk, ReadChunk, RelayChunk, ReportUpload, UploadId,
+    AnnounceUpload, ChunkLocation, ChunkSource, LocateChunk, ReadChunk, RelayChunk, ReportUpload,
+    UploadId,
 };
 use crate::tracker::Tracker;
 use crate::{PayloadError, PayloadStore};
@@ -183,13 +184,28 @@ impl UploadCopy {
     }
 
     /// Returns the location of the `chunk_count` chunks at `offset`, once the client has sent them.
-    async fn locate_run(&self, offset: u64, chunk_count: u32, is_retry: bool) -> Result<ChunkLocation, PayloadError> {
+    async fn locate_run(
+        &self,
+        offset: u64,
+        chunk_count: u32,
+        is_retry: bool,
+    ) -> Result<ChunkLocation, PayloadError> {
         let AnnounceUpload { upload_id, origin_address, .. } = &self.announcement;
-        let (relay_address, is_voter) = (self.store.get_members().local_address.clone(), self.is_voter);
-        let request = LocateChunk { upload_id: *upload_id, offset, chunk_count, relay_address, is_voter, is_retry };
+        let (relay_address, is_voter) =
+            (self.store.get_members().local_address.clone(), self.is_voter);
+        let request = LocateChunk {
+            upload_id: *upload_id,
+            offset,
+            chunk_count,
+            relay_address,
+            is_voter,
+            is_retry,
+        };
         loop {
             let (started_at, timeout) = (Instant::now(), self.store.state.config.call_timeout);
-            if let Some(location) = call_peer(&self.store, origin_address, &request, timeout).await? {
+            if let Some(location) =
+                call_peer(&self.store, origin_address, &request, timeout).await?
+            {
                 self.window.record_location(started_at.elapsed(), location.depth, chunk_count);
                 return Ok(location);
             }
@@ -230,7 +246,8 @@ impl UploadCopy {
             return Ok(chunk);
         }
         let (started_at, timeout) = (Instant::now(), self.store.state.config.get_chunk_timeout());
-        let chunk = call_peer(&self.store, &self.announcement.origin_address, &read, timeout).await?;
+        let chunk =
+            call_peer(&self.store, &self.announcement.origin_address, &read, timeout).await?;
         *self.origin_read_time.lock() = started_at.elapsed();
         Ok(chunk)
     }
@@ -262,7 +279,8 @@ impl Window {
         // The first chunk of a run waits for its last.
         let extra_count = 3 * depth + 2 * (run_chunk_count - 1);
         let mut path = self.path.lock();
-        *path = Some((path.map_or(round_trip, |(shortest, _)| shortest.min(round_trip)), extra_count));
+        *path =
+            Some((path.map_or(round_trip, |(shortest, _)| shortest.min(round_trip)), extra_count));
     }
 
     fn get_chunk_count(&self) -> usize {

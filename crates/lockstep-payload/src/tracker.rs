@@ -71,8 +71,14 @@ mod tests {
         for member in 0..100 {
             let relay_address = Some(member.to_string());
             let is_voter = member % 25 == 0;
-            let request =
-                LocateChunk { upload_id: 0, offset: 0, chunk_count: 1, relay_address, is_voter, is_retry: false };
+            let request = LocateChunk {
+                upload_id: 0,
+                offset: 0,
+                chunk_count: 1,
+                relay_address,
+                is_voter,
+                is_retry: false,
+            };
             let (relay, depth) = tracker.select_relay(&request, false);
             assert!(depth <= 6, "member {member} has depth {depth}");
             *send_counts.entry(relay).or_default() += 1;

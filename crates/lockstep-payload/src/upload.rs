@@ -144,7 +144,9 @@ impl PayloadStore {
         let upload = get_upload(self, request.upload_id)?;
         let tracker = upload.get_tracker()?;
         let chunk_bytes = config.chunk_bytes as u32;
-        let range = upload.file.wait_for_range(request.offset, chunk_bytes.saturating_mul(request.chunk_count));
+        let range = upload
+            .file
+            .wait_for_range(request.offset, chunk_bytes.saturating_mul(request.chunk_count));
         let Ok(length) = timeout(config.get_poll_interval(), range).await else { return Ok(None) };
         let mut location = ChunkLocation { length: length?, relay_address: None, depth: 0 };
         if location.length == 0 {

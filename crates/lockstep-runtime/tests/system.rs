@@ -72,6 +72,21 @@ async fn concurrent_calls_receive_their_own_responses() {
 }
 
 #[tokio::test]
+async fn unused_bulk_connection_is_closed() {
+    let (client, server) = (TestNode::start(None), TestNode::start(None));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_address = listener.local_addr().unwrap().to_string();
+    let proxy = tokio::spawn(async move {
+        let mut incoming = listener.accept().await.unwrap().0;
+        let mut outgoing = TcpStream::connect(&server.address).await.unwrap();
+        drop(tokio::io::copy_bidirectional(&mut incoming, &mut outgoing).await);
+        drop(server);
+    });
+    client.endpoint.call(&proxy_address, &Echo::<true>("hello".into()), TIMEOUT).await.unwrap();
+    tokio::time::timeout(TIMEOUT, proxy).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn wrong_or_missing_secret_is_refused() {
     for (client_secret, server_secret) in
         [(Some("one"), Some("two")), (None, Some("two")), (Some("one"), None)]

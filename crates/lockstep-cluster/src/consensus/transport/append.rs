@@ -136,9 +136,20 @@ pub(super) struct Replicator {
 }
 
 impl Replicator {
-    pub fn new(peer: Peer, acknowledgement: Acknowledgement, pacer: Arc<ReadReplicaPacer>, sends_heartbeats: bool) -> Self {
+    pub fn new(
+        peer: Peer,
+        acknowledgement: Acknowledgement,
+        pacer: Arc<ReadReplicaPacer>,
+        sends_heartbeats: bool,
+    ) -> Self {
         let next_heartbeat_at = sends_heartbeats.then(Instant::now);
-        Self { peer, acknowledgement, pacer, next_heartbeat_at, later_entries_lock: Default::default() }
+        Self {
+            peer,
+            acknowledgement,
+            pacer,
+            next_heartbeat_at,
+            later_entries_lock: Default::default(),
+        }
     }
 
     /// Sends `requests` as they arrive, and yields their responses in the same order.

@@ -65,7 +65,8 @@ impl RaftNetwork {
         let (name, address) = (member.name.clone(), member.address.clone());
         let peer = Peer { context: self.context.clone(), id, name, address };
         let acknowledgement = self.acknowledgements.entry(id).or_default().clone();
-        let replicator = Replicator::new(peer, acknowledgement, self.pacer.clone(), sends_heartbeats);
+        let replicator =
+            Replicator::new(peer, acknowledgement, self.pacer.clone(), sends_heartbeats);
         PeerClient { replicator, snapshots: self.snapshots.clone() }
     }
 }

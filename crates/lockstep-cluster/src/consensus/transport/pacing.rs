@@ -54,7 +54,8 @@ async fn run_releases(context: Arc<Context>, released: Arc<Notify>) {
             return;
         }
         // In a large cluster other entries, mostly `FinishBatch`, travel with the next batch.
-        let batch_uid = context.stores.state.read_state(|state| state.tasks.last_started_batch_uid());
+        let batch_uid =
+            context.stores.state.read_state(|state| state.tasks.last_started_batch_uid());
         if std::mem::replace(&mut released_batch_uid, batch_uid) == batch_uid && view.is_large() {
             continue;
         }
