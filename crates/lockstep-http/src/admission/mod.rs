@@ -2,7 +2,7 @@
 //!
 //! - A search needs a permit of its tenant token, of its key and of the node, in that order. The
 //!   first two have fewer permits, so other clients always find one soon.
-//! - A queue that stays above its limit refuses new searches at once.
+//! - A queue above its limit defers new searches. If it stays there, it refuses them at once.
 //! - Refusals shrink that limit, because a long queue adds only latency, and idle cores restore it.
 //! - Each admission allows a few immediate refusals, so retries cannot take the CPU from searches.
 
@@ -34,8 +34,8 @@ use crate::response::{ApiResult, api_error};
 
 /// How long a search may wait for a permit.
 const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
-/// Twice the capacity, with one retry of each refusal, takes about 2.4.
-const REFUSALS_PER_ADMISSION: usize = 3;
+/// Twice the capacity, with one retry of each refusal, takes 2.4 to 3.3.
+const REFUSALS_PER_ADMISSION: usize = 4;
 const MAX_REFUSAL_BURST: usize = 4096;
 const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(100);
 /// One delay per step leaves an upload about 10 MB/s on an overloaded node.
@@ -126,7 +126,7 @@ impl SearchAdmission {
             *permit = semaphore.try_acquire_many(permit_count).ok();
             if permit.is_none() {
                 if wait_guard.is_none() && !has_waited {
-                    wait_guard = Some(self.enter_queue(sender)?);
+                    wait_guard.insert(self.enter_queue(sender)?).wait_until_resumed().await;
                 }
                 let deadline = *deadline.get_or_insert_with(|| Instant::now() + MAX_WAIT_DURATION);
                 *permit = Some(wait_for_permits(semaphore, permit_count, deadline).await?);

@@ -1,16 +1,22 @@
 //! The length of the search queue and its adaptive limit. The semaphores hold the searches.
+//!
+//! In one FIFO queue, a backlog would delay every later search until it has drained, which takes
+//! long on a busy node. So searches beyond the limit are *deferred* until the queue is short.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
 use super::Usage;
 
 /// How long after it was last empty the queue may exceed its limit, so that the burst that follows
 /// a short stall is served.
-pub(super) const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
+pub(super) const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
+/// How long later searches may pass a deferred one.
+pub(super) const MAX_DEFERRAL: Duration = Duration::from_millis(400);
 /// By what factor the queue may exceed its limit during a burst.
 pub(super) const MAX_BURST_FACTOR: usize = 4;
 /// By what factor the limit shrinks at most under sustained overload.
@@ -22,7 +28,9 @@ const LIMIT_DECREMENT_PER_REFUSAL: f64 = 0.125;
 const MIN_SENDER_COUNT: usize = 8;
 
 struct State {
+    /// Includes `deferred_count`.
     length: usize,
+    deferred_count: usize,
     /// The keys and tenant tokens that have a search in the queue.
     sender_count: usize,
     last_empty_time: Instant,
@@ -32,23 +40,27 @@ struct State {
 pub(super) struct WaitQueue {
     state: Mutex<State>,
     max_length: usize,
+    /// Resumes one deferred search.
+    queue_shortened: Notify,
 }
 
 /// Counts one search in the queue until it is dropped.
 pub(super) struct WaitGuard<'a> {
     queue: &'a WaitQueue,
     usage: Option<&'a Usage>,
+    is_deferred: bool,
 }
 
 impl WaitQueue {
     pub(super) fn new(max_length: usize) -> Self {
         let state = State {
             length: 0,
+            deferred_count: 0,
             sender_count: 0,
             last_empty_time: Instant::now(),
             adaptive_limit: f64::INFINITY,
         };
-        Self { state: Mutex::new(state), max_length }
+        Self { state: Mutex::new(state), max_length, queue_shortened: Notify::new() }
     }
 
     pub(super) fn max_length(&self) -> usize {
@@ -83,16 +95,30 @@ impl WaitQueue {
         let is_new_sender = usage.is_some_and(|it| it.waiting_search_count.load(Relaxed) == 0);
         if (state.length as f64) < limit || (is_new_sender && state.sender_count < MIN_SENDER_COUNT)
         {
+            let is_deferred =
+                state.length - state.deferred_count >= self.max_length && !is_new_sender;
             state.length += 1;
+            state.deferred_count += usize::from(is_deferred);
             state.sender_count += usize::from(is_new_sender);
             if let Some(usage) = usage {
                 usage.waiting_search_count.fetch_add(1, Relaxed);
             }
-            return Some(WaitGuard { queue: self, usage });
+            return Some(WaitGuard { queue: self, usage, is_deferred });
         }
         state.adaptive_limit =
             (self.get_min_limit() as f64).max(limit - LIMIT_DECREMENT_PER_REFUSAL);
         None
+    }
+}
+
+impl WaitGuard<'_> {
+    /// Returns at once unless the search is deferred.
+    pub(super) async fn wait_until_resumed(&mut self) {
+        if self.is_deferred {
+            let _ = timeout(MAX_DEFERRAL, self.queue.queue_shortened.notified()).await;
+            self.queue.state.lock().deferred_count -= 1;
+            self.is_deferred = false;
+        }
     }
 }
 
@@ -102,6 +128,13 @@ impl Drop for WaitGuard<'_> {
         state.length -= 1;
         if self.usage.is_some_and(|usage| usage.waiting_search_count.fetch_sub(1, Relaxed) == 1) {
             state.sender_count -= 1;
+        }
+        state.deferred_count -= usize::from(self.is_deferred);
+        // The resumed search resumes another when it leaves the queue.
+        let is_short = state.length - state.deferred_count < self.queue.get_min_limit();
+        if is_short && state.deferred_count > 0 {
+            drop(state);
+            self.queue.queue_shortened.notify_one();
         }
     }
 }

@@ -1,7 +1,7 @@
 use futures::FutureExt;
 use futures::future::join_all;
 
-use super::queue::{MAX_BURST_DURATION, MAX_BURST_FACTOR, SHEDDING_DIVISOR};
+use super::queue::{MAX_BURST_DURATION, MAX_BURST_FACTOR, MAX_DEFERRAL, SHEDDING_DIVISOR};
 use super::*;
 
 fn start_admission(permit_count: usize, max_waiting_searches: usize) -> SearchAdmission {
@@ -63,6 +63,34 @@ async fn bursts_below_the_capacity_are_served_after_an_overload() {
     for _ in 0..10 {
         assert_eq!(count_served(&admission, sender, false, 128).await, 128);
     }
+}
+
+/// One permit serves 1,000 searches a second. After a burst of 64, `rate` arrive in each of three
+/// seconds. Returns the latencies of those that were served.
+async fn list_latencies_after_burst(rate: u32) -> Vec<Duration> {
+    let admission = start_admission(1, 16);
+    let execute_search = async |number: u32| {
+        tokio::time::sleep(Duration::from_secs(number.saturating_sub(63).into()) / rate).await;
+        let start_time = Instant::now();
+        let is_served = count_served(&admission, Sender::default(), false, 1).await == 1;
+        is_served.then(|| start_time.elapsed())
+    };
+    join_all((0..64 + 3 * rate).map(execute_search)).await.into_iter().flatten().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_does_not_delay_the_searches_after_it() {
+    let latencies = list_latencies_after_burst(800).await;
+    assert_eq!(latencies.len(), 64 + 2400);
+    // In one FIFO queue, over 200 searches take longer.
+    let slow_count = latencies.iter().filter(|latency| latency.as_millis() > 20).count();
+    assert!(slow_count <= 64, "slow_count is {slow_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn deferred_searches_do_not_starve_on_a_saturated_node() {
+    let max_latency = list_latencies_after_burst(1000).await.into_iter().max().unwrap();
+    assert!(max_latency < MAX_DEFERRAL + Duration::from_millis(70), "{max_latency:?}");
 }
 
 #[tokio::test(start_paused = true)]
