@@ -12,6 +12,7 @@ mod interrupted_uploads;
 mod load_balancer;
 mod lost_disks;
 mod membership;
+mod merge_faults;
 mod next_release;
 mod operator_reports;
 mod peer_connections;
