@@ -21,7 +21,8 @@ const UPLOAD_LENGTH: u64 = 25_000;
 
 async fn start_cluster_with_parts() -> Result<Cluster> {
     let cluster = Cluster::start(create_options().with_node_count(3)).await?;
-    let (client, settings) = (cluster.get_client(0), json!({"searchableAttributes": ["description"]}));
+    let (client, settings) =
+        (cluster.get_client(0), json!({"searchableAttributes": ["description"]}));
     client.run_task(Method::PATCH, "/indexes/catalog/settings", &settings).await?;
     client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..UPLOAD_LENGTH)).await?;
     Ok(cluster)
@@ -29,11 +30,13 @@ async fn start_cluster_with_parts() -> Result<Cluster> {
 
 /// The ids that the faulty node finds by the description of part `id`, once it is fresh.
 async fn search_part_locally(cluster: &Cluster, id: u64) -> Result<Value> {
-    let (client, text) = (cluster.get_client(FAULTY_NODE), &generate_parts(id..id + 1)[0]["description"]);
+    let (client, text) =
+        (cluster.get_client(FAULTY_NODE), &generate_parts(id..id + 1)[0]["description"]);
     let body = json!({"q": text, "limit": 1, "attributesToRetrieve": ["id"]});
     wait_until("the replica is fresh", async || {
         let request = client.build_request(Method::POST, "/indexes/catalog/search").json(&body);
-        let answer = Response::receive(request.header("Lockstep-Read", "local")).await?.into_success()?;
+        let answer =
+            Response::receive(request.header("Lockstep-Read", "local")).await?.into_success()?;
         ensure!(answer["stale"] == false, "the answer is stale");
         Ok(answer["hits"].clone())
     })
@@ -44,7 +47,8 @@ async fn search_part_locally(cluster: &Cluster, id: u64) -> Result<Value> {
 async fn replica_that_is_killed_during_a_merge_repeats_it() -> Result<()> {
     let mut cluster = start_cluster_with_parts().await?;
     let attempts_path = cluster.get_data_directory(FAULTY_NODE).join("indexes/merge-attempts");
-    let has_unfinished_merge = || fs::read_to_string(&attempts_path).is_ok_and(|count| count == "1");
+    let has_unfinished_merge =
+        || fs::read_to_string(&attempts_path).is_ok_and(|count| count == "1");
     let (client, parts) = (cluster.get_client(0), generate_parts(UPLOAD_LENGTH..2 * UPLOAD_LENGTH));
     let kill_during_merge = async {
         while !has_unfinished_merge() {
@@ -52,7 +56,8 @@ async fn replica_that_is_killed_during_a_merge_repeats_it() -> Result<()> {
         }
         cluster.kill_node(FAULTY_NODE);
     };
-    let upload = tokio::spawn(client.build_request(Method::POST, DOCUMENTS_PATH).json(&parts).send());
+    let upload =
+        tokio::spawn(client.build_request(Method::POST, DOCUMENTS_PATH).json(&parts).send());
     tokio::time::timeout(DEFAULT_TIMEOUT, kill_during_merge).await?;
     upload.abort();
     ensure!(has_unfinished_merge(), "the merge ended before the kill");
@@ -74,14 +79,18 @@ fn install_wrong_text_file(directory: &Path) -> Result<()> {
     let options = EngineOptions { merges_in_background: false, ..EngineOptions::default() };
     let engine = Engine::open(directory, options)?;
     engine.load_committed_state()?;
-    let mut checkpoint = Checkpoint::clone(&*engine.get_committed_checkpoint().context("no checkpoint")?);
+    let mut checkpoint =
+        Checkpoint::clone(&*engine.get_committed_checkpoint().context("no checkpoint")?);
     let (file, mut bytes) = (checkpoint.files.iter_mut())
-        .map(|file| (fs::read(directory.join(format!("{}.index", file.hash))).unwrap_or_default(), file))
+        .map(|file| {
+            (fs::read(directory.join(format!("{}.index", file.hash))).unwrap_or_default(), file)
+        })
         .find(|(bytes, _)| lockstep_index::text::TextReader::open(bytes.clone().into()).is_ok())
         .map(|(bytes, file)| (file, bytes))
         .context("no text file")?;
     let name = b"description";
-    let offset = bytes.windows(name.len()).rposition(|window| window == name).context("no field")?;
+    let offset =
+        bytes.windows(name.len()).rposition(|window| window == name).context("no field")?;
     bytes[offset] = b'x';
     file.hash = Digest(blake3::hash(&bytes).into());
     let file = *file;

@@ -9,9 +9,8 @@ use std::io::{self, Write};
 use super::dictionary::{NO_COVER, Node, Offsets, PostingsRange, TermIterator};
 use super::encoding::prefetch_line;
 use super::field_groups::{FieldGroup, FieldGroups};
-use super::section::{
-    SectionTables, Shard, WINDOW_HEAP_BYTES, get_namespace, group_windows, write_section,
-};
+use super::section::{SectionTables, Shard, get_namespace};
+use super::section_writer::{WINDOW_HEAP_BYTES, write_section};
 use super::shard_postings::MIN_LIST_LENGTH;
 use super::shard_writer::ShardWriter;
 use super::{Occurrence, TermRange, TextReader, is_union_field};
@@ -68,14 +67,13 @@ pub fn estimate_text_merge_heap<'a>(readers: impl Iterator<Item = &'a TextReader
 pub fn merge_text(
     inputs: &[TextMergeInput<'_>],
     document_count: u32,
-    output: &mut impl Write,
+    output: &mut (impl Write + Send),
 ) -> io::Result<()> {
     let input_tables = Vec::from_iter(inputs.iter().map(|input| input.reader.get_fields()));
     let (tables, field_maps) = SectionTables::unite(document_count, &input_tables);
-    let windows = group_windows(list_shards(inputs.iter().map(|input| input.reader)));
     write_section(
         &tables,
-        windows,
+        list_shards(inputs.iter().map(|input| input.reader)),
         |number| merge_shard(inputs, &field_maps, &tables, number),
         output,
     )

@@ -33,6 +33,7 @@ mod reader;
 mod records;
 mod runs;
 mod section;
+mod section_writer;
 mod shard_postings;
 mod shard_writer;
 mod suffix_filter;

@@ -6,7 +6,8 @@ use std::io::{self, Write};
 
 use super::dictionary::MAX_TERM_BYTES;
 use super::records::{PADDING_BYTES, RecordWriter, Records};
-use super::section::{SHARD_COUNT, SectionTables, get_shard_number, group_windows, write_section};
+use super::section::{SHARD_COUNT, SectionTables, get_shard_number};
+use super::section_writer::write_section;
 use super::shard_writer::ShardWriter;
 use super::term_sort::visit_sorted_terms;
 use super::{Field, Occurrence};
@@ -77,7 +78,7 @@ impl TextRun {
 }
 
 /// Writes one section for the documents of `runs`, in order. Uses the current rayon pool.
-pub fn write_text(runs: &[TextRun], output: &mut impl Write) -> io::Result<()> {
+pub fn write_text(runs: &[TextRun], output: &mut (impl Write + Send)) -> io::Result<()> {
     let input_tables = Vec::from_iter(runs.iter().map(|run| &run.fields[..]));
     let (tables, field_maps) =
         SectionTables::unite(runs.iter().map(|run| run.document_count).sum(), &input_tables);
@@ -90,10 +91,10 @@ pub fn write_text(runs: &[TextRun], output: &mut impl Write) -> io::Result<()> {
         }
         first_ordinal += run.document_count;
     }
-    let windows = group_windows(shards.iter().map(|(&number, inputs)| {
+    let heap_bytes = shards.iter().map(|(&number, inputs)| {
         let record_count: usize = inputs.iter().map(|records| records.record_count).sum();
         (number, (record_count * SHARD_BYTES_PER_RECORD) as u64)
-    }));
+    });
     let build_shard = |number| {
         let mut writer = ShardWriter::new(&tables, number);
         visit_sorted_terms(&shards[&number], |suffix, occurrences| {
@@ -101,5 +102,5 @@ pub fn write_text(runs: &[TextRun], output: &mut impl Write) -> io::Result<()> {
         });
         writer.finish()
     };
-    write_section(&tables, windows, build_shard, output)
+    write_section(&tables, heap_bytes, build_shard, output)
 }

@@ -2,7 +2,7 @@
 //!
 //! The section is part of a segment file, whose header carries the format version.
 
-use std::io::{self, Write};
+use std::io;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,6 @@ use super::dictionary::Node;
 use super::encoding::{create_invalid_data_error, get_index_bits, prefetch_range, read_u64};
 use super::{Field, Occurrence};
 use crate::analysis::Namespace;
-use crate::parallel::map_in_parallel;
 
 /// One shard per namespace and first byte.
 pub(super) const SHARD_COUNT: usize = Namespace::ALL.len() * 256;
@@ -23,15 +22,6 @@ pub(super) fn get_shard_number(namespace: Namespace, first_byte: u8) -> usize {
 pub(super) fn get_namespace(shard_number: usize) -> Namespace {
     Namespace::ALL[shard_number / 256]
 }
-
-/// Offsets within a shard have 31 bits.
-const MAX_SHARD_PART_BYTES: usize = 1 << 31;
-
-/// Shards are built at the same time while they need at most this much heap together.
-pub(super) const WINDOW_HEAP_BYTES: u64 = 640 << 20;
-
-/// Smaller sections are written on the calling thread.
-const MIN_PARALLEL_DOCUMENT_COUNT: u32 = 500;
 
 /// The tables that all shards of a section share.
 #[derive(Serialize, Deserialize)]
@@ -199,75 +189,4 @@ impl Footer {
             })?;
         postcard::from_bytes(footer).map_err(create_invalid_data_error)
     }
-}
-
-/// Divides ascending shard numbers, each with the heap that it needs, into windows.
-pub(super) fn group_windows(shards: impl IntoIterator<Item = (usize, u64)>) -> Vec<Vec<usize>> {
-    let (mut windows, mut free_bytes) = (Vec::<Vec<usize>>::new(), 0);
-    for (number, heap_bytes) in shards {
-        match windows.last_mut().filter(|_| heap_bytes <= free_bytes) {
-            Some(window) => window.push(number),
-            None => {
-                windows.push(vec![number]);
-                free_bytes = WINDOW_HEAP_BYTES;
-            }
-        }
-        free_bytes = free_bytes.saturating_sub(heap_bytes);
-    }
-    windows
-}
-
-/// Writes the ascending shard numbers of `windows`, and the footer. Builds the shards of one window
-/// at a time on the current rayon pool.
-pub(super) fn write_section(
-    tables: &SectionTables,
-    windows: Vec<Vec<usize>>,
-    build_shard: impl Fn(usize) -> Option<Shard<Vec<u8>>> + Sync,
-    output: &mut dyn Write,
-) -> io::Result<()> {
-    let mut length = 0;
-    let mut write_part = |part: Vec<u8>| {
-        if part.len() >= MAX_SHARD_PART_BYTES {
-            return Err(io::Error::other(format!(
-                "text shard part of {} bytes exceeds the limit of {MAX_SHARD_PART_BYTES}",
-                part.len()
-            )));
-        }
-        output.write_all(&part)?;
-        length += part.len();
-        Ok(length - part.len())
-    };
-    let (mut shards, mut title_lengths) =
-        (Vec::new(), vec![0; tables.document_count.div_ceil(2) as usize]);
-    let max_length =
-        if tables.document_count < MIN_PARALLEL_DOCUMENT_COUNT { 1 } else { SHARD_COUNT };
-    for window in windows.iter().flat_map(|window| window.chunks(max_length)) {
-        let built = map_in_parallel(window.to_vec(), |number| io::Result::Ok(build_shard(number)))?;
-        for (&number, shard) in window.iter().zip(built) {
-            let Some(shard) = shard else { continue };
-            if get_namespace(number) == Namespace::Titles {
-                super::title_lengths::add_titles(tables, &shard, &mut title_lengths);
-            }
-            let offsets = Shard {
-                root: shard.root,
-                word_filter: write_part(shard.word_filter)?,
-                dictionary: write_part(shard.dictionary)?,
-                inline: write_part(shard.inline)?,
-                inline_positions: write_part(shard.inline_positions)?,
-                position_bits: shard.position_bits,
-                covers: write_part(shard.covers)?,
-                descriptors: write_part(shard.descriptors)?,
-                bodies: write_part(shard.bodies)?,
-            };
-            let bodies_offset = u32::try_from(offsets.bodies - offsets.word_filter);
-            bodies_offset
-                .map_err(|_| io::Error::other(format!("text shard {number} exceeds 4 GiB")))?;
-            shards.push((number as u16, offsets));
-        }
-    }
-    let title_lengths = write_part(title_lengths)?;
-    let footer =
-        postcard::to_stdvec(&Footer { tables, shards, title_lengths }).map_err(io::Error::other)?;
-    output.write_all(&footer)?;
-    output.write_all(&(footer.len() as u32).to_le_bytes())
 }
