@@ -12,7 +12,7 @@ use lockstep_index::filter::Filter;
 use lockstep_index::{FacetOrder, IndexView};
 use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
 
-use crate::json::{write_key, write_member};
+use crate::json::{write_key, write_member, write_separator, write_value};
 
 /// The charge for each value that a facet holds at once, which bounds its memory.
 const RETAINED_VALUE_UNITS: u64 = 500;
@@ -278,7 +278,11 @@ impl<'a> Facets<'a> {
             for ValueCount { value, count } in &facet.values {
                 match value.key {
                     ValueKey::Number(number) if value.original.is_empty() => {
-                        write_member(output, &number.to_string(), count)
+                        write_separator(output);
+                        output.push(b'"');
+                        number.write_json(output);
+                        output.extend_from_slice(b"\":");
+                        write_value(output, count);
                     }
                     _ => write_member(output, value.original, count),
                 }

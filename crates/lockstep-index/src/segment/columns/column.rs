@@ -13,7 +13,7 @@ use super::column_cache::MatchingDocuments;
 use super::forward::ForwardArray;
 use super::layout::{ColumnKind, ColumnLayout, FIRST_VALUE_CODE, TimestampLayout};
 use super::table::ColumnRecord;
-use super::value::EMPTY_TEXT;
+use super::value::decode_text;
 use super::{
     CacheKey, CodeSet, ColumnValue, Columns, Number, Table, ValueKey, normalize_facet_text,
 };
@@ -107,10 +107,7 @@ impl<'a> Column<'a> {
 
     #[inline]
     fn get_text(&self, index: usize) -> &'a str {
-        match self.get_text_bytes(index) {
-            [] => EMPTY_TEXT,
-            bytes => str::from_utf8(bytes).expect("the text of a column value is UTF-8"),
-        }
+        decode_text(self.get_text_bytes(index))
     }
 
     /// Returns the normalized text, and the original text if it differs.

@@ -3,7 +3,8 @@
 use std::cmp::Ordering;
 
 use super::layout::FIRST_VALUE_CODE;
-use super::{Column, ColumnValue, Number};
+use super::value::decode_text;
+use super::{Column, ColumnValue, Number, ValueKey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ValueCount<'a> {
@@ -45,16 +46,26 @@ impl<'a> FacetCounts<'a> {
                     }
                     equals.push(index);
                 }
-                let Cursor { column, counts, .. } = cursors[equals[0]];
-                let (code, mut count) = (counts[0].0, 0);
+                let mut count = 0;
                 for &index in equals.iter().rev() {
                     count += u64::from(cursors[index].counts[0].1);
                     if !cursors[index].advance() {
                         cursors.swap_remove(index);
                     }
                 }
-                if accept.is_none_or(|accept| accept(column.get_normalized(code))) {
-                    return Some(ValueCount { value: column.get_value(code), count });
+                let normalized = decode_text(smallest.normalized);
+                if accept.is_none_or(|accept| accept(normalized)) {
+                    let original = if smallest.original.is_empty() {
+                        normalized
+                    } else {
+                        decode_text(smallest.original)
+                    };
+                    let key =
+                        smallest.number.map_or(ValueKey::String(normalized), ValueKey::Number);
+                    return Some(ValueCount {
+                        value: ColumnValue { key, normalized, original },
+                        count,
+                    });
                 }
             }
         })

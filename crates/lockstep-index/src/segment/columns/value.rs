@@ -12,6 +12,9 @@ const EXACT_FLOAT_LIMIT: f64 = 9_007_199_254_740_992.0;
 /// Integers up to this magnitude (2^64) are exact in a [`Number`].
 const EXACT_INTEGER_LIMIT: f64 = 18_446_744_073_709_551_616.0;
 
+/// serde_json writes much smaller fractions with an exponent.
+const MIN_PLAIN_FRACTION: f64 = 0.001;
+
 /// Unlike `""`, this has a mapped address. With AVX-512, `memcmp` reads empty strings by a masked
 /// load, which is many times slower on an unmapped page.
 pub(super) const EMPTY_TEXT: &str = " ".split_at(0).0;
@@ -67,6 +70,19 @@ impl Number {
             NumberSpelling::Unambiguous { json, .. } => Self::parse(&json),
             NumberSpelling::Ambiguous { .. } => None,
         }
+    }
+
+    /// Appends what [`fmt::Display`] writes, in a fraction of its time.
+    pub fn write_json(self, output: &mut Vec<u8>) {
+        let nearest = self.to_f64();
+        match nearest.abs() {
+            ..EXACT_FLOAT_LIMIT if nearest.fract() == 0.0 => {
+                serde_json::to_writer(output, &(nearest as i64))
+            }
+            MIN_PLAIN_FRACTION..EXACT_FLOAT_LIMIT => serde_json::to_writer(output, &nearest),
+            _ => return output.extend_from_slice(self.to_string().as_bytes()),
+        }
+        .expect("a Vec accepts every write");
     }
 
     pub fn to_f64(self) -> f64 {
@@ -134,6 +150,14 @@ impl<'a> ColumnValue<'a> {
     /// Drops the spelling. Facets and distinct treat values with one identity as the same value.
     pub fn get_identity(self) -> Self {
         Self { original: EMPTY_TEXT, ..self }
+    }
+}
+
+#[inline]
+pub(super) fn decode_text(bytes: &[u8]) -> &str {
+    match bytes {
+        [] => EMPTY_TEXT,
+        bytes => str::from_utf8(bytes).expect("the text of a column value is UTF-8"),
     }
 }
 

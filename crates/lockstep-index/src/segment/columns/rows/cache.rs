@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::row_set::{create_mask, retain_live};
+use super::row_set::create_live_mask;
 use super::{LaneSet, MAX_LANE_COUNT, RowSet, UpdateStamp};
 use crate::SegmentView;
 use crate::cache::SectionCache;
@@ -80,7 +80,7 @@ impl CachedRows {
         let changes = &segment.overlay().rows;
         ordinals.shrink_to_fit();
         Self {
-            live_mask: compute_live_mask(segment, &ordinals),
+            live_mask: create_live_mask(segment, &ordinals).into(),
             rows: RowSet::gather(segment, ordinals, lanes),
             live_set_id: segment.live.log.id,
             lane_stamps: std::array::from_fn(|lane| changes.get_lane_stamp(lane)),
@@ -158,7 +158,7 @@ impl CachedRows {
         self.rows.gather_lanes(segment, outdated);
         let max_cost = ordinals.len() / ROWS_PER_LOGGED_DELETE;
         match segment.live.log.list_deletes_since(self.live_set_id, max_cost) {
-            None => self.live_mask = compute_live_mask(segment, &ordinals),
+            None => self.live_mask = create_live_mask(segment, &ordinals).into(),
             Some(deleted) => {
                 for position in find_positions(&ordinals, &deleted.to_vec()).flatten() {
                     Arc::make_mut(&mut self.live_mask)[position / 64] &= !(1 << (position % 64));
@@ -183,17 +183,4 @@ fn find_positions(ordinals: &[u32], targets: &[u32]) -> impl Iterator<Item = Opt
     }
     let results = positions.into_iter().zip(targets);
     results.map(|(position, target)| (ordinals.get(position) == Some(target)).then_some(position))
-}
-
-fn compute_live_mask(segment: &SegmentView, ordinals: &[u32]) -> Arc<[u64]> {
-    let mut mask = create_mask(ordinals.len());
-    let deleted_count = (segment.document_count() - segment.live_count()) as usize;
-    if deleted_count * ROWS_PER_LOGGED_DELETE > ordinals.len() {
-        retain_live(segment, ordinals, &mut mask);
-    } else if deleted_count > 0 {
-        for position in find_positions(ordinals, &segment.get_deleted().to_vec()).flatten() {
-            mask[position / 64] &= !(1 << (position % 64));
-        }
-    }
-    mask.into()
 }

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use lockstep_codec::row_kernels::{append_selected, count_set_bits};
 
 use super::first_rows::{LaneRows, select_first_rows};
-use super::row_set::{create_mask, retain_live};
+use super::row_set::{create_live_mask, create_mask};
 use super::{CachedRows, Histogram, Lane, LaneSet, RowBlock, RowSet};
 use crate::SegmentView;
 use crate::columns::SortDirection;
@@ -43,11 +43,8 @@ impl RowMatches {
         lanes: (LaneSet, LaneSet),
         retain: impl Fn(&RowBlock<'_>, &mut [u64]),
     ) {
-        let rows = RowSet::gather_matches(segment, ordinals, lanes, |block, mask| {
-            retain(block, mask);
-            retain_live(segment, block.ordinals, mask);
-        });
-        let mask = create_mask(rows.ordinals.len());
+        let rows = RowSet::gather_matches(segment, ordinals, lanes, retain);
+        let mask = create_live_mask(segment, &rows.ordinals);
         self.parts.push((rows, mask));
     }
 

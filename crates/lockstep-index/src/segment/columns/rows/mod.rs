@@ -3,7 +3,7 @@
 //!
 //! A page of a catalog tests, counts and sorts by five or six fields. Their forward arrays cost one
 //! cache miss each for every candidate, and more through an overlay. A row costs one, and is always
-//! current: an update overwrites it in a copy-on-write page. A field's bits are its [`Lane`].
+//! current: an update replaces it in a copy-on-write page of changed rows. A field's bits are its [`Lane`].
 //!
 //! The rows of a candidate set are gathered into a [`RowSet`], which has a column for each lane. A
 //! facet's counts by lane code are a [`Histogram`]. Both are cached for the sets that searches
@@ -12,15 +12,17 @@
 mod builder;
 mod cache;
 mod change_log;
+mod changed_rows;
 mod first_rows;
 mod histogram;
 mod lane;
 mod lane_column;
 mod lane_test;
 mod matches;
-mod pages;
+
 mod row_set;
 mod summary;
+mod updates;
 
 use serde::{Deserialize, Serialize};
 
@@ -35,16 +37,16 @@ pub(crate) use self::lane::LaneSet;
 use self::lane_column::LaneColumn;
 pub(crate) use self::lane_test::LaneTest;
 pub(crate) use self::matches::RowMatches;
-pub(super) use self::pages::RowChanges;
 pub(crate) use self::row_set::{RowBlock, RowSet};
 pub(super) use self::summary::{
     LaneFacet, SummaryCache, SummarySource, add_documents, find_summary, subtract_documents,
 };
+pub(super) use self::updates::RowChanges;
 
 /// The words of a row are stored apart, so that a search reads only those that it needs.
 const MAX_WORD_COUNT: usize = 3;
 const MAX_LANE_COUNT: usize = 16;
-/// An update copies one page for each changed row.
+/// An update copies the changed rows of each page that it touches.
 const PAGE_LENGTH: usize = 2048;
 
 #[derive(Default, Serialize, Deserialize)]

@@ -4,11 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_codec::bitsets::contains_bit;
-use lockstep_codec::row_kernels::{append_selected, visit_set_bits};
+use lockstep_codec::encoding::prefetch_line;
+use lockstep_codec::row_kernels::append_selected;
 
-use super::pages::gather_rows;
+use super::updates::gather_rows;
 use super::{LaneColumn, LaneSet, MAX_LANE_COUNT, MAX_WORD_COUNT};
 use crate::SegmentView;
+
+/// The live bit of a row starts loading this many rows before it is read.
+const LIVE_PREFETCH_DISTANCE: usize = 128;
 
 /// A clone shares the ordinals and the columns.
 #[derive(Clone, Default)]
@@ -41,17 +45,18 @@ pub(super) fn create_mask(row_count: usize) -> Vec<u64> {
     mask
 }
 
-/// Clears the bits of the deleted ones of `ordinals`.
-pub(super) fn retain_live(segment: &SegmentView, ordinals: &[u32], mask: &mut [u64]) {
+/// Returns a mask with the bit of each live one of `ordinals`.
+pub(super) fn create_live_mask(segment: &SegmentView, ordinals: &[u32]) -> Vec<u64> {
     if segment.live_count() == segment.document_count() {
-        return;
+        return create_mask(ordinals.len());
     }
     let live = segment.get_live_bitset().as_slice();
-    for (word, ordinals) in mask.iter_mut().zip(ordinals.chunks(64)) {
-        visit_set_bits(&[*word], |row| {
-            *word ^= u64::from(!contains_bit(live, ordinals[row])) << row
-        });
-    }
+    let mut later = ordinals.iter().skip(LIVE_PREFETCH_DISTANCE);
+    let mut test_row = |(row, &ordinal): (usize, &u32)| {
+        later.next().inspect(|&&later| prefetch_line(live, later as usize / 64));
+        u64::from(contains_bit(live, ordinal)) << row
+    };
+    ordinals.chunks(64).map(|chunk| chunk.iter().enumerate().map(&mut test_row).sum()).collect()
 }
 
 impl RowSet {
@@ -74,7 +79,8 @@ impl RowSet {
         let (mut kept_ordinals, mut rows) = (Vec::new(), Vec::new());
         let mut words: [(Vec<u64>, Vec<u64>); MAX_WORD_COUNT] = Default::default();
         for positions in iterate_block_positions(ordinals.len()) {
-            let mut mask = create_mask(positions.len());
+            let mask = &mut [u64::MAX; RowBlock::MASK_LENGTH][..positions.len().div_ceil(64)];
+            mask[mask.len() - 1] >>= positions.len().wrapping_neg() % 64;
             for (word, (block_rows, _)) in words.iter_mut().enumerate() {
                 if !tested_lanes.select_word(segment, word).is_empty() {
                     gather_rows(segment, word, ordinals, positions.clone(), block_rows);
@@ -85,11 +91,11 @@ impl RowSet {
                 }
             }
             let ordinals = &ordinals[positions];
-            retain(&RowBlock { columns: &tested.columns, first_chunk: 0, ordinals }, &mut mask);
-            append_selected(ordinals, &mask, &mut kept_ordinals);
+            retain(&RowBlock { columns: &tested.columns, first_chunk: 0, ordinals }, mask);
+            append_selected(ordinals, mask, &mut kept_ordinals);
             for (word, (block_rows, kept_rows)) in words.iter_mut().enumerate() {
                 if !block_rows.is_empty() && !kept_lanes.select_word(segment, word).is_empty() {
-                    append_selected(block_rows, &mask, kept_rows);
+                    append_selected(block_rows, mask, kept_rows);
                 }
             }
         }

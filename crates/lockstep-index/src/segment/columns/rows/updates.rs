@@ -1,14 +1,14 @@
-//! The pages of the row table that updates have changed, and reading rows through them.
+//! Applies updates to the row table, and reads rows through them.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lockstep_codec::encoding::prefetch_line;
 use lockstep_codec::packed::find_partition_point;
 
 use super::change_log::{ChangeLog, CodeChange, UpdateStamp};
+use super::changed_rows::{ChangedRows, StoredRows};
 use super::lane::{EXCEPTION, LaneCoding};
 use super::{Lane, MAX_WORD_COUNT, PAGE_LENGTH};
 use crate::columns::layout::{FIRST_VALUE_CODE, MISSING_CODE};
@@ -16,15 +16,10 @@ use crate::columns::{BATCH_SIZE, Column, ColumnKind, Columns};
 use crate::parallel::map_in_parallel;
 use crate::{SegmentView, get_top_level_name};
 
-/// A row starts loading this many rows before it is read.
-const PREFETCH_DISTANCE: usize = 96;
-
-type Page = [[u8; 8]; PAGE_LENGTH];
-
 /// A clone is a snapshot.
 #[derive(Clone, Default)]
 pub(in crate::segment::columns) struct RowChanges {
-    words: [Arc<ChangedPages>; MAX_WORD_COUNT],
+    words: [Arc<ChangedRows>; MAX_WORD_COUNT],
     /// Empty, or by the index of the lane.
     logs: Vec<Arc<ChangeLog>>,
     /// That of the last update.
@@ -34,14 +29,10 @@ pub(in crate::segment::columns) struct RowChanges {
     pub(super) exception_lanes: u32,
 }
 
-/// Empty, or with an element for each page.
-#[derive(Clone, Default)]
-struct ChangedPages(Vec<Option<Arc<Page>>>);
-
-fn get_stored_pages(columns: &Columns, word: usize) -> &[Page] {
-    let page_count = (columns.get_table().get_document_count() as usize).div_ceil(PAGE_LENGTH);
-    let rows = columns.section[columns.rows.word_offsets[word]..].as_chunks().0;
-    &rows.as_chunks().0[..page_count]
+fn get_stored_rows(columns: &Columns, word: usize) -> &StoredRows {
+    let row_count =
+        (columns.get_table().get_document_count() as usize).next_multiple_of(PAGE_LENGTH);
+    &columns.section[columns.rows.word_offsets[word]..].as_chunks().0[..row_count]
 }
 
 impl RowChanges {
@@ -89,33 +80,27 @@ impl RowChanges {
 
     fn write_lane(&mut self, base: &Columns, lane: Lane<'_>, ordinals: &[u32], codes: &[u16]) {
         let (word, stored) =
-            (&mut self.words[lane.get_word()], get_stored_pages(base, lane.get_word()));
+            (&mut self.words[lane.get_word()], get_stored_rows(base, lane.get_word()));
         let log_capacity = ChangeLog::compute_capacity(base.get_table().get_document_count());
         let (extract, mut logged) = (lane.create_extractor(), Vec::new());
-        let mut changes = ordinals.iter().zip(codes).peekable();
-        while let Some(index) = changes.peek().map(|(ordinal, _)| **ordinal as usize / PAGE_LENGTH)
-        {
-            let is_in_page = |it: &(&u32, &u16)| *it.0 as usize / PAGE_LENGTH == index;
-            let unchanged = word.get_page(stored, index);
-            let is_unchanged = |it: &(&u32, &u16)| {
-                let row = u64::from_le_bytes(unchanged[*it.0 as usize % PAGE_LENGTH]);
-                is_in_page(it) && extract(row) == u32::from(*it.1)
-            };
-            while changes.next_if(is_unchanged).is_some() {}
-            if !changes.peek().is_some_and(is_in_page) {
-                continue;
-            }
-            let pages = &mut Arc::make_mut(word).0;
-            pages.resize(stored.len(), None);
-            let page = Arc::make_mut(pages[index].get_or_insert_with(|| Arc::new(stored[index])));
-            while let Some((&ordinal, &new_code)) = changes.next_if(is_in_page) {
-                let row = &mut page[ordinal as usize % PAGE_LENGTH];
-                let old_code = extract(u64::from_le_bytes(*row)) as u16;
-                let difference = u64::from(old_code ^ new_code) << lane.layout.shift;
-                *row = (u64::from_le_bytes(*row) ^ difference).to_le_bytes();
-                if old_code != new_code && logged.len() <= log_capacity {
-                    logged.push(CodeChange { ordinal, old_code, new_code });
+        let (mut rows, mut changed, mut end) = (Vec::new(), Vec::new(), 0);
+        let get_page_index = |ordinal: &u32| *ordinal as usize / PAGE_LENGTH;
+        for page in ordinals.chunk_by(|left, right| get_page_index(left) == get_page_index(right)) {
+            let positions = end..end + page.len();
+            end = positions.end;
+            word.gather_rows(stored, ordinals, positions.clone(), &mut rows);
+            changed.clear();
+            for ((&ordinal, &row), &new_code) in page.iter().zip(&rows).zip(&codes[positions]) {
+                let old_code = extract(row) as u16;
+                if old_code != new_code {
+                    changed
+                        .push((ordinal, row ^ u64::from(old_code ^ new_code) << lane.layout.shift));
+                    let change = CodeChange { ordinal, old_code, new_code };
+                    logged.extend((logged.len() <= log_capacity).then_some(change));
                 }
+            }
+            if !changed.is_empty() {
+                Arc::make_mut(word).write_rows(stored, &changed);
             }
         }
         if !logged.is_empty() {
@@ -125,13 +110,6 @@ impl RowChanges {
                 log_capacity,
             );
         }
-    }
-}
-
-impl ChangedPages {
-    #[inline]
-    fn get_page<'a>(&'a self, stored: &'a [Page], index: usize) -> &'a Page {
-        self.0.get(index).and_then(Option::as_deref).unwrap_or(&stored[index])
     }
 }
 
@@ -177,8 +155,7 @@ fn encode_rows(lane: Lane, column: &Column, updated: Option<Column>, ordinals: &
     lane_codes
 }
 
-/// Replaces `output` by `word` of the current row of each of `ordinals[positions]`. Starts loading
-/// the rows after them, which a call for the next positions relies on.
+/// See [`ChangedRows::gather_rows`].
 pub(super) fn gather_rows(
     segment: &SegmentView,
     word: usize,
@@ -186,34 +163,6 @@ pub(super) fn gather_rows(
     positions: Range<usize>,
     output: &mut Vec<u64>,
 ) {
-    let (changed, stored) =
-        (&*segment.overlay().rows.words[word], get_stored_pages(segment.columns(), word));
-    if changed.0.is_empty() {
-        let rows = stored.as_flattened();
-        return gather_with(|ordinal| &rows[ordinal], ordinals, positions, output);
-    }
-    let find_row = |it: usize| &changed.get_page(stored, it / PAGE_LENGTH)[it % PAGE_LENGTH];
-    gather_with(find_row, ordinals, positions, output);
-}
-
-#[inline(always)]
-fn gather_with<'a>(
-    find_row: impl Fn(usize) -> &'a [u8; 8],
-    ordinals: &[u32],
-    positions: Range<usize>,
-    output: &mut Vec<u64>,
-) {
-    let prefetch_row = |ordinal: u32| prefetch_line(find_row(ordinal as usize), 0);
-    if positions.start == 0 {
-        ordinals.iter().take(PREFETCH_DISTANCE).for_each(|&ordinal| prefetch_row(ordinal));
-    }
-    let later = ordinals.get(positions.start + PREFETCH_DISTANCE..).unwrap_or_default();
-    let ordinals = &ordinals[positions];
-    output.resize(ordinals.len(), 0);
-    for (index, (row, &ordinal)) in output.iter_mut().zip(ordinals).enumerate() {
-        if let Some(&later) = later.get(index) {
-            prefetch_row(later);
-        }
-        *row = u64::from_le_bytes(*find_row(ordinal as usize));
-    }
+    let stored = get_stored_rows(segment.columns(), word);
+    segment.overlay().rows.words[word].gather_rows(stored, ordinals, positions, output);
 }
