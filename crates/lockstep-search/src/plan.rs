@@ -247,7 +247,9 @@ impl<'a> QueryPlan<'a, '_> {
         }
         let total_hits: u64 = matches.iter().map(MatchSet::count_documents).sum();
         let rank = || {
-            if texts.is_none() {
+            if texts.is_none() && !matches.iter().all(MatchSet::has_documents) {
+                return Ok(self.rank_listing(range.clone())?.ranking.expect("a listing is ranked"));
+            } else if texts.is_none() {
                 let mut page = PageBuilder::new(self.request.filter.as_ref(), &self.criteria);
                 for (number, (segment, matches)) in
                     self.index.segments().iter().zip(&matches).enumerate()

@@ -217,6 +217,15 @@ impl Expression {
         condition.is_interval().then_some((path, condition))
     }
 
+    /// Returns the path of a condition, or of the first one of a conjunction.
+    fn find_first_path(&self) -> Option<&str> {
+        match self {
+            Self::Condition { path, .. } => Some(path),
+            Self::And(operands) => operands.first()?.find_first_path(),
+            _ => None,
+        }
+    }
+
     /// Also nests adjacent intervals on one attribute, such as the two bounds of a range slider, in
     /// a conjunction of their own.
     fn join_with_and(operands: Vec<Self>) -> Self {

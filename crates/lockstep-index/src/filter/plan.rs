@@ -22,6 +22,8 @@ const MAX_DRIVER_SELECTIVITY: f64 = 0.25;
 /// The text is tested on the documents of the drivers, without an estimate of its matches, if they
 /// are at most this fraction of the segment.
 const MAX_TESTED_FRACTION: f64 = 1.0 / 24.0;
+/// A range with more than one in this many documents is counted from range tables.
+const RANGE_TABLE_RATIO: f64 = 128.0;
 /// A further condition is a driver if it has this many times fewer documents than there would be
 /// rows without it.
 const DRIVER_RATIO: f64 = 16.0;
@@ -49,6 +51,15 @@ pub fn select_matches<'a>(
     let max_row_count =
         (plan.document_count * MAX_ROW_FRACTION).max(MAX_ROW_COUNT_OF_SMALL_SEGMENT);
     let is_dense = plan.row_count > max_row_count;
+    if let ([node], None, true) =
+        (conjuncts, text, plan.row_count * RANGE_TABLE_RATIO > plan.document_count)
+        && let Operation::Leaf(leaf) = &node.operation
+        && leaf.condition.is_some_and(Condition::is_interval)
+        && let Some(path) = node.expression.find_first_path()
+        && let Some(matches) = MatchSet::from_interval(segment, (path, &leaf.codes), outputs)
+    {
+        return matches;
+    }
     let matches = match (filter, text) {
         (None, None) => MatchSet::from_anchor(segment, Anchor::from_all_documents(segment)),
         (None, Some(text)) if is_dense || text.get_base().is_some() => {

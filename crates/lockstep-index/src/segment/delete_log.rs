@@ -10,8 +10,8 @@ const MAX_ENTRY_COUNT: u32 = 2048;
 /// Following a link of the log costs about as much as reading this many of its ordinals.
 const ENTRY_COST: usize = 8;
 
-/// Identifies one live set in the process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Identifies one live set in the process. A later set has a larger id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LiveSetId(u64);
 
 /// The last entry of a persistent list. Versions share the entries of their common ancestors.

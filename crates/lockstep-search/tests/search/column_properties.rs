@@ -364,6 +364,41 @@ fn repeated_storefront_searches_match_the_model() {
     }
 }
 
+/// The counts of a facet by ranges of the price are cached, and must follow every kind of update.
+#[test]
+fn facets_under_a_broad_range_match_the_model() {
+    let mut scenario = Scenario::new(5, 40_000);
+    for round in 0..10 {
+        for facets in [&["brand"][..], &["family", "price"], &["sold", "brand"], &["brand"]] {
+            let minimum = i128::from(scenario.random.sample_below(1500)) - 200;
+            let maximum = minimum + i128::from(scenario.random.sample_below(3000));
+            let is_match = |price: &Scalar| {
+                (Some(minimum * 100)..=Some(maximum * 100)).contains(&price.hundredths)
+            };
+            let mut matches = scenario.documents.iter().collect_vec();
+            matches.retain(|document| find_scalars(document, "price").iter().any(is_match));
+            let filter = [format!("price >= {minimum}"), format!("price <= {maximum}")];
+            let body = json!({"filter": filter, "facets": facets});
+            let response = scenario.engine.run_search(body.clone()).unwrap();
+            facets.iter().for_each(|path| check_facet(&response, &matches, (path, None), &body));
+            let expected = json!(matches.iter().take(20).collect_vec());
+            assert_eq!(get_ids(&response["hits"]), get_ids(&expected), "{body}");
+        }
+        if round % 2 == 0 {
+            scenario.apply_random_task();
+            continue;
+        }
+        // These values keep the brand's codes exact, which the cache needs.
+        let mut patches = Vec::new();
+        for document in scenario.documents.iter_mut().skip(round).step_by(101) {
+            document["price"] = scenario.random.sample_below(3000).into();
+            document["brand"] = format!("b{}", scenario.random.sample_below(3)).into();
+            patches.push(json!({"id": document["id"], "price": document["price"], "brand": document["brand"]}));
+        }
+        scenario.engine.write_documents(INDEX_UID, WriteMethod::Update, json!(patches).to_string());
+    }
+}
+
 #[test]
 fn deep_sorted_pages_match_the_model() {
     let mut scenario = Scenario::new(1, 12_000);

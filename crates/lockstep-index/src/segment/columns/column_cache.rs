@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::rows::{RowSetCache, SummaryCache};
+use super::rows::{RangeTableCache, RowSetCache, SummaryCache};
 use super::{CacheKey, CodeSet};
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
 use crate::segment::LiveSetId;
@@ -63,6 +63,7 @@ pub(super) struct ColumnCaches {
     pub tables: SectionCache<(AnchorKey, usize), CountTable>,
     pub text_bases: SectionCache<CacheKey, Bitmap>,
     pub row_sets: RowSetCache,
+    pub range_tables: RangeTableCache,
     pub summaries: SummaryCache,
 }
 

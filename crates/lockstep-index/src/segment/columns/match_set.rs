@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use croaring::Bitmap;
 use lockstep_codec::bitsets::contains_bit;
@@ -9,7 +10,8 @@ use lockstep_codec::bitsets::contains_bit;
 use super::count::{Decomposition, adjust_counts, count_documents, count_ordinals};
 use super::field::subtract_all;
 use super::rows::{
-    Histogram, Lane, LaneFacet, LaneSet, RowMatches, SummarySource, add_documents, find_summary,
+    Histogram, Lane, LaneFacet, LaneSet, RowMatches, SummarySource, add_documents, count_interval,
+    find_summary,
 };
 use super::*;
 use crate::SegmentView;
@@ -46,13 +48,14 @@ impl MatchOutputs<'_> {
     }
 }
 
-/// Live documents as rows, a text, an anchor or a bitmap. The bitmap is computed on first use.
+/// Live documents as rows, counts, an anchor or a bitmap. The bitmap is computed on first use.
 pub struct MatchSet<'a> {
     segment: &'a SegmentView,
     count: u64,
     documents: OnceCell<Bitmap>,
     rows: Option<RowMatches>,
-    text: Option<Rc<dyn TextMatches + 'a>>,
+    /// Present if the counts came from a cache, without the documents. It may return deleted ones.
+    find_documents: Option<Box<dyn Fn() -> Arc<Bitmap> + 'a>>,
     /// The results of [`Self::prepare_facets`], with the index of each one's lane.
     histograms: Vec<(usize, Histogram)>,
     /// Large sets that probably make up most of the documents.
@@ -64,13 +67,14 @@ pub struct MatchSet<'a> {
 
 impl<'a> MatchSet<'a> {
     fn new(segment: &'a SegmentView, count: u64) -> Self {
-        let (documents, rows, text, histograms, anchors, decomposition) = Default::default();
+        let (documents, rows, find_documents, histograms, anchors, decomposition) =
+            Default::default();
         Self {
             segment,
             count,
             documents,
             rows,
-            text,
+            find_documents,
             histograms,
             anchors,
             is_anchor: false,
@@ -132,8 +136,44 @@ impl<'a> MatchSet<'a> {
         let (base_count, mut histograms) = find_summary(segment, &source, &facets);
         let count =
             base_count + add_documents(segment, |visit| visit(others), &facets, &mut histograms);
+        let text = text.clone();
+        Self::from_counts(segment, (count, histograms), &facets, move || {
+            text.find_documents(segment).0
+        })
+    }
+
+    /// The documents whose value at `path` lies in the interval that has `codes`. Returns `None`
+    /// unless range tables count all facets.
+    pub(crate) fn from_interval(
+        segment: &'a SegmentView,
+        (path, codes): (&str, &RunCodes),
+        outputs: &MatchOutputs<'_>,
+    ) -> Option<Self> {
+        let (facets, field) = (outputs.list_lane_facets(segment), FieldView::new(segment, path));
+        let counts = (facets.len() == outputs.facets.len())
+            .then(|| count_interval(segment, (&field, codes), &facets))??;
+        let codes = codes.clone();
+        let find_documents = move || field.select_documents(&codes, segment.live()).into();
+        Some(Self::from_counts(segment, counts, &facets, find_documents))
+    }
+
+    fn from_counts(
+        segment: &'a SegmentView,
+        (count, histograms): (u64, Vec<Histogram>),
+        facets: &[LaneFacet<'a>],
+        find_documents: impl Fn() -> Arc<Bitmap> + 'a,
+    ) -> Self {
         let histograms = facets.iter().map(|(lane, _)| lane.index).zip(histograms).collect();
-        Self { text: Some(text.clone()), histograms, ..Self::new(segment, count) }
+        Self {
+            find_documents: Some(Box::new(find_documents)),
+            histograms,
+            ..Self::new(segment, count)
+        }
+    }
+
+    /// Whether listing the first documents costs no more than counting them did.
+    pub fn has_documents(&self) -> bool {
+        self.find_documents.is_none()
     }
 
     pub fn count_documents(&self) -> u64 {
@@ -145,9 +185,9 @@ impl<'a> MatchSet<'a> {
             return self.segment.live();
         }
         let deleted = || self.segment.get_deleted();
-        self.documents.get_or_init(|| match (&self.rows, &self.text) {
+        self.documents.get_or_init(|| match (&self.rows, &self.find_documents) {
             (Some(rows), _) => Bitmap::of(&rows.list_ordinals(usize::MAX)),
-            (None, Some(text)) => text.find_documents(self.segment).0.andnot(deleted()),
+            (None, Some(find_documents)) => find_documents().andnot(deleted()),
             (None, None) => self.anchors[0].documents.andnot(deleted()),
         })
     }

@@ -56,9 +56,23 @@ fn find_prefix_end(lane: Lane, codes: impl Iterator<Item = u32>, key_count: usiz
 }
 
 impl Histogram {
+    pub(super) fn with_window(prefix_end: u32, suffix_start: u32) -> Self {
+        Self { prefix_end, suffix_start, ..Self::default() }
+    }
+
+    /// `counts` has the number of rows with each entry of `lane`.
+    pub(super) fn from_entry_counts(lane: Lane, counts: &[u32]) -> Self {
+        let counts = (1..=u16::MAX).step_by(2).zip(counts.iter().copied());
+        let is_value = |code| u32::from(code) >= lane.get_first_value_code();
+        Self {
+            counts: counts.filter(|&(code, it)| it > 0 && is_value(code)).collect(),
+            ..Self::default()
+        }
+    }
+
     /// Returns a histogram with the same window.
     pub fn create_empty(&self) -> Self {
-        Self { prefix_end: self.prefix_end, suffix_start: self.suffix_start, ..Self::default() }
+        Self::with_window(self.prefix_end, self.suffix_start)
     }
 
     /// The disjoint ranges of the window, without the markers and [`EXCEPTION`].

@@ -167,7 +167,7 @@ impl<'a> Lane<'a> {
         positions.map(move |position| array.map_or(position, |array| array.get(position)) as u32)
     }
 
-    fn get_boundary(&self, index: u32) -> u32 {
+    pub(super) fn get_boundary(&self, index: u32) -> u32 {
         self.iterate_entry(index).next().expect("an ordered entry has one code")
     }
 

@@ -20,6 +20,7 @@ mod lane_column;
 mod lane_test;
 mod matches;
 
+mod range_table;
 mod row_set;
 mod summary;
 mod updates;
@@ -37,6 +38,7 @@ pub(crate) use self::lane::LaneSet;
 use self::lane_column::LaneColumn;
 pub(crate) use self::lane_test::LaneTest;
 pub(crate) use self::matches::RowMatches;
+pub(super) use self::range_table::{RangeTableCache, count_interval};
 pub(crate) use self::row_set::{RowBlock, RowSet};
 pub(super) use self::summary::{
     LaneFacet, SummaryCache, SummarySource, add_documents, find_summary, subtract_documents,
