@@ -14,6 +14,8 @@ const SLOT_COUNT: usize = u64::BITS as usize / SLOT_BITS;
 /// The first bit of each slot.
 const SLOT_STARTS: u64 = ((1 << (SLOT_COUNT * SLOT_BITS)) - 1) / ((1 << SLOT_BITS) - 1);
 const SLOT_ENDS: u64 = SLOT_STARTS << COMPARED_BYTES;
+/// Marks the bytes of escapes, of markup, and of characters that are not ASCII. No slot has this bit.
+const SPECIAL_BYTE_FLAG: u64 = 1 << 63;
 /// The groups of a longer number may be separated, as in the size `225/45`.
 const MAX_COMPARED_DIGITS: usize = 3;
 
@@ -124,6 +126,7 @@ impl TokenStarts {
                 _ => SEPARATORS,
             };
             *bits = self.class_bits[class] | self.byte_bits[byte.to_ascii_lowercase() as usize];
+            *bits |= if b"\\<&".contains(&byte) { SPECIAL_BYTE_FLAG } else { 0 };
         }
         Prefilter { accepting_bits, letter_slots: self.letter_slots, admits_all: self.admits_all }
     }
@@ -141,34 +144,56 @@ impl Prefilter {
         slots != 0 || self.admits_all || !bytes[0].is_ascii_alphanumeric()
     }
 
+    /// A match may corrupt the later states, since its last bit carries into the next slot.
+    #[inline(always)]
+    fn step(&self, state: u64, byte: u8) -> u64 {
+        (state << 1).wrapping_add(SLOT_STARTS) & self.accepting_bits[usize::from(byte)]
+    }
+
+    /// Whether a match is among the states `reached`, or the text may end in one after `state`.
+    #[inline(always)]
+    fn has_match(&self, mut state: u64, mut reached: u64) -> bool {
+        for _ in 1..COMPARED_BYTES {
+            state = self.step(state, b' ');
+            reached |= state;
+        }
+        reached & SLOT_ENDS != 0 || self.admits_all
+    }
+
     /// Whether the content of a JSON string may have a token that starts a match, under the default
     /// separators.
     #[inline]
     pub fn admit_text(&self, escaped: &str) -> bool {
-        let step = |state: u64, byte: u8| {
-            (state << 1 | SLOT_STARTS) & self.accepting_bits[usize::from(byte)]
-        };
-        let (mut state, mut reached, mut bytes) = (step(0, b' '), 0, escaped.bytes());
+        let (mut state, mut reached, mut seen) = (self.step(0, b' '), 0, 0);
+        for byte in escaped.bytes() {
+            state = self.step(state, byte);
+            reached |= state;
+            seen |= self.accepting_bits[usize::from(byte)];
+        }
+        match seen & SPECIAL_BYTE_FLAG {
+            0 => self.has_match(state, reached),
+            _ => self.admit_special_text(escaped),
+        }
+    }
+
+    #[inline(never)]
+    fn admit_special_text(&self, escaped: &str) -> bool {
+        let (mut state, mut reached, mut bytes) = (self.step(0, b' '), 0, escaped.bytes());
         while let Some(byte) = bytes.next() {
-            if byte.is_ascii() && byte != b'\\' && byte != b'<' && byte != b'&' {
-                state = step(state, byte);
-                reached |= state;
+            if self.accepting_bits[usize::from(byte)] & SPECIAL_BYTE_FLAG == 0 {
+                state = self.step(state, byte);
             } else if byte == 0xC3
                 && state & self.letter_slots == 0
                 && !matches!(bytes.next(), Some(0x97 | 0xB7))
             {
                 // A Latin letter with an accent continues a word that has failed to match.
-                state = step(state, b'a') & (SLOT_STARTS | !self.letter_slots);
-                reached |= state;
+                state = self.step(state, b'a') & (SLOT_STARTS | !self.letter_slots);
             } else {
                 // Escapes, markup and other characters are rare, and may stand for anything.
                 return true;
             }
-        }
-        for _ in 1..COMPARED_BYTES {
-            state = step(state, b' ');
             reached |= state;
         }
-        reached & SLOT_ENDS != 0 || self.admits_all
+        self.has_match(state, reached)
     }
 }

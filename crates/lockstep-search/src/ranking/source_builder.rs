@@ -190,7 +190,7 @@ impl<'a> SourceBuilder<'a> {
             }
             for zone in iterate_terms(zones) {
                 let start = (ends[zone] - counts[zone]) as usize;
-                let length = remove_repeats(&mut set.ordinals[start..ends[zone] as usize]);
+                let length = compact_distinct(&mut set.ordinals[start..ends[zone] as usize]);
                 let postings = Postings::Decoded(start..start + length);
                 push_source(set, alternative, postings, (Some(decode_zone(zone as u8)), false));
             }
@@ -199,7 +199,7 @@ impl<'a> SourceBuilder<'a> {
         if zones != 0 && (is_one_zone || is_matched) {
             let start = set.ordinals.len();
             set.ordinals.extend(keys.iter().map(|key| key >> ZONE_BITS));
-            let end = start + remove_repeats(&mut set.ordinals[start..]);
+            let end = start + compact_distinct(&mut set.ordinals[start..]);
             let zone = is_one_zone.then(|| decode_zone(zones.trailing_zeros() as u8));
             push_source(set, alternative, Postings::Decoded(start..end), (zone, true));
         }
@@ -208,7 +208,7 @@ impl<'a> SourceBuilder<'a> {
 }
 
 /// Moves the distinct values of the ascending `ordinals` to the front, and returns their number.
-fn remove_repeats(ordinals: &mut [u32]) -> usize {
+fn compact_distinct(ordinals: &mut [u32]) -> usize {
     // Repeats are rare, and this test is vectorized.
     let pairs = ordinals.iter().zip(&ordinals[1..]);
     if !pairs.fold(false, |has_repeat, (left, right)| has_repeat | (left == right)) {
