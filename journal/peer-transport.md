@@ -32,7 +32,7 @@ ahead of its own retry.
 
 TCP doubles its retransmission interval, so after a partition of 30 s a connection can stay silent
 for about as long again. Both ends send a keepalive after 400 ms and close after 2 s without a byte
-(10 s for bulk). A connection attempt is abandoned after 1.5 s for the same reason.
+(2 s and 10 s for bulk, whose unused connections also close: see [scale-out.md](scale-out.md)). A connection attempt is abandoned after 1.5 s for the same reason.
 
 ## Authentication
 
