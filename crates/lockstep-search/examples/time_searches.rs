@@ -66,7 +66,7 @@ struct Options {
     /// Prints this many of the slowest requests.
     #[arg(long, default_value_t = 0)]
     slowest: usize,
-    /// The node's memory budget, of which caches take a third. A fifth of it gives the caches of a
+    /// The node's memory budget, of which caches take a quarter. A fifth of it gives the caches of a
     /// catalog five times as large.
     #[arg(long, default_value_t = MemoryBudget::DEFAULT_LIMIT_BYTES >> 20)]
     memory_megabytes: u64,

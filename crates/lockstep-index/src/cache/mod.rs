@@ -29,9 +29,9 @@ const CONTAINER_OVERHEAD_BYTES: usize = 48;
 
 static PROCESS_POOL: CachePool = CachePool::new(compute_limit(MemoryBudget::DEFAULT_LIMIT_BYTES));
 
-/// Caches take a third of the budget, of which an eighth is the allocator's rounding.
+/// Caches take a quarter of the budget, of which an eighth is the allocator's rounding.
 const fn compute_limit(budget_bytes: u64) -> u64 {
-    budget_bytes / 24 * 7
+    budget_bytes / 32 * 7
 }
 
 /// Makes the caches of the process draw on `budget`.
