@@ -54,3 +54,15 @@ are cold after an idle period, and typo caches that start empty after each merge
 After all changes, `main-job` with one two-core node, 1.5 million documents and no bulk task met the
 limit at 2,000 searches a second per core (p99 9.9 ms). It missed it at 2,500 and 3,000, where 2.1% and
 0.7% of the searches failed. That is one run, on a shared machine.
+
+## At 60 million documents
+
+The allocator was 10% of the server, flat over some forty callers. Two servers ran at once on four cores
+each, swapping cores every 3 s. A core's speed varied by 20% meanwhile.
+
+| Option | Searches/s against mimalloc | Verdict |
+| --- | --- | --- |
+| jemalloc 5.3 with huge pages, preloaded | 9,235 against 9,353 (four rounds) | No gain |
+| The per-thread stacks again, for search threads only | 7,984 against 8,200 (ten rounds) | No gain. The allocator's share of the profile fell from 10.1% to 5.9%, but the total, relative to the engine's kernels, by only 3% |
+
+The misses mostly move to the first write of a block. Fewer allocations are the remedy.

@@ -37,3 +37,29 @@ Wrong guess: that overlapping the reads of a page of hits would recover the idle
 Not built: more search threads than cores while paging, which would fill the idle time whatever page a search waits for.
 
 The periodic checksum pass reads with `RWF_DONTCACHE`, so that it does not replace the cached pages every ten minutes. Its effect on searches was not measured.
+
+## More searches at once while paging
+
+A watchdog samples the process's major faults. Above 300 a second per core, the node activates more
+workers, and each search takes half a permit. A higher fixed limit was rejected, because it would also let
+twice as many extreme searches compete with ordinary ones.
+
+One host served 6 million documents (2.75 GB) on 4 cores to 64 closed-loop connections, while another process
+held all other memory. The limit was set by flag. Each cell has two runs of 5 s, in searches a second:
+
+| Searches at once | All cached | 75% | 50% | Cores busy at 50% |
+| --- | --- | --- | --- | --- |
+| 4 | 11,517; 10,000 | 3,350; 3,424 | 1,860; 2,189 | 2.3 |
+| 8 | 11,389; 11,111 | 5,113; 5,467 | 1,783; 2,600 | 2.4 |
+| **16** | 9,533; 9,377 | 5,911; 5,899 | 3,602; 4,012 | 3.8 |
+
+The last row is 62% and 40% of its own full rate, or 56% and 36% of the mean of all six full rates, which
+differ only by the host's noise. The cores are now busy, so the rest is CPU time: 70 µs in the kernel for each
+fault, and small pages.
+
+## Huge pages after a reboot
+
+Huge pages for the index and the heap gain 18-21%: 16,053-17,406 searches a second at 60 million documents,
+against 13,738-14,380 without. ext4 on a recent kernel keeps the 2 MiB writes as huge pages. But a file that is
+read back with the usual readahead of 128 KiB had none, and the start's checksum pass read it that way. The
+node now first populates a temporary map with `MADV_HUGEPAGE`, after which 98% of the index was mapped as huge pages.

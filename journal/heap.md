@@ -32,3 +32,15 @@ The default stays: about 200 MiB is cheaper than the page faults. The second row
 ## Threads that outlive a burst
 
 In the first full hour at 60 million documents, the nodes that never stopped held 2.0 GiB. Two that had restarted and replayed held 2.6 and 3.0 GiB, with peaks of 3.3 and 3.7. They had 150 and 222 threads instead of 72-80, and 160 of the latter belonged to the foreground pool. tokio wakes the blocking thread that has been idle longest, so a steady stream of jobs keeps every thread of a burst from timing out, and mimalloc keeps pages for each. The pool now wakes the thread that became idle last. In the next hour, a restarted node fell from 148 threads to 69, and its heap stayed below that of the nodes that kept running. No heap profile confirms that the threads held the memory, and that build had other changes too.
+
+## Keeping free memory on a busy node
+
+These virtual machines report free pages to their hypervisor, so touching purged memory again takes 4-8 s
+per gigabyte, and one huge page can hold a CPU for 30 ms. A new server at 60 million documents spent
+150-180 µs of system time per search while its caches grew, against 40 µs afterward. A fifth of a bulk
+preparation was such faults. mimalloc also purges every block of 32 MiB or more as it is freed.
+
+A node that has served 100 searches in a second now purges nothing for a minute, unless its heap is within
+an eighth of the budget. Page faults per search fell from 0.04-0.11 to under 0.01 in a steady state. The
+gain in throughput was below the noise. Not built: touching a reserve of heap in advance, which would spare
+the first bulk task but keep a gigabyte from the page cache.

@@ -260,3 +260,32 @@ A page of 20 hits has 7.7 kB. Three runs each:
 That is 60 µs for gzip, a third of a search's budget, and Node and Python ask for it by default. The Go SDK
 names one encoding and fails on any other response, so that case is always compressed. A client that lists
 several gets none while searches wait, so compression uses only spare CPU. zlib-rs and ISA-L were not tried.
+
+## Deferring a backlog
+
+After a stall, one FIFO queue delays every search until the backlog has drained, which at 88% utilization
+takes seven times as long as the stall. Searches beyond the queue's standing limit now wait aside until the
+queue is short, for at most 400 ms, and later ones pass them. The burst may last 1 s instead of 250 ms.
+
+An 8-core node with 60 million documents served 88% of its peak for 8 s, and was stopped once for 40 ms.
+The builds alternated twice:
+
+| Queue | p99, ms | p99.9, ms | Refused |
+| --- | --- | --- | --- |
+| FIFO | 39.3, 42.3 | 47, 49 | 296, 0 |
+| **With deferral** | 12.7, 13.9 | 421, 258 | 308, 0 |
+
+The cost is the p99.9, and that the first second of a real overload serves some searches after 400 ms.
+Deferring by waiting time was rejected unbuilt: it would make the latencies of a closed-loop client uneven
+at a concurrency that the queue allows.
+
+## Overload, fourth version
+
+While refusals wait, an admission releases one instead of three, so clients that retry without end cause at
+most two refusals per search again. That state lasts as long as the overload, so entering it now takes over four
+refusals per admission: with three, twice the capacity and one retry entered it, and served p50 was 23-51 ms.
+
+**Goodput at twice the capacity with one retry still misses 90%.** On 60 million documents it was 77% and 83% on
+8 cores, where the two clients could not send every search, and 79% and 65% on 3 cores. In the run of 79%, a
+search cost 312 µs and each of its 3.4 refusals 22 µs. 90% needs 12 µs, of which the kernel takes 6-7. The rest
+is flat over hyper, tokio and the dispatch, so only a separate parser for refusals could reach it.

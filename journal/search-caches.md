@@ -53,3 +53,9 @@ Not built. An exact result is valid for one version of its index. The reference 
 searches to the indexes in the same proportion, so at 40,000 searches a second a version answers about
 6,000. The searches that repeat so soon are mostly short prefixes and popular part numbers, which are
 among the cheapest. That is an estimate, not a measurement.
+
+## The limit
+
+With 554 MB of caches instead of 896 MB, a server was 5% slower over six rounds, within a noise of 15%, and its
+smaller budget also made it purge. The caches now get a quarter of the budget (672 MB) instead of a third,
+because a bulk task had taken the heap to 3,040 MiB.
