@@ -29,13 +29,16 @@ Removing the repeated preparations did not suffice: the next run peaked at 4,607
 - Overlay layers were built and merged on the heap, and then moved to a file. They stream to it.
 - Merging a word that fills a whole segment takes 12 bytes for each occurrence and cannot be split. Such a merge and the bulk preparations take turns. Making preparations wait for the memory budget was rejected: caches and an ordinary merge fill two thirds of it, so every feed would wait.
 - An idle node kept 1.3 GB, mostly as free parts of huge pages. These are purged while the heap exceeds the budget. Purging them always would cost searches their huge pages ([heap.md](heap.md)).
+- The scrub's sampled queries parsed whole hits into trees, which added over 1 GB every ten minutes and took a later run to 3,714 MiB. They retrieve only ids, compare bytes, and run one at a time.
 
 ## Reads
 
 The 503 was a forwarded read that took over 5 s. Reading the code showed more: an answer above 256 MB would close the connection that all forwarded reads share, a large one held up the others, and the target never learned that the client had left. A longer timeout would have slowed the detection of a lost message. Instead the target replies within 250 ms that the read is running, and the sender polls for the answer in parts on the bulk lane. A read that nobody polls for 2 s is canceled.
 
-The slowest reads were phrases of words that fill whole documents, and facet searches that folded values of megabytes to compare their first letters (10 s). Phrases are charged by the bytes of an index's long documents. The positions that they really read depend on the segments, so replicas would not refuse the same requests.
+The slowest reads were phrases of words that fill whole documents, highlights with stemming, which was not charged, and facet searches that folded values of megabytes to compare their first letters (10 s). Phrases are charged by the bytes of an index's long documents, which took the slowest multi-searches on one data set from 41 s to 16 s. The positions that they really read depend on the segments, so replicas would not refuse the same requests.
 
 ## Measuring
 
 The client's latencies on these hosts say little. Their network runs through tunnels on the hosts' own cores: without any extreme request, a 10 s run had a search p99 of 26 ms, and beside transfers of 250 MB it is 60-90 ms. We first looked for that time in the server. A probe on each server's loopback interface, and runs with the client on the server's host, separate the two.
+
+The probe times a price change until its task has succeeded. With one node its p99 is 56 ms although the acknowledgement takes 5 ms: overlapping batches are reported and finished in groups of 40 ms, one after the other ([small-writes.md](small-writes.md)). We scaled that interval with the number of overlapping batches, and dropped the change. In three noisy pairs of runs, eight writers got 2,317, 2,597 and 2,791 acknowledgements instead of 4,324, 2,129 and 3,660. Searches see the new price earlier in either case.

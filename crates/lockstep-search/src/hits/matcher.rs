@@ -19,6 +19,8 @@ use crate::query::{Alternative, Pattern, Query, TermMask};
 pub(super) const MAX_PIECE_BYTES: usize = 64 << 10;
 /// The work of tokenizing one byte.
 const TOKENIZED_BYTE_UNITS: u64 = 12;
+/// The work of splitting and stemming one word in one language.
+const STEM_UNITS: u64 = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TextMatch {
@@ -225,7 +227,7 @@ impl<'a> Matcher<'a> {
             comparison_units += self.alternatives.len() as u64;
             let found =
                 alternatives.find_map(|WordAlternative { alternative, automaton, .. }| {
-                    comparison_units += get_comparison_units(&alternative.pattern);
+                    comparison_units += get_comparison_units(&alternative.pattern, attribute);
                     let end = self.match_pattern(
                         (&alternative.pattern, automaton.as_deref()),
                         (text, attribute),
@@ -388,8 +390,11 @@ impl<'a> Matcher<'a> {
 }
 
 /// The work of comparing `pattern` with one token.
-fn get_comparison_units(pattern: &Pattern) -> u64 {
+fn get_comparison_units(pattern: &Pattern, attribute: &Attribute) -> u64 {
     match pattern {
+        Pattern::Term { namespace: Namespace::Variants, .. } => {
+            24 + STEM_UNITS * attribute.languages.len() as u64
+        }
         Pattern::Term { namespace: Namespace::Words, .. } | Pattern::Split(_) => 8,
         Pattern::Phrase(phrase) => 8 * phrase.words.len() as u64,
         Pattern::Term { .. } | Pattern::Typos { .. } => 24,

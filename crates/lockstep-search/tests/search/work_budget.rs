@@ -92,6 +92,16 @@ fn highlights_are_charged_by_the_number_of_alternatives() {
 }
 
 #[test]
+fn highlights_are_charged_for_stemming() {
+    let engine = index_values(std::iter::once(json!("pan ".repeat(15_000))));
+    let body = json!({"q": "pads ", "attributesToHighlight": ["*"]});
+    let plain_units = find_required_units(&engine, &body);
+    let rule = json!({"attributePatterns": ["*"], "locales": ["eng", "deu"]});
+    engine.update_settings(INDEX_UID, &json!({"localizedAttributes": [rule]}));
+    assert!(find_required_units(&engine, &body) > plain_units + 15_000 * 500);
+}
+
+#[test]
 fn distinct_is_charged_by_the_values_read_whatever_the_segments() {
     let create_values = |id: u64| json!(Vec::from_iter(id * 5000..(id + 1) * 5000));
     let engine = index_values((0..5).map(create_values));
