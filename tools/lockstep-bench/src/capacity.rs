@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 
 use crate::driver::Driver;
 use crate::report::Report;
+use crate::workload::Schema;
 
 pub const P99_LIMIT_MS: f64 = 20.0;
 
@@ -138,6 +139,9 @@ pub async fn measure_capacity(
             let mut file = File::options().create(true).append(true).open(path)?;
             writeln!(file, "{},{p50},{p99}", rate / core_count)?;
         }
+        // The storefront mix must meet the limit for each kind of request.
+        let kinds = report.searches.values().filter(|_| driver.catalog.schema == Schema::Listings);
+        let p99 = kinds.map(|latencies| latencies.get_quantile_ms(0.99)).fold(p99, f64::max);
         if p99 <= P99_LIMIT_MS {
             best_report = report;
         }

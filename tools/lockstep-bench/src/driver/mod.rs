@@ -57,7 +57,7 @@ struct OwnedIndex {
 pub struct Driver {
     pub target: Target,
     options: DriverOptions,
-    catalog: Catalog,
+    pub catalog: Catalog,
     model: RwLock<Model>,
     indexes: Vec<OwnedIndex>,
     /// The `index` of each of `indexes`.
