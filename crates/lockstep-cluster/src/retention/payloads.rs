@@ -51,7 +51,7 @@ impl PayloadKeeper {
     }
 
     /// Whether the member `node_id` has applied the entry at `log_index`, and holds a checkpoint
-    /// at or above the floor and every retained payload that was registered before that entry (I9).
+    /// at or above the retention floor and every retained payload that was registered before that entry (I9).
     pub async fn holds_retained_state(&self, node_id: NodeId, log_index: u64) -> bool {
         let view = self.context.consensus.get_view();
         let Some(member) = view.members.get(&node_id) else { return false };
@@ -71,11 +71,12 @@ impl PayloadKeeper {
             return false;
         }
         let payload_ids: Option<Vec<PayloadId>> = self.context.consensus.read_state(|state| {
-            let floor = get_retention_floor(state);
-            let has_checkpoint = self.state.get_progress().count_checkpoint_batches() >= floor;
+            let retention_floor = get_retention_floor(state);
+            let has_checkpoint =
+                self.state.get_progress().count_checkpoint_batches() >= retention_floor;
             // A batch that starts after the entry and is not full takes every earlier task.
             let covering_batch =
-                (floor..).map_while(|uid| state.get_replay_batch(uid)).find(|batch| {
+                (retention_floor..).map_while(|uid| state.get_replay_batch(uid)).find(|batch| {
                     batch.log_index > log_index
                         && batch.last_task_uid - batch.first_task_uid + 1
                             < lockstep_tasks::MAX_BATCH_TASK_COUNT
@@ -144,7 +145,7 @@ impl PayloadKeeper {
         }
     }
 
-    /// The order matters (I8). The floor is read after the ids, so that it covers them. The task
+    /// The order matters (I8). The retention floor is read after the ids, so that it covers them. The task
     /// state is synced and the log is truncated before any deletion, so that no restart replays
     /// an entry whose payload is gone.
     async fn delete_unreferenced_payloads(&self) {

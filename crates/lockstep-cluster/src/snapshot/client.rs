@@ -8,21 +8,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lockstep_runtime::Priority;
 use lockstep_types::{Checkpoint, EngineError, IndexFile};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::catch_up::{Backlog, CatchUpTracker};
-use super::server::{
-    CloseSnapshot, HOLD_TIMEOUT, MAX_CHUNK_BYTES, OpenSnapshot, ReadChunk, SnapshotOffer,
-};
+use super::chunks::{CALL_TIMEOUT, CONCURRENT_CHUNKS, ChunkReader};
+use super::server::{CloseSnapshot, HOLD_TIMEOUT, OpenSnapshot, ReadChunk, SnapshotOffer};
 use crate::consensus::Member;
 use crate::replica::{
     ApplierPhase, CatchUpStage, ReplicaContext, ReplicaState, TransferProgress, count_batches,
@@ -31,13 +27,6 @@ use crate::replica::{
 use crate::scrub::Scrub;
 
 const CONCURRENT_FILES: usize = 8;
-/// Limits the requests in flight for the whole transfer, and the chunks buffered for one file.
-const CONCURRENT_CHUNKS: usize = 12;
-const MIN_CHUNK_BYTES: u64 = 16 << 10;
-/// Chunk sizes adapt toward this duration, so that `CALL_TIMEOUT` suits any link speed and other
-/// traffic on a slow link queues for a bounded time.
-const TARGET_CHUNK_DURATION: Duration = Duration::from_millis(200);
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum TransferError {
@@ -54,36 +43,6 @@ struct Source {
     is_leader: bool,
     files: BTreeSet<IndexFile>,
     has_failed: AtomicBool,
-}
-
-/// State that the chunk requests of one round share.
-struct ChunkReader {
-    context: Arc<ReplicaContext>,
-    permits: Semaphore,
-    chunk_bytes: AtomicU64,
-}
-
-impl ChunkReader {
-    async fn read_chunk(
-        self: Arc<Self>,
-        address: String,
-        request: ReadChunk,
-    ) -> Result<Bytes, String> {
-        let _permit = self.permits.acquire().await;
-        let started_at = Instant::now();
-        // A new connection can time out behind the chunks that saturate the link.
-        let response = self.context.call_with_reconnection(&address, &request, CALL_TIMEOUT).await;
-        let bytes = response.map_err(|error| error.to_string())??;
-        if bytes.len() as u64 != request.length {
-            return Err(format!("received {} bytes, expected {}", bytes.len(), request.length));
-        }
-        if started_at.elapsed() < TARGET_CHUNK_DURATION {
-            self.chunk_bytes.fetch_max(MAX_CHUNK_BYTES.min(request.length * 2), Relaxed);
-        } else if started_at.elapsed() > TARGET_CHUNK_DURATION * 3 {
-            self.chunk_bytes.fetch_min(MIN_CHUNK_BYTES.max(request.length / 2), Relaxed);
-        }
-        Ok(bytes)
-    }
 }
 
 struct Round<'a> {
@@ -147,11 +106,11 @@ impl SnapshotClient {
         self.catch_up.lock().finish_catch_up();
     }
 
-    /// Runs one round: installs a checkpoint that is at or above the floor and newer than the
+    /// Runs one round: installs a checkpoint that is at or above the retention floor and newer than the
     /// published version. After an error, the next call resumes.
     pub async fn transfer_snapshot(&self) -> Result<(), TransferError> {
-        let floor = self.context.consensus.read_state(get_retention_floor);
-        let min_batch_count = floor.max(count_batches(self.state.get_position()) + 1);
+        let retention_floor = self.context.consensus.read_state(get_retention_floor);
+        let min_batch_count = retention_floor.max(count_batches(self.state.get_position()) + 1);
         let open_request =
             OpenSnapshot { receiver_name: self.context.name.clone(), min_batch_count };
         let offers = self.open_sources(&open_request).await;
@@ -279,11 +238,7 @@ impl SnapshotClient {
 
         let round = &Round {
             sources,
-            reader: Arc::new(ChunkReader {
-                context: self.context.clone(),
-                permits: Semaphore::new(CONCURRENT_CHUNKS),
-                chunk_bytes: MIN_CHUNK_BYTES.into(),
-            }),
+            reader: ChunkReader::new(self.context.clone()),
             started_at: Instant::now(),
             downloaded_bytes: 0.into(),
         };
@@ -387,9 +342,7 @@ impl SnapshotClient {
         let mut next_offset = Some(*stored_bytes);
         let requests = std::iter::from_fn(|| {
             let offset = next_offset?;
-            // Appends that are aligned to 2 MiB get huge pages in the page cache.
-            let chunk_bytes = round.reader.chunk_bytes.load(Relaxed).next_power_of_two();
-            let length = (chunk_bytes - offset % chunk_bytes).min(file.size_bytes - offset);
+            let length = round.reader.get_chunk_length(offset).min(file.size_bytes - offset);
             next_offset = Some(offset + length).filter(|end| *end < file.size_bytes);
             let request = ReadChunk { file, offset, length };
             let read = round.reader.clone().read_chunk(member.address.clone(), request);

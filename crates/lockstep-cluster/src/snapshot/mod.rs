@@ -1,6 +1,7 @@
 //! Index snapshots, with which a replica that cannot replay the log catches up (F2).
 
 mod catch_up;
+mod chunks;
 mod client;
 mod server;
 
