@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use lockstep_index::columns::Columns;
 use lockstep_index::filter::evaluate_deletion_filter;
-use lockstep_index::{EngineOptions, MergePolicy};
-use lockstep_types::{IndexEngine, IndexOperation};
+use lockstep_index::{EngineOptions, MergePolicy, StorageLimits};
+use lockstep_types::{IndexEngine, IndexFile, IndexOperation};
 use serde_json::json;
 
 use crate::harness::{INDEX_UID, Task, TestEngine, list_documents};
@@ -37,6 +38,43 @@ fn count_price(engine: &TestEngine, price: u32) -> u64 {
 
 fn get_layer_count(engine: &TestEngine) -> usize {
     engine.get_index().segments()[0].overlay().get_max_layer_count()
+}
+
+/// The row table has a lane for `sizes`, which has few distinct sets, and none for `vehicles`.
+#[test]
+fn a_fold_writes_the_columns_that_a_build_of_its_documents_writes() {
+    const DOCUMENT_COUNT: u32 = 10_000;
+    let create_index = |price: u32| {
+        let engine = TestEngine::with_options(EngineOptions {
+            merges_in_background: false,
+            merge_policy: MergePolicy { large_merge_bytes: 0, ..Default::default() },
+            storage_limits: StorageLimits { max_heap_section_bytes: 1000, ..Default::default() },
+            ..Default::default()
+        });
+        let filterable = ["price", "sizes", "vehicles"];
+        let settings =
+            json!({ "searchableAttributes": ["name"], "filterableAttributes": filterable });
+        engine.apply_task(Task::update_settings(settings));
+        let documents = (0..DOCUMENT_COUNT).map(|id| {
+            let (sizes, vehicles) = ([id % 3, 7], [id, id + 1, id * 7919 % 5000]);
+            json!({ "id": id, "name": "bolt", "price": price, "sizes": sizes, "vehicles": vehicles })
+        });
+        engine.apply_task(Task::replace_documents(serde_json::Value::from_iter(documents)));
+        engine
+    };
+    let find_column_file = |engine: &TestEngine| {
+        let is_column_file = |file: &IndexFile| {
+            let path = engine.directory.path().join(format!("{}.index", file.hash));
+            Columns::open(std::fs::read(path).unwrap().into()).is_ok()
+        };
+        Vec::from_iter(engine.commit_checkpoint().files.iter().copied().filter(is_column_file))
+    };
+    let (folded, built) = (create_index(1), create_index(2));
+    folded.apply_task(create_price_list(0..DOCUMENT_COUNT, 2));
+    folded.engine.run_pending_merges(|| {}).unwrap();
+    assert_eq!((get_layer_count(&folded), count_price(&folded, 2)), (0, DOCUMENT_COUNT.into()));
+    assert_eq!(find_column_file(&built).len(), 1);
+    assert_eq!(find_column_file(&folded), find_column_file(&built));
 }
 
 #[test]

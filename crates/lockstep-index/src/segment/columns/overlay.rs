@@ -149,7 +149,11 @@ pub(crate) fn merge_columns<'a>(
     document_count: u32,
 ) -> io::Result<()> {
     let inputs = inputs.flat_map(|(columns, overlay, map)| {
-        MergeInput::new(columns.get_table(), OrdinalTranslation::Map(map)).apply_overlay(overlay)
+        let translation = match map.iter().copied().eq(0..document_count) {
+            true => OrdinalTranslation::Identity,
+            false => OrdinalTranslation::Map(map),
+        };
+        MergeInput::new(columns.get_table(), translation).apply_overlay(overlay)
     });
     write_merged_section(sink, files, &Vec::from_iter(inputs), document_count, Some(settings))
 }

@@ -99,6 +99,16 @@ impl<'a> Table<'a> {
         postcard::from_bytes(record).expect("a column record starts with its path")
     }
 
+    /// The bytes of a column without elements, which precede its record, and its layout.
+    pub(super) fn get_encoded_column(&self, index: u32) -> (&'a [u8], ColumnLayout) {
+        let ColumnRecord { offset, layout, .. } = self.decode_record(ColumnKind::Values, index);
+        (&self.owner.section[offset..self.get_record_offset(ColumnKind::Values, index)], layout)
+    }
+
+    pub(super) fn has_lane(&self, path: &str) -> bool {
+        self.owner.rows.has_lane(path)
+    }
+
     pub(super) fn decode_record(&self, kind: ColumnKind, index: u32) -> ColumnRecord {
         let offset = self.get_record_offset(kind, index);
         let (_, length, layout): (&str, usize, _) =

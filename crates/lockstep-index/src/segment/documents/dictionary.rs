@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 
 use super::token_matcher::{MAX_CODE_BITS, MAX_TOKEN_BYTES, TokenMatcher, Window, truncate_window};
 use lockstep_codec::encoding::prefetch_line;
-use smallvec::SmallVec;
 
 /// Texts that are compressed at a time, so that their cache misses overlap.
 const LANE_COUNT: usize = 8;
@@ -24,6 +23,54 @@ const CODES_PER_WINDOW: usize = 56 / MAX_CODE_BITS as usize;
 
 /// The part of a training sample in which the tokens are counted.
 const COUNTED_SAMPLE_BYTES: usize = 1 << 20;
+
+/// The bytes that a text shares with an older version of itself.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Overlap {
+    prefix_length: usize,
+    suffix_length: usize,
+    old_length: usize,
+}
+
+impl Overlap {
+    pub fn new(old_text: &[u8], text: &[u8]) -> Self {
+        let suffixes = [old_text, text].map(|text| text.as_rchunks().1.iter().rev());
+        let prefixes = [old_text, text].map(|text| text.as_chunks().0.iter());
+        Self {
+            prefix_length: count_equal_bytes(prefixes),
+            suffix_length: count_equal_bytes(suffixes),
+            old_length: old_text.len(),
+        }
+    }
+}
+
+/// A text to compress. The codes that a change cannot affect are taken from `old_codes`, the
+/// compressed form of an older version.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Text<'a> {
+    pub bytes: &'a [u8],
+    pub old_codes: &'a [u8],
+    pub overlap: Overlap,
+}
+
+impl<'a> Text<'a> {
+    fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+}
+
+/// The state of one of the texts that are compressed at a time.
+#[derive(Default)]
+struct Lane<'a> {
+    text_index: Option<usize>,
+    remaining: &'a [u8],
+    codes: Vec<u16>,
+    suffix_length: usize,
+    /// Those from `old_index` on stand for the last `old_remaining` bytes of the old text.
+    old_codes: Vec<u16>,
+    old_index: usize,
+    old_remaining: usize,
+}
 
 pub(crate) struct Dictionary {
     /// Padded to a fixed stride, so that a token's address needs no load. The last byte of a shorter
@@ -57,7 +104,7 @@ impl Dictionary {
     /// Puts the frequent tokens of `sample` first, so that they share cache lines and pages.
     fn sort_by_frequency(&self, sample: &[Vec<u8>]) -> Arc<Self> {
         let step = sample.iter().map(Vec::len).sum::<usize>() / COUNTED_SAMPLE_BYTES + 1;
-        let texts = Vec::from_iter(sample.iter().step_by(step).map(Vec::as_slice));
+        let texts = Vec::from_iter(sample.iter().step_by(step).map(|text| Text::new(text)));
         let (compressed, ranges) = self.compress_texts(&texts);
         let mut tokens = Vec::from_iter(self.iterate_tokens().map(|token| (0u32, token)));
         for range in ranges {
@@ -135,86 +182,84 @@ impl Dictionary {
         })
     }
 
-    /// Returns the compressed forms of `texts`, and the range of each in them.
-    pub fn compress_texts(&self, texts: &[&[u8]]) -> (Vec<u8>, Vec<Range<usize>>) {
-        /// The work of a lane for which no text remains.
-        static FILLER: [u8; 256] = [0; 256];
-
-        let (matcher, mut output, mut ranges) =
-            (self.get_matcher(), Vec::new(), vec![0..0; texts.len()]);
-        let mut pending = texts.iter().copied().enumerate().filter(|(_, text)| !text.is_empty());
-        let (mut indexes, mut remaining) = ([None; LANE_COUNT], [&[][..]; LANE_COUNT]);
-        let mut codes: [Vec<u16>; LANE_COUNT] = Default::default();
-        loop {
-            for lane in 0..LANE_COUNT {
-                if remaining[lane].is_empty() {
-                    if let Some(index) = indexes[lane] {
-                        let (start, mut packer) =
-                            (output.len(), CodePacker::new(self.code_bits, &mut output));
-                        codes[lane].iter().for_each(|&code| packer.push_code(code));
-                        packer.finish();
-                        ranges[index] = start..output.len();
-                    }
-                    codes[lane].clear();
-                    (indexes[lane], remaining[lane]) = pending
-                        .next()
-                        .map_or((None, &FILLER[..]), |(index, text)| (Some(index), text));
-                }
-            }
-            if indexes == [None; LANE_COUNT] {
-                return (output, ranges);
-            }
-            let mut has_finished_lane = false;
-            while !has_finished_lane {
-                for (lane, (code, length)) in
-                    self.match_tokens(matcher, &remaining).into_iter().enumerate()
-                {
-                    codes[lane].push(code);
-                    remaining[lane] = &remaining[lane][length..];
-                    has_finished_lane |= remaining[lane].is_empty();
-                }
-            }
+    /// Makes `lane` work on `text`, from the first token that the change may affect.
+    fn start_lane<'a>(&self, lane: &mut Lane<'a>, text: Text<'a>) {
+        let Overlap { prefix_length, suffix_length, old_length } = text.overlap;
+        lane.old_codes.clear();
+        self.visit_codes(text.old_codes, |code| lane.old_codes.push(code));
+        let (mut count, mut offset) = (0, 0);
+        while offset + MAX_TOKEN_BYTES <= prefix_length {
+            offset += self.get_token_length(lane.old_codes[count]);
+            count += 1;
         }
+        lane.old_codes[..count].clone_into(&mut lane.codes);
+        (lane.old_index, lane.old_remaining) = (count, old_length - offset);
+        (lane.remaining, lane.suffix_length) = (&text.bytes[offset..], suffix_length);
     }
 
-    /// Appends the compressed form of `text`. Takes the codes that a change cannot affect from
-    /// `old_codes`, the compressed form of `old_text`.
-    pub fn recompress_text(
+    /// Whether the rest of the old codes completes `lane`. Both parses are equal from a common token
+    /// boundary in the common suffix.
+    #[inline]
+    fn is_lane_complete(&self, lane: &mut Lane) -> bool {
+        if lane.remaining.len() > lane.suffix_length {
+            return false;
+        }
+        while lane.old_remaining > lane.remaining.len() {
+            lane.old_remaining -= self.get_token_length(lane.old_codes[lane.old_index]);
+            lane.old_index += 1;
+        }
+        lane.old_remaining == lane.remaining.len()
+    }
+
+    /// Advances each of `lanes` by one token. Returns whether one may be complete.
+    #[inline(always)]
+    fn advance_lanes<const COUNT: usize>(
         &self,
-        (old_codes, old_text): (&[u8], &[u8]),
-        text: &[u8],
-        output: &mut Vec<u8>,
-    ) {
-        let prefix_length =
-            count_equal_bytes(old_text.as_chunks().0.iter(), text.as_chunks().0.iter());
-        let suffix_length = count_equal_bytes(
-            old_text.as_rchunks().1.iter().rev(),
-            text.as_rchunks().1.iter().rev(),
-        );
-        let (matcher, mut packer) = (self.get_matcher(), CodePacker::new(self.code_bits, output));
-        let mut codes = SmallVec::<[u16; 128]>::new();
-        self.visit_codes(old_codes, |code| codes.push(code));
-        let (mut old_codes, mut offset) = (codes.iter().copied(), 0);
-        while offset + MAX_TOKEN_BYTES <= prefix_length
-            && let Some(code) = old_codes.next()
-        {
-            packer.push_code(code);
-            offset += self.get_token_length(code);
+        matcher: &TokenMatcher,
+        lanes: &mut [Lane; COUNT],
+    ) -> bool {
+        let texts: [_; COUNT] = std::array::from_fn(|index| lanes[index].remaining);
+        let mut may_be_complete = false;
+        for (lane, (code, length)) in lanes.iter_mut().zip(self.match_tokens(matcher, &texts)) {
+            lane.codes.push(code);
+            lane.remaining = &lane.remaining[length..];
+            may_be_complete |= lane.remaining.len() <= lane.suffix_length;
         }
-        // Both parses are equal from a common token boundary in the common suffix.
-        let (mut remaining, mut old_remaining) = (text.len() - offset, old_text.len() - offset);
-        while remaining != old_remaining || remaining > suffix_length {
-            if old_remaining > remaining {
-                old_remaining -= self.get_token_length(old_codes.next().expect("text remains"));
-            } else {
-                let [(code, length)] =
-                    self.match_tokens(matcher, &[&text[text.len() - remaining..]]);
-                packer.push_code(code);
-                remaining -= length;
+        may_be_complete
+    }
+
+    /// Returns the compressed forms of `texts`, and the range of each in them.
+    pub(super) fn compress_texts(&self, texts: &[Text]) -> (Vec<u8>, Vec<Range<usize>>) {
+        let (matcher, mut output, mut ranges) =
+            (self.get_matcher(), Vec::new(), vec![0..0; texts.len()]);
+        let mut finish_lane = |lane: &mut Lane| {
+            let Some(text_index) = lane.text_index.take() else { return };
+            let (start, mut packer) = (output.len(), CodePacker::new(self.code_bits, &mut output));
+            for codes in [&lane.codes[..], &lane.old_codes[lane.old_index..]] {
+                codes.iter().for_each(|&code| packer.push_code(code));
             }
+            packer.finish();
+            ranges[text_index] = start..output.len();
+        };
+        let (mut lanes, mut pending) = (<[Lane; LANE_COUNT]>::default(), texts.iter().enumerate());
+        'texts: loop {
+            for lane in &mut lanes {
+                while self.is_lane_complete(lane) {
+                    finish_lane(lane);
+                    let Some((index, &text)) = pending.next() else { break 'texts };
+                    lane.text_index = Some(index);
+                    self.start_lane(lane, text);
+                }
+            }
+            while !self.advance_lanes(matcher, &mut lanes) {}
         }
-        old_codes.for_each(|code| packer.push_code(code));
-        packer.finish();
+        for lane in &mut lanes {
+            while !self.is_lane_complete(lane) {
+                self.advance_lanes(matcher, std::array::from_mut(lane));
+            }
+            finish_lane(lane);
+        }
+        (output, ranges)
     }
 
     /// Calls `visit` with each of the codes in `bytes`.
@@ -280,10 +325,7 @@ fn serialize_tokens<'a>(tokens: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
 }
 
 /// The length of the equal leading chunks.
-fn count_equal_bytes<'a>(
-    left: impl Iterator<Item = &'a [u8; 8]>,
-    right: impl Iterator<Item = &'a [u8; 8]>,
-) -> usize {
+fn count_equal_bytes<'a>([left, right]: [impl Iterator<Item = &'a [u8; 8]>; 2]) -> usize {
     left.zip(right).take_while(|(left, right)| left == right).count() * 8
 }
 
@@ -341,7 +383,7 @@ mod tests {
         sample.iter_mut().for_each(|text| text.retain(|&byte| byte != 0));
         let dictionary = Dictionary::train(&sample);
         let tokens = std::collections::HashSet::<_>::from_iter(dictionary.iterate_tokens());
-        let texts = Vec::from_iter(sample[..500].iter().map(Vec::as_slice));
+        let texts = Vec::from_iter(sample[..500].iter().map(|text| Text::new(text)));
         let count_bytes = |mut text: &[u8]| {
             let split_token = || {
                 let mut lengths = (1..=text.len().min(MAX_TOKEN_BYTES)).rev();
@@ -349,7 +391,7 @@ mod tests {
             };
             (std::iter::from_fn(split_token).count() * dictionary.code_bits).div_ceil(8)
         };
-        let expected_bytes: usize = texts.iter().map(|text| count_bytes(text)).sum();
+        let expected_bytes: usize = texts.iter().map(|text| count_bytes(text.bytes)).sum();
         let actual_bytes = dictionary.compress_texts(&texts).0.len();
         assert!(actual_bytes <= expected_bytes * 101 / 100, "{actual_bytes} > {expected_bytes}");
     }
@@ -361,7 +403,7 @@ mod tests {
             let sample = Vec::from_iter((0..sample_length).map(|_| generate_text(random)));
             let dictionary = Dictionary::train(&sample);
             assert!(Arc::ptr_eq(&dictionary, &Dictionary::open(&dictionary.serialize())));
-            for _ in 0..2000 {
+            for _ in 0..500 {
                 let old_text = [generate_text(random), generate_text(random)].concat();
                 let start = random.random_range(0..=old_text.len());
                 let mut text = old_text.clone();
@@ -370,13 +412,19 @@ mod tests {
                     start..old_text.len().min(start + random.random_range(0..9)),
                     insertion,
                 );
-                let (compressed, ranges) = dictionary.compress_texts(&[&old_text, &[], &text]);
+                let (compressed, ranges) =
+                    dictionary.compress_texts(&[&old_text[..], &[], &text].map(Text::new));
                 let [old_codes, expected] =
                     [0, 2].map(|index| compressed[ranges[index].clone()].to_vec());
-                let [mut actual, mut decoded] = Default::default();
-                dictionary.recompress_text((&old_codes, &old_text), &text, &mut actual);
-                dictionary.decompress_text(&actual, &mut decoded);
-                assert_eq!((actual, decoded), (expected, text));
+                let overlap = Overlap::new(&old_text, &text);
+                let changed = Text { bytes: &text, old_codes: &old_codes, overlap };
+                // More texts than lanes, of which every third has no older version.
+                let texts = [changed, changed, Text::new(&text)].repeat(LANE_COUNT);
+                let (compressed, ranges) = dictionary.compress_texts(&texts);
+                assert!(ranges.into_iter().all(|range| compressed[range] == expected));
+                let mut decoded = Vec::new();
+                dictionary.decompress_text(&expected, &mut decoded);
+                assert_eq!(decoded, text);
             }
         }
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Dictionary;
+use super::dictionary::{Overlap, Text};
 use crate::Blob;
 use crate::segment::ascending::AscendingArray;
 use crate::segment::keys::{KeyEntry, KeyTable};
@@ -118,12 +119,19 @@ impl DocumentStore {
 pub(in crate::segment) struct RecordChunk<'a> {
     dictionary: Option<&'a Arc<Dictionary>>,
     first_ordinal: u32,
-    /// The records, except that a deferred document is its versions and its JSON.
+    /// The records, except that a deferred document is its versions, its old codes and its JSON.
     bytes: Vec<u8>,
     ends: Vec<usize>,
-    /// The documents that `compress_deferred` compresses together: the index of each in `ends`, and
-    /// the offset of its JSON.
-    deferred: Vec<(usize, usize)>,
+    deferred: Vec<DeferredDocument>,
+}
+
+/// One of the documents that `compress_deferred` compresses together.
+struct DeferredDocument {
+    /// In `RecordChunk::ends`.
+    index: usize,
+    /// The range of its old codes in `RecordChunk::bytes`.
+    old_codes: Range<usize>,
+    overlap: Overlap,
 }
 
 impl<'a> RecordChunk<'a> {
@@ -165,20 +173,16 @@ impl<'a> RecordChunk<'a> {
         similar: Option<(&[u8], &[u8])>,
     ) {
         let (text, ordinal) = (document.as_bytes(), self.get_next_ordinal());
-        match (self.dictionary, similar) {
-            (Some(dictionary), Some(similar)) => {
-                append_record(&mut self.bytes, ordinal, versions, |output| {
-                    dictionary.recompress_text(similar, text, output);
-                })
-            }
-            (Some(_), None) => {
-                self.bytes.extend_from_slice(versions);
-                self.deferred.push((self.ends.len(), self.bytes.len()));
-                self.bytes.extend_from_slice(text);
-            }
-            (None, _) => append_record(&mut self.bytes, ordinal, versions, |output| {
+        if self.dictionary.is_some() {
+            let (codes, old_text) = similar.unwrap_or_default();
+            let start = self.bytes.len() + versions.len();
+            let (old_codes, overlap) = (start..start + codes.len(), Overlap::new(old_text, text));
+            self.deferred.push(DeferredDocument { index: self.ends.len(), old_codes, overlap });
+            [versions, codes, text].iter().for_each(|part| self.bytes.extend_from_slice(part));
+        } else {
+            append_record(&mut self.bytes, ordinal, versions, |output| {
                 output.extend_from_slice(text)
-            }),
+            });
         }
         self.ends.push(self.bytes.len());
     }
@@ -189,15 +193,19 @@ impl<'a> RecordChunk<'a> {
             return self;
         };
         let texts =
-            self.deferred.iter().map(|&(index, start)| &self.bytes[start..self.ends[index]]);
+            self.deferred.iter().map(|DeferredDocument { index, old_codes, overlap }| Text {
+                bytes: &self.bytes[old_codes.end..self.ends[*index]],
+                old_codes: &self.bytes[old_codes.clone()],
+                overlap: *overlap,
+            });
         let (compressed, ranges) = dictionary.compress_texts(&Vec::from_iter(texts));
         let mut deferred = std::mem::take(&mut self.deferred).into_iter().zip(ranges).peekable();
         let (mut bytes, mut start) = (Vec::with_capacity(compressed.len() * 9 / 8), 0);
         for (index, end) in self.ends.iter_mut().enumerate() {
-            match deferred.next_if(|((deferred_index, _), _)| *deferred_index == index) {
-                Some(((_, text_start), range)) => {
+            match deferred.next_if(|(document, _)| document.index == index) {
+                Some((DeferredDocument { old_codes, .. }, range)) => {
                     let (ordinal, versions) =
-                        (self.first_ordinal + index as u32, &self.bytes[start..text_start]);
+                        (self.first_ordinal + index as u32, &self.bytes[start..old_codes.start]);
                     append_record(&mut bytes, ordinal, versions, |output| {
                         output.extend_from_slice(&compressed[range])
                     });

@@ -57,3 +57,9 @@ pub(super) struct RowTableLayout {
     /// The start of each word's array, which has whole pages.
     word_offsets: Vec<usize>,
 }
+
+impl RowTableLayout {
+    pub fn has_lane(&self, path: &str) -> bool {
+        self.lanes.iter().any(|lane| lane.path == path)
+    }
+}

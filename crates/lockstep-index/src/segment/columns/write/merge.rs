@@ -11,17 +11,19 @@ use super::dictionary::{UNUSED_CODE, ValueSource};
 use super::encode::encode_column;
 use super::entries::EntrySource;
 use crate::columns::layer::Layer;
-use crate::columns::layout::{ColumnKind, FIRST_VALUE_CODE, SectionLayout, TableLayout};
+use crate::columns::layout::{
+    ColumnKind, ColumnLayout, FIRST_VALUE_CODE, SectionLayout, TableLayout,
+};
 use crate::columns::rows::RowTableBuilder;
 use crate::columns::{Column, ColumnOverlay, ColumnValue, Table};
 use crate::parallel::map_in_parallel;
 use crate::storage::FileStore;
 use crate::{Settings, get_top_level_name};
 
-const COPY_CHUNK_BYTES: usize = 64 << 10;
-
 #[derive(Clone, Copy)]
 pub(in crate::segment::columns) enum OrdinalTranslation<'a> {
+    /// For the only segment of a fold.
+    Identity,
     Offset(u32),
     /// `u32::MAX` drops a document.
     Map(&'a [u32]),
@@ -49,8 +51,13 @@ impl<'a> MergeInput<'a> {
 
     /// Returns the inputs for `self` with `overlay` applied.
     pub fn apply_overlay(self, overlay: &'a ColumnOverlay) -> impl Iterator<Item = Self> {
+        // The table of a layer may have fewer documents.
+        let translation = match self.translation {
+            OrdinalTranslation::Identity => OrdinalTranslation::Offset(0),
+            other => other,
+        };
         let layers = (overlay.iterate_fields())
-            .flat_map(move |(name, layers)| Self::from_layers(name, layers, self.translation));
+            .flat_map(move |(name, layers)| Self::from_layers(name, layers, translation));
         [Self { role: InputRole::Base(Some(overlay)), ..self }].into_iter().chain(layers)
     }
 
@@ -128,7 +135,13 @@ fn iterate_columns<'a>(
             let code_offset = source.value_count;
             source.value_count += column.get_code_count() - FIRST_VALUE_CODE;
             let (translation, newer) = (input.translation, input.list_newer_layers(path));
-            source.parts.push(ColumnPart { column, translation, newer, code_offset });
+            source.parts.push(ColumnPart {
+                column,
+                location: (input.table, index),
+                translation,
+                newer,
+                code_offset,
+            });
         }
         Some((path, source))
     })
@@ -152,10 +165,7 @@ pub(super) fn write_layer_in_parallel(
     let sources = iterate_columns(inputs, ColumnKind::Values).collect();
     let (mut output, mut offsets) = (Output::new(sink, Some(files)), Vec::new());
     for (path, bytes, layout) in map_in_parallel(sources, encode_to_memory)?.into_iter().flatten() {
-        let (start, ()) = output.write_column(|output| {
-            bytes.chunks(COPY_CHUNK_BYTES).for_each(|chunk| output.append_bytes(chunk))
-        });
-        offsets.push(output.write_record(path, start, &layout));
+        offsets.push(output.copy_column(path, &bytes, &layout));
     }
     let (elements, count) =
         merge_columns(&mut output, inputs, ColumnKind::Elements, document_count, None)?;
@@ -175,6 +185,13 @@ fn merge_columns(
     let max_count = inputs.iter().map(|input| input.table.count_columns(kind) as usize).sum();
     let (mut offsets, mut count) = (output.create_scratch(max_count), 0);
     for (path, source) in iterate_columns(inputs, kind) {
+        if kind == ColumnKind::Values
+            && let Some((bytes, layout)) = source.find_unchanged_array(path, document_count)
+        {
+            offsets[count] = output.copy_column(path, bytes, &layout);
+            count += 1;
+            continue;
+        }
         let rows = rows.as_deref_mut().map(|rows| (rows, path));
         let Some(mut encoded) = encode_column(output, &source, document_count, rows) else {
             continue;
@@ -204,10 +221,32 @@ struct MergedColumn<'a> {
 
 struct ColumnPart<'a> {
     column: Column<'a>,
+    /// The column's table, and its index in that.
+    location: (Table<'a>, u32),
     translation: OrdinalTranslation<'a>,
     newer: &'a [Arc<Layer>],
     /// Added to the code of a value.
     code_offset: u32,
+}
+
+impl<'a> MergedColumn<'a> {
+    /// The encoded form of a multi-valued column that a fold leaves as it is, unless the row table
+    /// needs its entries. Such columns have most of a segment's entries.
+    fn find_unchanged_array(
+        &self,
+        path: &str,
+        document_count: u32,
+    ) -> Option<(&'a [u8], ColumnLayout)> {
+        let [ColumnPart { location: (table, index), translation, newer: [], .. }] = self.parts[..]
+        else {
+            return None;
+        };
+        let is_unchanged =
+            matches!(translation, OrdinalTranslation::Identity) && !table.has_lane(path);
+        let (bytes, layout) = is_unchanged.then(|| table.get_encoded_column(index))?;
+        assert_eq!(layout.document_count, document_count, "a fold keeps every ordinal");
+        layout.forward.is_multi_valued().then_some((bytes, layout))
+    }
 }
 
 impl EntrySource for MergedColumn<'_> {
@@ -217,10 +256,11 @@ impl EntrySource for MergedColumn<'_> {
     }
 
     fn visit_entries(&self, mut visit: impl FnMut(u32, u32)) {
-        for &ColumnPart { ref column, translation, newer, code_offset } in &self.parts {
+        for &ColumnPart { ref column, translation, newer, code_offset, .. } in &self.parts {
             let forward = column.open_forward();
             forward.visit_rows(|ordinal, slot| {
                 let target = match translation {
+                    OrdinalTranslation::Identity => ordinal,
                     OrdinalTranslation::Offset(offset) => ordinal + offset,
                     OrdinalTranslation::Map(map) => map[ordinal as usize],
                 };

@@ -89,6 +89,13 @@ impl<'a> Output<'a> {
         (std::mem::take(&mut self.origin), result)
     }
 
+    /// Appends a column that was encoded elsewhere, and returns the offset of its record.
+    pub fn copy_column(&mut self, path: &str, bytes: &[u8], layout: &ColumnLayout) -> u64 {
+        let start = self.get_offset();
+        bytes.chunks(MAX_BUFFERED_BYTES).for_each(|chunk| self.append_bytes(chunk));
+        self.write_record(path, start, layout)
+    }
+
     /// Returns the offset of the record of the column at `start`.
     pub fn write_record(&mut self, path: &str, start: usize, layout: &ColumnLayout) -> u64 {
         let offset = self.get_offset();
