@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use lockstep_index::analysis::{Gap, TokenList, Tokenizer};
 
-use super::matcher::{MAX_PIECE_BYTES, TextMatch};
+use super::matcher::MAX_PIECE_BYTES;
+use super::text_match::TextMatch;
 use crate::query::TermMask;
 
 /// Matches further apart than this many words are equally distant.

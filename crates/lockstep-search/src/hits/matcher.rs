@@ -4,16 +4,14 @@ use std::cell::OnceCell;
 use std::cmp::Reverse;
 
 use lockstep_index::IndexView;
-use lockstep_index::analysis::{
-    AttributeRole, CODE_END, Gap, Language, MAX_WORD_BYTES, Namespace, Token, TokenKind, TokenList,
-    canonicalize_code, push_normalized, visit_code_keys, visit_variants, write_literal_head,
-    write_pair_key,
-};
+use lockstep_index::analysis::{AttributeRole, Gap, Language, MAX_WORD_BYTES, Namespace, TokenKind, TokenList, visit_variants, write_pair_key};
 use lockstep_index::text::TypoAutomaton;
 use lockstep_types::{WorkContext, WorkError};
 
+use super::codes::CodeMatcher;
 use super::prefilter::{Prefilter, TokenStarts};
-use crate::query::{Alternative, Pattern, Query, TermMask};
+use super::text_match::{TextMatch, find_prefix_end, is_match};
+use crate::query::{Alternative, Pattern, Query};
 
 /// A longer value is tokenized in pieces of about this size, which bounds the memory.
 pub(super) const MAX_PIECE_BYTES: usize = 64 << 10;
@@ -21,15 +19,6 @@ pub(super) const MAX_PIECE_BYTES: usize = 64 << 10;
 const TOKENIZED_BYTE_UNITS: u64 = 12;
 /// The work of splitting and stemming one word in one language.
 const STEM_UNITS: u64 = 300;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TextMatch {
-    /// Byte range in the text. A prefix match covers only the prefix.
-    pub start: usize,
-    pub end: usize,
-    /// The query terms that the range matches.
-    pub query_positions: TermMask,
-}
 
 type Matches = smallvec::SmallVec<[TextMatch; 8]>;
 
@@ -69,8 +58,7 @@ pub struct Matcher<'a> {
     minor_words: &'a [String],
     /// In order of precedence.
     alternatives: Vec<WordAlternative<'a>>,
-    /// The alternatives that match a whole value or its end.
-    codes: Vec<&'a Alternative>,
+    code_matcher: CodeMatcher<'a>,
     prefilter: Prefilter,
     /// Whether `prefilter` applies to text that is not tokenized yet.
     is_text_plain: bool,
@@ -116,7 +104,7 @@ impl<'a> Matcher<'a> {
             index,
             minor_words: &query.minor_words,
             alternatives: alternatives.into_iter().map(WordAlternative::new).collect(),
-            codes,
+            code_matcher: CodeMatcher { codes, is_text_plain },
             prefilter: starts.finish(),
             is_text_plain,
             has_variants,
@@ -147,22 +135,9 @@ impl<'a> Matcher<'a> {
     pub(super) fn may_match(&self, attribute: (&str, &AttributeCell), escaped: &str) -> bool {
         let may_have_word = || !self.is_text_plain || self.prefilter.admit_text(escaped);
         (!self.alternatives.is_empty() && may_have_word())
-            || (!self.codes.is_empty()
+            || (!self.code_matcher.codes.is_empty()
                 && escaped.len() <= MAX_WORD_BYTES
-                && self.may_be_code(self.load_attribute(attribute).role, escaped))
-    }
-
-    /// Outside `partNumberAttributes`, a code matches only from the start of a value.
-    fn may_be_code(&self, role: AttributeRole, text: &str) -> bool {
-        let first = text.bytes().find(|&byte| byte != b'0').filter(u8::is_ascii_alphanumeric);
-        let first = first.filter(|_| self.is_text_plain && !role.is_part_number);
-        let may_start = |key: &str| {
-            first.is_none_or(|first| key.as_bytes().first() == Some(&first.to_ascii_lowercase()))
-        };
-        self.codes.iter().any(|code| {
-            code.scope.contains(role)
-                && matches!(&code.pattern, Pattern::Term { text: key, .. } if may_start(key))
-        })
+                && self.code_matcher.may_match(self.load_attribute(attribute).role, escaped))
     }
 
     /// Calls `visit` with the matches in `text`, a value of `attribute`, until it returns `false`.
@@ -250,9 +225,8 @@ impl<'a> Matcher<'a> {
                 _ => matches.push(TextMatch { start: token.start, end, query_positions }),
             }
         }
-        if self.may_be_code(attribute.role, text)
-            && let Some(found) = self.match_code(text, attribute.role, &mut buffer)
-        {
+        let value = (text, &self.tokens);
+        if let Some(found) = self.code_matcher.find_match(value, attribute.role, &mut buffer) {
             let matched_terms =
                 matches.iter().fold(0, |terms, other| terms | other.query_positions);
             if found.query_positions & !matched_terms != 0 {
@@ -330,63 +304,6 @@ impl<'a> Matcher<'a> {
             }
         }
     }
-
-    /// The match of a code that covers the most terms.
-    fn match_code(
-        &self,
-        text: &str,
-        role: AttributeRole,
-        buffer: &mut String,
-    ) -> Option<TextMatch> {
-        let mut best: Option<(&str, TermMask, usize)> = None;
-        let codes = self.codes.iter().filter(|code| code.scope.contains(role));
-        visit_code_keys(&self.tokens, role.is_part_number, buffer, |key, token, is_whole| {
-            key.extend(is_whole.then_some(CODE_END));
-            for code in codes.clone() {
-                if let Pattern::Term { namespace, text: term, is_prefix } = &code.pattern
-                    && is_whole == (*namespace == Namespace::Codes)
-                    && is_match(key, term, *is_prefix)
-                    && best.is_none_or(|(_, terms, _)| {
-                        terms.count_ones() < code.coverage.terms.count_ones()
-                    })
-                {
-                    best = Some((term.trim_end_matches(CODE_END), code.coverage.terms, token));
-                }
-            }
-        });
-        let has_head = role.is_part_number
-            && write_literal_head(self.tokens.iter().map(|token| token.text), buffer);
-        let find_head = || {
-            codes.clone().filter(|_| has_head).find_map(|code| match &code.pattern {
-                Pattern::Term { text: head, .. } if buffer.starts_with(&**head) => {
-                    Some((head.len(), code.coverage.terms))
-                }
-                _ => None,
-            })
-        };
-        if best.is_none()
-            && let Some((length, query_positions)) = find_head()
-        {
-            let is_complete = |prefix: &str| {
-                prefix.matches(char::is_alphanumeric).map(str::len).sum::<usize>() >= length
-            };
-            return Some(TextMatch {
-                start: 0,
-                end: measure_prefix(text, buffer, is_complete),
-                query_positions,
-            });
-        }
-        let (key, query_positions, token) = best?;
-        let (start, mut canonical) = (self.tokens.get(token)?.start, String::new());
-        let length = measure_prefix(&text[start..], buffer, |prefix| {
-            if prefix.ends_with(char::is_alphanumeric) {
-                canonical.clear();
-                canonicalize_code([prefix].into_iter(), &mut canonical);
-            }
-            canonical.ends_with(key) || prefix.len() > MAX_WORD_BYTES
-        });
-        Some(TextMatch { start, end: start + length, query_positions })
-    }
 }
 
 /// The work of comparing `pattern` with one token.
@@ -401,39 +318,3 @@ fn get_comparison_units(pattern: &Pattern, attribute: &Attribute) -> u64 {
     }
 }
 
-#[inline]
-fn is_match(term: &str, pattern: &str, is_prefix: bool) -> bool {
-    if is_prefix { term.starts_with(pattern) } else { term == pattern }
-}
-
-/// The offset in `text` after as many characters of `token` as `prefix` has.
-fn find_prefix_end(text: &str, token: Token<'_>, prefix: &str, buffer: &mut String) -> usize {
-    if prefix.len() >= token.text.len() {
-        return token.end;
-    }
-    let character_count = prefix.chars().count();
-    let is_complete = |normalized: &str| normalized.chars().count() >= character_count;
-    token.start + measure_prefix(&text[token.start..token.end], buffer, is_complete)
-}
-
-/// The byte length of the shortest prefix of `text` whose normalized form satisfies `is_complete`,
-/// with the accents that follow it.
-fn measure_prefix(
-    text: &str,
-    normalized: &mut String,
-    mut is_complete: impl FnMut(&str) -> bool,
-) -> usize {
-    normalized.clear();
-    let mut was_complete = false;
-    for (offset, character) in text.char_indices() {
-        let previous_length = normalized.len();
-        push_normalized(character, normalized);
-        if normalized.len() > previous_length {
-            if was_complete {
-                return offset;
-            }
-            was_complete = is_complete(normalized);
-        }
-    }
-    text.len()
-}

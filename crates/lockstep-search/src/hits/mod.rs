@@ -1,11 +1,13 @@
 //! Renders hits. Stored JSON text is copied, so numbers keep their digits.
 
+mod codes;
 mod crop;
 mod formatter;
 mod matcher;
 mod paths;
 mod prefilter;
 mod projection;
+mod text_match;
 
 use lockstep_index::IndexView;
 use lockstep_types::{ApiError, WorkContext};

@@ -6,7 +6,8 @@
 use std::cmp::Ordering;
 use std::io::{self, Write};
 
-use super::dictionary::{NO_COVER, Node, Offsets, PostingsRange, TermIterator};
+use super::dictionary::{NO_COVER, Node, Offsets, PostingsRange};
+use super::term_iterator::TermIterator;
 use super::encoding::prefetch_line;
 use super::field_groups::{FieldGroup, FieldGroups};
 use super::section::{SectionTables, Shard, get_namespace};
@@ -177,7 +178,7 @@ fn merge_shard(
     let mut cursors = Vec::new();
     for (input, field_map) in inputs.iter().zip(field_maps) {
         let Some((dictionary, root)) = input.reader.get_dictionary(shard_number) else { continue };
-        let mut terms = dictionary.iterate_terms(root);
+        let mut terms = TermIterator::new(dictionary, root);
         let Some(postings) = terms.advance() else { continue };
         let range = TermRange { shard_number: shard_number as u16, postings };
         let (inline, inline_end) = (Vec::new(), root.end.inline);

@@ -37,6 +37,7 @@ mod section_writer;
 mod shard_postings;
 mod shard_writer;
 mod suffix_filter;
+mod term_iterator;
 mod term_range;
 mod term_sort;
 #[cfg(test)]

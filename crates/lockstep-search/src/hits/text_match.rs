@@ -1,0 +1,51 @@
+//! The range of a match in a text, whose normalized form may have another length.
+
+use lockstep_index::analysis::{Token, push_normalized};
+
+use crate::query::TermMask;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TextMatch {
+    /// Byte range in the text. A prefix match covers only the prefix.
+    pub start: usize,
+    pub end: usize,
+    /// The query terms that the range matches.
+    pub query_positions: TermMask,
+}
+
+#[inline]
+pub(super) fn is_match(term: &str, pattern: &str, is_prefix: bool) -> bool {
+    if is_prefix { term.starts_with(pattern) } else { term == pattern }
+}
+
+/// The offset in `text` after as many characters of `token` as `prefix` has.
+pub(super) fn find_prefix_end(text: &str, token: Token<'_>, prefix: &str, buffer: &mut String) -> usize {
+    if prefix.len() >= token.text.len() {
+        return token.end;
+    }
+    let character_count = prefix.chars().count();
+    let is_complete = |normalized: &str| normalized.chars().count() >= character_count;
+    token.start + measure_prefix(&text[token.start..token.end], buffer, is_complete)
+}
+
+/// The byte length of the shortest prefix of `text` whose normalized form satisfies `is_complete`,
+/// with the accents that follow it.
+pub(super) fn measure_prefix(
+    text: &str,
+    normalized: &mut String,
+    mut is_complete: impl FnMut(&str) -> bool,
+) -> usize {
+    normalized.clear();
+    let mut was_complete = false;
+    for (offset, character) in text.char_indices() {
+        let previous_length = normalized.len();
+        push_normalized(character, normalized);
+        if normalized.len() > previous_length {
+            if was_complete {
+                return offset;
+            }
+            was_complete = is_complete(normalized);
+        }
+    }
+    text.len()
+}
