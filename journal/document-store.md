@@ -44,6 +44,8 @@ A second attempt, on an index with patches ([columns.md](columns.md) has the met
 | Prefetch the tokens and patches of the whole page, and decompress in one loop | 1.4% |
 | Match patch keys at the offset of their closing quote, without parsing the other keys | 1.1% with every price patched |
 
+[hit-rendering.md](hit-rendering.md) has later changes.
+
 ## Size against speed
 
 One fresh segment of 1.5 million documents of 397 bytes, built with one mechanism changed. The four indexes ran the mix at the same time on one core, on three cores, with equal responses.

@@ -1,6 +1,6 @@
 # Term expansion
 
-This describes the index of the positional ranker, which was replaced after commit 2547ad3. See [relevance.md](relevance.md).
+This describes the index of the positional ranker, which was replaced after commit 2547ad3. See [relevance.md](relevance.md) and [term-lookups.md](term-lookups.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Text index layout
 
-This describes the index of the positional ranker, which was replaced after commit 2547ad3. See [relevance.md](relevance.md).
+This describes the index of the positional ranker, which was replaced after commit 2547ad3. See [relevance.md](relevance.md) and [index-size.md](index-size.md).
 
 ## Problem
 

@@ -4,7 +4,10 @@ use std::cell::OnceCell;
 use std::cmp::Reverse;
 
 use lockstep_index::IndexView;
-use lockstep_index::analysis::{AttributeRole, Gap, Language, MAX_WORD_BYTES, Namespace, TokenKind, TokenList, visit_variants, write_pair_key};
+use lockstep_index::analysis::{
+    AttributeRole, Gap, Language, MAX_WORD_BYTES, Namespace, TokenKind, TokenList, visit_variants,
+    write_pair_key,
+};
 use lockstep_index::text::TypoAutomaton;
 use lockstep_types::{WorkContext, WorkError};
 
@@ -317,4 +320,3 @@ fn get_comparison_units(pattern: &Pattern, attribute: &Attribute) -> u64 {
         Pattern::Term { .. } | Pattern::Typos { .. } => 24,
     }
 }
-

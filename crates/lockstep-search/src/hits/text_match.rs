@@ -19,7 +19,12 @@ pub(super) fn is_match(term: &str, pattern: &str, is_prefix: bool) -> bool {
 }
 
 /// The offset in `text` after as many characters of `token` as `prefix` has.
-pub(super) fn find_prefix_end(text: &str, token: Token<'_>, prefix: &str, buffer: &mut String) -> usize {
+pub(super) fn find_prefix_end(
+    text: &str,
+    token: Token<'_>,
+    prefix: &str,
+    buffer: &mut String,
+) -> usize {
     if prefix.len() >= token.text.len() {
         return token.end;
     }

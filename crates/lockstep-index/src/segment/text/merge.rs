@@ -7,13 +7,13 @@ use std::cmp::Ordering;
 use std::io::{self, Write};
 
 use super::dictionary::{NO_COVER, Node, Offsets, PostingsRange};
-use super::term_iterator::TermIterator;
 use super::encoding::prefetch_line;
 use super::field_groups::{FieldGroup, FieldGroups};
 use super::section::{SectionTables, Shard, get_namespace};
 use super::section_writer::{WINDOW_HEAP_BYTES, write_section};
 use super::shard_postings::MIN_LIST_LENGTH;
 use super::shard_writer::ShardWriter;
+use super::term_iterator::TermIterator;
 use super::{Occurrence, TermRange, TextReader, is_union_field};
 use crate::OrdinalMap;
 use crate::analysis::Namespace;

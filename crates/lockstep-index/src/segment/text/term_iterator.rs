@@ -1,6 +1,8 @@
 //! Reads all terms of a shard in order, for a merge.
 
-use super::dictionary::{Bucket, BucketEntry, Dictionary, MAX_TERM_BYTES, Node, NodeContent, PostingsRange};
+use super::dictionary::{
+    Bucket, BucketEntry, Dictionary, MAX_TERM_BYTES, Node, NodeContent, PostingsRange,
+};
 
 /// Yields the terms of a dictionary in order.
 pub(super) struct TermIterator<'a> {
