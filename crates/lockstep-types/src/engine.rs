@@ -174,9 +174,7 @@ pub trait IndexEngine: Send + Sync + 'static {
 
     /// Compares every file of the published version and the committed checkpoint with its checksum.
     /// No error deletes a file or unpublishes the version.
-    fn verify_files(&self) -> Result<(), EngineError> {
-        self.scrub_state().map(drop)
-    }
+    fn verify_files(&self) -> Result<(), EngineError>;
 
     /// Like `verify_files`, and also recomputes the state digest from the stored documents.
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError>;

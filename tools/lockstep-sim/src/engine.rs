@@ -66,6 +66,8 @@ pub enum IndexFault {
     UnreadableFiles,
     NewerFormat,
     WrongScrubDigest,
+    /// Every file is intact, and only recomputing the digest shows it.
+    WrongDocuments,
     /// Ends when a checkpoint is installed.
     WrongPostings,
 }
@@ -433,10 +435,18 @@ impl IndexEngine for ModelEngine {
         self.delete_unreferenced_files()
     }
 
-    fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
+    fn verify_files(&self) -> Result<(), EngineError> {
         if let Some(checkpoint) = self.get_committed_checkpoint() {
             decode_manifest(&self.disk.read_file(Path::new(MANIFEST_PATH))?)?;
             self.read_version(&checkpoint)?;
+        }
+        Ok(())
+    }
+
+    fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
+        self.verify_files()?;
+        if self.has_index_fault(IndexFault::WrongDocuments) {
+            return Err(EngineError::Corrupt("model".into()));
         }
         let mut position = self.get_version().and_then(|version| version.position);
         if let Some(position) =

@@ -240,3 +240,20 @@ fn failed_checkpoint_is_reported_until_one_succeeds() {
         assert_eq!(simulation.get_counters(followers[0]).checkpoint_count, checkpoint_count + 1);
     });
 }
+
+#[test]
+fn one_periodic_pass_in_36_recomputes_the_digest() {
+    run_cluster(1, |simulation, host, _| {
+        let interval = Duration::from_millis(500);
+        simulation.hosts[host].config.replica.scrub_interval = interval;
+        simulation.kill_process(host);
+        simulation.start_hosts(&[host]);
+        simulation.run_for_millis(2000);
+        simulation.set_index_fault(host, Some(IndexFault::WrongDocuments));
+        let delays = [1, 2].map(|count| {
+            simulation
+                .wait_until(|simulation| simulation.get_counters(host).corruption_count >= count)
+        });
+        assert!((interval * 35..interval * 37).contains(&delays[1]), "{delays:?}");
+    });
+}

@@ -1,4 +1,4 @@
-//! Faults of the Raft log and the task store on running nodes.
+//! Faults of the Raft log, the task store and the payloads on running nodes.
 
 use std::time::Duration;
 
@@ -78,5 +78,34 @@ fn leader_whose_disk_blocks_reports_it_and_hands_over() {
         });
         assert!(duration < Duration::from_secs(8), "the handover took {duration:?}");
         simulation.wait_until(|s| s.get_status(leader).storage_error.is_some());
+    });
+}
+
+/// The pin of the stopped member retains the payloads.
+#[test]
+fn scrub_repairs_a_payload_and_a_stalled_replica_fetches_the_ones_that_it_missed() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(4000);
+        simulation.crash_host(followers[0]);
+        for _ in 0..2 {
+            let task_uid = simulation.send_write(leader, 100_000);
+            simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+        }
+        let list_payloads = |simulation: &Simulation, index: usize| {
+            let image = simulation.hosts[index].disk.lock_image();
+            let files =
+                image.list_files("/data/payloads/").filter(|(path, _)| !path.contains("staging"));
+            let files = files.filter(|(_, content)| content.len() >= 100_000);
+            Vec::from_iter(files.map(|(path, content)| (path.to_owned(), content.to_vec())))
+        };
+        let expected = list_payloads(simulation, leader);
+        assert_eq!(expected.len(), 2);
+        simulation.hosts[leader].disk.lock_image().flip_bit(&expected[0].0, &simulation.random);
+        simulation.count_failed_members(leader);
+        assert!(list_payloads(simulation, leader) == expected);
+
+        simulation.start_hosts(&followers[..1]);
+        simulation.get_process(followers[0]).engine.set_batches_stalled(true);
+        simulation.wait_until(|simulation| list_payloads(simulation, followers[0]) == expected);
     });
 }

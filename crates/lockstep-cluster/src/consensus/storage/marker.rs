@@ -163,7 +163,7 @@ mod tests {
             (create_point(3, 4, 9), (false, false)),
         ] {
             let previous = create_marker();
-            previous.mark_verified();
+            assert!(previous.mark_verified() && !previous.mark_verified());
             previous.write_marker(create_point(1, 1, 1)).unwrap();
             previous.write_marker(create_point(2, 4, 9)).unwrap();
             let marker = create_marker();

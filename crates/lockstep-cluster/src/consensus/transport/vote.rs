@@ -183,6 +183,10 @@ mod tests {
         assert!(!request_vote(TERM + 2, 1, false).await);
         let grants = handler.get_last_grants();
         assert!(grants.pre_vote.is_some() && grants.pre_vote < grants.vote);
+        // A time in the future keeps the vote recent, however slowly the test runs.
+        handler.last_grants.lock().vote =
+            grants.vote.map(|at| at + std::time::Duration::from_secs(3600));
+        assert!(!request_vote(TERM + 3, 1, true).await, "the candidate with the vote may have won");
     }
 
     #[tokio::test]
