@@ -32,8 +32,10 @@ pub(super) fn collect_bitmap(
 ) -> Bitmap {
     let mut scan = MatchScan::new(condition, DocumentFilter::accept_all(view), 0);
     let mut builder = DocumentSetBuilder::new(view.document_count(), match_count);
-    while scan.advance(usize::MAX, scratch) {
-        builder.add_ordinals(&scan.ordinals);
+    let mut ordinals = Vec::new();
+    while scan.advance(usize::MAX, &mut ordinals, scratch) {
+        builder.add_ordinals(&ordinals);
+        ordinals.clear();
     }
     builder.finish()
 }
@@ -60,8 +62,10 @@ impl<'a> SegmentText<'a> {
         condition.required.extend(among.map(|ordinals| Union::from_run(Run::Array(ordinals))));
         let filter = DocumentFilter::accept_all(self.search.get_view(self.number));
         let mut scan = MatchScan::new(condition, filter, 0);
-        while with_scratch(|scratch| scan.advance(usize::MAX, scratch)) {
-            visit(&scan.ordinals);
+        let mut ordinals = Vec::new();
+        while with_scratch(|scratch| scan.advance(usize::MAX, &mut ordinals, scratch)) {
+            visit(&ordinals);
+            ordinals.clear();
         }
     }
 

@@ -84,6 +84,15 @@ impl<'a, 'r> Collector<'a, 'r> {
         }
     }
 
+    pub fn has_sort_rule(&self) -> bool {
+        !self.rules.sort_rules.is_empty()
+    }
+
+    /// Whether `penalty` lies entirely in the text rules after the first sort rule.
+    pub fn follows_sort_rule(&self, penalty: Cost) -> bool {
+        self.rules.sort_rules.first().is_some_and(|rule| penalty >> rule.shift == 0)
+    }
+
     pub fn iterate_directions(&self) -> impl Iterator<Item = SortDirection> {
         self.rules.sort_rules.iter().map(|rule| rule.criterion.get_direction())
     }

@@ -11,7 +11,7 @@ use lockstep_codec::bitsets::{append_set_bits, count_clear_bits, intersect_bitse
 use lockstep_codec::marks::{charge_unmarked, count_marked, remove_repeats};
 
 use super::filter::DocumentFilter;
-use super::union::{Scratch, Union, merge_halves};
+use super::union::{ScanBuffers, Scratch, Union, merge_halves};
 
 /// In documents of the drivers. Each batch has a cost for each list, and fits in the level 2 cache.
 const MAX_BATCH_LENGTH: u64 = 8192;
@@ -98,10 +98,6 @@ pub(super) struct MatchScan<'s> {
     /// A multiple of 64, or the end of the segment.
     pub next_ordinal: u32,
     match_count: u64,
-    /// The current batch.
-    pub ordinals: Vec<u32>,
-    candidates: Vec<u32>,
-    words: Vec<u64>,
 }
 
 impl<'s> MatchScan<'s> {
@@ -164,9 +160,6 @@ impl<'s> MatchScan<'s> {
             first_ordinal,
             next_ordinal: if is_empty { segment_length } else { first_ordinal },
             match_count: 0,
-            ordinals: Vec::new(),
-            candidates: Vec::new(),
-            words: Vec::new(),
         }
     }
 
@@ -189,6 +182,7 @@ impl<'s> MatchScan<'s> {
         let expected_count = expected_count + expected_count.isqrt() * 2;
         let min_width = get_width(FIRST_BATCH_LENGTHS.start);
         let width = match u64::from(start - self.first_ordinal) {
+            0 if self.unions.len() == 1 => get_width(expected_count.min(MAX_BATCH_LENGTH)),
             0 => get_width(expected_count.min(FIRST_BATCH_LENGTHS.end)),
             read_width => (read_width * expected_count / self.match_count.max(1))
                 .min(read_width * (8 + 4 * self.match_count))
@@ -197,38 +191,53 @@ impl<'s> MatchScan<'s> {
         start..(u64::from(start) + width.max(min_width).max(1).next_multiple_of(64)).min(end) as u32
     }
 
-    /// Reads the next batch, which may be empty. Returns `false` at the end. The caller needs about
-    /// `expected_count` more matches.
-    pub fn advance(&mut self, expected_count: usize, scratch: &mut Scratch) -> bool {
+    /// Appends the next batch, which may be empty, to `output`. Returns `false` at the end. The caller
+    /// needs about `expected_count` more matches.
+    pub fn advance(
+        &mut self,
+        expected_count: usize,
+        output: &mut Vec<u32>,
+        scratch: &mut Scratch,
+    ) -> bool {
         if self.next_ordinal >= self.filter.segment_length {
             return false;
         }
         let range = self.choose_window(expected_count);
-        self.ordinals.clear();
+        let mut buffers = std::mem::take(&mut scratch.scan_buffers);
+        let ScanBuffers { matches, candidates, words } = &mut buffers;
+        matches.clear();
         if self.passes.is_empty() {
-            self.count_missing_unions(range.clone(), scratch);
+            self.count_missing_unions(range.clone(), (matches, words), scratch);
         }
         for number in 0..self.passes.len() {
-            self.run_pass(number, range.clone(), scratch);
-            if self.ordinals.is_empty() {
-                std::mem::swap(&mut self.ordinals, &mut self.candidates);
-            } else if !self.candidates.is_empty() {
-                let start = self.ordinals.len();
-                self.ordinals.extend_from_slice(&self.candidates);
-                merge_halves(&mut self.ordinals, start, scratch);
-                remove_repeats(&mut self.ordinals);
+            self.run_pass(number, range.clone(), (candidates, words), scratch);
+            if matches.is_empty() {
+                std::mem::swap(matches, candidates);
+            } else if !candidates.is_empty() {
+                let start = matches.len();
+                matches.extend_from_slice(candidates);
+                merge_halves(matches, start, scratch);
+                remove_repeats(matches);
             }
         }
-        self.negated.retain_members(false, &mut self.ordinals, scratch);
-        self.filter.retain_remaining(&mut self.ordinals, scratch);
+        self.negated.retain_members(false, matches, scratch);
+        self.filter.retain_remaining(matches, scratch);
+        output.extend_from_slice(matches);
         self.next_ordinal = range.end;
-        self.match_count += self.ordinals.len() as u64;
+        self.match_count += matches.len() as u64;
+        scratch.scan_buffers = buffers;
         true
     }
 
-    /// Replaces `self.candidates` by the documents in `range` that pass `number` finds.
-    fn run_pass(&mut self, number: usize, range: Range<u32>, scratch: &mut Scratch) {
-        let Self { unions, passes, candidates, words, filter, .. } = self;
+    /// Replaces `candidates` by the documents in `range` that pass `number` finds.
+    fn run_pass(
+        &mut self,
+        number: usize,
+        range: Range<u32>,
+        (candidates, words): (&mut Vec<u32>, &mut Vec<u64>),
+        scratch: &mut Scratch,
+    ) {
+        let Self { unions, passes, filter, .. } = self;
         let Pass { driver, probes, slack } = &mut passes[number];
         // The words of a name such as `fuel tank` are rare, but nearly always occur together.
         let get_order =
@@ -279,26 +288,31 @@ impl<'s> MatchScan<'s> {
 
     /// Counts the missing unions of each document in binary, with one bitset for each digit. The
     /// counters start at the value from which one union too many overflows them.
-    fn count_missing_unions(&mut self, range: Range<u32>, scratch: &mut Scratch) {
+    fn count_missing_unions(
+        &self,
+        range: Range<u32>,
+        (output, words): (&mut Vec<u32>, &mut Vec<u64>),
+        scratch: &mut Scratch,
+    ) {
         let (word_count, digit_count) = (range.len().div_ceil(64), self.slack.ilog2() as usize + 1);
         let start_value = (1 << digit_count) - 1 - self.slack;
-        self.words.clear();
-        self.words.resize(word_count, u64::MAX);
-        self.words.resize(word_count * 2, 0);
+        words.clear();
+        words.resize(word_count, u64::MAX);
+        words.resize(word_count * 2, 0);
         for digit in 0..digit_count {
-            self.words.resize(
+            words.resize(
                 word_count * (digit + 3),
                 if start_value >> digit & 1 == 0 { 0 } else { u64::MAX },
             );
         }
-        let (matches, rest) = self.words.split_at_mut(word_count);
+        let (matches, rest) = words.split_at_mut(word_count);
         let (members, digits) = rest.split_at_mut(word_count);
         for (index, union) in self.unions.iter().enumerate() {
             union.add_to_bitset(range.start, members, scratch);
             let digits = if index < self.required_count { &mut [][..] } else { &mut digits[..] };
             count_clear_bits(members, digits, matches);
         }
-        append_set_bits(matches, range.start, usize::MAX, &mut self.ordinals);
+        append_set_bits(matches, range.start, usize::MAX, output);
     }
 }
 

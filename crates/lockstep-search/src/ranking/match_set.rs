@@ -93,6 +93,7 @@ struct Counter<'c> {
     filters: Vec<DocumentFilter<'c>>,
     work: &'c WorkContext,
     scratch: &'c mut Scratch,
+    batch: Vec<u32>,
 }
 
 impl Counter<'_> {
@@ -115,9 +116,9 @@ impl Counter<'_> {
                 return Ok(max_count);
             }
             let mut scan = MatchScan::new(Condition::from_union(union), filter, 0);
-            while scan.advance(max_count - count, self.scratch) {
+            while scan.advance(max_count - count, &mut self.batch, self.scratch) {
                 self.work.check_cancellation()?;
-                count += scan.ordinals.len();
+                count += self.batch.drain(..).len();
                 if count >= max_count {
                     return Ok(max_count);
                 }
@@ -184,6 +185,7 @@ impl<'a> MatchSet<'a> {
             filters: sets.iter().enumerate().map(create_filter).collect(),
             work,
             scratch,
+            batch: Vec::new(),
         };
         let known = vec![KnownMatches::default(); sets.len()];
         let mut this = Self {
@@ -345,17 +347,18 @@ impl<'a> MatchSet<'a> {
             let mut scan = MatchScan::new(rule.build_condition(set), filter, 0);
             let mut strict_count = matches.iter().filter(|(count, ..)| *count <= strictest).count();
             while strict_count < MIN_MATCH_COUNT
-                && scan.advance(MIN_MATCH_COUNT - strict_count, counter.scratch)
+                && scan.advance(MIN_MATCH_COUNT - strict_count, &mut counter.batch, counter.scratch)
             {
                 counter.work.check_cancellation()?;
                 let start = matches.len();
-                matches.extend(scan.ordinals.iter().map(|&ordinal| (0, number, ordinal)));
+                matches.extend(counter.batch.iter().map(|&ordinal| (0, number, ordinal)));
                 let needs_counts = rule.max_missing_count > strictest && matches.len() > start;
                 for term in (0..rule.term_count).filter(|_| needs_counts) {
-                    set.collect_term(term).mark_members(&scan.ordinals, counter.scratch);
+                    set.collect_term(term).mark_members(&counter.batch, counter.scratch);
                     let marks = matches[start..].iter_mut().zip(&counter.scratch.marks);
                     marks.for_each(|((count, ..), mark)| *count += 1 - mark);
                 }
+                counter.batch.clear();
                 strict_count +=
                     matches[start..].iter().filter(|(count, ..)| *count <= strictest).count();
                 let is_stricter = |(count, ..): &(u32, _, _)| *count < rule.max_missing_count;

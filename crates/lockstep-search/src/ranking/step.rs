@@ -20,6 +20,7 @@ use super::union::{Run, Scratch, Union};
 /// The documents within the sort bound drive the scan once they are this many times fewer than the
 /// remaining candidates.
 const SORT_DRIVER_COST: u64 = 12;
+const MIN_NARROWED_COUNT: u64 = 256;
 /// Titles are scanned from the shortest, which often ends early, so other levels count this much more.
 const UNORDERED_LEVEL_COST: u64 = 4;
 /// One step offers all leading levels with at most this many documents.
@@ -35,8 +36,11 @@ const MIN_REPLANNED_COST: f32 = 2000.0;
 /// After scoring this many documents, a step may turn to a level that has less than this share of them.
 const MIN_TRIAL_LENGTH: f32 = 128.0;
 const MAX_RARE_HIT_RATE: f32 = 1.0 / 16.0;
-/// Matches are collected for scoring until there are up to this many.
-const MAX_JOINED_LENGTH: usize = 1024;
+/// Matches are collected for scoring until there are up to this many. The second number applies with a
+/// sort rule, whose bound rejects most of them at once.
+const MAX_JOINED_LENGTHS: [usize; 2] = [1024, 8192];
+/// The listed matches are scored in windows of this length, each from its shortest titles.
+const LISTED_WINDOW_LENGTH: usize = 2048;
 
 /// The search in one segment.
 pub(super) struct SegmentSearch<'a, 's> {
@@ -152,19 +156,12 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
             let documents = criteria.unite_members(competitive);
             (self.scan_documents(Some(documents), 0, None)?, Some(members))
         } else {
-            let members = self.search.criteria.get_first_members(criterion).to_vec();
             self.trial_counts = Some((0.0, 0.0));
-            (self.scan_level(criterion, &members)?, Some(members))
+            self.scan_first_level(criterion, !self.collector.has_sort_rule())?
         };
         self.trial_counts = None;
         if let Outcome::Abandoned(criterion) = outcome {
-            let members = self.search.criteria.get_first_members(criterion).to_vec();
-            let cover = self.search.criteria.cover_members(members.iter());
-            outcome = match cover.get_runs().iter().any(|run| run.is_bitmap()) {
-                true => self.scan_documents(Some(cover), 0, Some(0))?,
-                false => self.scan_level(criterion, &members)?,
-            };
-            offered = Some(members);
+            (outcome, offered) = self.scan_first_level(criterion, false)?;
         }
         self.search.spent_cost += STEP_COST;
         let Outcome::Narrowed(documents) = outcome else { return Ok(offered) };
@@ -202,9 +199,11 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
                 count += u64::from(member.document_count);
                 cost += u64::from(member.document_count) * factor;
             }
-            (cost * if self.is_final(index, limit) { 2 } else { 3 }, count, index)
+            // A rule after a sort rule cannot exclude any document.
+            let is_after_sort = self.collector.follows_sort_rule(criteria.get_absence_cost(index));
+            (is_after_sort, cost * if self.is_final(index, limit) { 2 } else { 3 }, count, index)
         };
-        levels.map(estimate_cost).min().map(|(_, count, index)| (count, index))
+        levels.map(estimate_cost).min().map(|(.., count, index)| (count, index))
     }
 
     /// Whether scoring all matches costs less than the next step and the earlier ones.
@@ -222,6 +221,31 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
         }
         driver_count * unlisted_share * LEVEL_DOCUMENT_COST + match_count * SCORING_COST
             <= spent_cost + 2.0 * STEP_COST + level_cost
+    }
+
+    /// Scans the first level of `criterion`, and returns its members. Unless the shortest titles are
+    /// likely to end the scan, one pass over a bitmap of all titles is faster.
+    fn scan_first_level(
+        &mut self,
+        criterion: usize,
+        may_end_early: bool,
+    ) -> Result<(Outcome, Option<Vec<Member>>), WorkError> {
+        let SegmentSearch { ref criteria, lower_bound, .. } = *self.search;
+        let members = criteria.get_first_members(criterion).to_vec();
+        let cover = (!may_end_early).then(|| criteria.cover_members(members.iter()));
+        let outcome = match cover.filter(|cover| cover.get_runs().iter().any(|run| run.is_bitmap()))
+        {
+            None => self.scan_level(criterion, &members)?,
+            documents => {
+                let bounds = WindowBounds {
+                    titles: Titles::Unknown,
+                    criterion: Some(criterion),
+                    lower_bound,
+                };
+                self.run_scan(Scope { documents, bounds, first_ordinal: 0, later_count: Some(0) })?
+            }
+        };
+        Ok((outcome, Some(members)))
     }
 
     /// Scans `members`, the first level of `criterion`, one title length at a time, from the lowest bound.
@@ -263,7 +287,7 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
         if is_partial {
             return self.scan_documents(None, 0, Some(0));
         }
-        for ordinals in known.ordinals.chunks(MAX_JOINED_LENGTH * 2) {
+        for ordinals in known.ordinals.chunks(LISTED_WINDOW_LENGTH) {
             self.work.check_cancellation()?;
             if lower_bound >= self.get_cost_limit(ordinals[0]) {
                 return Ok(Outcome::Scanned);
@@ -327,20 +351,24 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
             return Ok(Outcome::Scanned);
         }
         let mut scan = self.create_scan(&scope, planned_limit, scope.first_ordinal);
-        let mut joined_length = self.collector.capacity;
+        let is_sorted = self.collector.has_sort_rule();
+        let max_joined_length =
+            MAX_JOINED_LENGTHS[usize::from(is_sorted)].max(self.collector.capacity);
+        let mut joined_length = match is_sorted && planned_limit != NO_MATCH {
+            true => MAX_JOINED_LENGTHS[0],
+            false => self.collector.capacity,
+        };
         loop {
             let (window, scratch) = (&mut self.scorer.window, &mut *self.scratch);
             let (unspent_cost, previous_share) = (scan.estimate_cost(), scan.get_unread_share());
             // Scoring has a cost for each batch, and an intersection is often sparse.
             window.clear();
             while window.len() < joined_length
-                && scan.advance(joined_length - window.len(), scratch)
+                && scan.advance(joined_length - window.len(), window, scratch)
             {
                 self.work.check_cancellation()?;
-                window.extend_from_slice(&scan.ordinals);
             }
-            joined_length =
-                joined_length.saturating_mul(3).min(MAX_JOINED_LENGTH.max(joined_length));
+            joined_length = joined_length.saturating_mul(3).min(max_joined_length);
             self.search.spent_cost +=
                 unspent_cost - scan.estimate_cost() + window.len() as f32 * SCORING_COST;
             if let Some((read_count, scored_count)) = &mut self.trial_counts {
@@ -402,7 +430,9 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
     /// The documents that can still win by their sort key, if they are few against `remaining_count`.
     fn narrow_by_sort_key(&self, remaining_count: u64) -> Option<Vec<u32>> {
         let SegmentSearch { segment, lower_bound, .. } = &*self.search;
-        let SortThreshold { min_cost, bound } = self.collector.find_sort_threshold(segment)?;
+        let is_long = remaining_count >= MIN_NARROWED_COUNT;
+        let SortThreshold { min_cost, bound } =
+            is_long.then(|| self.collector.find_sort_threshold(segment))??;
         (*lower_bound >= min_cost && bound.estimate_matches() * SORT_DRIVER_COST < remaining_count)
             .then(|| bound.select_documents(segment.view.live()).to_vec())
     }

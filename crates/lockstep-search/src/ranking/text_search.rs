@@ -233,10 +233,9 @@ impl<'a> TextSearch<'a> {
             let condition = self.matches.rule.build_condition(&self.matches.sets[number]);
             let mut scan = MatchScan::new(condition, filter, known.scanned_end);
             while known.ordinals.len() < min_count
-                && scan.advance(min_count - known.ordinals.len(), scratch)
+                && scan.advance(min_count - known.ordinals.len(), &mut known.ordinals, scratch)
             {
                 self.work.check_cancellation()?;
-                known.ordinals.extend_from_slice(&scan.ordinals);
             }
             known.scanned_end = scan.next_ordinal;
         }

@@ -26,9 +26,18 @@ const ROARING_TEST_COST: u64 = 24;
 pub(super) struct Scratch {
     pub marks: Vec<u32>,
     pub budgets: Vec<u64>,
+    pub scan_buffers: ScanBuffers,
     decoded: Vec<u32>,
     merged: Vec<u32>,
     words: Vec<u64>,
+}
+
+/// What a scan holds while it reads one batch.
+#[derive(Default)]
+pub(super) struct ScanBuffers {
+    pub matches: Vec<u32>,
+    pub candidates: Vec<u32>,
+    pub words: Vec<u64>,
 }
 
 /// Ascending ordinals.
@@ -107,7 +116,7 @@ impl Run<'_> {
             Self::Array(members) => {
                 mark_members(ordinals, select_range(members, range), marks, mark)
             }
-            Self::Scalars(scalars) => scalars.mark_members(ordinals, marks, mark),
+            Self::Scalars(scalars) => scalars.mark_members(ordinals, marks, mark, decoded),
             Self::Posting(posting) => posting.mark_members(ordinals, marks, mark, decoded),
             Self::Roaring(bitmap, count) => {
                 let end = u64::from(bitmap.maximum().unwrap_or(0)) + 1;

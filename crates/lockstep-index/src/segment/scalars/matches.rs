@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 use itertools::Itertools;
+use lockstep_codec::sorted_arrays::mark_members;
 
 use super::overlay::Layer;
 use super::table::Ordinals;
@@ -17,6 +18,9 @@ const MAX_RUN_COUNT: usize = 16;
 
 /// Shorter runs probe the newer layers one ordinal at a time.
 const MIN_BITMAP_RUN_LENGTH: usize = 256;
+
+/// With more members than this for each tested ordinal, binary searches beat a merge.
+const MAX_COPIED_MEMBERS_PER_ORDINAL: usize = 48;
 
 #[derive(Clone)]
 struct Run<'a> {
@@ -131,22 +135,42 @@ impl ScalarMatch<'_> {
     }
 
     /// Sets `marks[index]` to `mark` if the ascending `ordinals` have a match at `index`.
-    pub fn mark_members(&self, ordinals: &[u32], marks: &mut [u32], mark: u32) {
+    pub fn mark_members(
+        &self,
+        ordinals: &[u32],
+        marks: &mut [u32],
+        mark: u32,
+        buffer: &mut Vec<u32>,
+    ) {
         let (Some(&first), Some(&last)) = (ordinals.first(), ordinals.last()) else { return };
         for run in &self.runs {
-            let (mut members, mut index) = (run.select_range(&(first..last + 1)), 0);
-            while let (Some(bytes), Some(&ordinal)) = (members.first(), ordinals.get(index)) {
-                let member = u32::from_le_bytes(*bytes);
-                if member < ordinal {
-                    members =
-                        &members[gallop(members, |bytes| u32::from_le_bytes(*bytes) < ordinal)..];
-                } else if ordinal < member {
-                    index += gallop(&ordinals[index..], |&ordinal| ordinal < member);
-                } else {
-                    if run.is_visible(ordinal) {
-                        marks[index] = mark;
+            let members = run.select_range(&(first..last + 1));
+            buffer.clear();
+            buffer.resize(ordinals.len(), 0);
+            if members.len() > ordinals.len() * MAX_COPIED_MEMBERS_PER_ORDINAL {
+                // All binary searches advance in turns, so that their cache misses overlap.
+                let get_member = |index: u32| u32::from_le_bytes(members[index as usize]);
+                let mut length = members.len() as u32;
+                while length > 1 {
+                    let half = length / 2;
+                    for (index, &ordinal) in buffer.iter_mut().zip(ordinals) {
+                        *index += half * u32::from(get_member(*index + half) <= ordinal);
                     }
-                    index += 1;
+                    length -= half;
+                }
+                for (index, &ordinal) in buffer.iter_mut().zip(ordinals) {
+                    *index = u32::from(get_member(*index) == ordinal);
+                }
+            } else {
+                buffer.extend(members.iter().map(|bytes| u32::from_le_bytes(*bytes)));
+                let (found, members) = buffer.split_at_mut(ordinals.len());
+                mark_members(ordinals, members, found, 1);
+            }
+            for (index, _) in
+                buffer[..ordinals.len()].iter().enumerate().filter(|(_, found)| **found != 0)
+            {
+                if run.is_visible(ordinals[index]) {
+                    marks[index] = mark;
                 }
             }
         }
@@ -160,14 +184,4 @@ impl ScalarMatch<'_> {
                 .flat_map(u64::to_le_bytes),
         );
     }
-}
-
-/// Like `partition_point`, in time that is logarithmic in the result.
-#[inline]
-fn gallop<T>(values: &[T], is_before: impl Fn(&T) -> bool) -> usize {
-    let mut limit = 2;
-    while values.get(limit).is_some_and(&is_before) {
-        limit *= 2;
-    }
-    values[..limit.min(values.len())].partition_point(is_before)
 }
