@@ -15,7 +15,7 @@ pub(crate) struct SharedText<'a> {
     pub index: &'a IndexView,
     /// The first query with this text.
     request: &'a SearchRequest,
-    search: Rc<TextSearch<'a>>,
+    search: TextSearch<'a>,
     /// Tells apart the texts of one request.
     id: usize,
     matches: OnceCell<Vec<Rc<dyn TextMatches + 'a>>>,
@@ -38,7 +38,7 @@ impl<'a> SharedText<'a> {
         Ok(Self {
             index,
             request,
-            search: TextSearch::new(index, &text, work)?.into(),
+            search: TextSearch::new(index, &text, work)?,
             id,
             matches: OnceCell::new(),
         })

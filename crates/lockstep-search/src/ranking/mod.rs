@@ -1,39 +1,27 @@
 //! Finds the documents that match a text, and ranks them. docs/search.md has the rules.
 //!
-//! [`TextSearch`] looks up the query's alternatives in every segment (`expansion`, `sources`), and
-//! decides which terms a match needs (`match_set`). `match_scan` lists the matches, for totals and
-//! facets. A document's cost packs its penalties under all text rules (`rules`), and is a sum over
-//! `criteria` that are each a test of membership in posting lists. `top_k` reads those lists in order
-//! of cost, until the `collector` can accept no other document.
+//! `plan` looks up the query's alternatives in every segment and decides which terms a match needs, and
+//! `scan` intersects posting lists. A document's cost packs its penalties under all text rules, and is
+//! a sum over criteria that are each a test of membership in such lists (`score`). `collect` reads the
+//! lists in order of cost, until no other document can enter the page.
 //!
 //! A cost depends on the document, the query and the live documents, and ties follow the sequence
 //! number, so answers do not depend on the segment layout.
 
-mod broad_matches;
-mod collector;
-mod criteria;
-mod expansion;
-mod filter;
-mod match_scan;
-mod match_set;
-mod rules;
-mod scores;
-mod scoring;
-mod source_builder;
-mod sources;
-mod step;
+mod collect;
+mod plan;
+mod scan;
+mod score;
 mod text_search;
-mod top_k;
-mod union;
 
 use itertools::Itertools;
 use lockstep_index::columns::SortKey;
 use lockstep_index::{Settings, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, ErrorCode};
-use rules::Cost;
-pub use rules::PageRequest;
-pub use scores::RuleScore;
-use scores::ScoreModel;
+use score::rules::Cost;
+pub use score::rules::PageRequest;
+pub use score::scores::RuleScore;
+use score::scores::ScoreModel;
 pub use text_search::{TextRequest, TextSearch};
 
 use crate::query::Query;

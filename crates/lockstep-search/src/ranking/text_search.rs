@@ -1,10 +1,9 @@
 //! One query text in one index, ready to be counted and ranked under any filter and sort order.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language};
 use lockstep_index::columns::{TextMatches, select_top_documents};
@@ -12,18 +11,18 @@ use lockstep_index::filter::{Selection, SplitFilter};
 use lockstep_index::{IndexView, Locale, SegmentView, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, WorkContext, WorkError};
 
-use super::broad_matches::{SegmentText, collect_bitmap};
-use super::collector::Collector;
-use super::criteria::Criteria;
-use super::filter::DocumentFilter;
-use super::match_scan::{Condition, MatchScan};
-use super::match_set::{KnownMatches, MatchSet};
-use super::rules::{Cost, PageRequest, RuleSet};
-use super::scores::ScoreModel;
-use super::scoring::Scorer;
-use super::sources::{RoleFinder, SourceSet};
-use super::top_k::{SegmentMatches, collect_hits};
-use super::union::Scratch;
+use super::collect::collector::Collector;
+use super::collect::scoring::Scorer;
+use super::collect::top_k::{SegmentMatches, collect_hits};
+use super::plan::broad_matches::SegmentText;
+use super::plan::match_list::MatchList;
+use super::plan::match_set::MatchSet;
+use super::plan::sources::{RoleFinder, SourceSet};
+use super::scan::filter::DocumentFilter;
+use super::scan::union::{Scratch, with_scratch};
+use super::score::criteria::Criteria;
+use super::score::rules::{Cost, PageRequest, RuleSet};
+use super::score::scores::ScoreModel;
 use super::{MatchingStrategy, Ranking, check_searchable};
 use crate::query::{QueryOptions, QueryText};
 use crate::request::{ExcludedAttributes, Restrictions};
@@ -32,23 +31,10 @@ use crate::request::{ExcludedAttributes, Restrictions};
 /// in a millisecond if every word occurs in every document.
 const WORK_PER_MILLISECOND: u64 = 1_000_000;
 const DEFAULT_SEARCH_CUTOFF_MS: u64 = 1500;
-/// This many matches tell how many a segment has.
-const MIN_SAMPLE_LENGTH: usize = 16;
 const MIN_WORD_BUDGET: u64 = 32;
 const MAX_WORD_BUDGET: u64 = 4096;
 
-/// Memory that the searches of one thread reuse.
-#[derive(Default)]
-struct Workspace {
-    scratch: Scratch,
-    scorer: Scorer,
-}
-
-thread_local!(static WORKSPACE: RefCell<Workspace> = RefCell::default());
-
-pub(super) fn with_scratch<T>(run: impl FnOnce(&mut Scratch) -> T) -> T {
-    WORKSPACE.with_borrow_mut(|workspace| run(&mut workspace.scratch))
-}
+thread_local!(static SCORER: RefCell<Scorer> = RefCell::default());
 
 /// What decides which documents match.
 #[derive(Clone, Copy)]
@@ -64,10 +50,7 @@ pub struct TextRequest<'a> {
 pub struct TextSearch<'a> {
     index: &'a IndexView,
     excluded: &'a ExcludedAttributes,
-    work: WorkContext,
-    matches: MatchSet<'a>,
-    /// For each segment, all matches if [`Self::sample_matches`] has listed them.
-    listed: Vec<OnceCell<KnownMatches>>,
+    list: Rc<MatchList<'a>>,
 }
 
 impl<'a> TextSearch<'a> {
@@ -121,135 +104,42 @@ impl<'a> TextSearch<'a> {
             )
         });
         let sets = index.segments().iter().map(create_set).collect();
-        let matches = WORKSPACE.with_borrow_mut(|workspace| {
+        let matches = with_scratch(|scratch| {
             MatchSet::new(
                 &text,
                 request.matching_strategy,
                 sets,
                 tenant_filters.as_deref(),
-                (work, &mut workspace.scratch),
+                (work, scratch),
             )
         })?;
-        Ok(Self {
-            index,
-            excluded,
-            work: work.clone(),
-            listed: vec![OnceCell::new(); matches.sets.len()],
-            matches,
-        })
+        Ok(Self { index, excluded, list: MatchList::new(matches, work).into() })
     }
 
     /// Whether the text restricts the documents, by a term or a negation.
     pub fn has_terms(&self) -> bool {
-        !self.matches.query.alternatives.is_empty()
+        !self.list.matches.query.alternatives.is_empty()
     }
 
     /// Whether words were left out because of a limit.
     pub fn is_degraded(&self) -> bool {
-        self.matches.query.is_degraded
+        self.list.matches.query.is_degraded
     }
 
     /// The matches in segment `number`. They include deleted documents and those of other tenants.
-    pub fn open_matches(self: &Rc<Self>, number: usize, id: usize) -> Rc<dyn TextMatches + 'a> {
-        Rc::new(SegmentText::new(self.clone(), number, id))
-    }
-
-    pub(super) fn get_view(&self, number: usize) -> &'a SegmentView {
-        self.matches.sets[number].view
-    }
-
-    /// Returns `None` if the text has only negations.
-    pub(super) fn build_condition(&self, number: usize) -> Option<Condition<'_>> {
-        let (set, rule) = (&self.matches.sets[number], self.matches.rule);
-        (rule.term_count > 0).then(|| rule.build_condition(set))
-    }
-
-    /// The live documents of segment `number` that have no negated term.
-    pub(super) fn find_unnegated(&self, number: usize) -> Bitmap {
-        with_scratch(|it| self.remove_negated(number, self.get_view(number).live().clone(), it))
-    }
-
-    /// Estimates the number of matches in segment `number` from the first. Unless they are many,
-    /// lists all of them for [`Self::get_listed`] and for ranking. Returns `None` if the text has
-    /// only negations.
-    pub(super) fn sample_matches(
-        &self,
-        number: usize,
-        is_many: impl Fn(u64) -> bool,
-    ) -> Option<u64> {
-        if self.matches.rule.term_count == 0 {
-            return None;
-        }
-        let (view, mut known) = (self.get_view(number), self.matches.known[number].clone());
-        let list_matches = |known: &mut KnownMatches, count| {
-            let filter = DocumentFilter::accept_all(view);
-            // A canceled search discards its result.
-            let _ = with_scratch(|it| self.list_matches(number, filter, (known, count), it));
-        };
-        if self.listed[number].get().is_none() {
-            list_matches(&mut known, MIN_SAMPLE_LENGTH);
-            let match_count = known.ordinals.len() as u64 * u64::from(view.document_count())
-                / u64::from(known.scanned_end.max(1));
-            if known.scanned_end < view.document_count() && is_many(match_count) {
-                return Some(match_count);
-            }
-            list_matches(&mut known, usize::MAX);
-        }
-        Some(self.listed[number].get_or_init(|| known).ordinals.len() as u64)
-    }
-
-    pub(super) fn get_listed(&self, number: usize) -> Option<&[u32]> {
-        Some(&self.listed[number].get()?.ordinals)
-    }
-
-    fn remove_negated(
-        &self,
-        number: usize,
-        mut documents: Bitmap,
-        scratch: &mut Scratch,
-    ) -> Bitmap {
-        let set = &self.matches.sets[number];
-        let negated = set.collect_negated();
-        let count = negated.document_count;
-        documents.andnot_inplace(&collect_bitmap(
-            set.view,
-            Condition::from_union(negated),
-            count,
-            scratch,
-        ));
-        documents
-    }
-
-    /// Continues `known` with the matches of segment `number` that pass `filter`, until it has
-    /// `min_count` or all.
-    fn list_matches(
-        &self,
-        number: usize,
-        filter: DocumentFilter<'_>,
-        (known, min_count): (&mut KnownMatches, usize),
-        scratch: &mut Scratch,
-    ) -> Result<(), WorkError> {
-        if known.ordinals.len() < min_count && known.scanned_end < filter.segment_length {
-            let condition = self.matches.rule.build_condition(&self.matches.sets[number]);
-            let mut scan = MatchScan::new(condition, filter, known.scanned_end);
-            while known.ordinals.len() < min_count
-                && scan.advance(min_count - known.ordinals.len(), &mut known.ordinals, scratch)
-            {
-                self.work.check_cancellation()?;
-            }
-            known.scanned_end = scan.next_ordinal;
-        }
-        Ok(())
+    pub fn open_matches(&self, number: usize, id: usize) -> Rc<dyn TextMatches + 'a> {
+        Rc::new(SegmentText::new(self.list.clone(), number, id))
     }
 
     /// Returns the first hits and the total.
     pub fn rank(&self, page: &PageRequest<'_>) -> Result<Ranking<'a>, ApiError> {
         let settings = self.index.settings();
-        let rules = RuleSet::new(settings, page, self.excluded, self.matches.query.term_count > 0);
+        let rules =
+            RuleSet::new(settings, page, self.excluded, self.list.matches.query.term_count > 0);
         let scores = ScoreModel {
             settings,
-            query: self.matches.query.clone(),
-            category_terms: self.matches.category_terms,
+            query: self.list.matches.query.clone(),
+            category_terms: self.list.matches.category_terms,
             rules,
         };
         let is_acceptable = |cost: Cost| {
@@ -265,22 +155,17 @@ impl<'a> TextSearch<'a> {
             None => *page,
         };
         let mut collector = Collector::new(&scores.rules, ranked_page.hit_count, &is_acceptable);
-        let match_count =
-            WORKSPACE.with_borrow_mut(|workspace| match self.matches.query.term_count {
-                0 => Ok(self.collect_all_documents(
-                    &ranked_page,
-                    &mut collector,
-                    &mut workspace.scratch,
-                )),
-                _ => self.collect_matches(&ranked_page, &scores.rules, &mut collector, workspace),
-            })?;
+        let match_count = with_scratch(|scratch| match self.list.matches.query.term_count {
+            0 => Ok(self.collect_all_documents(&ranked_page, &mut collector, scratch)),
+            _ => self.collect_matches(&ranked_page, &scores.rules, &mut collector, scratch),
+        })?;
         let mut hits = collector.into_hits();
         let total_hits = page.score_threshold.map_or(match_count, |_| hits.len());
         hits.truncate(page.hit_count);
         Ok(Ranking {
             hits,
             total_hits: total_hits.min(page.max_total_hits),
-            degraded: self.matches.query.is_degraded,
+            degraded: self.list.matches.query.is_degraded,
             scores,
         })
     }
@@ -291,16 +176,15 @@ impl<'a> TextSearch<'a> {
         page: &PageRequest<'_>,
         rules: &RuleSet,
         collector: &mut Collector<'a, '_>,
-        Workspace { scratch, scorer }: &mut Workspace,
+        scratch: &mut Scratch,
     ) -> Result<usize, WorkError> {
-        let (mut total, mut listed) = (0, Vec::with_capacity(self.matches.sets.len()));
-        for (number, set) in self.matches.sets.iter().enumerate() {
+        let (mut total, mut listed) = (0, Vec::with_capacity(self.list.matches.sets.len()));
+        for (number, set) in self.list.matches.sets.iter().enumerate() {
             let filter =
                 DocumentFilter::new(set.view, page.filters.map(|filters| &filters[number]));
-            let mut known =
-                self.listed[number].get().unwrap_or(&self.matches.known[number]).clone();
+            let mut known = self.list.get_known(number).clone();
             filter.retain_matches(&mut known.ordinals, scratch);
-            self.list_matches(
+            self.list.list_matches(
                 number,
                 filter,
                 (&mut known, page.max_total_hits.saturating_sub(total)),
@@ -312,7 +196,9 @@ impl<'a> TextSearch<'a> {
         let scanned_count: f32 = listed.iter().map(|(_, known)| known.scanned_end as f32).sum();
         let density = (scanned_count > 0.0).then(|| (total as f32).max(0.5) / scanned_count);
         let mut segments = Vec::with_capacity(listed.len());
-        for (number, (set, (filter, known))) in self.matches.sets.iter().zip(listed).enumerate() {
+        for (number, (set, (filter, known))) in
+            self.list.matches.sets.iter().zip(listed).enumerate()
+        {
             let has_no_match =
                 known.ordinals.is_empty() && known.scanned_end == set.view.document_count();
             if page.hit_count == 0
@@ -322,20 +208,23 @@ impl<'a> TextSearch<'a> {
             {
                 continue;
             }
-            let mut complete = self.matches.complete.as_ref().map(|it| it[number].ordinals.clone());
+            let mut complete =
+                self.list.matches.complete.as_ref().map(|it| it[number].ordinals.clone());
             complete.iter_mut().for_each(|ordinals| filter.retain_matches(ordinals, scratch));
             let (segment, criteria) = (
                 collector.open_segment(number, set.view),
-                Criteria::new(&self.matches, set, rules),
+                Criteria::new(&self.list.matches, set, rules),
             );
             segments.push(SegmentMatches { segment, criteria, filter, known, complete });
         }
-        collect_hits(
-            &segments,
-            (self.matches.rule, density),
-            collector,
-            (&self.work, scorer, scratch),
-        )?;
+        SCORER.with_borrow_mut(|scorer| {
+            collect_hits(
+                &segments,
+                (self.list.matches.rule, density),
+                collector,
+                (&self.list.work, scorer, scratch),
+            )
+        })?;
         Ok(total)
     }
 
@@ -359,7 +248,7 @@ impl<'a> TextSearch<'a> {
                 _ => {
                     let documents =
                         DocumentFilter::new(view, filter).select_documents(view, view.live());
-                    &self.remove_negated(number, documents, scratch)
+                    &self.list.remove_negated(number, documents, scratch)
                 }
             };
             total += documents.cardinality() as usize;

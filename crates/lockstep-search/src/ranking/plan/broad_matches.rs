@@ -8,14 +8,12 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 
 use croaring::Bitmap;
-use lockstep_index::SegmentView;
 use lockstep_index::columns::{BatchVisitor, TextBase, TextMatches, visit_windows};
-use lockstep_index::text::DocumentSetBuilder;
 
-use super::filter::DocumentFilter;
-use super::match_scan::{Condition, MatchScan};
-use super::text_search::{TextSearch, with_scratch};
-use super::union::{Run, Scratch, Union};
+use super::match_list::MatchList;
+use crate::ranking::scan::filter::DocumentFilter;
+use crate::ranking::scan::match_scan::{Condition, MatchScan};
+use crate::ranking::scan::union::{Run, Union, with_scratch};
 
 /// A query is broad if it has at least this many matches, and one in this many documents.
 const MIN_MATCH_COUNT: u64 = 1024;
@@ -23,25 +21,8 @@ const MIN_MATCH_RATIO: u64 = 2048;
 /// A term is rare if it has fewer documents than one in this many of the matches.
 const RARE_TERM_RATIO: u64 = 2;
 
-/// The matches of `condition` before deletes and filters, which are about `match_count`.
-pub(super) fn collect_bitmap(
-    view: &SegmentView,
-    condition: Condition<'_>,
-    match_count: u64,
-    scratch: &mut Scratch,
-) -> Bitmap {
-    let mut scan = MatchScan::new(condition, DocumentFilter::accept_all(view), 0);
-    let mut builder = DocumentSetBuilder::new(view.document_count(), match_count);
-    let mut ordinals = Vec::new();
-    while scan.advance(usize::MAX, &mut ordinals, scratch) {
-        builder.add_ordinals(&ordinals);
-        ordinals.clear();
-    }
-    builder.finish()
-}
-
-pub(super) struct SegmentText<'a> {
-    search: Rc<TextSearch<'a>>,
+pub(crate) struct SegmentText<'a> {
+    list: Rc<MatchList<'a>>,
     number: usize,
     id: usize,
     estimated_count: OnceCell<u64>,
@@ -49,8 +30,8 @@ pub(super) struct SegmentText<'a> {
 }
 
 impl<'a> SegmentText<'a> {
-    pub fn new(search: Rc<TextSearch<'a>>, number: usize, id: usize) -> Self {
-        Self { search, number, id, estimated_count: OnceCell::new(), base: OnceCell::new() }
+    pub fn new(list: Rc<MatchList<'a>>, number: usize, id: usize) -> Self {
+        Self { list, number, id, estimated_count: OnceCell::new(), base: OnceCell::new() }
     }
 
     fn visit_condition<'s>(
@@ -60,7 +41,7 @@ impl<'a> SegmentText<'a> {
         visit: BatchVisitor,
     ) {
         condition.required.extend(among.map(|ordinals| Union::from_run(Run::Array(ordinals))));
-        let filter = DocumentFilter::accept_all(self.search.get_view(self.number));
+        let filter = DocumentFilter::accept_all(self.list.get_view(self.number));
         let mut scan = MatchScan::new(condition, filter, 0);
         let mut ordinals = Vec::new();
         while with_scratch(|scratch| scan.advance(usize::MAX, &mut ordinals, scratch)) {
@@ -71,7 +52,7 @@ impl<'a> SegmentText<'a> {
 
     /// Returns the condition of the base, and the runs of the rare terms that it lacks.
     fn split_condition(&self) -> Option<(Condition<'_>, Vec<Run<'_>>)> {
-        let (mut frequent, mut rare_runs) = (self.search.build_condition(self.number)?, Vec::new());
+        let (mut frequent, mut rare_runs) = (self.list.build_condition(self.number)?, Vec::new());
         for union in &mut frequent.optional {
             if union.document_count * RARE_TERM_RATIO < self.estimate_count() {
                 rare_runs.extend_from_slice(std::mem::take(union).get_runs());
@@ -82,19 +63,19 @@ impl<'a> SegmentText<'a> {
 
     fn find_base(&self) -> Option<TextBase> {
         self.estimate_count();
-        let is_broad = self.search.get_listed(self.number).is_none();
+        let is_broad = self.list.get_listed(self.number).is_none();
         let (frequent, rare_runs) = is_broad.then(|| self.split_condition())??;
         let mut others = Vec::new();
         if !rare_runs.is_empty() {
             let (mut condition, mut members) =
-                (self.search.build_condition(self.number)?, Vec::new());
+                (self.list.build_condition(self.number)?, Vec::new());
             condition.required.push(Union::from_iter(rare_runs));
             self.visit_condition(condition, None, &mut |batch| others.extend_from_slice(batch));
             self.visit_base(Some(&others), &mut |batch| members.extend_from_slice(batch));
             let mut members = members.iter().peekable();
             others.retain(|ordinal| members.next_if_eq(&ordinal).is_none());
         }
-        let text = self.search.get_view(self.number).text();
+        let text = self.list.get_view(self.number).text();
         Some(TextBase { key: text.compute_set_key(&frequent.describe_matches()), others })
     }
 }
@@ -106,9 +87,9 @@ impl TextMatches for SegmentText<'_> {
 
     fn estimate_count(&self) -> u64 {
         *self.estimated_count.get_or_init(|| {
-            let document_count = u64::from(self.search.get_view(self.number).document_count());
+            let document_count = u64::from(self.list.get_view(self.number).document_count());
             let min_count = MIN_MATCH_COUNT.max(document_count / MIN_MATCH_RATIO);
-            let count = self.search.sample_matches(self.number, |count| count >= min_count);
+            let count = self.list.sample_matches(self.number, |count| count >= min_count);
             count.unwrap_or(document_count)
         })
     }
@@ -118,16 +99,16 @@ impl TextMatches for SegmentText<'_> {
     }
 
     fn visit_matches(&self, among: Option<&[u32]>, visit: BatchVisitor) {
-        match (self.search.get_listed(self.number), among) {
+        match (self.list.get_listed(self.number), among) {
             (Some(listed), None) => visit(listed),
             (Some(listed), Some(_)) => {
                 let condition = Condition::from_union(Union::from_run(Run::Array(listed)));
                 self.visit_condition(condition, among, visit)
             }
-            (None, _) => match self.search.build_condition(self.number) {
+            (None, _) => match self.list.build_condition(self.number) {
                 Some(condition) => self.visit_condition(condition, among, visit),
                 None => {
-                    let mut documents = self.search.find_unnegated(self.number);
+                    let mut documents = self.list.find_unnegated(self.number);
                     among.inspect(|ordinals| documents.and_inplace(&Bitmap::of(ordinals)));
                     visit_windows(&documents, |ordinals| visit(ordinals));
                 }

@@ -10,12 +10,12 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::match_scan::Condition;
-use super::match_set::{MatchSet, is_category_match};
 use super::rules::{Cost, NO_MATCH, NO_TITLE, RuleSet, TextRule};
-use super::sources::SourceSet;
-use super::union::{Run, Union};
 use crate::query::{MAX_TERM_COUNT, iterate_terms};
+use crate::ranking::plan::match_set::{MatchSet, is_category_match};
+use crate::ranking::plan::sources::SourceSet;
+use crate::ranking::scan::match_scan::Condition;
+use crate::ranking::scan::union::{Run, Union};
 
 /// A level of all title lengths is probed as a whole only if it has at most this many runs.
 const MAX_PROBED_TITLE_RUNS: usize = 3;
@@ -24,7 +24,7 @@ const PRIOR_TEST_COUNT: f32 = 4.0;
 
 /// What is known about the titles of some documents.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Titles {
+pub(crate) enum Titles {
     Unknown,
     /// Zero if they have none.
     Length(u8),
@@ -40,7 +40,7 @@ impl Titles {
 
 /// A source of a level.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Member {
+pub(crate) struct Member {
     criterion: u8,
     cost: Cost,
     /// Zero outside titles.
@@ -50,7 +50,7 @@ pub(super) struct Member {
 }
 
 #[derive(Clone)]
-pub(super) struct Level {
+pub(crate) struct Level {
     pub cost: Cost,
     /// Ordered by title length.
     members: Range<usize>,
@@ -96,7 +96,7 @@ struct Criterion {
 
 /// The criteria of one segment.
 #[derive(Clone)]
-pub(super) struct Criteria<'s> {
+pub(crate) struct Criteria<'s> {
     pub set: &'s SourceSet<'s>,
     /// The bits of a cost that count missing terms, and their greatest allowed value.
     missing_mask: Cost,

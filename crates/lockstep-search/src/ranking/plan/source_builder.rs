@@ -64,7 +64,7 @@ fn push_source<'a>(
 /// Adds the numbers and booleans outside the text section that equal `word`, or with `is_prefix` that
 /// are longer and start with it. The whole word of a prefix is an alternative of its own.
 #[inline]
-pub(super) fn add_scalars(
+pub(crate) fn add_scalars(
     set: &mut SourceSet<'_>,
     alternative: &Alternative,
     word: &str,
@@ -81,7 +81,7 @@ pub(super) fn add_scalars(
 
 /// Memory that the alternatives of one query reuse.
 #[derive(Default)]
-pub(super) struct SourceBuilder<'a> {
+pub(crate) struct SourceBuilder<'a> {
     lists: Vec<PostingList<'a>>,
     keys: Vec<u32>,
     /// By field, for the alternative of `keys`.

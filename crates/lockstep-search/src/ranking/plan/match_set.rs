@@ -6,17 +6,17 @@
 
 use std::rc::Rc;
 
-use itertools::{Either, Itertools};
 use lockstep_index::filter::SplitFilter;
 use lockstep_types::{WorkContext, WorkError};
 
-use super::MatchingStrategy;
 use super::expansion::expand_alternatives;
-use super::filter::DocumentFilter;
-use super::match_scan::{Condition, MatchScan};
+use super::match_rule::MatchRule;
 use super::sources::{Source, SourceSet};
-use super::union::{Scratch, Union};
-use crate::query::{MAX_TERM_COUNT, MatchKind, Query, QueryText, TermMask, iterate_terms};
+use crate::query::{MatchKind, Query, QueryText, TermMask, iterate_terms};
+use crate::ranking::MatchingStrategy;
+use crate::ranking::scan::filter::DocumentFilter;
+use crate::ranking::scan::match_scan::{Condition, MatchScan};
+use crate::ranking::scan::union::{Scratch, Union};
 
 /// Words may be missing until this many documents match, and a word with fewer may be misspelled.
 const MIN_MATCH_COUNT: usize = 20;
@@ -25,58 +25,14 @@ const MAX_TERMS_PER_MATCHED_TERM: usize = 3;
 /// A longer query may lack numbers too, because it is likely to describe more than the part.
 const MAX_WORDS_BESIDE_REQUIRED_NUMBERS: u32 = 3;
 
-/// Which terms a document must have.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct MatchRule {
-    pub term_count: usize,
-    pub required_terms: TermMask,
-    /// Less than `term_count`.
-    pub max_missing_count: u32,
-}
-
-impl MatchRule {
-    pub fn get_all_terms(self) -> TermMask {
-        TermMask::MAX.unbounded_shr((MAX_TERM_COUNT - self.term_count) as u32)
-    }
-
-    pub fn build_condition<'s>(self, set: &'s SourceSet<'_>) -> Condition<'s> {
-        let (required, optional) =
-            (0..self.term_count).partition_map(|term| match self.required_terms >> term & 1 {
-                0 => Either::Right(set.collect_term(term)),
-                _ => Either::Left(set.collect_term(term)),
-            });
-        Condition {
-            required,
-            optional,
-            slack: self.max_missing_count as usize,
-            negated: set.collect_negated(),
-        }
-    }
-
-    /// An upper bound on the number of documents that a scan of all matches tests.
-    pub fn count_rarest_terms(self, set: &SourceSet<'_>) -> u64 {
-        let mut counts = [0; MAX_TERM_COUNT];
-        for source in set.sources.iter().filter(|source| source.is_matched) {
-            iterate_terms(source.coverage.terms)
-                .for_each(|term| counts[term] += u64::from(source.document_count));
-        }
-        let required_count = iterate_terms(self.required_terms).map(|term| counts[term]).min();
-        counts[..self.term_count].sort_unstable();
-        counts[..=self.max_missing_count as usize]
-            .iter()
-            .sum::<u64>()
-            .min(required_count.unwrap_or(u64::MAX))
-    }
-}
-
 /// The matches of a segment, as far as it has been scanned.
 #[derive(Clone, Default)]
-pub(super) struct KnownMatches {
+pub(crate) struct KnownMatches {
     pub ordinals: Vec<u32>,
     pub scanned_end: u32,
 }
 
-pub(super) struct MatchSet<'a> {
+pub(crate) struct MatchSet<'a> {
     pub query: Rc<Query>,
     pub rule: MatchRule,
     /// The terms that some document has in a category attribute.
@@ -164,7 +120,7 @@ impl Counter<'_> {
 }
 
 /// Whether a match in `source` shows that the document's category names the term.
-pub(super) fn is_category_match(source: &Source<'_>) -> bool {
+pub(crate) fn is_category_match(source: &Source<'_>) -> bool {
     source.zone.is_some_and(|zone| zone.is_category)
         && matches!(source.kind, MatchKind::Verbatim | MatchKind::Equivalent)
 }

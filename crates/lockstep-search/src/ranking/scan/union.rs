@@ -1,5 +1,6 @@
 //! Sets of documents in one segment, which can be read in order and probed in batches.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::ops::Range;
 
@@ -23,7 +24,7 @@ const ROARING_TEST_COST: u64 = 24;
 
 /// Memory that reading and probing reuses.
 #[derive(Default)]
-pub(super) struct Scratch {
+pub(crate) struct Scratch {
     pub marks: Vec<u32>,
     pub budgets: Vec<u64>,
     pub scan_buffers: ScanBuffers,
@@ -32,9 +33,16 @@ pub(super) struct Scratch {
     words: Vec<u64>,
 }
 
+thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
+
+/// Calls `run` with the memory of this thread. `run` must not call this function.
+pub(crate) fn with_scratch<T>(run: impl FnOnce(&mut Scratch) -> T) -> T {
+    SCRATCH.with_borrow_mut(run)
+}
+
 /// What a scan holds while it reads one batch.
 #[derive(Default)]
-pub(super) struct ScanBuffers {
+pub(crate) struct ScanBuffers {
     pub matches: Vec<u32>,
     pub candidates: Vec<u32>,
     pub words: Vec<u64>,
@@ -42,7 +50,7 @@ pub(super) struct ScanBuffers {
 
 /// Ascending ordinals.
 #[derive(Clone, Copy)]
-pub(super) enum Run<'s> {
+pub(crate) enum Run<'s> {
     List(&'s PostingList<'s>),
     Array(&'s [u32]),
     Scalars(&'s ScalarMatch<'s>),
@@ -154,7 +162,7 @@ impl Scratch {
 
 /// The documents of some runs. Its costs are in nanoseconds, as journal/intersections.md measures them.
 #[derive(Clone, Default)]
-pub(super) struct Union<'s> {
+pub(crate) struct Union<'s> {
     /// From the longest. None is empty.
     runs: Vec<Run<'s>>,
     /// An upper bound.
@@ -297,7 +305,7 @@ impl<'s> Union<'s> {
 }
 
 /// Sorts `ordinals`, of which those before `start` and the others each ascend.
-pub(super) fn merge_halves(ordinals: &mut Vec<u32>, start: usize, scratch: &mut Scratch) {
+pub(crate) fn merge_halves(ordinals: &mut Vec<u32>, start: usize, scratch: &mut Scratch) {
     let (left, right) = ordinals.split_at(start);
     if !left.is_empty() && !right.is_empty() {
         let (long, short) = if left.len() > right.len() { (left, right) } else { (right, left) };

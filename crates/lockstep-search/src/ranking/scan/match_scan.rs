@@ -26,7 +26,7 @@ const DRIVER_DOCUMENT_COST: f32 = 2.2;
 
 /// Which unions a document must be in.
 #[derive(Clone, Default)]
-pub(super) struct Condition<'s> {
+pub(crate) struct Condition<'s> {
     pub required: Vec<Union<'s>>,
     pub optional: Vec<Union<'s>>,
     /// The number of `optional` unions that a document may lack.
@@ -81,7 +81,7 @@ struct Pass {
     slack: u64,
 }
 
-pub(super) struct MatchScan<'s> {
+pub(crate) struct MatchScan<'s> {
     /// The required ones, and then the optional ones.
     unions: Vec<Union<'s>>,
     required_count: usize,

@@ -10,8 +10,8 @@ use super::rules::{
     Cost, MISSING_POINTS, NO_TITLE, OUTSIDE_CATEGORY_POINTS, OUTSIDE_TITLE_POINTS, Rule, RuleSet,
     TextRule,
 };
-use super::{RankedHit, is_displayed};
 use crate::query::{Query, TermMask, iterate_terms};
+use crate::ranking::{RankedHit, is_displayed};
 
 /// What a hit with any penalty loses for a query of one word. Longer queries say more about the
 /// part, so the loss falls with the square of their length.
@@ -50,7 +50,7 @@ impl Rank {
     }
 }
 
-pub(super) struct ScoreModel<'a> {
+pub(crate) struct ScoreModel<'a> {
     pub settings: &'a Settings,
     pub query: Rc<Query>,
     pub category_terms: TermMask,

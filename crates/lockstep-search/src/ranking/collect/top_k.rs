@@ -10,20 +10,22 @@
 use lockstep_types::{WorkContext, WorkError};
 
 use super::collector::{Collector, SortedSegment};
-use super::criteria::{Criteria, Titles};
-use super::filter::DocumentFilter;
-use super::match_set::{KnownMatches, MatchRule};
-use super::rules::NO_MATCH;
 use super::scoring::{Scorer, WindowBounds};
-use super::step::{SegmentSearch, Step};
-use super::union::Scratch;
+use super::segment_search::SegmentSearch;
+use super::step::Step;
 use crate::query::iterate_terms;
+use crate::ranking::plan::match_rule::MatchRule;
+use crate::ranking::plan::match_set::KnownMatches;
+use crate::ranking::scan::filter::DocumentFilter;
+use crate::ranking::scan::union::Scratch;
+use crate::ranking::score::criteria::{Criteria, Titles};
+use crate::ranking::score::rules::NO_MATCH;
 
 /// Fewer matches of a segment are scored without splitting its search.
 const MIN_SPLIT_MATCH_COUNT: usize = 48;
 
 /// The matches of one segment that pass the filter.
-pub(super) struct SegmentMatches<'a, 's> {
+pub(crate) struct SegmentMatches<'a, 's> {
     pub segment: SortedSegment<'a>,
     pub criteria: Criteria<'s>,
     pub filter: DocumentFilter<'s>,
@@ -39,7 +41,7 @@ enum Task<'a, 's> {
 }
 
 /// `density` is the share of the documents that match and pass the filter, if it is known.
-pub(super) fn collect_hits<'a>(
+pub(crate) fn collect_hits<'a>(
     segments: &[SegmentMatches<'a, '_>],
     (rule, density): (MatchRule, Option<f32>),
     collector: &mut Collector<'a, '_>,

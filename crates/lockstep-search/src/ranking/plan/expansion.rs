@@ -10,7 +10,7 @@ use crate::query::{Alternative, MIN_SPLIT_PART_BYTES, Pattern, Scope};
 
 /// Adds the sources of `alternatives` to each of `sets`. All dictionary lookups run together, so that
 /// their cache misses overlap.
-pub(super) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
+pub(crate) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
     let mut keys = Vec::with_capacity(alternatives.len() + 4);
     for alternative in alternatives {
         match &alternative.pattern {

@@ -4,9 +4,9 @@
 use lockstep_index::filter::{Filter, SplitFilter};
 use lockstep_index::{ProximityPrecision, RankingRule, Settings};
 
-use super::SortCriterion;
-use super::sources::Zone;
 use crate::query::MatchKind;
+use crate::ranking::SortCriterion;
+use crate::ranking::plan::sources::Zone;
 use crate::request::ExcludedAttributes;
 
 /// What decides which of the matches are hits.
@@ -26,26 +26,26 @@ pub struct PageRequest<'a> {
 
 /// The penalties of all text rules, packed with the first rule in the highest bits and the title
 /// length in the lowest. Smaller ranks earlier.
-pub(super) type Cost = u64;
+pub(crate) type Cost = u64;
 
 /// The cost of a document that does not match.
-pub(super) const NO_MATCH: Cost = Cost::MAX;
+pub(crate) const NO_MATCH: Cost = Cost::MAX;
 
 /// The title length of a document that has no best match in its title.
-pub(super) const NO_TITLE: u8 = 15;
+pub(crate) const NO_TITLE: u8 = 15;
 
-pub(super) fn remove_title_length(cost: Cost) -> Cost {
+pub(crate) fn remove_title_length(cost: Cost) -> Cost {
     cost & !Cost::from(NO_TITLE)
 }
 
 /// Points that a term loses under `words`. The second number applies to the last term, which usually
 /// names the kind of part.
-pub(super) const OUTSIDE_TITLE_POINTS: [u64; 2] = [2, 4];
-pub(super) const MISSING_POINTS: [u64; 2] = [5, 6];
-pub(super) const OUTSIDE_CATEGORY_POINTS: [u64; 2] = [1, 2];
+pub(crate) const OUTSIDE_TITLE_POINTS: [u64; 2] = [2, 4];
+pub(crate) const MISSING_POINTS: [u64; 2] = [5, 6];
+pub(crate) const OUTSIDE_CATEGORY_POINTS: [u64; 2] = [1, 2];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum TextRule {
+pub(crate) enum TextRule {
     /// The first part of `words`, or of `attributeRank` if a sort order precedes that.
     Points,
     MissingWords,
@@ -74,19 +74,19 @@ impl TextRule {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Rule {
+pub(crate) enum Rule {
     Text(TextRule),
     /// Index into [`RuleSet::sort_rules`].
     Sort(usize),
 }
 
-pub(super) struct SortRule {
+pub(crate) struct SortRule {
     pub criterion: SortCriterion,
     /// `cost >> shift` holds the text rules that precede this rule.
     pub shift: u32,
 }
 
-pub(super) struct RuleSet {
+pub(crate) struct RuleSet {
     pub rules: Vec<Rule>,
     pub sort_rules: Vec<SortRule>,
     /// Its element conditions select the values that sort rules compare.

@@ -6,10 +6,10 @@ use foldhash::HashSet;
 use lockstep_index::SegmentView;
 use lockstep_index::columns::{FieldView, SortBound, SortDirection, SortKey};
 
-use super::RankedHit;
-use super::rules::{Cost, NO_MATCH, RuleSet};
+use crate::ranking::RankedHit;
+use crate::ranking::score::rules::{Cost, NO_MATCH, RuleSet};
 
-pub(super) struct Collector<'a, 'r> {
+pub(crate) struct Collector<'a, 'r> {
     rules: &'r RuleSet,
     pub capacity: usize,
     hits: BinaryHeap<RankedHit<'a>>,
@@ -23,13 +23,13 @@ pub(super) struct Collector<'a, 'r> {
 }
 
 /// A document that costs at least `min_cost` is accepted only if it is within `bound`.
-pub(super) struct SortThreshold<'a> {
+pub(crate) struct SortThreshold<'a> {
     pub min_cost: Cost,
     pub bound: SortBound<'a>,
 }
 
 /// A segment with its columns for each sort rule.
-pub(super) struct SortedSegment<'a> {
+pub(crate) struct SortedSegment<'a> {
     index: usize,
     pub view: &'a SegmentView,
     pub sort_fields: Vec<FieldView<'a>>,

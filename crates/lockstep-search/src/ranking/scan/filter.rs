@@ -8,7 +8,7 @@ use lockstep_index::filter::{SegmentFilter, Selection, SplitFilter};
 use super::union::{Run, Scratch, Union};
 
 #[derive(Clone, Copy)]
-pub(super) struct DocumentFilter<'f> {
+pub(crate) struct DocumentFilter<'f> {
     /// The documents that the filter's selective part accepts, if it has one.
     pub selected: Option<Run<'f>>,
     /// The live set, if the other parts may accept deleted documents.

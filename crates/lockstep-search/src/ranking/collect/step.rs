@@ -4,93 +4,30 @@
 //! on, it intersects the level with every other level that a document needs to enter the page. If the
 //! segment has few matches, it scores them all instead.
 
-use std::borrow::Cow;
-
 use lockstep_types::{WorkContext, WorkError};
 
-use super::collector::{Collector, SortThreshold, SortedSegment};
-use super::criteria::{Criteria, Member, Titles};
-use super::filter::DocumentFilter;
-use super::match_scan::{Condition, MatchScan};
-use super::match_set::{KnownMatches, MatchRule};
-use super::rules::{Cost, NO_MATCH, remove_title_length};
+use super::collector::{Collector, SortThreshold};
 use super::scoring::{Scorer, WindowBounds};
-use super::union::{Run, Scratch, Union};
+use super::segment_search::{SCORING_COST, STEP_COST, SegmentSearch, Trial};
+use crate::ranking::scan::filter::DocumentFilter;
+use crate::ranking::scan::match_scan::{Condition, MatchScan};
+use crate::ranking::scan::union::{Run, Scratch, Union};
+use crate::ranking::score::criteria::{Member, Titles};
+use crate::ranking::score::rules::{Cost, NO_MATCH, remove_title_length};
 
 /// The documents within the sort bound drive the scan once they are this many times fewer than the
 /// remaining candidates.
 const SORT_DRIVER_COST: u64 = 12;
 const MIN_NARROWED_COUNT: u64 = 256;
-/// Titles are scanned from the shortest, which often ends early, so other levels count this much more.
-const UNORDERED_LEVEL_COST: u64 = 4;
 /// One step offers all leading levels with at most this many documents.
 const MAX_SHORT_LEVEL_LENGTH: u64 = 64;
-/// In nanoseconds: for planning a step, for each document of its level, and for scoring a match.
-const STEP_COST: f32 = 3000.0;
-const LEVEL_DOCUMENT_COST: f32 = 2.5;
-const SCORING_COST: f32 = 16.0;
-/// A step that can end early is expected to do so after this many matches for each hit.
-const MATCHES_PER_HIT: f32 = 4.0;
 /// A scan is planned again under a lower limit if its rest costs more nanoseconds than this.
 const MIN_REPLANNED_COST: f32 = 2000.0;
-/// After scoring this many documents, a step may turn to a level that has less than this share of them.
-const MIN_TRIAL_LENGTH: f32 = 128.0;
-const MAX_RARE_HIT_RATE: f32 = 1.0 / 16.0;
 /// Matches are collected for scoring until there are up to this many. The second number applies with a
 /// sort rule, whose bound rejects most of them at once.
 const MAX_JOINED_LENGTHS: [usize; 2] = [1024, 8192];
 /// The listed matches are scored in windows of this length, each from its shortest titles.
 const LISTED_WINDOW_LENGTH: usize = 2048;
-
-/// The search in one segment.
-pub(super) struct SegmentSearch<'a, 's> {
-    segment: &'s SortedSegment<'a>,
-    criteria: Cow<'s, Criteria<'s>>,
-    filter: DocumentFilter<'s>,
-    /// They pass the filter.
-    known: &'s KnownMatches,
-    /// Whether the search is only for the documents that lack some term.
-    is_partial: bool,
-    /// An upper bound on the number of documents that a scan of all matches tests.
-    driver_count: f32,
-    /// The expected number of matches that pass the filter.
-    match_count: f32,
-    /// No unseen document costs less. It is [`NO_MATCH`] once the search is finished.
-    pub lower_bound: Cost,
-    /// In nanoseconds, what the steps so far have cost.
-    spent_cost: f32,
-}
-
-impl<'a, 's> SegmentSearch<'a, 's> {
-    /// `density` is the share of the documents that match and pass the filter, if it is known.
-    pub fn new(
-        (segment, criteria, filter): (&'s SortedSegment<'a>, &'s Criteria<'s>, DocumentFilter<'s>),
-        (known, density): (&'s KnownMatches, Option<f32>),
-        mut rule: MatchRule,
-        missing_term: Option<usize>,
-    ) -> Self {
-        let mut criteria = Cow::Borrowed(criteria);
-        if let Some(term) = missing_term {
-            criteria.to_mut().remove_term(term);
-            rule.required_terms = rule.get_all_terms() & !(1 << term);
-        }
-        let driver_count = rule.count_rarest_terms(criteria.set).min(filter.document_count) as f32;
-        let unlisted_count = (filter.segment_length - known.scanned_end) as f32;
-        let match_count =
-            density.map(|density| known.ordinals.len() as f32 + density * unlisted_count);
-        Self {
-            segment,
-            lower_bound: criteria.compute_lower_bound(Titles::Unknown),
-            criteria,
-            filter,
-            known,
-            is_partial: missing_term.is_some(),
-            driver_count,
-            match_count: match_count.unwrap_or(driver_count).min(driver_count),
-            spent_cost: 0.0,
-        }
-    }
-}
 
 /// What one scan reads.
 struct Scope<'s> {
@@ -110,14 +47,14 @@ enum Outcome {
     Narrowed(Vec<u32>),
 }
 
-pub(super) struct Step<'t, 'a, 's, 'r> {
+pub(crate) struct Step<'t, 'a, 's, 'r> {
     search: &'t mut SegmentSearch<'a, 's>,
     collector: &'t mut Collector<'a, 'r>,
     work: &'t WorkContext,
     scorer: &'t mut Scorer,
     scratch: &'t mut Scratch,
-    /// The numbers of documents that the step has read and scored, while it may be abandoned.
-    trial_counts: Option<(f32, f32)>,
+    /// Present while the step may be abandoned.
+    trial: Option<Trial>,
 }
 
 impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
@@ -126,7 +63,7 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
         collector: &'t mut Collector<'a, 'r>,
         (work, scorer, scratch): (&'t WorkContext, &'t mut Scorer, &'t mut Scratch),
     ) -> Self {
-        Self { search, collector, work, scorer, scratch, trial_counts: None }
+        Self { search, collector, work, scorer, scratch, trial: None }
     }
 
     /// Offers some documents, and raises the lower bound of the search.
@@ -141,25 +78,29 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
     /// Returns the members whose documents it has offered, or `None` if the search is finished.
     fn offer_documents(&mut self) -> Result<Option<Vec<Member>>, WorkError> {
         let limit = self.get_cost_limit(0);
-        let Some((level_count, criterion)) =
-            self.choose_level(limit).filter(|_| self.search.lower_bound < limit)
+        let Some((level_count, criterion)) = self
+            .search
+            .choose_level(limit, self.collector)
+            .filter(|_| self.search.lower_bound < limit)
         else {
             return Ok(None);
         };
-        let (mut outcome, mut offered) = if self.should_score_all(level_count, criterion, limit) {
-            (self.scan_matches()?, None)
-        } else if level_count <= MAX_SHORT_LEVEL_LENGTH {
-            let mut members = self.search.criteria.list_short_levels(MAX_SHORT_LEVEL_LENGTH);
-            members.extend(self.search.criteria.get_first_members(criterion));
-            let criteria = &self.search.criteria;
-            let competitive = members.iter().filter(|it| self.is_competitive(it, limit));
-            let documents = criteria.unite_members(competitive);
-            (self.scan_documents(Some(documents), 0, None)?, Some(members))
-        } else {
-            self.trial_counts = Some((0.0, 0.0));
-            self.scan_first_level(criterion, !self.collector.has_sort_rule())?
-        };
-        self.trial_counts = None;
+        let (mut outcome, mut offered) =
+            if self.search.should_score_all(level_count, criterion, limit, self.collector.capacity)
+            {
+                (self.scan_matches()?, None)
+            } else if level_count <= MAX_SHORT_LEVEL_LENGTH {
+                let mut members = self.search.criteria.list_short_levels(MAX_SHORT_LEVEL_LENGTH);
+                members.extend(self.search.criteria.get_first_members(criterion));
+                let criteria = &self.search.criteria;
+                let competitive = members.iter().filter(|it| self.search.is_competitive(it, limit));
+                let documents = criteria.unite_members(competitive);
+                (self.scan_documents(Some(documents), 0, None)?, Some(members))
+            } else {
+                self.trial = Some(Trial::default());
+                self.scan_first_level(criterion, !self.collector.has_sort_rule())?
+            };
+        self.trial = None;
         if let Outcome::Abandoned(criterion) = outcome {
             (outcome, offered) = self.scan_first_level(criterion, false)?;
         }
@@ -171,56 +112,6 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
 
     fn get_cost_limit(&self, first_ordinal: u32) -> Cost {
         self.collector.get_cost_limit(self.search.segment, first_ordinal)
-    }
-
-    fn is_competitive(&self, member: &Member, limit: Cost) -> bool {
-        remove_title_length(self.search.lower_bound) + Cost::from(member.title_length) < limit
-    }
-
-    /// Whether the segment is finished after the first level of `criterion`.
-    fn is_final(&self, criterion: usize, limit: Cost) -> bool {
-        let increment = self.search.criteria.get_next_increment(criterion);
-        remove_title_length(self.search.lower_bound).saturating_add(increment) >= limit
-    }
-
-    /// Returns the size and the criterion of the level to scan next. A level after which the search
-    /// ends is preferred to one that only raises the bound.
-    fn choose_level(&self, limit: Cost) -> Option<(u64, usize)> {
-        let criteria = &self.search.criteria;
-        let levels = (0..criteria.count_criteria())
-            .filter_map(|index| Some((index, criteria.get_first_level(index)?)));
-        let has_titles = levels.clone().any(|(_, level)| level.is_in_titles());
-        let estimate_cost = |(index, _)| {
-            let (mut count, mut cost) = (0, 0);
-            let members = criteria.get_first_members(index).iter();
-            for member in members.filter(|member| self.is_competitive(member, limit)) {
-                let factor =
-                    if has_titles && member.title_length == 0 { UNORDERED_LEVEL_COST } else { 1 };
-                count += u64::from(member.document_count);
-                cost += u64::from(member.document_count) * factor;
-            }
-            // A rule after a sort rule cannot exclude any document.
-            let is_after_sort = self.collector.follows_sort_rule(criteria.get_absence_cost(index));
-            (is_after_sort, cost * if self.is_final(index, limit) { 2 } else { 3 }, count, index)
-        };
-        levels.map(estimate_cost).min().map(|(.., count, index)| (count, index))
-    }
-
-    /// Whether scoring all matches costs less than the next step and the earlier ones.
-    fn should_score_all(&self, level_count: u64, criterion: usize, limit: Cost) -> bool {
-        let SegmentSearch {
-            filter, known, driver_count, match_count, spent_cost, is_partial, ..
-        } = *self.search;
-        let unlisted_share = match 1.0 - known.scanned_end as f32 / filter.segment_length as f32 {
-            share if is_partial => share.ceil(),
-            share => share,
-        };
-        let mut level_cost = level_count as f32 * LEVEL_DOCUMENT_COST;
-        if limit == NO_MATCH || self.is_final(criterion, limit) {
-            level_cost *= (self.collector.capacity as f32 * MATCHES_PER_HIT / match_count).min(1.0);
-        }
-        driver_count * unlisted_share * LEVEL_DOCUMENT_COST + match_count * SCORING_COST
-            <= spent_cost + 2.0 * STEP_COST + level_cost
     }
 
     /// Scans the first level of `criterion`, and returns its members. Unless the shortest titles are
@@ -371,7 +262,7 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
             joined_length = joined_length.saturating_mul(3).min(max_joined_length);
             self.search.spent_cost +=
                 unspent_cost - scan.estimate_cost() + window.len() as f32 * SCORING_COST;
-            if let Some((read_count, scored_count)) = &mut self.trial_counts {
+            if let Some(Trial { read_count, scored_count }) = &mut self.trial {
                 *read_count +=
                     scan.driver_count as f32 * (previous_share - scan.get_unread_share());
                 *scored_count += window.len() as f32;
@@ -392,9 +283,14 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
                 return Ok(Outcome::Narrowed(documents));
             } else if scope.bounds.lower_bound >= limit {
                 return Ok(Outcome::Scanned);
-            } else if let Some(criterion) =
-                self.find_rare_level(scope.bounds.criterion, remaining_count)
-            {
+            } else if let Some(criterion) = self.trial.and_then(|trial| {
+                self.search.find_rare_level(
+                    scope.bounds.criterion,
+                    trial,
+                    remaining_count,
+                    self.collector.capacity,
+                )
+            }) {
                 return Ok(Outcome::Abandoned(criterion));
             } else if remove_title_length(limit) != remove_title_length(planned_limit)
                 && scan.estimate_cost() > MIN_REPLANNED_COST
@@ -402,29 +298,6 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
                 (scan, planned_limit) = (self.create_scan(&scope, limit, scan.next_ordinal), limit);
             }
         }
-    }
-
-    /// A criterion other than `driver` whose first level is so rare that intersecting it with the matches
-    /// costs less than filling the page from the `remaining_count` documents of the step.
-    fn find_rare_level(&self, driver: Option<usize>, remaining_count: u64) -> Option<usize> {
-        let (read_count, scored_count) = self.trial_counts.filter(|it| it.1 >= MIN_TRIAL_LENGTH)?;
-        let criteria = &self.search.criteria;
-        let reads_per_match = (read_count / scored_count).max(1.0);
-        let is_rare = |&index: &usize| {
-            let members = criteria.get_first_members(index);
-            let level_count: u64 =
-                members.iter().map(|member| u64::from(member.document_count)).sum();
-            let match_count = (self.collector.capacity as f32 / criteria.get_hit_rate(index))
-                .min(remaining_count as f32 / reads_per_match);
-            driver != Some(index)
-                && criteria.get_hit_rate(index) < MAX_RARE_HIT_RATE
-                && (level_count as f32).min(self.search.driver_count) * LEVEL_DOCUMENT_COST
-                    + STEP_COST
-                    < match_count * (SCORING_COST + reads_per_match * LEVEL_DOCUMENT_COST)
-        };
-        (0..criteria.count_criteria())
-            .filter(is_rare)
-            .max_by_key(|&it| criteria.get_next_increment(it))
     }
 
     /// The documents that can still win by their sort key, if they are few against `remaining_count`.

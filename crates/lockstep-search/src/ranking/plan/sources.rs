@@ -11,8 +11,8 @@ use lockstep_index::analysis::AttributeRole;
 use lockstep_index::scalars::ScalarMatch;
 use lockstep_index::text::ANY_TITLE;
 
-use super::union::{Run, Scratch, Union};
 use crate::query::{Coverage, MatchKind};
+use crate::ranking::scan::union::{Run, Scratch, Union};
 
 /// If a term has at least this many sources of at most this many documents, they become one array.
 const MIN_MERGED_SOURCE_COUNT: usize = 3;
@@ -20,14 +20,14 @@ const MAX_MERGED_SOURCE_LENGTH: u32 = 256;
 
 /// The part of an attribute's role that decides the cost of a match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Zone {
+pub(crate) struct Zone {
     pub rank: u8,
     pub title_length: u8,
     pub is_category: bool,
 }
 
 #[derive(Clone)]
-pub(super) enum Postings<'a> {
+pub(crate) enum Postings<'a> {
     List(PostingList<'a>),
     /// A range of [`SourceSet::ordinals`].
     Decoded(Range<usize>),
@@ -37,7 +37,7 @@ pub(super) enum Postings<'a> {
 
 /// Documents that match one alternative. They include deleted ones.
 #[derive(Clone)]
-pub(super) struct Source<'a> {
+pub(crate) struct Source<'a> {
     pub postings: Postings<'a>,
     pub document_count: u32,
     pub coverage: Coverage,
@@ -48,9 +48,9 @@ pub(super) struct Source<'a> {
     pub is_matched: bool,
 }
 
-pub(super) type RoleFinder<'a> = Rc<dyn Fn(&str) -> AttributeRole + 'a>;
+pub(crate) type RoleFinder<'a> = Rc<dyn Fn(&str) -> AttributeRole + 'a>;
 
-pub(super) struct SourceSet<'a> {
+pub(crate) struct SourceSet<'a> {
     pub view: &'a SegmentView,
     /// By field. `is_searched` also reflects the request.
     pub roles: Arc<[AttributeRole]>,

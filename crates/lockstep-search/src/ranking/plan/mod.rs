@@ -1,0 +1,9 @@
+//! Looks up a query's alternatives in every segment, and decides and lists which documents match.
+
+pub(super) mod broad_matches;
+mod expansion;
+pub(super) mod match_list;
+pub(super) mod match_rule;
+pub(super) mod match_set;
+mod source_builder;
+pub(super) mod sources;
