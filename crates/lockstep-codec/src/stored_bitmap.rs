@@ -17,8 +17,10 @@ const COOKIE_WITH_RUNS: u16 = 12347;
 /// A bitmap with runs and fewer containers has no offsets.
 const MIN_COUNT_WITH_OFFSETS: usize = 4;
 
-/// A binary search in an array costs about as much as decoding and comparing this many members.
-const SEARCH_COST: usize = 32;
+/// Searching an array for an ordinal costs about as much as decoding and comparing this many members.
+const SEARCH_COST: usize = 5;
+/// An array is searched in blocks of this many members, which is one cache line.
+const BLOCK_LENGTH: usize = 32;
 
 /// The members that share their upper 16 bits.
 #[derive(Clone, Copy)]
@@ -108,11 +110,21 @@ impl<'a> StoredBitmap<'a> {
             match container {
                 _ if ordinals.is_empty() => {}
                 Container::Bitset(words) => mark_set_bits((words, first), ordinals, marks, mark),
-                Container::Array(members) if ordinals.len() * SEARCH_COST < members.len() => {
+                Container::Array(mut members) if ordinals.len() * SEARCH_COST < members.len() => {
                     for (element, &ordinal) in marks.iter_mut().zip(ordinals) {
-                        let found = members
-                            .binary_search_by_key(&(ordinal as u16), |&it| u16::from_le_bytes(it));
-                        *element = found.map_or(*element, |_| mark);
+                        let is_before =
+                            |member: &[u8; 2]| u16::from_le_bytes(*member) < ordinal as u16;
+                        while members.get(BLOCK_LENGTH - 1).is_some_and(is_before) {
+                            members = &members[BLOCK_LENGTH..];
+                        }
+                        let compare = |found, member: &[u8; 2]| {
+                            found | (u16::from_le_bytes(*member) == ordinal as u16)
+                        };
+                        let is_member = match members.first_chunk::<BLOCK_LENGTH>() {
+                            Some(block) => block.iter().fold(false, compare),
+                            None => members.iter().fold(false, compare),
+                        };
+                        *element = std::hint::select_unpredictable(is_member, mark, *element);
                     }
                 }
                 _ => {

@@ -13,7 +13,7 @@ use crate::ranking::scan::filter::DocumentFilter;
 use crate::ranking::scan::match_scan::{Condition, MatchScan};
 use crate::ranking::scan::union::{Run, Scratch, Union};
 use crate::ranking::score::criteria::{Member, Titles};
-use crate::ranking::score::rules::{Cost, NO_MATCH, remove_title_length};
+use crate::ranking::score::rules::{Cost, NO_MATCH, NO_TITLE, remove_title_length};
 
 /// The documents within the sort bound drive the scan once they are this many times fewer than the
 /// remaining candidates.
@@ -37,10 +37,14 @@ struct Scope<'s> {
     first_ordinal: u32,
     /// The documents that the step would read after these. `None` prevents [`Outcome::Narrowed`].
     later_count: Option<u64>,
+    /// Allows [`Outcome::Tied`].
+    ends_at_tie: bool,
 }
 
 enum Outcome {
     Scanned,
+    /// Only a shorter title can still win, so the rest is better read by title length.
+    Tied,
     /// Few documents are in the first level of this criterion, so offering those is faster.
     Abandoned(usize),
     /// Only these documents can still win by their sort key.
@@ -124,17 +128,22 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
         let SegmentSearch { ref criteria, lower_bound, .. } = *self.search;
         let members = criteria.get_first_members(criterion).to_vec();
         let cover = (!may_end_early).then(|| criteria.cover_members(members.iter()));
+        let bounds =
+            WindowBounds { titles: Titles::Unknown, criterion: Some(criterion), lower_bound };
         let outcome = match cover.filter(|cover| cover.get_runs().iter().any(|run| run.is_bitmap()))
         {
-            None => self.scan_level(criterion, &members)?,
-            documents => {
-                let bounds = WindowBounds {
-                    titles: Titles::Unknown,
-                    criterion: Some(criterion),
-                    lower_bound,
-                };
-                self.run_scan(Scope { documents, bounds, first_ordinal: 0, later_count: Some(0) })?
-            }
+            None => Outcome::Tied,
+            documents => self.run_scan(Scope {
+                documents,
+                bounds,
+                first_ordinal: 0,
+                later_count: Some(0),
+                ends_at_tie: true,
+            })?,
+        };
+        let outcome = match outcome {
+            Outcome::Tied => self.scan_level(criterion, &members)?,
+            outcome => outcome,
         };
         Ok((outcome, Some(members)))
     }
@@ -163,6 +172,7 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
                 bounds: WindowBounds { titles, criterion: Some(criterion), lower_bound },
                 first_ordinal: 0,
                 later_count: Some(later_groups.map(|group| group.1).sum()),
+                ends_at_tie: false,
             };
             match self.run_scan(scope)? {
                 Outcome::Scanned => {}
@@ -210,6 +220,7 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
             bounds: WindowBounds { titles, criterion: None, lower_bound },
             first_ordinal,
             later_count,
+            ends_at_tie: false,
         })
     }
 
@@ -283,6 +294,11 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
                 return Ok(Outcome::Narrowed(documents));
             } else if scope.bounds.lower_bound >= limit {
                 return Ok(Outcome::Scanned);
+            } else if scope.ends_at_tie
+                && !is_sorted
+                && limit - scope.bounds.lower_bound <= NO_TITLE.into()
+            {
+                return Ok(Outcome::Tied);
             } else if let Some(criterion) = self.trial.and_then(|trial| {
                 self.search.find_rare_level(
                     scope.bounds.criterion,
