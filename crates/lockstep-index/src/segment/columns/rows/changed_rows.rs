@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use lockstep_codec::encoding::prefetch_line;
 
@@ -17,10 +18,15 @@ const PREFETCH_DISTANCE: usize = 96;
 
 pub(super) type StoredRows = [[u8; 8]];
 
-/// Empty, or with an element for each page. A page has its headers and then its changed rows. The
-/// lower half of a header has a bit for each changed row, and the upper half the index of the first.
 #[derive(Clone, Default)]
-pub(super) struct ChangedRows(Vec<Arc<[u64]>>);
+pub(super) struct ChangedRows {
+    /// Empty, or an element for each page. A page has its headers and then its changed rows. The lower
+    /// half of a header has a bit for each changed row, and the upper half the index of the first.
+    pages: Vec<Arc<[u64]>>,
+    /// A bit for each row that any version has changed, so that other rows read no page. Versions
+    /// share it. A version's own bits are set before it is published.
+    flags: Arc<[AtomicU64]>,
+}
 
 /// Returns the index in `page` of row `row`, or where it would be inserted, and whether it is there.
 #[inline]
@@ -33,10 +39,11 @@ fn find_row(page: &[u64], row: usize) -> (usize, bool) {
 impl ChangedRows {
     /// Replaces rows of one page, which are not none. Each has its ordinal, and those ascend.
     pub fn write_rows(&mut self, stored: &StoredRows, rows: &[(u32, u64)]) {
-        if self.0.is_empty() {
-            self.0 = vec![Arc::from([0; HEADER_COUNT]); stored.len() / PAGE_LENGTH];
+        if self.pages.is_empty() {
+            self.pages = vec![Arc::from([0; HEADER_COUNT]); stored.len() / PAGE_LENGTH];
+            self.flags = (0..stored.len() / 64).map(|_| AtomicU64::new(0)).collect();
         }
-        let page = &mut self.0[rows[0].0 as usize / PAGE_LENGTH];
+        let page = &mut self.pages[rows[0].0 as usize / PAGE_LENGTH];
         let (mut output, mut start) = (Vec::with_capacity(page.len() + rows.len()), 0);
         for &(ordinal, row) in rows {
             let position = ordinal as usize % PAGE_LENGTH;
@@ -44,6 +51,7 @@ impl ChangedRows {
             output.extend_from_slice(&page[start..index]);
             output.push(row);
             output[position / GROUP_LENGTH] |= 1 << (position % GROUP_LENGTH);
+            self.flags[ordinal as usize / 64].fetch_or(1 << (ordinal % 64), Relaxed);
             start = index + usize::from(is_replaced);
         }
         output.extend_from_slice(&page[start..]);
@@ -66,32 +74,35 @@ impl ChangedRows {
     ) {
         output.resize(positions.len(), 0);
         let read_stored = |ordinal: usize| u64::from_le_bytes(stored[ordinal]);
-        let pages = &self.0[..];
+        let (pages, flags) = (&self.pages[..], &self.flags[..]);
         if pages.is_empty() {
             let read_row = |index: usize, ordinal| output[index] = read_stored(ordinal);
             return visit_prefetched(ordinals, positions, |it| prefetch_line(stored, it), read_row);
         }
-        let get_group = |ordinal: usize| ordinal % PAGE_LENGTH / GROUP_LENGTH;
         let prefetch_row = |ordinal: usize| {
             prefetch_line(stored, ordinal);
-            prefetch_line(&pages[ordinal / PAGE_LENGTH], get_group(ordinal));
+            prefetch_line(flags, ordinal / 64);
         };
         let (mut changed, mut changed_count) = (vec![0; positions.len()], 0);
         let rows = &mut output[..];
         visit_prefetched(ordinals, positions.clone(), prefetch_row, |index, ordinal| {
             (rows[index], changed[changed_count]) = (read_stored(ordinal), index as u32);
-            let header = pages[ordinal / PAGE_LENGTH][get_group(ordinal)];
-            changed_count += (header >> (ordinal % GROUP_LENGTH)) as usize & 1;
+            changed_count += (flags[ordinal / 64].load(Relaxed) >> (ordinal % 64)) as usize & 1;
         });
         let (ordinals, changed) = (&ordinals[positions], &changed[..changed_count]);
-        let changed_rows = Vec::from_iter(changed.iter().map(|&index| {
-            let ordinal = ordinals[index as usize] as usize;
+        let changed_ordinals = changed.iter().map(|&index| ordinals[index as usize] as usize);
+        for ordinal in changed_ordinals.clone() {
+            prefetch_line(&pages[ordinal / PAGE_LENGTH], ordinal % PAGE_LENGTH / GROUP_LENGTH);
+        }
+        let changed_rows = Vec::from_iter(changed_ordinals.map(|ordinal| {
             let page = &pages[ordinal / PAGE_LENGTH];
-            let index = find_row(page, ordinal % PAGE_LENGTH).0;
+            let (index, is_changed) = find_row(page, ordinal % PAGE_LENGTH);
             prefetch_line(page, index);
-            &page[index]
+            is_changed.then(|| &page[index])
         }));
-        changed.iter().zip(changed_rows).for_each(|(&index, row)| rows[index as usize] = *row);
+        for (&index, row) in changed.iter().zip(changed_rows) {
+            row.inspect(|&&row| rows[index as usize] = row);
+        }
     }
 }
 
