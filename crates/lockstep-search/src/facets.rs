@@ -12,6 +12,7 @@ use lockstep_index::filter::Filter;
 use lockstep_index::{FacetOrder, IndexView};
 use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
 
+use crate::group_sets::GroupSets;
 use crate::json::{write_key, write_member, write_separator, write_value};
 
 /// The charge for each value that a facet holds at once, which bounds its memory.
@@ -159,7 +160,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         }
         // For each value, its groups. Ids from the top down stand for documents without a value.
         let (mut interner, mut members) =
-            (ValueInterner::new(self.work, true), Vec::<croaring::Bitmap>::new());
+            (ValueInterner::new(self.work, true), GroupSets::default());
         let mut first_lone_group = NO_GROUP;
         for (segment, (ordinals, groups)) in
             self.index.segments().iter().zip(self.groups.get().into_iter().flatten())
@@ -167,13 +168,11 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
             first_lone_group -= ordinals.len() as u32;
             let field = Filter::open_field(self.filter, segment, path);
             interner.visit_ids(&field, (ordinals, usize::MAX), |position, id| {
-                members.resize_with(members.len().max(id as usize + 1), Default::default);
-                members[id as usize].add(groups[position].min(first_lone_group + position as u32));
+                members.add_group(id, groups[position].min(first_lone_group + position as u32));
             })?;
         }
-        let counts = interner.into_spellings().into_iter().zip(members);
-        let counts =
-            counts.map(|(value, groups)| ValueCount { value, count: groups.cardinality() });
+        let counts = interner.into_spellings().into_iter().zip(members.count_groups());
+        let counts = counts.map(|(value, count)| ValueCount { value, count });
         Ok(counts.sorted_unstable_by_key(|entry| entry.value).collect())
     }
 }

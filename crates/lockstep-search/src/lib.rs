@@ -10,6 +10,7 @@ mod facet_paths;
 mod facet_search;
 mod facets;
 mod federation;
+mod group_sets;
 mod hits;
 mod json;
 mod paging;

@@ -21,6 +21,8 @@ use crate::SegmentView;
 const MIN_GATHER_RATIO: u64 = 16;
 /// Testing a posting against a bitmap costs as much as reading this many codes of candidates.
 const PROBES_PER_MEMBERSHIP_TEST: usize = 3;
+/// Postings are tested against a bitset if more than one in this many documents are candidates.
+const MAX_BITSET_RATIO: usize = 1024;
 /// A dictionary is large if it has this many values for each one that is needed.
 const LARGE_DICTIONARY_RATIO: usize = 8;
 
@@ -353,14 +355,16 @@ impl<'a> MatchSet<'a> {
             return None;
         }
         let documents = self.get_candidates();
+        let bitset =
+            (count * MAX_BITSET_RATIO > document_count).then(|| documents.to_bitset()).flatten();
         let has_deletes =
             self.is_anchor && self.segment.live_count() < self.segment.document_count();
         let live = has_deletes.then(|| self.segment.get_live_bitset().as_slice());
         let is_candidate = |ordinal| {
-            documents.contains(ordinal)
-                && live.is_none_or(|live| {
-                    (ordinal as usize) < live.len() * 64 && contains_bit(live, ordinal)
-                })
+            bitset.as_ref().map_or_else(
+                || documents.contains(ordinal),
+                |it| contains_bit(it.as_slice(), ordinal),
+            ) && live.is_none_or(|live| contains_bit(live, ordinal))
         };
         let last =
             field.count_first_values((SortDirection::Descending, 1), is_candidate, &mut budget)?;

@@ -6,7 +6,9 @@ use lockstep_codec::bitsets::contains_bit;
 use lockstep_codec::stored_bitmap::{CONTAINER_WORD_COUNT, StoredBitmap, iterate_containers};
 
 use super::column::Postings;
-use super::{BATCH_SIZE, CacheKey, CodeSet, Column};
+use super::{CacheKey, CodeSet, Column};
+
+const LIST_BATCH_LENGTH: usize = 64;
 
 impl<'a> Column<'a> {
     /// Identifies the documents of `code` in the column's section.
@@ -36,12 +38,15 @@ impl<'a> Column<'a> {
     /// Calls `visit` with batches of the entries of the postings of `codes`, in no particular order.
     #[inline]
     pub(super) fn visit_postings(&self, codes: Range<u32>, mut visit: impl FnMut(&[u32])) {
-        let (Postings { lists, bitmaps }, mut batch) = (self.find_postings(codes), Vec::new());
-        for start in lists.clone().step_by(BATCH_SIZE) {
-            batch.clear();
-            batch.extend(self.iterate_lists(start..lists.end.min(start + BATCH_SIZE)));
-            visit(&batch);
+        let (Postings { lists, bitmaps }, mut batch) =
+            (self.find_postings(codes), [0; LIST_BATCH_LENGTH]);
+        for start in lists.clone().step_by(LIST_BATCH_LENGTH) {
+            let positions = start..lists.end.min(start + LIST_BATCH_LENGTH);
+            let batch = &mut batch[..positions.len()];
+            batch.iter_mut().zip(self.iterate_lists(positions)).for_each(|(slot, it)| *slot = it);
+            visit(batch);
         }
+        let mut batch = Vec::new();
         for (first, container) in
             bitmaps.flat_map(|it| iterate_containers(self.get_bitmap_bytes(it)))
         {

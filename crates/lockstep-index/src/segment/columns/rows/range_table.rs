@@ -215,11 +215,12 @@ pub(in crate::segment::columns) fn count_interval<'a>(
     };
     let mut histograms: Vec<_> = facets.iter().map(create_histogram).collect::<Option<_>>()?;
     let visit_ends = |visit: BatchVisitor| {
+        let mut current = Vec::new();
         for (run, column, codes) in ends {
             column.visit_postings(codes, |batch| {
-                visit(&Vec::from_iter(
-                    batch.iter().copied().filter(|&it| field.find_run(it) == run),
-                ))
+                current.clear();
+                current.extend(batch.iter().filter(|&&ordinal| field.find_run(ordinal) == run));
+                visit(&current);
             });
         }
     };
