@@ -209,6 +209,8 @@ impl Driver {
         duration: Duration,
         is_warmup: bool,
     ) -> Result<Report> {
+        let first_bulk =
+            if is_warmup { None } else { updates::encode_first_bulk_update(self).await? };
         let report = Report {
             start_unix_seconds: std::time::UNIX_EPOCH.elapsed()?.as_secs(),
             ..Report::default()
@@ -247,7 +249,8 @@ impl Driver {
                 })
             })
             .collect();
-        let update_result = if is_warmup { Ok(()) } else { updates::send_updates(&run).await };
+        let update_result =
+            if is_warmup { Ok(()) } else { updates::send_updates(&run, first_bulk.as_ref()).await };
         let thread_results = futures::future::try_join_all(threads).await?;
         monitor.abort();
         let model = self.model.read();

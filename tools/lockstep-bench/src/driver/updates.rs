@@ -5,25 +5,47 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::Run;
+use super::{Driver, Run};
 use crate::target::Receipt;
 use crate::workload::{Change, Random, Update, UpdateSize};
 
 /// Bodies are generated this long before their send time, so that latency excludes generation.
 const ENCODING_LEAD_TIME: Duration = Duration::from_secs(3);
 
+/// An update and its request bodies.
+pub(super) type EncodedUpdate = (Update, Vec<Bytes>);
+
+/// Bulk tasks go to the largest index, and alternate between documents and a price list.
+fn generate_bulk_update(driver: &Driver, bulk_index: usize) -> Update {
+    let change = [Change::Write, Change::Price][bulk_index % 2];
+    let size_bytes = driver.options.bulk_megabytes * 1_000_000;
+    driver.catalog.generate_bulk_update(0, driver.allocate_update_number(), change, size_bytes)
+}
+
+/// Returns `None` if `driver` sends no bulk tasks. It is called before a short run begins, whose
+/// first searches would otherwise wait for the driver's cores.
+pub(super) async fn encode_first_bulk_update(driver: &Driver) -> Result<Option<EncodedUpdate>> {
+    // The largest index belongs to the first driver.
+    if driver.options.bulk_megabytes == 0 || driver.options.driver_index != 0 {
+        return Ok(None);
+    }
+    let update = generate_bulk_update(driver, 0);
+    let bodies = driver.target.encode_update(driver.catalog, &update).await?;
+    Ok(Some((update, bodies)))
+}
+
 /// Sends the run's updates and waits until all are visible.
-pub(super) async fn send_updates(run: &Arc<Run>) -> Result<()> {
+pub(super) async fn send_updates(run: &Arc<Run>, first_bulk: Option<&EncodedUpdate>) -> Result<()> {
     let driver = &run.driver;
     let options = &driver.options;
     let rate_per_second = options.tasks_per_minute / 60.0 * driver.get_share();
     let mut schedule: Vec<_> =
         run.generate_schedule(u64::MAX, rate_per_second).map(|time| (time, false)).collect();
-    // Bulk tasks go to the largest index, which belongs to the first driver.
-    if options.bulk_megabytes > 0 && options.driver_index == 0 {
+    if first_bulk.is_some() {
         let interval = Duration::from_secs(options.bulk_interval);
         let offsets = (0..).map(|count| interval.min(run.duration) / 10 + interval * count);
         schedule.extend(
@@ -37,30 +59,34 @@ pub(super) async fn send_updates(run: &Arc<Run>) -> Result<()> {
     let mut bulk_count = 0;
     for (scheduled_time, is_bulk) in schedule {
         sleep_until(scheduled_time - ENCODING_LEAD_TIME).await;
-        let number = driver.allocate_update_number();
-        let update = if is_bulk {
-            let change = [Change::Write, Change::Price][bulk_count % 2];
-            bulk_count += 1;
-            driver.catalog.generate_bulk_update(
-                0,
-                number,
-                change,
-                options.bulk_megabytes * 1_000_000,
-            )
-        } else {
-            driver.catalog.generate_update(
-                driver.sample_index(&mut Random::from_key(&[number])).index,
-                number,
-            )
+        let (update, bodies) = match first_bulk {
+            Some((update, bodies)) if is_bulk && bulk_count == 0 => {
+                (update.clone(), Some(bodies.clone()))
+            }
+            _ if is_bulk => (generate_bulk_update(driver, bulk_count), None),
+            _ => {
+                let number = driver.allocate_update_number();
+                let index = driver.sample_index(&mut Random::from_key(&[number])).index;
+                (driver.catalog.generate_update(index, number), None)
+            }
         };
-        tasks.spawn(execute_update(run.clone(), update, scheduled_time));
+        bulk_count += usize::from(is_bulk);
+        tasks.spawn(execute_update(run.clone(), update, bodies, scheduled_time));
     }
     tasks.join_all().await.into_iter().collect()
 }
 
-async fn execute_update(run: Arc<Run>, update: Update, scheduled_time: Instant) -> Result<()> {
+async fn execute_update(
+    run: Arc<Run>,
+    update: Update,
+    bodies: Option<Vec<Bytes>>,
+    scheduled_time: Instant,
+) -> Result<()> {
     let driver = &run.driver;
-    let bodies = driver.target.encode_update(driver.catalog, &update).await?;
+    let bodies = match bodies {
+        Some(bodies) => bodies,
+        None => driver.target.encode_update(driver.catalog, &update).await?,
+    };
     sleep_until(scheduled_time).await;
     let Receipt { task_uid, upload_end_time } = driver.target.send_update(&update, bodies).await?;
     let acknowledgement = scheduled_time.elapsed();
