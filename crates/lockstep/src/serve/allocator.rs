@@ -6,7 +6,7 @@
 
 use std::ffi::c_long;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use lockstep_http::Api;
@@ -25,6 +25,12 @@ const MIN_BUSY_SEARCH_COUNT: u64 = 100;
 const BUSY_CHECK_COUNT: u64 = 600;
 /// A busy node keeps its free memory, unless less than this fraction of the heap's limit is left.
 const HEADROOM_DIVISOR: u64 = 8;
+
+/// A busy node's heap is grown in advance to this fraction of its mapped index, up to a limit.
+const INDEX_BYTES_PER_PREFAULTED_BYTE: u64 = 6;
+const MAX_PREFAULTED_FRACTION: f64 = 0.75;
+const PREFAULT_BLOCK_BYTES: usize = 8 << 20;
+const PREFAULT_TIME_PER_CHECK: Duration = Duration::from_millis(70);
 
 const SLICE_KIB: c_long = 64;
 /// Exceeds every block in KiB, and every pause between two checks in milliseconds.
@@ -77,7 +83,7 @@ pub(super) fn start_purge_thread(max_heap_bytes: u64) -> io::Result<Arc<OnceLock
     let api = Arc::new(OnceLock::<Arc<Api>>::new());
     let result = api.clone();
     let purge_periodically = move || {
-        let mut schedule = PurgeSchedule::default();
+        let (mut schedule, mut prefaulted_blocks) = (PurgeSchedule::default(), Vec::new());
         let immediate_kib = mimalloc::option_get(mi_option_arena_purge_immediate_size);
         mimalloc::option_set(mi_option_purge_delay, UNREACHED_OPTION_VALUE);
         loop {
@@ -90,6 +96,9 @@ pub(super) fn start_purge_thread(max_heap_bytes: u64) -> io::Result<Arc<OnceLock
                 mi_option_arena_purge_immediate_size,
                 if action == Action::Retain { UNREACHED_OPTION_VALUE } else { immediate_kib },
             );
+            if action != Action::Retain || !prefault_heap(&mut prefaulted_blocks, max_heap_bytes) {
+                prefaulted_blocks.clear();
+            }
             match action {
                 Action::Retain | Action::Wait => {}
                 Action::Purge => mimalloc::collect(true),
@@ -99,6 +108,42 @@ pub(super) fn start_purge_thread(max_heap_bytes: u64) -> io::Result<Arc<OnceLock
     };
     thread::Builder::new().name("heap-purge".to_owned()).spawn(purge_periodically)?;
     Ok(result)
+}
+
+/// Takes the page faults of a later bulk task on one core. That task's threads would take them on
+/// all cores at once, and a search cannot preempt a fault.
+///
+/// Adds resident blocks to `blocks`, and returns whether the heap should grow further.
+fn prefault_heap(blocks: &mut Vec<Vec<u8>>, max_heap_bytes: u64) -> bool {
+    let start_time = Instant::now();
+    while read_missing_heap_bytes(max_heap_bytes) > Some(0) {
+        if start_time.elapsed() >= PREFAULT_TIME_PER_CHECK {
+            return true;
+        }
+        blocks.push(std::hint::black_box(vec![1; PREFAULT_BLOCK_BYTES]));
+    }
+    false
+}
+
+fn read_missing_heap_bytes(max_heap_bytes: u64) -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let index_bytes =
+        parse_size_bytes(&status, "RssFile:")? + parse_size_bytes(&status, "RssShmem:")?;
+    let free_bytes = parse_size_bytes(&fs::read_to_string("/proc/meminfo").ok()?, "MemFree:")?;
+    let heap_bytes = parse_size_bytes(&status, "RssAnon:")?;
+    Some(compute_missing_bytes(heap_bytes, max_heap_bytes, index_bytes, free_bytes))
+}
+
+/// Growing the heap in advance must not evict anything from the page cache.
+fn compute_missing_bytes(
+    heap_bytes: u64,
+    max_heap_bytes: u64,
+    index_bytes: u64,
+    free_bytes: u64,
+) -> u64 {
+    let max_bytes = (max_heap_bytes as f64 * MAX_PREFAULTED_FRACTION) as u64;
+    let target_bytes = max_bytes.min(index_bytes / INDEX_BYTES_PER_PREFAULTED_BYTE);
+    if free_bytes > target_bytes { target_bytes.saturating_sub(heap_bytes) } else { 0 }
 }
 
 /// Frees up to a third of the heap, and makes later use of that memory slower.
@@ -113,14 +158,25 @@ fn purge_within_huge_pages() {
 
 /// Returns the resident anonymous memory, or `None` outside Linux.
 fn read_heap_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let size_kib = status.split_once("RssAnon:")?.1.split_whitespace().next()?;
+    parse_size_bytes(&fs::read_to_string("/proc/self/status").ok()?, "RssAnon:")
+}
+
+fn parse_size_bytes(text: &str, label: &str) -> Option<u64> {
+    let size_kib = text.split_once(label)?.1.split_whitespace().next()?;
     Some(size_kib.parse::<u64>().ok()? << 10)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_heap_grows_in_advance_only_for_a_large_index_and_into_free_memory() {
+        assert_eq!(compute_missing_bytes(1000, 3000, 3000, 9000), 0);
+        assert_eq!(compute_missing_bytes(1000, 3000, 12_000, 9000), 1000);
+        assert_eq!(compute_missing_bytes(1000, 3000, 30_000, 9000), 1250);
+        assert_eq!(compute_missing_bytes(1000, 3000, 30_000, 2000), 0);
+    }
 
     #[test]
     fn only_a_busy_node_with_headroom_retains_free_memory() {
