@@ -29,7 +29,22 @@ its report lets the leader see the tie.
 
 ## Cost
 
-EXCHANGE_COST
+Five processes on one 8-core host, 4,000 small writes a minute, three alternating runs of
+`time_writes --repeats 1 --poll-tasks none`, with and without the exchange. Times are in milliseconds.
+
+| | Without | With |
+| --- | --- | --- |
+| Acknowledged, p50 | 5.5, 5.2, 4.4 | 5.3, 6.5, 4.1 |
+| Visible, p50 | 6.4, 6.2, 5.2 | 6.3, 8.1, 5.0 |
+| Visible, p99 | 12.9, 13.4, 11.8 | 10.8, 16.1, 8.0 |
+| Finished, p50 | 12.0, 11.7, 10.2 | 11.6, 62.1, 10.0 |
+| Visible, p50, with 10 ms on every link | 71.4, 71.3, 71.8 | 82.0, 81.8, 82.6 |
+| Finished, p50, with 10 ms on every link | 193, 205, 201 | 194, 237, 243 |
+| Messages of the leader for each write; with 10 ms on every link | 48; 41 | 50-52; 57 |
+
+So the exchange costs one message delay. In the run with 62 ms, tasks overlapped and were finished in
+groups throughout. Three runs do not show whether the exchange makes that more likely. On slow links
+every exchange hedges, because the first hedge is due after 4 ms.
 
 The first hedge asked one more peer. With three of five replicas stalled, that took three hedges, so it
 now asks three. That scenario still ended 10-15 ms past its bound of 30.3 s, because the exchange adds a

@@ -100,17 +100,3 @@ and five lease requests a second. Read replicas in clusters of 16 or more now re
 a request without progress no longer wakes the two loops that scan all sessions. A later build with
 those and other changes had 0.33 idle cores against 0.37, and finished tasks at 65 / 328 ms against
 105 / 1,208 (one run each).
-
-## Mutation testing
-
-cargo-mutants ran on the pure decision code of leases, retention, catch-up and the scrub with its unit
-tests alone: 310 mutants, 45 that did not compile, 243 caught and 22 missed. The code around it, which
-does I/O, was checked by reverting twelve of its rules and running the simulator's scenarios.
-
-| Survivors | Result |
-| --- | --- |
-| 8 in the choice of which sessions on probation get holds | New tests |
-| 1 in the wait for a majority that already holds its searches | New test |
-| 6 in the median of checkpoints and the coarse progress time of a pin | New tests |
-| 6 in the catch-up thresholds | New tests |
-| `<` to `<=` between two reports of one node with the same arrival time | No test: either session may have the vote |

@@ -46,3 +46,24 @@ fn key_change_on_a_stopping_node_outlasts_every_lease() {
         assert!(time_key_creation("second", true) > LEASE_DURATION);
     });
 }
+
+/// Without the removed member, the leader would have the only copy of the payload.
+#[test]
+fn removal_waits_until_a_majority_of_the_remaining_voters_holds_the_payloads() {
+    run_cluster(3, |simulation, leader, followers| {
+        simulation.run_for_millis(4000);
+        simulation.hosts[followers[0]].disk.set_available_bytes(Some(1 << 20));
+        let task_uid = simulation.send_write(leader, 2 << 20);
+        simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+        let name = simulation.hosts[followers[1]].config.name.clone();
+        simulation.hosts[leader]
+            .spawn_operation(|node| async move { node.remove_member(&name).await });
+        let count_members = |simulation: &Simulation| {
+            simulation.get_node(leader).consensus().get_view().members.len()
+        };
+        simulation.run_for_millis(5000);
+        assert_eq!(count_members(simulation), 3);
+        simulation.hosts[followers[0]].disk.set_available_bytes(None);
+        simulation.wait_until(|simulation| count_members(simulation) == 2);
+    });
+}
