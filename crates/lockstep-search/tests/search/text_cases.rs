@@ -233,6 +233,8 @@ fn a_phrase_never_spans_the_elements_of_an_array() {
         {"id": 2, "tags": ["rear", "brake", "pad kit", "brake", "pad"]},
         {"id": 3, "tags": ["disc brake", "pad", "front", "pad"]},
         {"id": 4, "tags": ["rear", "front", "brake pad", "kit"]},
+        {"id": 5, "tags": ["brake", "kit pad"]},
+        {"id": 6, "tags": ["brake disc", "pad"]},
     ]);
     let engine = TestEngine::with_index(json!({}), documents);
     for query in ["\"brake pad\"", "brakepad"] {
