@@ -16,11 +16,11 @@ use super::{ANY_FIELD, ANY_TITLE, Occurrence, is_union_field, radix_sort_by_key}
 pub(super) const MIN_LIST_LENGTH: usize = 48;
 /// Probing lists with fewer documents than this one by one is cheap enough without a union.
 const MIN_UNION_LENGTH: usize = 512;
-/// A union with one in this many documents is a bitmap. It is then up to 2.5 times as large as the
+/// A union with one in this many documents is a bitmap. It is then up to four times as large as the
 /// list would be, and twice as fast to probe. journal/index-size.md compares other ratios.
-const UNION_BITMAP_RATIO: usize = 16;
+const UNION_BITMAP_RATIO: usize = 32;
 /// The titles of a term or prefix get a bitmap from one in this many documents.
-const TITLE_BITMAP_RATIO: usize = 12;
+const TITLE_BITMAP_RATIO: usize = 24;
 /// The same for a list of one field, which ranking probes less often.
 const FIELD_BITMAP_RATIO: usize = 8;
 
@@ -33,7 +33,8 @@ struct UnionPolicy {
     max_copied_percent: usize,
 }
 
-const TERM_UNION: UnionPolicy = UnionPolicy { dense_ratio: 32, max_copied_percent: 55 };
+const TERM_UNION: UnionPolicy =
+    UnionPolicy { dense_ratio: UNION_BITMAP_RATIO, max_copied_percent: 55 };
 /// A posting is in the covers of several prefixes, so their unions copy less.
 const COVER_UNION: UnionPolicy = UnionPolicy { dense_ratio: 3, max_copied_percent: 12 };
 
