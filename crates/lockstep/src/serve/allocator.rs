@@ -27,7 +27,7 @@ const BUSY_CHECK_COUNT: u64 = 600;
 const HEADROOM_DIVISOR: u64 = 8;
 
 /// A busy node's heap is grown in advance to this fraction of its mapped index, up to a limit.
-const INDEX_BYTES_PER_PREFAULTED_BYTE: u64 = 6;
+const INDEX_BYTES_PER_PREFAULTED_BYTE: u64 = 3;
 const MAX_PREFAULTED_FRACTION: f64 = 0.75;
 const PREFAULT_BLOCK_BYTES: usize = 8 << 20;
 const PREFAULT_TIME_PER_CHECK: Duration = Duration::from_millis(70);
@@ -173,7 +173,7 @@ mod tests {
     #[test]
     fn the_heap_grows_in_advance_only_for_a_large_index_and_into_free_memory() {
         assert_eq!(compute_missing_bytes(1000, 3000, 3000, 9000), 0);
-        assert_eq!(compute_missing_bytes(1000, 3000, 12_000, 9000), 1000);
+        assert_eq!(compute_missing_bytes(1000, 3000, 6000, 9000), 1000);
         assert_eq!(compute_missing_bytes(1000, 3000, 30_000, 9000), 1250);
         assert_eq!(compute_missing_bytes(1000, 3000, 30_000, 2000), 0);
     }
