@@ -192,17 +192,13 @@ fn node_that_stalls_during_its_probes_waits_for_their_answers() {
     run_scenario(|simulation, leader, followers| {
         simulation.pause_host(followers[0], 3000);
         simulation.time_completion(leader);
-        simulation
-            .wait_until(|simulation| simulation.now >= simulation.hosts[followers[0]].resume_at);
         let links = list_links(followers[0]).filter(|(source, _)| *source == followers[0]);
-        simulation
-            .router
-            .lock()
-            .link_delays
-            .extend(links.map(|link| (link, Duration::from_millis(700))));
-        simulation.run_for_millis(20);
-        simulation.router.lock().link_delays.clear();
+        let delays = links.map(|link| (link, Duration::from_millis(700)));
+        simulation.router.lock().link_delays.extend(delays);
+        let resume_at = simulation.hosts[followers[0]].resume_at;
+        simulation.wait_until(|simulation| simulation.now >= resume_at + Duration::from_millis(20));
         simulation.pause_host(followers[0], 550);
+        simulation.router.lock().link_delays.clear();
         simulation.assert_fresh_searches(followers[0], 1500);
     });
 }
