@@ -137,3 +137,17 @@ on three cores and 400 writes a minute:
 The latency difference is within the noise. After the three changes above, 15 nodes and their proxies
 on seven cores had a p50 of 8.8, 9.2 and 8.7 ms at 4,000 writes a minute (before: 7.5, 9.6 and 17.1),
 against 6.3 ms for five nodes. That misses the 20% target, on cores and a disk that all nodes share.
+
+## The second release on separate hosts
+
+Five 2-core hosts ran both releases alternately, three times each, with one client writing to a follower.
+
+| Seconds | This release | First release |
+| --- | --- | --- |
+| Slowest acknowledgement, leader killed | **0.31, 0.31, 0.31** | 0.28, 0.28, 0.27 |
+| The same, leader paused | 0.69, 0.70, 0.69 | 0.69, 0.68, 0.68 |
+| The killed node is fresh after its start | 1.21, 1.21, 1.29 | 1.22, 1.41, 1.23 |
+
+The election takes the same time. By the code, a write that waited through it then needs two more commits and
+two more round trips: the new leader's first entry, and its own position in the queue before its client is
+checked again ([write-order.md](write-order.md)). We keep that cost.

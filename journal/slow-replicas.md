@@ -77,6 +77,27 @@ The two comparisons (voters that a node can dial, members that can dial it) beca
 makes its receiver call back covers both directions. The price is that a real partial partition now ends
 after about 5 s instead of 2.5. Until then the member forwards its searches, and refuses writes.
 
+On five hosts the same link then caused no election in 88 s. Tasks finished in 11 ms at p50 and 14 at p90, and
+0.9 s at most. The run did not record whether that delay came only once.
+
+The same kind of fault showed once more at twelve times the reference write rate on 2-core hosts: the overloaded
+leader found that another voter reached a majority faster, and a second election followed within 2 s. Each made
+hundreds of queued writes start again. The leader no longer compares round trips while 64 writes are queued.
+
+## One slow follower on separate hosts
+
+Five 2-core hosts ran both releases, one after the other, without searches. A client sent about 200 price
+changes and two 50 MB tasks to the four healthy nodes. One run each.
+
+| Follower | Finished p99, ms | First release | 50 MB visible, s | First release |
+| --- | --- | --- | --- | --- |
+| Healthy | 51 | 32 | 3.1, 3.2 | 4.0, 3.7 |
+| Disk at 5 MiB/s and 30 IOPS | 59 | 3,483 | 3.5, 3.4 | 10.9, 4.3 |
+| Link at 20 Mbit/s | **180** | 3,847 | 3.3, 3.6 | 10.8, 3.1 |
+
+The last row misses 100 ms. Probably the hold request queues behind the payload on that link until the lease
+ends, which is the one delay that a slow replica may cause. Revoking it earlier would need an answer too.
+
 ## Measurements
 
 Five processes on one idle 8-core host, old and new alternately. "Starved" stops one follower for

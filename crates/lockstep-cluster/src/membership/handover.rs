@@ -10,6 +10,9 @@ use crate::node_context::NodeContext;
 
 /// How many times faster than the leader another voter must reach a majority.
 const MIN_SPEEDUP: u32 = 3;
+/// With this many queued writes, the leader's round trips measure its load. A successor would get the
+/// same load, and would have to store and prepare those writes again.
+const OVERLOAD_WRITE_COUNT: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Cause {
@@ -98,6 +101,8 @@ async fn check_leader(node: &NodeContext, view: &ClusterView) -> Option<Finding>
         && !ids.is_empty()
     {
         (Cause::FewerLinks, ids)
+    } else if node.consensus.read_state(|state| state.queued_writes().len()) >= OVERLOAD_WRITE_COUNT {
+        return None;
     } else {
         let ids = list_faster_voters(node, view, MIN_SPEEDUP).await;
         (Cause::Distance, Some(ids).filter(|ids| !ids.is_empty())?)

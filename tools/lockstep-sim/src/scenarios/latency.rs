@@ -72,6 +72,22 @@ fn distant_leader_hands_over_within_four_seconds() {
     });
 }
 
+#[test]
+fn leader_with_many_queued_writes_does_not_hand_over_for_its_round_trip() {
+    run_scenario(|simulation, leader, _| {
+        let _deletion = simulation.hold_deletion(leader);
+        for _ in 0..70 {
+            simulation.send_write(leader, super::SMALL_BODY_BYTES);
+        }
+        simulation.wait_for_queue_length(leader, 71);
+        let delays = list_links(leader).map(|link| (link, Duration::from_millis(60)));
+        simulation.router.lock().link_delays.extend(delays);
+        simulation.run_steps(Duration::from_secs(5), |simulation| {
+            assert_eq!(simulation.find_leader(), Some(leader));
+        });
+    });
+}
+
 /// The delay changes every 100 ms, as retransmissions make it on a real link.
 #[test]
 fn follower_on_a_slow_or_lossy_link_causes_no_election() {
