@@ -96,3 +96,14 @@ p99 under 15 ms in every second of the copy.
 The log showed one weakness. A connection attempt timed out behind the chunks on the link, and that
 source was dropped for the whole round. On a slower host all sources could go that way, and a chunk's
 request now reconnects twice first.
+
+Both releases then ran alternately on the same five 2-core hosts, with a million documents and no searches.
+
+| Seconds until the node is fresh | This release | First release |
+| --- | --- | --- |
+| Empty disk, 0.5 GB of index (three runs) | 4.4, 4.4, 4.4 | 5.1, 4.1, 4.1 |
+| About 4,000 tasks and two of 100 MB behind (one run) | 32.9 | 37.9 |
+
+Writing those tasks at twelve times the reference rate overloaded the hosts, and the first 100 MB task took
+100 s (first release: 88 s). The small writes that shared an id with it now waited too, which made their median
+5.9 s against 22 ms.

@@ -101,7 +101,8 @@ async fn check_leader(node: &NodeContext, view: &ClusterView) -> Option<Finding>
         && !ids.is_empty()
     {
         (Cause::FewerLinks, ids)
-    } else if node.consensus.read_state(|state| state.queued_writes().len()) >= OVERLOAD_WRITE_COUNT {
+    } else if node.consensus.read_state(|state| state.queued_writes().len()) >= OVERLOAD_WRITE_COUNT
+    {
         return None;
     } else {
         let ids = list_faster_voters(node, view, MIN_SPEEDUP).await;
