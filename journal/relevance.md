@@ -45,6 +45,8 @@ Counting word pairs as points, and telling title lengths apart up to 30 words in
 
 ## Speed
 
+These figures are of the first scans. [intersections.md](intersections.md) has their replacement.
+
 `examples/time_searches.rs`, 12 million generated documents, `--profile searchable`. Both builds ran at
 the same time on one core of a heavily loaded machine, so only ratios count. Mean µs of one run:
 
