@@ -7,7 +7,8 @@ use super::collector::{Collector, SortThreshold, SortedSegment};
 use crate::ranking::scan::union::Scratch;
 use crate::ranking::score::batch::{Batch, Candidate, MAX_BATCH_LENGTH};
 use crate::ranking::score::criteria::{Criteria, Titles};
-use crate::ranking::score::rules::{Cost, NO_TITLE};
+use crate::ranking::score::pruning::prune_documents;
+use crate::ranking::score::rules::{Cost, NO_MATCH, NO_TITLE};
 
 /// The first batch has this many documents more than the page.
 const SPARE_BATCH_LENGTH: usize = 4;
@@ -49,9 +50,10 @@ impl Scorer {
         if let Some(threshold) = threshold.take_if(|it| bounds.lower_bound >= it.min_cost) {
             threshold.bound.retain_matches(&mut self.window);
         }
-        self.fill_queue(segment, criteria, bounds.titles, collector.get_cost_limit(segment, 0));
-        let Self { window, queue, deferred, competitive, batch, .. } = self;
         let driver = bounds.criterion.filter(|_| bounds.titles != Titles::Unknown);
+        let limit = collector.get_cost_limit(segment, self.window.first().copied().unwrap_or(0));
+        self.fill_queue((segment, criteria), (bounds.titles, driver), limit, scratch);
+        let Self { window, queue, deferred, competitive, batch, .. } = self;
         let first_length =
             collector.capacity.saturating_add(SPARE_BATCH_LENGTH).min(MAX_BATCH_LENGTH);
         for defers in [queue.len() > first_length, false] {
@@ -86,10 +88,10 @@ impl Scorer {
     /// Orders the documents of the window by the bound that their title length gives.
     fn fill_queue(
         &mut self,
-        segment: &SortedSegment<'_>,
-        criteria: &Criteria<'_>,
-        titles: Titles,
+        (segment, criteria): (&SortedSegment<'_>, &Criteria<'_>),
+        (titles, driver): (Titles, Option<usize>),
         limit: Cost,
+        scratch: &mut Scratch,
     ) {
         let Self { window, groups, queue, .. } = self;
         groups.iter_mut().for_each(Vec::clear);
@@ -102,13 +104,23 @@ impl Scorer {
                 })
             }
         }
-        let groups = (0..).zip(&*groups).filter(|(_, group)| !group.is_empty());
-        let groups = groups
-            .map(|(length, group)| (criteria.compute_lower_bound(Titles::Length(length)), group));
-        let mut groups = Vec::from_iter(groups.filter(|&(bound, _)| bound < limit));
-        groups.sort_unstable_by_key(|&(bound, _)| bound);
+        let groups = (0..).zip(groups).filter(|(_, group)| !group.is_empty());
+        let groups = groups.map(|(length, group)| {
+            (criteria.compute_lower_bound(Titles::Length(length)), length, group)
+        });
+        let mut groups = Vec::from_iter(groups.filter(|&(bound, ..)| bound < limit));
+        groups.sort_unstable_by_key(|&(bound, ..)| bound);
         queue.clear();
-        for (bound, group) in groups {
+        for (bound, title_length, group) in groups {
+            if limit != NO_MATCH {
+                prune_documents(
+                    criteria,
+                    (title_length, driver),
+                    limit - 1 - bound,
+                    group,
+                    scratch,
+                );
+            }
             queue.extend(group.iter().map(|&ordinal| (bound, ordinal)));
         }
     }

@@ -19,6 +19,8 @@ use crate::ranking::score::rules::{Cost, NO_MATCH, NO_TITLE, remove_title_length
 /// remaining candidates.
 const SORT_DRIVER_COST: u64 = 12;
 const MIN_NARROWED_COUNT: u64 = 256;
+/// A step turns to another level at most this many times.
+const MAX_ABANDONED_COUNT: usize = 2;
 /// One step offers all leading levels with at most this many documents.
 const MAX_SHORT_LEVEL_LENGTH: u64 = 64;
 /// A scan is planned again under a lower limit if its rest costs more nanoseconds than this.
@@ -104,10 +106,12 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
                 self.trial = Some(Trial::default());
                 self.scan_first_level(criterion, !self.collector.has_sort_rule())?
             };
-        self.trial = None;
-        if let Outcome::Abandoned(criterion) = outcome {
+        for attempt in 1..=MAX_ABANDONED_COUNT {
+            let Outcome::Abandoned(criterion) = outcome else { break };
+            self.trial = (attempt < MAX_ABANDONED_COUNT).then(Trial::default);
             (outcome, offered) = self.scan_first_level(criterion, false)?;
         }
+        self.trial = None;
         self.search.spent_cost += STEP_COST;
         let Outcome::Narrowed(documents) = outcome else { return Ok(offered) };
         self.scan_documents(Some(Union::from_run(Run::Array(&documents))), 0, None)?;

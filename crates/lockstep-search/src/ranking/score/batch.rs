@@ -120,10 +120,8 @@ impl Batch {
             level_count: 0,
         }));
         // The criteria that are likely to use up most of the margin go first.
-        let estimate_charge = |criterion: &PendingCriterion| {
-            let increment =
-                criteria.get_next_increment(criterion.index).min(limit.saturating_sub(base_cost));
-            (1.0 - criteria.get_hit_rate(criterion.index)) * increment as f32
+        let estimate_charge = |it: &PendingCriterion| {
+            criteria.estimate_charge(it.index, limit.saturating_sub(base_cost))
         };
         pending.sort_unstable_by(|left, right| {
             estimate_charge(right).total_cmp(&estimate_charge(left))

@@ -210,6 +210,11 @@ impl<'s> Criteria<'s> {
         self.get_first_level(criterion).map_or(1.0, Level::get_hit_rate)
     }
 
+    /// The part of `margin` that a candidate is expected to lose by missing the first level of `criterion`.
+    pub fn estimate_charge(&self, criterion: usize, margin: Cost) -> f32 {
+        (1.0 - self.get_hit_rate(criterion)) * self.get_next_increment(criterion).min(margin) as f32
+    }
+
     pub fn has_titles(&self) -> bool {
         self.criteria
             .iter()
@@ -366,7 +371,7 @@ impl<'s> Criteria<'s> {
     }
 
     /// The remaining levels of `criterion` that can have a document with such `titles`.
-    fn iterate_levels(&self, criterion: usize, titles: Titles) -> impl Iterator<Item = &Level> {
+    pub fn iterate_levels(&self, criterion: usize, titles: Titles) -> impl Iterator<Item = &Level> {
         self.levels[self.criteria[criterion].levels.clone()]
             .iter()
             .filter(move |level| level.admit_titles(titles))

@@ -2,5 +2,6 @@
 
 pub(super) mod batch;
 pub(super) mod criteria;
+pub(super) mod pruning;
 pub(super) mod rules;
 pub(super) mod scores;
