@@ -18,6 +18,20 @@ A file becomes a spare only when no map of it remains. Counting references to th
 
 Folds also free less, because they keep the text file. Overlay layers used to be unnamed files, which were freed when they closed. They are now ordinary files of the store.
 
+### What is still freed
+
+One node with 6 million documents served 2,400 searches/s through four bulk tasks on such a host. Each task and its merge wrote 1.1-2.3 GB, and the disk discarded 0.3-0.9 GB. No second with a discard had a p99 over 11 ms.
+
+Much of that is the scratch files of a column merge, 1.4 GB at 12 million documents. They are usually deleted before the kernel has written them, and freeing such blocks is harmless. Beside a loop of fsyncs, two runs each:
+
+| Deleted file of 1.4 GB | Slowest fsync, ms | Time in fsyncs over 10 ms, ms |
+| --- | --- | --- |
+| None | 7, 4 | 0, 0 |
+| Allocated and dirty, but not yet written | 7, 3 | 0, 0 |
+| Written | 36, 31 | 139, 126 |
+
+Wrong guess: that a scratch file could become a spare through `FALLOC_FL_ZERO_RANGE`. On ext4 that call wrote 1 GB of dirty pages and then discarded them, which is the harmful case. They stay unnamed files.
+
 ## Less memory than index
 
 `MADV_HUGEPAGE` made each page fault read megabytes: with page cache for 75% of the index, throughput fell to a tenth, and with half to 2%. Files are now mapped with `MADV_RANDOM`. After an eviction, a part number search read 0.37 MiB.
