@@ -25,6 +25,8 @@ Together, three tasks took 20.1, 19.4 and 21.8 core-seconds before, and 15.7, 12
 
 **Wrong guess about the first row:** that sequential appends had removed the cache misses. The cache of terms, the counters and the scatter were still one miss each, in one loop that was too long to overlap them.
 
+**Wrong guess about fresh pages:** a server without searches spent 3 s a task clearing them, and the engine alone 1 s, so the allocator's purges during a build looked like the cause. Keeping freed memory while the process was busy gave 19.6 and 17.4 core-seconds for a task, against 18.1 and 16.1 without it, and was discarded.
+
 ## Merges and folds
 
 | Change | Gain by itself |
@@ -68,6 +70,16 @@ A task of 70 prices shares an id with a feed that covers 5% of its index 97% of 
 | Index while the body still streams | Not built. It could hide about half of the preparation. But ordinals follow the stored order of the ids, which is known only at the end, and the ids that change meanwhile would need a rebase of unfinished runs |
 
 ## How many segments
+
+Search cost rises with the first updates, before the policy has any choice. Three indexes of 3 million documents ran the mix at the same time on one core, on three cores:
+
+| State | Segments | Mean µs |
+| --- | --- | --- |
+| New | 1 | 164, 212, 162 |
+| After 15 tasks | 2 | 182, 251, 181 |
+| After 1,000 tasks | 3 | 212, 299, 204 |
+
+Comparing on separate cores was a mistake: one virtual core was at times half again as slow as another.
 
 A simulation of the policy's counts over four hours of the reference updates on 60 million documents gave these means, weighted by traffic:
 

@@ -55,6 +55,8 @@ A build held the sorted runs of 384 MB of JSON, whatever their size. 280 MB of h
 
 ## What remains
 
+This section describes the state before the work in [bulk-indexing.md](bulk-indexing.md).
+
 A new document costs about 35 µs on these hosts. As rough shares of the preparation's profile, the text index is 45%, compression 12%, the kernel's clearing of fresh pages 9%, and columns 7%. Parsing, lookups and the digest are about 5%.
 
 The roofline is far below that. A document has on the order of 100 occurrences, and at 20 ns each for tokenizing, interning and scattering them they would take 2 µs. The gap is spread over many functions, of which the largest has 12%, so no single change closes it.

@@ -20,4 +20,6 @@ Independent merging stays, and the other two were removed:
 - Staggering saves nothing, and more than doubles the time for which some replica answers from the unmerged segments. A merge uses only spare CPU time, so there is little to spread. Its one real gain, that a merge which crashes does not end all replicas at once, is covered by counting crashes.
 - Copying saves a third of the merge on loopback, which is 7% of the task and its merge together, and doubles that time too. Between hosts, receiving 107 MB/s was measured to take 2.5 cores. These 606 MB would then cost 14 core-seconds at normal priority, against 5.5 of spare time to build them. That figure is derived: the strategies were not run on separate hosts.
 
+With independent merges, a builder's fault stays on its own replica. The fault tests kill a replica during a merge, which it then repeats, and give one a wrong text file with a valid checksum, which the comparison of sampled queries exposes.
+
 Copying would win on a network with cheap receives and many replicas. The task's own segment costs four times as much as this merge, so it would be the first thing to copy there.
