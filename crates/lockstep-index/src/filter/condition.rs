@@ -83,11 +83,10 @@ impl Literal {
             let is_by_value = !self.is_quoted
                 && is_quantity(&self.text)
                 && Number::from_text(&self.text).is_some();
-            let codes =
-                column.find_numbers(Included(expected), Included(expected)).filter(|&code| {
-                    let text = column.get_normalized(code);
-                    text.is_empty() || text == self.text || (is_by_value && is_quantity(text))
-                });
+            let codes = column.find_numbers(|number| number.cmp(&expected)).filter(|&code| {
+                let text = column.get_normalized(code);
+                text.is_empty() || text == self.text || (is_by_value && is_quantity(text))
+            });
             ranges.extend(codes.map(to_range));
         }
     }
@@ -211,7 +210,7 @@ fn find_numbers(
         Unbounded => Some(Unbounded),
     };
     let (lower, upper) = (convert(lower)?, convert(upper)?);
-    Some(column.find_numbers(lower, upper))
+    Some(column.find_numbers(|number| compare_to_range(number, lower, upper)))
 }
 
 /// Collects the codes of a range that also compares text.

@@ -77,6 +77,21 @@ impl Scenario {
         self.documents.extend(written.into_iter().filter(Value::is_object));
     }
 
+    /// Changes few enough documents for caches to follow the logs of changes. The new brands are
+    /// existing values, so their lane codes stay exact.
+    fn patch_prices(&mut self, offset: usize, changes_brands: bool) {
+        let mut patches = Vec::new();
+        for document in self.documents.iter_mut().skip(offset).step_by(101) {
+            let mut patch = json!({"id": document["id"], "price": self.random.sample_below(3200)});
+            if changes_brands {
+                patch["brand"] = format!("b{}", self.random.sample_below(3)).into();
+            }
+            document.as_object_mut().unwrap().extend(patch.as_object().unwrap().clone());
+            patches.push(patch);
+        }
+        self.engine.write_documents(INDEX_UID, WriteMethod::Update, json!(patches).to_string());
+    }
+
     fn apply_random_task(&mut self) {
         let percent =
             self.random.choose_item(&[1, 1, 3, 10, 40]) as f64 * self.random.sample_fraction();
@@ -307,7 +322,7 @@ fn large_indexes_match_the_model() {
 #[test]
 fn repeated_category_pages_match_the_model() {
     let mut scenario = Scenario::new(3, 50_000);
-    for _ in 0..8 {
+    for round in 0..10 {
         for (category, path) in
             ["f1", "f2"].into_iter().cartesian_product(["brand", "price", "stock"])
         {
@@ -328,7 +343,10 @@ fn repeated_category_pages_match_the_model() {
             let expected = json!(matches.iter().skip(20).take(20).collect_vec());
             assert_eq!(get_ids(&response["hits"]), get_ids(&expected), "{body}");
         }
-        scenario.apply_random_task();
+        match round % 5 {
+            0 => scenario.patch_prices(round, round > 0),
+            _ => scenario.apply_random_task(),
+        }
     }
 }
 
@@ -388,14 +406,7 @@ fn facets_under_a_broad_range_match_the_model() {
             scenario.apply_random_task();
             continue;
         }
-        // These values keep the brand's codes exact, which the cache needs.
-        let mut patches = Vec::new();
-        for document in scenario.documents.iter_mut().skip(round).step_by(101) {
-            document["price"] = scenario.random.sample_below(3000).into();
-            document["brand"] = format!("b{}", scenario.random.sample_below(3)).into();
-            patches.push(json!({"id": document["id"], "price": document["price"], "brand": document["brand"]}));
-        }
-        scenario.engine.write_documents(INDEX_UID, WriteMethod::Update, json!(patches).to_string());
+        scenario.patch_prices(round, true);
     }
 }
 

@@ -3,8 +3,6 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::hint::select_unpredictable;
-use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -189,52 +187,12 @@ impl<'a> Column<'a> {
         self.get_first_string_code()..self.get_code_count()
     }
 
-    /// Returns the codes of the numbers between the bounds. If there are none, its position matters.
-    pub fn find_numbers(&self, lower: Bound<Number>, upper: Bound<Number>) -> Range<u32> {
-        let codes = self.get_numeric_codes();
-        let keys = &self.bytes.as_chunks::<8>().0[..codes.len()];
-        let targets = [lower, upper].map(|bound| match bound {
-            Included(number) | Excluded(number) => number.ordered_bits,
-            Unbounded => 0,
-        });
-        // Both binary searches advance together and load their next keys early, without a branch.
-        let (mut positions, mut length) = ([0; 2], keys.len());
-        while length > 1 {
-            let step = length / 2;
-            length -= step;
-            for (position, target) in positions.iter_mut().zip(targets) {
-                [0, step]
-                    .into_iter()
-                    .for_each(|it| prefetch_line(keys, *position + it + length / 2));
-                let is_before = u64::from_le_bytes(keys[*position + step]) < target;
-                *position = select_unpredictable(is_before, *position + step, *position);
-            }
-        }
-        // Few values round to the same float.
-        let skip_codes = |side: usize, is_before: &dyn Fn(Number) -> bool| {
-            let (start, mut step) = (codes.start + positions[side] as u32, 1);
-            while start + step < codes.end && is_before(self.get_number(start + step)) {
-                step *= 2;
-            }
-            find_partition_point(start..codes.end.min(start + step), |it| {
-                is_before(self.get_number(it))
-            })
-        };
-        let start = match lower {
-            Included(bound) => skip_codes(0, &|number| number < bound),
-            Excluded(bound) => skip_codes(0, &|number| number <= bound),
-            Unbounded => codes.start,
-        };
-        let end = match upper {
-            Included(bound) => skip_codes(1, &|number| number <= bound),
-            Excluded(bound) => skip_codes(1, &|number| number < bound),
-            Unbounded => codes.end,
-        };
-        start..end.max(start)
+    /// Returns the numeric codes for which the monotonic function `compare` returns `Equal`.
+    pub fn find_numbers(&self, compare: impl Fn(Number) -> Ordering) -> Range<u32> {
+        find_equal_range(self.get_numeric_codes(), |code| compare(self.get_number(code)))
     }
 
-    /// Returns the codes of the non-numeric strings for which the monotonic function `compare` returns
-    /// `Equal`.
+    /// Like [`Self::find_numbers`], for non-numeric strings.
     pub fn find_strings(&self, compare: impl Fn(&[u8]) -> Ordering) -> Range<u32> {
         find_equal_range(self.get_string_codes(), |code| compare(self.get_normalized_bytes(code)))
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use croaring::Bitmap;
 use itertools::Itertools;
 
+use super::batches::{create_bitset, visit_batches};
 use super::layout::FIRST_VALUE_CODE;
-use super::select::{create_bitset, visit_batches};
 use super::*;
 
 /// Reading the elements of one document costs about as much as this many postings.

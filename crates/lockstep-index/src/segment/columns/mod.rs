@@ -12,6 +12,7 @@
 //! answers do not depend on the segment layout.
 
 mod anchor;
+mod batches;
 mod cache_key;
 mod code_ranges;
 mod code_set;
@@ -28,7 +29,6 @@ mod layer;
 pub(crate) mod layout;
 mod match_set;
 mod overlay;
-mod postings;
 pub(crate) mod rows;
 mod select;
 mod sort;
@@ -42,6 +42,8 @@ mod value;
 mod write;
 
 pub(crate) use anchor::Anchor;
+pub use batches::visit_windows;
+pub(crate) use batches::{compact_ordinals, filter_bitmap, visit_batches};
 pub use cache_key::CacheKey;
 pub(crate) use code_set::CodeSet;
 pub(crate) use column::Column;
@@ -57,8 +59,6 @@ pub use match_set::{MatchOutputs, MatchSet};
 pub use overlay::ColumnOverlay;
 pub(crate) use overlay::{CompactedLayers, merge_columns};
 pub use rows::RequestRows;
-pub use select::visit_windows;
-pub(crate) use select::{compact_ordinals, filter_bitmap, visit_batches};
 pub use sort::{SortBound, TopSelection};
 pub use sort_key::{SortDirection, SortKey};
 pub(crate) use string_lookup::find_equal_strings;

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use croaring::Bitmap;
 
+use super::batches::visit_batches;
 use super::forward::CodeIterator;
 use super::layout::FIRST_VALUE_CODE;
-use super::select::visit_batches;
 use super::{CodeSet, Column, FieldView, RunCodes, SortDirection, SortKey, compact_ordinals};
 use lockstep_codec::packed::find_partition_point;
 

@@ -6,7 +6,6 @@ use super::phrases::find_phrase;
 use super::{Occurrence, TermRange, TextReader, TypoAutomaton, sort_by_ordinal};
 use crate::Settings;
 use crate::analysis::AttributeRole;
-use crate::columns::CacheKey;
 
 /// A phrase whose rarest word has fewer documents is found about as fast as a cache entry.
 const MIN_CACHED_PHRASE_LENGTH: u32 = 256;
@@ -31,9 +30,9 @@ impl TextReader {
         roles
     }
 
-    /// Returns the key of the set of documents that `description` determines in this section.
-    pub fn compute_set_key(&self, description: &[u8]) -> CacheKey {
-        CacheKey::new((self.caches.section_id, description))
+    /// Unique in the process.
+    pub fn get_section_id(&self) -> u64 {
+        self.caches.section_id
     }
 
     /// The words that match with at least one typo, and their typo counts. The ranges of a prefix

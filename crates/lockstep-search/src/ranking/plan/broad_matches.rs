@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 
 use croaring::Bitmap;
-use lockstep_index::columns::{BatchVisitor, TextBase, TextMatches, visit_windows};
+use lockstep_index::columns::{BatchVisitor, CacheKey, TextBase, TextMatches, visit_windows};
 
 use super::match_list::MatchList;
 use crate::ranking::scan::filter::DocumentFilter;
@@ -76,7 +76,10 @@ impl<'a> SegmentText<'a> {
             others.retain(|ordinal| members.next_if_eq(&ordinal).is_none());
         }
         let text = self.list.get_view(self.number).text();
-        Some(TextBase { key: text.compute_set_key(&frequent.describe_matches()), others })
+        Some(TextBase {
+            key: CacheKey::new((text.get_section_id(), frequent.describe_matches())),
+            others,
+        })
     }
 }
 

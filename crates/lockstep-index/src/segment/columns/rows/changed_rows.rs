@@ -79,16 +79,22 @@ impl ChangedRows {
             let read_row = |index: usize, ordinal| output[index] = read_stored(ordinal);
             return visit_prefetched(ordinals, positions, |it| prefetch_line(stored, it), read_row);
         }
-        let prefetch_row = |ordinal: usize| {
-            prefetch_line(stored, ordinal);
-            prefetch_line(flags, ordinal / 64);
-        };
         let (mut changed, mut changed_count) = (vec![0; positions.len()], 0);
         let rows = &mut output[..];
-        visit_prefetched(ordinals, positions.clone(), prefetch_row, |index, ordinal| {
-            (rows[index], changed[changed_count]) = (read_stored(ordinal), index as u32);
-            changed_count += (flags[ordinal / 64].load(Relaxed) >> (ordinal % 64)) as usize & 1;
-        });
+        visit_prefetched(
+            ordinals,
+            positions.clone(),
+            #[inline(always)]
+            |ordinal| {
+                prefetch_line(stored, ordinal);
+                prefetch_line(flags, ordinal / 64);
+            },
+            #[inline(always)]
+            |index, ordinal| {
+                (rows[index], changed[changed_count]) = (read_stored(ordinal), index as u32);
+                changed_count += (flags[ordinal / 64].load(Relaxed) >> (ordinal % 64)) as usize & 1;
+            },
+        );
         let (ordinals, changed) = (&ordinals[positions], &changed[..changed_count]);
         let changed_ordinals = changed.iter().map(|&index| ordinals[index as usize] as usize);
         for ordinal in changed_ordinals.clone() {

@@ -8,6 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use croaring::Bitmap;
+use itertools::Itertools;
+use lockstep_codec::packed::find_partition_point;
+use lockstep_codec::row_kernels::visit_set_bits;
 use parking_lot::Mutex;
 
 use super::row_set::create_live_mask;
@@ -17,8 +20,6 @@ use crate::SegmentView;
 use crate::cache::SectionCache;
 use crate::columns::{BatchVisitor, CodeSet, FieldView};
 use crate::segment::LiveSetId;
-use lockstep_codec::packed::find_partition_point;
-use lockstep_codec::row_kernels::visit_set_bits;
 
 /// A search reads the counters of all its buckets.
 const MAX_COUNTER_COUNT: u32 = 1 << 18;
@@ -111,7 +112,8 @@ impl<'a> LanePair<'a> {
             let logged = segment.overlay().rows.iterate_changes(lane, stamp, usize::MAX)?;
             changes.extend(logged.map(|change| (side, *change)));
         }
-        let changed = Bitmap::from_iter(changes.iter().map(|(_, change)| change.ordinal));
+        let changed = changes.iter().map(|(_, change)| change.ordinal).sorted_unstable();
+        let changed = Bitmap::of(changed.as_slice());
         let ordinals = changed.and(segment.live()).or(&deleted).to_vec();
         let current_codes = self.read_codes(&ordinals);
         let mut counted_codes = current_codes.clone();

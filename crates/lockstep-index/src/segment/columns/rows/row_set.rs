@@ -51,12 +51,16 @@ pub(super) fn create_live_mask(segment: &SegmentView, ordinals: &[u32]) -> Vec<u
         return create_mask(ordinals.len());
     }
     let live = segment.get_live_bitset().as_slice();
-    let mut later = ordinals.iter().skip(LIVE_PREFETCH_DISTANCE);
-    let mut test_row = |(row, &ordinal): (usize, &u32)| {
-        later.next().inspect(|&&later| prefetch_line(live, later as usize / 64));
-        u64::from(contains_bit(live, ordinal)) << row
-    };
-    ordinals.chunks(64).map(|chunk| chunk.iter().enumerate().map(&mut test_row).sum()).collect()
+    let mut mask = vec![0; ordinals.len().div_ceil(64)];
+    for (index, (word, chunk)) in mask.iter_mut().zip(ordinals.chunks(64)).enumerate() {
+        for &later in ordinals.iter().skip(64 * index + LIVE_PREFETCH_DISTANCE).take(64) {
+            prefetch_line(live, later as usize / 64);
+        }
+        for (row, &ordinal) in chunk.iter().enumerate() {
+            *word |= u64::from(contains_bit(live, ordinal)) << row;
+        }
+    }
+    mask
 }
 
 impl RowSet {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use croaring::Bitmap;
+use itertools::Itertools;
 use lockstep_codec::bitsets::{append_set_bits, set_bits};
 
 use super::{Histogram, Lane, LaneSet, RowMatches, UpdateStamp};
@@ -225,7 +226,7 @@ impl Summary {
         let lanes = Vec::from_iter(self.histograms.iter().filter_map(list_changes));
         // Of the documents that the summary counted, these may have changed.
         let changed = lanes.iter().flat_map(|(.., changes)| changes).map(|change| change.ordinal);
-        let changed = Bitmap::from_iter(changed).and(segment.live());
+        let changed = Bitmap::of(changed.sorted_unstable().as_slice()).and(segment.live());
         let members = source.select_members(&changed.or(&deleted).to_vec());
         let deleted = Vec::from_iter(members.iter().copied().filter(|&it| deleted.contains(it)));
         let live_count = self.live_count - deleted.len() as u64;

@@ -5,66 +5,21 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use croaring::Bitmap;
-use lockstep_codec::bitsets::set_bits;
+use lockstep_codec::bitsets::contains_bit;
+use lockstep_codec::stored_bitmap::{CONTAINER_WORD_COUNT, StoredBitmap, iterate_containers};
 
+use super::column::Postings;
 use super::layout::{OTHER_CODE, QuantileLayout};
-use super::{BATCH_SIZE, CodeSet, Column};
+use super::{CacheKey, CodeSet, Column};
 use crate::text::DocumentSetBuilder;
 
-/// About this many ordinals are decoded at once.
-const MAX_DECODED_ORDINALS: u64 = 1 << 15;
+const LIST_BATCH_LENGTH: usize = 64;
 /// Building a bitmap through a bitset costs about one document probe per this many ordinals.
 const BITSET_ORDINALS_PER_PROBE: usize = 128;
 /// Testing a document with several values costs as much as this many probes.
 const MULTI_VALUED_PROBE_COST: usize = 4;
 /// Up to this many bitmaps are united as they are.
 const MAX_UNITED_BITMAP_COUNT: usize = 8;
-
-/// Calls `visit` with ascending parts of the ordinals of `bitmap` that fit the level 2 cache.
-#[inline]
-pub fn visit_windows(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
-    // Unlike a cursor, `to_vec` is vectorized.
-    let (count, end) = (bitmap.cardinality(), u64::from(bitmap.maximum().unwrap_or(0)) + 1);
-    if count <= MAX_DECODED_ORDINALS {
-        return visit(&mut bitmap.to_vec());
-    }
-    let width = (end * MAX_DECODED_ORDINALS / count).next_multiple_of(1 << 16);
-    for start in (0..end).step_by(width as usize) {
-        let window = Bitmap::from_range(start as u32..=(end.min(start + width) - 1) as u32);
-        visit(&mut bitmap.and(&window).to_vec());
-    }
-}
-
-/// Calls `visit` with ascending batches of the ordinals of `bitmap`.
-#[inline]
-pub(crate) fn visit_batches(bitmap: &Bitmap, mut visit: impl FnMut(&mut [u32])) {
-    visit_windows(bitmap, |ordinals| ordinals.chunks_mut(BATCH_SIZE).for_each(&mut visit));
-}
-
-/// Returns the members of `documents` that `retain` moves to the front of their batch.
-pub(crate) fn filter_bitmap(documents: &Bitmap, retain: impl Fn(&mut [u32]) -> usize) -> Bitmap {
-    let mut matches = Bitmap::new();
-    visit_batches(documents, |batch| {
-        let length = retain(batch);
-        matches.add_many(&batch[..length]);
-    });
-    matches
-}
-
-/// Moves the ordinals that satisfy `predicate` to the front and returns their count.
-#[inline]
-pub(crate) fn compact_ordinals(
-    ordinals: &mut [u32],
-    mut predicate: impl FnMut(u32) -> bool,
-) -> usize {
-    let mut length = 0;
-    for index in 0..ordinals.len() {
-        let ordinal = ordinals[index];
-        ordinals[length] = ordinal;
-        length += usize::from(predicate(ordinal));
-    }
-    length
-}
 
 enum Method {
     ReadCache(Arc<Bitmap>),
@@ -147,7 +102,7 @@ impl Column<'_> {
         if self.layout().forward.is_multi_valued() { MULTI_VALUED_PROBE_COST } else { 1 }
     }
 
-    /// Calls `report` with the index of each of at most [`BATCH_SIZE`] `ordinals`, and whether it
+    /// Calls `report` with the index of each of at most [`super::BATCH_SIZE`] `ordinals`, and whether it
     /// has one of `codes`.
     #[inline]
     pub(super) fn test_matches(
@@ -265,9 +220,87 @@ impl Column<'_> {
     }
 }
 
-/// Returns `documents` as a bitset of `document_count` bits.
-pub(super) fn create_bitset(documents: &Bitmap, document_count: u32) -> Vec<u64> {
-    let mut words = vec![0; document_count.div_ceil(64) as usize];
-    visit_batches(documents, |batch| set_bits(&mut words, 0, batch));
-    words
+/// These read the postings in place, without a bitmap on the heap.
+impl<'a> Column<'a> {
+    /// Identifies the documents of `code` in the column's section.
+    pub fn compute_posting_key(&self, code: u32) -> CacheKey {
+        CacheKey::new((self.record.offset, code..code + 1))
+    }
+
+    /// Returns the ascending documents that have `code`.
+    pub fn list_posting(&self, code: u32) -> Vec<u32> {
+        let Postings { lists, bitmaps } = self.find_postings(code..code + 1);
+        let mut ordinals = Vec::with_capacity(self.count_postings(code..code + 1));
+        ordinals.extend(self.iterate_lists(lists));
+        for (first, container) in
+            bitmaps.flat_map(|it| iterate_containers(self.get_bitmap_bytes(it)))
+        {
+            container.append_ordinals(first, &mut ordinals);
+        }
+        ordinals
+    }
+
+    /// Returns `None` if the posting of `code` is a short list.
+    pub fn open_posting(&self, code: u32) -> Option<StoredBitmap<'a>> {
+        let bytes = self.get_bitmap_bytes(self.find_postings(code..code + 1).bitmaps.next()?);
+        Some(StoredBitmap::open(bytes, self.count_postings(code..code + 1) as u32))
+    }
+
+    /// Calls `visit` with batches of the entries of the postings of `codes`, in no particular order.
+    #[inline]
+    pub(super) fn visit_postings(&self, codes: Range<u32>, mut visit: impl FnMut(&[u32])) {
+        let (Postings { lists, bitmaps }, mut batch) =
+            (self.find_postings(codes), [0; LIST_BATCH_LENGTH]);
+        for start in lists.clone().step_by(LIST_BATCH_LENGTH) {
+            let positions = start..lists.end.min(start + LIST_BATCH_LENGTH);
+            let batch = &mut batch[..positions.len()];
+            batch.iter_mut().zip(self.iterate_lists(positions)).for_each(|(slot, it)| *slot = it);
+            visit(batch);
+        }
+        let mut batch = Vec::new();
+        for (first, container) in
+            bitmaps.flat_map(|it| iterate_containers(self.get_bitmap_bytes(it)))
+        {
+            batch.clear();
+            container.append_ordinals(first, &mut batch);
+            visit(&batch);
+        }
+    }
+
+    /// Removes those of the ascending `ordinals` that are in no posting of `codes`.
+    pub(super) fn retain_in_postings(&self, codes: &CodeSet, ordinals: &mut Vec<u32>) {
+        let postings = Vec::from_iter(codes.iterate_ranges().map(|it| self.find_postings(it)));
+        let mut listed =
+            Vec::from_iter(postings.iter().flat_map(|it| self.iterate_lists(it.lists.clone())));
+        listed.sort();
+        let bitmaps = postings.into_iter().flat_map(|it| it.bitmaps);
+        let mut bitmaps = Vec::from_iter(
+            bitmaps.map(|it| iterate_containers(self.get_bitmap_bytes(it)).peekable()),
+        );
+        let (mut listed, mut start, mut length) = (listed.into_iter().peekable(), 0, 0);
+        while let Some(first) = ordinals.get(start).map(|ordinal| ordinal >> 16 << 16) {
+            let (mut words, last) = ([0; CONTAINER_WORD_COUNT], first | 0xffff);
+            for containers in &mut bitmaps {
+                while let Some((other, container)) = containers.next_if(|it| it.0 <= first) {
+                    if other == first {
+                        container.add_to_bitset(&mut words);
+                    }
+                }
+            }
+            while let Some(ordinal) = listed.next_if(|&it| it <= last) {
+                words[ordinal as u16 as usize / 64] |=
+                    u64::from(ordinal >= first) << (ordinal % 64);
+            }
+            let end = start + ordinals[start..].partition_point(|&ordinal| ordinal <= last);
+            for position in std::mem::replace(&mut start, end)..end {
+                let ordinal = ordinals[position];
+                ordinals[length] = ordinal;
+                length += usize::from(contains_bit(&words, ordinal & 0xffff));
+            }
+        }
+        ordinals.truncate(length);
+    }
 }
+
+#[cfg(test)]
+mod tests;
