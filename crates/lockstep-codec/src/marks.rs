@@ -1,6 +1,10 @@
 //! Filters a batch of ordinals by *marks*: a parallel array in which zero means absence.
 
+use crate::encoding::prefetch_line;
 use crate::sorted_arrays::retain_values;
+
+/// In ordinals.
+const PREFETCH_DISTANCE: usize = 96;
 
 /// Keeps the `values` that have a mark, or with `is_marked` unset those that have none.
 pub fn retain_marked(values: &mut Vec<u32>, marks: &[u32], is_marked: bool) {
@@ -97,7 +101,11 @@ fn mark_bits_portably(
     marks: &mut [u32],
     mark: u32,
 ) {
-    for (element, &ordinal) in marks.iter_mut().zip(ordinals) {
+    let prefetch =
+        |ordinal: &u32| prefetch_line(words, ordinal.wrapping_sub(first_ordinal) as usize / 64);
+    ordinals.iter().take(PREFETCH_DISTANCE).for_each(prefetch);
+    for (index, (element, &ordinal)) in marks.iter_mut().zip(ordinals).enumerate() {
+        ordinals.get(index + PREFETCH_DISTANCE).inspect(|later| prefetch(later));
         let ordinal = ordinal.wrapping_sub(first_ordinal);
         let word = words.get(ordinal as usize / 64).map_or(0, |word| word.get_bits());
         *element = std::hint::select_unpredictable(word >> (ordinal % 64) & 1 != 0, mark, *element);
@@ -108,12 +116,9 @@ fn mark_bits_portably(
 mod avx512 {
     use std::arch::x86_64::*;
 
-    use super::BitsetWord;
+    use super::{BitsetWord, PREFETCH_DISTANCE};
     use crate::encoding::prefetch_line;
     use crate::lanes::{LANE_COUNT, load_lanes, mask_lanes, splat, store_lanes, store_marks};
-
-    /// In ordinals.
-    const PREFETCH_DISTANCE: usize = 96;
 
     /// Keeps the lanes that `select` returns, given the index of a vector and its values.
     #[inline]

@@ -336,3 +336,16 @@ fn a_respelled_part_number_is_no_verbatim_mention() {
     let response = TestEngine::with_index(settings, documents).run_search(json!({"q": "ab71270"}));
     assert_eq!(get_ids(&response.unwrap()["hits"]), [2, 1]);
 }
+
+#[test]
+fn a_frequent_json_number_matches_beside_a_rare_or_a_frequent_word() {
+    let get_name =
+        |id: u64| if id % 401 == 5 { "bolt" } else { ["hose", "clamp"][id as usize % 2] };
+    let documents = (1000..5000).map(|id| json!({"id": id, "name": get_name(id), "stock": id % 3}));
+    let engine = TestEngine::with_index(json!({}), documents.collect());
+    for name in ["bolt", "hose"] {
+        let expected = (1000..5000).filter(|&id| get_name(id) == name && id % 3 == 2).collect_vec();
+        let request = json!({"q": format!("{name} 2 "), "matchingStrategy": "all", "limit": 1000});
+        assert_eq!(engine.search_ids(request), expected, "{name}");
+    }
+}
