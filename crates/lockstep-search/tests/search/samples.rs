@@ -36,3 +36,15 @@ fn samples_depend_on_postings_and_columns_and_not_on_segments() {
         );
     }
 }
+
+#[test]
+fn samples_do_not_retrieve_the_values_of_their_hits() {
+    let sample_part = |value_count: usize| {
+        let part = json!({"id": 1, "name": "brake pad", "values": vec![7; value_count]});
+        let engine =
+            TestEngine::with_index(json!({"searchableAttributes": ["name"]}), json!([part]));
+        run_sampled_queries(&engine.get_version(), 0)
+    };
+    assert!(sample_part(1)[..2].iter().all(Option::is_some));
+    assert_eq!(sample_part(100_000), sample_part(1));
+}
