@@ -47,6 +47,9 @@ a node fewer searches.
   Reading the code showed two ways, each of which now has a simulator scenario. A probe's timeout could
   pass while the node itself was not running, which counted as a silent peer. And a peer that declined
   because it held its searches for a moment was not asked again. Which of them occurred is unknown.
+- It failed again at a load average of 300, with the history. The leader had stalled, and all leases seem to
+  have ended within 0.3 s of each other. The node that the checker took for continuously fresh had forwarded a
+  search itself, between two fresh answers 374 ms apart. So a brief gap in every lease can look like this fault.
 - A target that failed twice counted as two failed nodes, which turned a 503 into a 500.
 - In one of 14 random schedules, a follower's outbound bytes were held for 3.4 s. A write whose client
   had given up was delivered on healing, and followed a later deletion of the same id. A retry had

@@ -83,6 +83,8 @@ On five hosts the same link then caused no election in 88 s. Tasks finished in 1
 The same kind of fault showed once more at twelve times the reference write rate on 2-core hosts: the overloaded
 leader found that another voter reached a majority faster, and a second election followed within 2 s. Each made
 hundreds of queued writes start again. The leader no longer compares round trips while 64 writes are queued.
+Fault tests at a load average of 300 had such handovers too, so it also skips the comparison if a call to itself
+takes a third of its round trip. The gain of these two rules under real overload was not measured.
 
 ## One slow follower on separate hosts
 

@@ -181,6 +181,12 @@ pub(super) async fn list_faster_voters(
     let (limit, timeout) = (node.config.raft.slow_leader_round_trip, node.config.raft.call_timeout);
     let own_round_trip = measure_majority_round_trip(node, limit).await;
     let Some(own_round_trip) = own_round_trip.filter(|own| *own > limit) else { return Vec::new() };
+    // A node that is short of CPU time is also slow to answer itself, and distance is not the cause.
+    let started_at = Instant::now();
+    drop(node.consensus.describe_peer(node.config.get_own_address()).await);
+    if started_at.elapsed() * min_speedup >= own_round_trip {
+        return Vec::new();
+    }
     let measurements = view.list_other_voters().map(async |(id, member)| {
         let round_trip = node.endpoint.call(&member.address, &MeasureRoundTrip, timeout).await;
         Some((round_trip.ok()?.filter(|time| *time * min_speedup < own_round_trip)?, id))
