@@ -35,6 +35,7 @@ table stays in the cache. With ten, decoding took 7% of a search instead of 2%.
 | --- | --- |
 | No prefetch of the tokens | 3.7% slower |
 | Loading the tokens instead of prefetching them | 2-9% slower |
+| Prefetching the tokens of the next hit only, or again | No gain beyond the noise, in 40 small indexes |
 
 Wrong guess: the 16 KiB of lengths were to stay in the cache, so the first decoder stopped prefetching them.
 That held for one index. In ten, 40% of the decoder's stalls were on the lengths.

@@ -11,7 +11,7 @@ All figures are bytes per document for one segment of 1.5 million generated part
 
 ## Parts
 
-| Part | With `partNumberAttributes`, before | With `searchableAttributes`, now |
+| Part | With `partNumberAttributes`, before | With `searchableAttributes`, at 1368c95 |
 | --- | --- | --- |
 | Documents | 182 | 182 |
 | Columns | 59 | 59 |
@@ -26,9 +26,9 @@ All figures are bytes per document for one segment of 1.5 million generated part
 
 | Settings | Before | Now | Now, per byte of JSON |
 | --- | --- | --- | --- |
-| `partNumberAttributes` | 477 | 457 | 0.92 |
-| `searchableAttributes` | 504 | 482 | 0.97 |
-| Default | 584 | 543 | 1.09 |
+| `partNumberAttributes` | 477 | 467 | 0.94 |
+| `searchableAttributes` | About 502 | 492 | 0.99 |
+| Default | 584 | 555 | 1.12 |
 
 ## Changes
 
@@ -45,7 +45,7 @@ responses. Copies of one index differ by about 3%.
 | The same, and twice as many covers | 1/24 | 1/12 | 493 | 0.98 |
 | 1/32 | 1/24 | 1/5 | 470 | 1.01 |
 | 1/16, and a term's whole union only from there | 1/24 | 1/6 | 464 | 1.04 |
-| **1/16** | **1/12** | **1/3** | **457** | **1.00, 1.05** |
+| 1/16 | 1/12 | 1/3 | 457 | 1.00, 1.05 |
 | The same, and twice as many covers | 1/12 | 1/3 | 469 | 1.02 |
 | 1/12 | 1/12 | Never | 455 | 1.02 |
 | 1/8, and a term's whole union only from there | 1/12 | 1/3 | 452 | 1.06 |
@@ -53,6 +53,15 @@ responses. Copies of one index differ by about 3%.
 
 All rows but the first also copy a sparse cover's short lists into its list for their field, and not into a
 union. By itself that saved 1 byte and no time.
+
+Wrong guess: the row of 457 bytes was to be nearly free, and commit 1368c95 chose it. But intersections
+are a larger part of a search in a larger index. On 4.8 million documents, in two runs:
+
+| Bitmap for a union from | For titles | Whole union of a cover from | Bytes | Mean µs | p99 µs |
+| --- | --- | --- | --- | --- | --- |
+| 1/32 | 1/24 | 1/12 | 480 | 241, 195 | 1,178, 946 |
+| **1/32** | **1/24** | **1/3** | **468** | **244, 199** | **1,224, 997** |
+| 1/16 | 1/12 | 1/3 | 458 | 256, 208 | 1,456, 1,173 |
 
 ## Why 0.85 is missed
 
@@ -65,4 +74,4 @@ answers. These were estimated and not built:
 | A cover's union in place of the list of its last attribute | 15 before the change above | Wrong when a request or a scope excludes another attribute, and the fallback expands the whole prefix |
 | Token codes of two lengths; their entropy is 12.5 of 14 bits | 11 | Decoding becomes serial, for about 1.5% of a search |
 | Half as many covers | 12 | Those prefixes would sort thousands of occurrences for each search |
-| Field numbers for each shard; no terminator after a code | 5 | |
+| Field numbers for each shard; no terminator after a code | 5 | A change of format for 1% |

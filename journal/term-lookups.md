@@ -57,7 +57,7 @@ A complete part number takes 10 µs in one segment of 1.5 million documents, of 
 | Considered | Objection |
 | --- | --- |
 | A hash table for exact terms | Splits and prefixes walk the trie anyway, along the same path |
-| Storing the longest run of letters in any code, to skip the codes' filters | An estimated 1.5% of the mix, and one alphabetic part number undoes it |
+| Storing the longest run of letters in any code, to skip the codes' filters | Skipping them made word searches 3% faster in 40 small indexes, but one alphabetic part number undoes it |
 | Expanding small segments only after the large one has decided the rule | Category points need every segment, and the rest is about 1% |
 
 Wrong guess: the 6 µs of opening inline occurrences were to come from a few long prefixes. The mean call
