@@ -100,6 +100,8 @@ struct EngineState {
     live_checkpoints: Vec<Weak<Checkpoint>>,
     transfer_target: Vec<IndexFile>,
     has_installed_snapshot: bool,
+    /// Runs once, when a checkpoint is installed and the replica has yet to learn of it.
+    installation_hook: Option<Box<dyn FnOnce() + Send>>,
     /// Replaces the content of the next record, as a memory error would.
     wrong_content: Option<Digest>,
     read_fault: Option<ReadFault>,
@@ -148,6 +150,11 @@ impl ModelEngine {
 
     pub fn get_read_fault(&self) -> Option<ReadFault> {
         self.state.lock().read_fault
+    }
+
+    #[cfg(test)]
+    pub fn set_installation_hook(&self, hook: impl FnOnce() + Send + 'static) {
+        self.state.lock().installation_hook = Some(Box::new(hook));
     }
 
     pub fn set_index_fault(&self, fault: Option<IndexFault>) {
@@ -424,6 +431,10 @@ impl IndexEngine for ModelEngine {
         self.state.lock().transfer_target.clear();
         self.state.lock().has_installed_snapshot = true;
         self.state.lock().index_fault.take_if(|fault| *fault == IndexFault::WrongPostings);
+        let hook = self.state.lock().installation_hook.take();
+        if let Some(hook) = hook {
+            hook();
+        }
         Ok(())
     }
 

@@ -164,7 +164,7 @@ impl LeaseHolder {
             Freshness {
                 stale: state.get_status(serving.session_nonce, position, now)
                     != LeaseStatus::Usable
-                    || count_batches(position) > serving.confirmed_batch_count,
+                    || !serving.can_be_fresh(position),
                 staleness_ms: staleness.as_micros().div_ceil(1000) as u64,
             }
         })
@@ -185,9 +185,7 @@ impl LeaseHolder {
     pub(crate) fn get_status(&self, position: Option<AppliedPosition>) -> LeaseStatus {
         let (serving, now) = (self.state.get_serving_state(), self.context.get_time());
         match self.lease_state.load().get_status(serving.session_nonce, position, now) {
-            LeaseStatus::Usable if count_batches(position) > serving.confirmed_batch_count => {
-                LeaseStatus::Held
-            }
+            LeaseStatus::Usable if !serving.can_be_fresh(position) => LeaseStatus::Held,
             status => status,
         }
     }

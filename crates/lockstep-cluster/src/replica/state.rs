@@ -93,8 +93,17 @@ pub(crate) struct ServingState {
     pub can_serve: bool,
     /// The batches whose digest a peer or the log has confirmed. A later version is never fresh.
     pub confirmed_batch_count: u64,
+    /// A version with fewer batches is never fresh, because the session's lease may cover these.
+    pub min_fresh_batch_count: u64,
     /// A copy from the task state, whose lock a search must not wait for.
     pub skipped_task_uids: Vec<Range<TaskUid>>,
+}
+
+impl ServingState {
+    /// Whether a usable lease makes the version at `position` fresh.
+    pub fn can_be_fresh(&self, position: Option<AppliedPosition>) -> bool {
+        (self.min_fresh_batch_count..=self.confirmed_batch_count).contains(&count_batches(position))
+    }
 }
 
 #[derive(Default)]
@@ -201,6 +210,13 @@ impl ReplicaState {
         self.checkpoint_lock.lock().await
     }
 
+    /// Call this before the engine installs a checkpoint. Searches see that version before
+    /// [`Self::begin_session`] voids the lease, and it may lack batches that this session reported.
+    pub fn prepare_installation(&self) {
+        let batch_count = count_batches(self.get_progress().staged_position);
+        self.update_serving_state(|state| state.min_fresh_batch_count = batch_count);
+    }
+
     /// Starts serving the checkpoint at `position`, which the engine has just published.
     pub fn begin_session(&self, position: Option<AppliedPosition>) {
         self.replace_session(|progress| {
@@ -235,6 +251,7 @@ impl ReplicaState {
                 state.can_serve = progress.position.is_some();
                 // A checkpoint gets no lease until the log has confirmed it.
                 state.confirmed_batch_count = count_batches(progress.position);
+                state.min_fresh_batch_count = 0;
             });
         });
     }

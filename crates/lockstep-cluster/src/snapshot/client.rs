@@ -107,10 +107,11 @@ impl SnapshotClient {
     }
 
     /// Runs one round: installs a checkpoint that is at or above the retention floor and newer than the
-    /// published version. After an error, the next call resumes.
+    /// last applied batch. After an error, the next call resumes.
     pub async fn transfer_snapshot(&self) -> Result<(), TransferError> {
         let retention_floor = self.context.consensus.read_state(get_retention_floor);
-        let min_batch_count = retention_floor.max(count_batches(self.state.get_position()) + 1);
+        let applied_batch_count = count_batches(self.state.get_progress().staged_position);
+        let min_batch_count = retention_floor.max(applied_batch_count + 1);
         let open_request =
             OpenSnapshot { receiver_name: self.context.name.clone(), min_batch_count };
         let offers = self.open_sources(&open_request).await;
@@ -251,6 +252,7 @@ impl SnapshotClient {
             .await?;
 
         let _guard = self.state.lock_checkpoint().await;
+        self.state.prepare_installation();
         let checkpoint = target.clone();
         self.context
             .call_engine(Priority::Foreground, move |engine| engine.install_checkpoint(&checkpoint))

@@ -41,10 +41,12 @@ fn check_origin(headers: &HeaderMap, action: Action) -> ApiResult<()> {
     let Some(origin) = headers.get(hyper::header::ORIGIN) else { return Ok(()) };
     let origin = hyper::Uri::try_from(origin.as_bytes()).unwrap_or_default();
     let host = origin.host().unwrap_or_default().trim_matches(['[', ']']);
-    let is_local = host == "localhost"
-        || host.parse::<std::net::IpAddr>().is_ok_and(|address| address.is_loopback());
-    let is_own = (origin.authority().zip(headers.get(hyper::header::HOST)))
-        .is_some_and(|(authority, own_host)| authority.as_str() == own_host);
+    let address = host.parse::<std::net::IpAddr>().ok();
+    let is_local = host == "localhost" || address.is_some_and(|address| address.is_loopback());
+    // The owner of a name can make it resolve to this node, so only an address proves the origin.
+    let is_own = address.is_some()
+        && (origin.authority().zip(headers.get(hyper::header::HOST)))
+            .is_some_and(|(authority, own_host)| authority.as_str() == own_host);
     if is_local || is_own || action == Action::Search {
         return Ok(());
     }

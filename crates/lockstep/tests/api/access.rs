@@ -204,6 +204,11 @@ async fn remote_web_page_can_only_search_a_cluster_without_a_master_key() -> Res
         assert_eq!(get_status(Method::GET, DOCUMENTS_PATH, origin).await?, 401);
         assert_eq!(get_status(Method::GET, SEARCH_PATH, origin).await?, 200);
     }
+    for (host, status) in [("shop.example:7700", 401), ("192.0.2.1:7700", 200)] {
+        let request = client.build_request(Method::DELETE, "/indexes/absent").header("Host", host);
+        let response = request.header("Origin", format!("http://{host}")).send().await?;
+        assert_eq!(response.status().as_u16() / 100, status / 100, "{host}");
+    }
     for origin in ["http://localhost:3000", "http://[::1]:3000", &client.url] {
         assert_eq!(get_status(Method::GET, DOCUMENTS_PATH, origin).await?, 200);
     }

@@ -49,6 +49,30 @@ fn file_that_stays_unreadable_is_copied_from_a_peer() {
 }
 
 #[test]
+fn repaired_checkpoint_is_not_fresh_under_the_earlier_lease() {
+    run_cluster(3, |simulation, leader, followers| {
+        let follower = followers[0];
+        simulation.wait_for_truncation();
+        let engine = simulation.get_process(follower).engine.clone();
+        let node = simulation.hosts[follower].get_node().unwrap().clone();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        engine.clone().set_installation_hook(move || {
+            let version = engine.get_version().unwrap();
+            let freshness = node.replica().leases.get_freshness(version.position.as_ref());
+            let is_older = (version.records.len() as u64) < engine.get_max_published_task_count();
+            sender.send((is_older, freshness.unwrap().stale)).unwrap();
+        });
+        simulation.set_index_fault(follower, Some(IndexFault::UnreadableFiles));
+        for _ in 0..3 {
+            simulation.time_completion(leader);
+            assert_eq!(simulation.count_failed_members(leader), 1);
+        }
+        simulation.run_for_millis(1000);
+        assert_eq!(receiver.try_recv(), Ok((true, true)), "expected an older, stale version");
+    });
+}
+
+#[test]
 fn replicas_with_different_damaged_files_repair_each_other() {
     run_cluster(3, |simulation, leader, _| {
         for _ in 0..40 {
