@@ -144,3 +144,8 @@ applier waited for the local write of each payload of a finished batch.
 The same hosts then registered 6,000 tasks/s without a payload file or a lagging follower. That run also
 had two smaller changes, whose own gain was not measured: the table of file locks is no longer scanned for
 each lock (4% of the leader's executor), and the leader spaces its passes over more than 64 writes.
+
+Beside an initial load, which delays checkpoints, the same burst left 450,000-650,000 small files. They were
+deleted one at a time in id order, minutes late, and 8-10 GB of large payloads waited behind them. So did the
+journal's records, which sent every new payload to a file. A round now deletes all such records and the 4,096
+largest files, eight at a time. That change was not measured on hosts.

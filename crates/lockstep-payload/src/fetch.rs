@@ -63,7 +63,16 @@ async fn fetch_payload(
     }
     while let Some((address, response)) = probes.next().await {
         let Ok(prefix) = response else { continue };
-        match download_payload(store, lock, payload, address, prefix).await {
+        let reserve_bytes = config.disk_reserve_bytes / 2;
+        if compute_hash(&prefix) == payload.hash {
+            // The applier may wait for this write, so it does not queue behind new payloads' files.
+            let content = VerifiedPayload { hash: payload.hash, bytes: Arc::new(prefix) };
+            return match lock.write_to_journal(&content, reserve_bytes).await {
+                true => Ok(()),
+                false => lock.write_file(content, reserve_bytes).await,
+            };
+        }
+        match download_payload(store, lock, payload, address, reserve_bytes).await {
             Err(error) if error != PayloadError::NoSpace => {
                 tracing::warn!(id = %payload.id, %address, %error, "cannot fetch a payload");
             }
@@ -78,14 +87,9 @@ async fn download_payload(
     lock: &Arc<FileLock>,
     payload: PayloadRef,
     address: &str,
-    prefix: Bytes,
+    reserve_bytes: u64,
 ) -> Result<(), PayloadError> {
     let config = &store.state.config;
-    let reserve_bytes = config.disk_reserve_bytes / 2;
-    if compute_hash(&prefix) == payload.hash {
-        let content = VerifiedPayload { hash: payload.hash, bytes: Arc::new(prefix) };
-        return lock.write_small_payload(content, reserve_bytes).await;
-    }
     let writer = StagedWriter::new(store.state.files.clone(), payload.size_bytes, reserve_bytes);
     let file = writer.file.clone();
     let (chunk_bytes, timeout) = (config.chunk_bytes as u32, config.get_chunk_timeout());

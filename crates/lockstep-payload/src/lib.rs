@@ -21,6 +21,7 @@ mod tracker;
 mod upload;
 
 use crate::fetch::confirm_or_fetch;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 pub use local::journal::decode_journal;
 use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef, VerifiedPayload};
@@ -35,6 +37,8 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 pub use upload::{Upload, UploadDescriptor};
+
+const CONCURRENT_DELETIONS: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct PayloadConfig {
@@ -286,18 +290,44 @@ impl PayloadStore {
     /// Deletes local payloads. Absent ids are skipped. A power loss may undo a deletion. A reusable
     /// file is left for a later call while its staged copy links it, which lasts a few seconds.
     pub async fn delete_payloads(&self, ids: Vec<PayloadId>) -> Result<(), PayloadError> {
+        let deletions = stream::iter(ids).map(|id| self.delete_payload(id));
+        deletions.buffer_unordered(CONCURRENT_DELETIONS).try_collect().await
+    }
+
+    /// Returns the ids to delete first: those in the journal, whose slots keep later payloads out of
+    /// files, and the `max_file_count` largest files. Also returns whether files are left.
+    pub fn select_deletions(
+        &self,
+        ids: Vec<PayloadId>,
+        max_file_count: usize,
+    ) -> (Vec<PayloadId>, bool) {
+        let (mut selected_ids, mut files) = (Vec::new(), Vec::new());
         for id in ids {
-            let is_staged = |file_use| {
-                let uploads = self.state.uploads.lock();
-                uploads.values().any(|upload| Arc::ptr_eq(&upload.file.file_use, &file_use))
-            };
-            if self.state.files.contains_file(id)
-                && !self.state.files.get_reusable_file(id).is_some_and(is_staged)
-            {
-                self.state.files.lock_file(id).await.delete_file().await?;
+            match self.state.files.entries.lock().get(&id) {
+                Some(entry) => files.push((Reverse(entry.size_bytes), id)),
+                None => selected_ids.push(id),
             }
         }
-        Ok(())
+        let has_remainder = files.len() > max_file_count;
+        if has_remainder {
+            files.select_nth_unstable(max_file_count);
+            files.truncate(max_file_count);
+        }
+        files.sort_unstable();
+        selected_ids.extend(files.into_iter().map(|(_, id)| id));
+        (selected_ids, has_remainder)
+    }
+
+    async fn delete_payload(&self, id: PayloadId) -> Result<(), PayloadError> {
+        let is_staged = |file_use| {
+            let uploads = self.state.uploads.lock();
+            uploads.values().any(|upload| Arc::ptr_eq(&upload.file.file_use, &file_use))
+        };
+        let files = &self.state.files;
+        if !files.contains_file(id) || files.get_reusable_file(id).is_some_and(is_staged) {
+            return Ok(());
+        }
+        files.lock_file(id).await.delete_file().await
     }
 
     pub fn get_usage(&self) -> PayloadUsage {

@@ -335,6 +335,23 @@ async fn member_that_catches_up_copies_only_an_upload_that_a_majority_needs() {
 }
 
 #[tokio::test]
+async fn journal_records_and_the_largest_files_are_deleted_first() {
+    let cluster = Cluster::start_with_journal(2, 0).await;
+    let store = &cluster.members[0].store;
+    let mut ids = Vec::new();
+    for size_bytes in [10, 20, 50_000, 30, 90_000] {
+        ids.push(cluster.store_everywhere(&generate_content(size_bytes)).await.id);
+    }
+    // Like a journal record, it has no file.
+    ids.push(create_id(7));
+    let (selected_ids, has_remainder) = store.select_deletions(ids.clone(), 2);
+    assert_eq!((&selected_ids[..], has_remainder), (&[7, 90_000, 50_000].map(create_id)[..], true));
+    store.delete_payloads(selected_ids).await.unwrap();
+    assert_eq!(store.get_usage().payload_bytes, 60);
+    assert!(!store.select_deletions(ids, 3).1);
+}
+
+#[tokio::test]
 async fn failed_body_leaves_no_file() {
     let cluster = Cluster::start(3).await;
     let expected = ApiError::new(ErrorCode::MalformedPayload, "invalid JSON");

@@ -15,6 +15,8 @@ use crate::snapshot::SnapshotClient;
 
 /// Bounds the time for which a scan blocks the state machine.
 const RECORDS_PER_STATE_READ: usize = 1024;
+/// Bounds the time for which small files delay the deletion of a large one or of journal records.
+const MAX_FILES_PER_ROUND: usize = 4096;
 const CONCURRENT_REPAIRS: usize = 32;
 /// On a slow link, more concurrent downloads make all of them time out.
 const CONCURRENT_LARGE_REPAIRS: usize = 2;
@@ -51,7 +53,8 @@ impl PayloadKeeper {
     }
 
     /// Whether the member `node_id` has applied the entry at `log_index`, and holds a checkpoint
-    /// at or above the retention floor and every retained payload that was registered before that entry (I9).
+    /// at or above the retention floor and every retained payload that was registered before that
+    /// entry (I9).
     pub async fn holds_retained_state(&self, node_id: NodeId, log_index: u64) -> bool {
         let view = self.context.consensus.get_view();
         let Some(member) = view.members.get(&node_id) else { return false };
@@ -140,15 +143,18 @@ impl PayloadKeeper {
 
     pub async fn run_cleanup(self: Arc<Self>) {
         loop {
-            self.delete_unreferenced_payloads().await;
-            tokio::time::sleep(self.context.config.retention_interval).await;
+            if !self.delete_unreferenced_payloads().await {
+                tokio::time::sleep(self.context.config.retention_interval).await;
+            }
         }
     }
 
-    /// The order matters (I8). The retention floor is read after the ids, so that it covers them. The task
-    /// state is synced and the log is truncated before any deletion, so that no restart replays
-    /// an entry whose payload is gone.
-    async fn delete_unreferenced_payloads(&self) {
+    /// Runs one round, and returns whether the next one is due at once.
+    ///
+    /// The order matters (I8). The retention floor is read after the ids, so that it covers them.
+    /// The task state is synced and the log is truncated before any deletion, so that no restart
+    /// replays an entry whose payload is gone.
+    async fn delete_unreferenced_payloads(&self) -> bool {
         let mut ids = Vec::new();
         for payloads in self.context.payloads.list_payloads().chunks(RECORDS_PER_STATE_READ) {
             self.context.consensus.read_state(|state| {
@@ -162,16 +168,19 @@ impl PayloadKeeper {
             self.context.consensus.read_state(|state| state.retention().floor_log_index);
         if ids.is_empty() && floor_log_index <= self.context.consensus.get_log_status().purged_index
         {
-            return;
+            return false;
         }
         self.context.consensus.sync_state().await;
         if let Some(log_index) = floor_log_index
             && !self.context.consensus.purge_log(log_index).await
         {
-            return;
+            return false;
         }
-        if let Err(error) = self.context.payloads.delete_payloads(ids).await {
-            tracing::warn!(%error, "cannot delete unreferenced payloads");
-        }
+        let (ids, has_remainder) = self.context.payloads.select_deletions(ids, MAX_FILES_PER_ROUND);
+        let result = self.context.payloads.delete_payloads(ids).await;
+        result
+            .inspect_err(|error| tracing::warn!(%error, "cannot delete unreferenced payloads"))
+            .is_ok()
+            && has_remainder
     }
 }

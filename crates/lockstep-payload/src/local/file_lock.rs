@@ -87,8 +87,22 @@ impl FileLock {
         content: VerifiedPayload,
         reserve_bytes: u64,
     ) -> Result<(), PayloadError> {
-        let queue_error = || PayloadError::Io("the disk's write queue is full".into());
-        if self.files.journal.has_room_for(&content) {
+        if self.write_to_journal(&content, reserve_bytes).await {
+            return Ok(());
+        }
+        let permit = timeout(self.files.write_queue_timeout, self.files.write_permits.acquire());
+        let _permit =
+            permit.await.map_err(|_| PayloadError::Io("the disk's write queue is full".into()))?;
+        self.write_file(content, reserve_bytes).await
+    }
+
+    /// Returns whether the journal had room for `content`, and has stored it.
+    pub async fn write_to_journal(
+        self: &Arc<Self>,
+        content: &VerifiedPayload,
+        reserve_bytes: u64,
+    ) -> bool {
+        if self.files.journal.has_room_for(content) {
             let (responder, completion) = oneshot::channel();
             let record = QueuedRecord {
                 lock: self.clone(),
@@ -96,16 +110,14 @@ impl FileLock {
                 reserve_bytes,
                 _responder: responder,
             };
-            self.files.journal_queue.try_send(record).map_err(|_| queue_error())?;
+            drop(self.files.journal_queue.try_send(record));
             completion.await.unwrap_or_default();
         }
-        if self.files.journal.get_content(self.id).is_some() {
+        let is_stored = self.files.journal.get_content(self.id).is_some();
+        if is_stored {
             tokio::spawn(self.files.clone().evict_from_journal(self.id));
-            return Ok(());
         }
-        let permit = timeout(self.files.write_queue_timeout, self.files.write_permits.acquire());
-        let _permit = permit.await.map_err(|_| queue_error())?;
-        self.write_file(content, reserve_bytes).await
+        is_stored
     }
 
     /// Keeps an intact file from before a restart, and replaces any other.
