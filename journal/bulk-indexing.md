@@ -42,6 +42,21 @@ Together, three tasks took 20.1, 19.4 and 21.8 core-seconds before, and 15.7, 12
 | Sort the 16-byte entries of the patch buffers, instead of a second array of 40-byte slices | Peak heap of 148-160 bytes a row instead of 174-190 |
 | Encode the columns and lanes of a large layer in parallel | 3.6 million rows: 2.8 and 2.8 s before, 2.9 and 2.6 s after, on a host that had become slower. A third of the time still uses one or two cores |
 
+## On a server
+
+One node on that host took 600,000 rows over HTTP, in three runs that alternated with ea02804. The last row has `searchableAttributes` and the others have default settings. This release was the profiling build of 4aeb8c7, without link-time optimization.
+
+| Task, from its upload to the end of its merges | This release, core-seconds | First release |
+| --- | --- | --- |
+| A price list | 4.7, 5.1, 3.3 | 20.2, 26.7, 20.3 |
+| New prices as whole documents | 7.3, 7.6, 6.0 | 19.9, 25.2, 20.6 |
+| Unchanged documents | 3.3, 3.2, 2.7 | 18.0, 26.1, 19.0 |
+| New documents | 18.6, 20.9, 14.5 | 20.9, 26.5, 21.0 |
+| Documents with new text | 22.2, 23.6, 19.7 | 18.7, 26.3, 24.2 |
+| The same in an index of 2.4 million, which it makes merge | 32.2, 30.4, 24.4 | 53.0, 64.0, 40.8 |
+
+The merge is 9-14 of the last row, against 25-42. A server costs 2-5 core-seconds more than the engine's preparation, for validation, hashing and fresh pages, and default settings index each vehicle id as a word. Whole documents cost 1.5-1.8 times a price list, because they are parsed twice and are 12 times as large.
+
 ## Roofline
 
 A document has 500 bytes, 50 occurrences of terms, 11 terms that are new to the segment, 20 column entries and 100 compression tokens. A virtual core here is half of a physical one, and retires about 6 simple instructions a nanosecond.
@@ -67,6 +82,7 @@ A task of 70 prices shares an id with a feed that covers 5% of its index 97% of 
 | --- | --- |
 | Read the feed's ids at nice 10 | Built. At normal priority on all cores, that read was the one latency spike of a bulk task on a node with 60 million documents: 100 ms, and 1,200-3,300 refused searches |
 | Raise the priority of a feed that has waiters | Not built. Nearly every feed has them. A node whose searches use a share `u` of 8 cores needs `14 / (8 * (1 - u))` s whatever the priority, unless searches queue. So 3 s is possible up to `u = 0.4`. At 0.95, threads at nice 10 took 12% of the node and caused its refusals |
+| Add threads at nice 10 to a preparation that is starved after it began | Not built. A 100 MB feed once took 100 s on 2-core hosts at 12 times the reference task rate, with two elections; starvation is the likely cause. Added threads would not help with the chunks and sequential parts that idle-class threads hold |
 | Index while the body still streams | Not built. It could hide about half of the preparation. But ordinals follow the stored order of the ids, which is known only at the end, and the ids that change meanwhile would need a rebase of unfinished runs |
 
 ## How many segments
