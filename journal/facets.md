@@ -1,5 +1,7 @@
 # Exact facet counts
 
+Facets with a lane in the row table now use [histograms](storefront-facets.md); the tables below serve the others.
+
 Facets count every document that matches the first query word: 127,000 on average in the prototype at 1.5 million documents, where a column scan took 576 µs a search. Counts must be exact, so sampling is out. The method of measurement is in [columns.md](columns.md).
 
 ## Options

@@ -19,6 +19,8 @@ runs differed by up to 1.5 times). The mix has four vehicle pages for each categ
 | Lists for each value as a 256 MB cache | 190; 208; 196; 198 | 2.7-6.3 |
 | Row table and a sorted projection | 207; 178; 184; 179 | 1.2-1.9 |
 
+[storefront-facets.md](storefront-facets.md) has the later changes to the cached rows and to changed pages.
+
 The engine has the **row table and cached lists**. The projection had the better tail, but costs 17.7 bytes for
 each document, serves only the two attributes that it is ordered by, and needs a rebuild when documents change
 category. A cached list serves any repeated equality or text, and can be dropped under memory pressure.
