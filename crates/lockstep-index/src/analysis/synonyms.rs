@@ -20,7 +20,7 @@ impl Phrase {
     pub fn from_tokens<'a>(tokens: impl Iterator<Item = Token<'a>>) -> Self {
         let (mut words, mut offset) = (Vec::new(), 0);
         for token in tokens {
-            offset += if words.is_empty() { 0 } else { token.gap.get_position_increment() };
+            offset += if words.is_empty() { 0 } else { token.position_increment };
             words.extend(
                 (token.kind != TokenKind::StopWord).then(|| (token.text.to_owned(), offset)),
             );

@@ -184,7 +184,7 @@ pub(crate) fn visit_terms(
 ) -> u32 {
     let (mut position, mut previous) = (first_position, None);
     for (index, token) in tokens.iter().enumerate() {
-        position += if index == 0 { 0 } else { token.gap.get_position_increment() };
+        position += if index == 0 { 0 } else { token.position_increment };
         if kind == ValueKind::PartNumber {
             if token.kind == TokenKind::Word && token.text.len() >= MIN_PART_NUMBER_WORD_BYTES {
                 visit(Namespace::Words, token.text, position);

@@ -54,18 +54,12 @@ pub enum Gap {
     Hard,
 }
 
-impl Gap {
-    /// The difference between the positions of the two tokens.
-    #[inline]
-    pub fn get_position_increment(self) -> u32 {
-        1 + u32::from(self == Self::Hard)
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Token<'a> {
     pub kind: TokenKind,
     pub gap: Gap,
+    /// The difference between its position and the previous token's.
+    pub position_increment: u32,
     /// Normalized, and not empty.
     pub text: &'a str,
     /// Byte range in the original text.
@@ -91,6 +85,8 @@ pub struct TokenList {
     /// For each byte of a folded text that is not ASCII, and for its end, the original offset.
     offsets: Vec<u32>,
     next_gap: Gap,
+    /// Whether the tokenizer has stop words, whatever the text has.
+    uses_stop_words: bool,
 }
 
 impl TokenList {
@@ -112,12 +108,23 @@ impl TokenList {
         self.tokens.iter().map(|token| self.load_token(token))
     }
 
+    /// The stop words of a phrase skip positions, so a hard gap must then be wider than they are.
+    #[inline]
+    pub fn get_position_increment(&self, gap: Gap) -> u32 {
+        match (gap, self.uses_stop_words) {
+            (Gap::Hard, true) => 64,
+            (Gap::Hard, false) => 2,
+            _ => 1,
+        }
+    }
+
     #[inline]
     fn load_token(&self, token: &StoredToken) -> Token<'_> {
         let text_start = token.text_start as usize;
         Token {
             kind: token.kind,
             gap: token.gap,
+            position_increment: self.get_position_increment(token.gap),
             text: &self.normalized[text_start..text_start + usize::from(token.text_length)],
             start: token.start as usize,
             end: token.end as usize,
@@ -209,6 +216,7 @@ impl Tokenizer {
         list.tokens.clear();
         list.normalized.clear();
         list.next_gap = Gap::Hard;
+        list.uses_stop_words = !self.0.stop_words.is_empty();
         let mut start = 0;
         if let Some((automaton, are_words)) = &self.0.patterns {
             for found in automaton.find_iter(text) {
@@ -228,7 +236,7 @@ impl Tokenizer {
             }
         }
         self.tokenize_part(&text[start..], start, list);
-        if !self.0.stop_words.is_empty() {
+        if list.uses_stop_words {
             for index in 0..list.len() {
                 if self.0.stop_words.contains(list.load_token(&list.tokens[index]).text) {
                     list.tokens[index].kind = TokenKind::StopWord;

@@ -285,7 +285,7 @@ impl<'a> Matcher<'a> {
                 for (word, offset) in &phrase.words {
                     while position < *offset {
                         last += 1;
-                        position += self.tokens.get(last)?.gap.get_position_increment();
+                        position += self.tokens.get(last)?.position_increment;
                     }
                     self.tokens
                         .get(last)

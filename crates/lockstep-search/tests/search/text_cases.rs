@@ -242,3 +242,14 @@ fn a_phrase_never_spans_the_elements_of_an_array() {
         assert_eq!(response.unwrap()["hits"], json!([{"id": 4}]), "{query}");
     }
 }
+
+#[test]
+fn a_stop_word_in_a_phrase_does_not_stand_for_a_hard_separator() {
+    let documents = json!([
+        {"id": 1, "text": "cap. radiator"},
+        {"id": 2, "text": ["oil cap", "radiator hose"]},
+        {"id": 3, "text": "cap for radiator"},
+    ]);
+    let engine = TestEngine::with_index(json!({"stopWords": ["for"]}), documents);
+    assert_eq!(engine.search_ids(json!({"q": "\"cap for radiator\""})), [3]);
+}

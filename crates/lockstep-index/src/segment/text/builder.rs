@@ -174,7 +174,7 @@ impl<'a> TextBuilder<'a> {
             (number, ..) if number != document_number => 0,
             // No phrase lies within such values, so a long array of them needs no bits for positions.
             (_, position, true) if is_single => position,
-            (_, position, _) => position + Gap::Hard.get_position_increment(),
+            (_, position, _) => position + self.tokens.get_position_increment(Gap::Hard),
         };
         let last_position = visit_terms(
             (text, &self.tokens),
