@@ -20,6 +20,9 @@ const CHECKS_PER_PURGE: u64 = 10;
 /// By these checks the log is replayed, and the threads that did so have ended.
 const STARTUP_PURGE_CHECKS: [u64; 3] = [20, 40, 150];
 
+/// A node that is not busy is idle once its heap has not grown for this many checks.
+const IDLE_CHECK_COUNT: u64 = 30;
+
 /// A node is busy for a minute after a second with this many searches.
 const MIN_BUSY_SEARCH_COUNT: u64 = 100;
 const BUSY_CHECK_COUNT: u64 = 600;
@@ -42,6 +45,9 @@ struct PurgeSchedule {
     /// At the last multiple of `CHECKS_PER_PURGE`.
     search_count: u64,
     last_busy_check: Option<u64>,
+    /// At the last check.
+    heap_bytes: u64,
+    last_growth_check: u64,
 }
 
 #[derive(Debug, PartialEq)]
@@ -64,11 +70,15 @@ impl PurgeSchedule {
             self.search_count = search_count;
         }
         let is_busy = self.last_busy_check.is_some_and(|last| self.check < last + BUSY_CHECK_COUNT);
+        if std::mem::replace(&mut self.heap_bytes, heap_bytes) < heap_bytes {
+            self.last_growth_check = self.check;
+        }
+        let has_become_idle = self.check == self.last_growth_check + IDLE_CHECK_COUNT;
         if heap_bytes > max_heap_bytes {
             Action::PurgeWithinHugePages
         } else if is_busy && heap_bytes <= max_heap_bytes - max_heap_bytes / HEADROOM_DIVISOR {
             Action::Retain
-        } else if !is_busy && STARTUP_PURGE_CHECKS.contains(&self.check) {
+        } else if !is_busy && (has_become_idle || STARTUP_PURGE_CHECKS.contains(&self.check)) {
             Action::PurgeWithinHugePages
         } else if is_purge_due {
             Action::Purge
@@ -143,7 +153,8 @@ fn compute_missing_bytes(
 ) -> u64 {
     let max_bytes = (max_heap_bytes as f64 * MAX_PREFAULTED_FRACTION) as u64;
     let target_bytes = max_bytes.min(index_bytes / INDEX_BYTES_PER_PREFAULTED_BYTE);
-    if free_bytes > target_bytes { target_bytes.saturating_sub(heap_bytes) } else { 0 }
+    let is_worthwhile = index_bytes >= max_heap_bytes && free_bytes > target_bytes;
+    if is_worthwhile { target_bytes.saturating_sub(heap_bytes) } else { 0 }
 }
 
 /// Frees up to a third of the heap, and makes later use of that memory slower.
@@ -172,7 +183,7 @@ mod tests {
 
     #[test]
     fn the_heap_grows_in_advance_only_for_a_large_index_and_into_free_memory() {
-        assert_eq!(compute_missing_bytes(1000, 3000, 3000, 9000), 0);
+        assert_eq!(compute_missing_bytes(100, 3000, 2999, 9000), 0);
         assert_eq!(compute_missing_bytes(1000, 3000, 6000, 9000), 1000);
         assert_eq!(compute_missing_bytes(1000, 3000, 30_000, 9000), 1250);
         assert_eq!(compute_missing_bytes(1000, 3000, 30_000, 2000), 0);
@@ -194,5 +205,7 @@ mod tests {
         assert_eq!(select_after(10, 50, 801), Action::PurgeWithinHugePages);
         assert_eq!(select_after(BUSY_CHECK_COUNT - 10, 0, 100), Action::Retain);
         assert_eq!(select_after(10, 0, 100), Action::Purge);
+        assert_eq!(select_after(IDLE_CHECK_COUNT, 0, 200), Action::Purge);
+        assert_eq!(select_after(1, 0, 200), Action::PurgeWithinHugePages);
     }
 }
