@@ -42,5 +42,20 @@ preparation was such faults. mimalloc also purges every block of 32 MiB or more 
 
 A node that has served 100 searches in a second now purges nothing for a minute, unless its heap is within
 an eighth of the budget. Page faults per search fell from 0.04-0.11 to under 0.01 in a steady state. The
-gain in throughput was below the noise. Not built: touching a reserve of heap in advance, which would spare
-the first bulk task but keep a gigabyte from the page cache.
+gain in throughput was below the noise.
+
+## Growing the heap in advance
+
+That left the first bulk task. A trace showed five of its threads in huge page faults at once, for 40-120 ms
+each. A search cannot preempt a fault, so their idle class did not help. On one host, p99 was 229 ms in that
+second of the first task, and at most 45 ms during the second task.
+
+A busy node whose index exceeds the budget now touches and frees heap on one thread, up to a third of the index
+and three quarters of the budget, if the host has that much unused memory. At 60 million documents the heap is
+then 2.3 GiB instead of 1.2, which the first bulk task would have made 2.1, and it did not grow during that task.
+
+## Purging an idle node
+
+After the start purged within huge pages, a later load of 250 small indexes seemed to add 0.42-0.47 bytes of heap
+per byte of JSON instead of 0.13. The final heap was the same, and the initial one smaller. A node now also purges
+that finely 3 s after its heap has stopped growing, which gave 0.09-0.13, and 112-117 MiB instead of 174-200.

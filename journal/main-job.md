@@ -85,3 +85,93 @@ The sum of 330-450 µs allows 2,000-2,700 per core. One node reached 2,249 and n
 caches; that gap was not profiled. The engine's [roofline](ranking.md) is 20% below its text cost, and
 at most 6% is left in HTTP. What remains is the second large segment, which only merging before
 registration removes, at twice the time to visibility.
+
+## Where 750-900 µs went at 60 million documents
+
+da3820e served 1,100-1,320 per core, although its engine took 152 µs on 12 million documents. These
+figures are from one 8-core node with 60 million documents on a busy machine, where a core's speed varied
+by 20% within seconds. A small client replayed generated searches and checked only their status, while
+`lockstep-bench run` sent the updates and checked 50 answers a second.
+
+| State | µs per search |
+| --- | --- |
+| The engine on one thread | 227-231 |
+| The server, saturated, with a new index | 313-350 |
+| After 1,500 small tasks | 460-500 |
+| During a 300 MB task | 510-640 |
+
+The rest was headroom for stalls: one of 100 ms fails a step of 20 s at any utilization over about 60%.
+
+| Change | Gain by itself |
+| --- | --- |
+| [Caches admit and evict by utility](search-caches.md) | 11% of throughput |
+| The ids of a large payload are read at nice 10 | That took every core for 90 ms, and 1,500-3,400 searches failed. Afterward none did, in two runs at 82% utilization |
+| [Later searches pass a backlog](http-search-path.md#deferring-a-backlog) | p99 of 13-14 ms instead of 39-42 around a stall of 40 ms |
+| [A busy node keeps its free heap](heap.md#keeping-free-memory-on-a-busy-node) | Fewer page faults, and no measurable throughput |
+| [It grows its heap in advance](heap.md#growing-the-heap-in-advance) | The first bulk task's stall of 100-200 ms is gone: no failure instead of 2,059 at 85% utilization (one run each) |
+| [A cold index is cached in huge pages](file-reuse.md#huge-pages-after-a-reboot) | Up to 20% after a reboot, and nothing in this benchmark |
+| The engine's changes in the same period | With all of the above, an aged index takes 256-290 µs |
+| [Another allocator](allocation.md#at-60-million-documents) | None |
+
+**The benchmark had a flaw.** The driver generated each step's 300 MB on all of its cores during the
+step's first second, and its own delay counted as latency. It now does that before the step. The server's work
+is the same. With that and the last heap change, one host went from 2,191 to 3,858 per core on 24 million
+documents; the engine also changed in between. The warm-up is now 16 s instead of 5, and measures the peak
+throughput, from which four steps resolve the capacity to 5%.
+
+Wrong guesses: contention between the threads (one connection cost no less per search than 32), and that a
+virtual machine's page faults cost microseconds (one huge page took up to 120 ms).
+
+### Profile and roofline
+
+| Part of a saturated server at f6244a8 | Share |
+| --- | --- |
+| Ranking and posting lists | 19% |
+| Filters, row tables and facets | 16% |
+| Inlined iterators and other code, mostly the engine's | 17% |
+| Kernel, of which a third wakes the client | 12% |
+| Decompressing and rendering hits | 10% |
+| Allocator | 8% |
+| Query terms and dictionaries | 8% |
+| HTTP, admission and read routing | 6% |
+| `memmove`, `memcmp` and `memset` | 4% |
+
+5,000 per core allows 200 µs at saturation. A step passes at about three quarters of the peak, because a
+preparation slows searches by 10-15% through the shared caches, so the budget is 150 µs. The kernel and HTTP
+take 45 µs, which leaves 105 for an engine that takes 210-245. No function exceeds 5%. On 600,000 documents in
+40 indexes a search still costs 170 µs, so most of the remaining cost is fixed for each search and segment, and
+does not come from the catalog's size. **The target is missed at 60 million documents.** Not tried:
+profile-guided optimization, which suits so flat a profile but needs a stored profile for each compiler version.
+
+### Other sizes and settings
+
+Each row is one `main-job` with 4 cores for the node and 4 for the driver, on 8-core hosts of unequal speed,
+from builds without link-time optimization near 42e78af. No answer was wrong.
+
+| Host | Catalog and mix | Per core | Lowest failed rate | p99, ms | Peak without updates |
+| --- | --- | --- | --- | --- | --- |
+| A | 24 million in 40 indexes, `partNumberAttributes` | 3,858 | 4,040 | 12.1 | 5,146 |
+| A | The same, browsing mix | 3,154 | 3,450 | 12.7 | 6,047 |
+| B | 24 million, `partNumberAttributes`; 0.16% were refused | 5,848 | 6,142 | 19.3 | 7,142 |
+| B | 24 million, only `searchableAttributes` | 4,252 | 4,659 | 11.9 | 7,454 |
+| B | 24 million, default settings | 4,582 | 5,022 | 11.9 | 4,650 |
+| C | One index of 12 million, no bulk task, two runs | 1,809; 2,047 | 1,870; 2,191 | 6.4; 14.8 | 2,582; 2,209 |
+
+Before the benchmark's flaw was removed and the heap grew in advance, A reached 2,191 and 2,110, B failed at
+2,184, and C reached 1,452-1,582. A host's speed also changed between rows, so they do not rank the settings.
+
+At 60 million documents the browsing mix peaked at 2,700-3,050 per core. At 2,430 it was overloaded for 5 s after
+a bulk task was published, when a search cost a fifth more.
+
+On host C the engine's mean was 112-168 µs on 1.5 million documents and 249-410 µs on 12 million, in six
+alternating runs: 2.3 times as much, against a target of 2. Before the merge of a 300 MB task, the larger index
+took 392-441 µs against 280-382, or 31% more. In the server at 60 million documents, where that index gets a
+fifth of the searches, a search cost 12% more during the preparation and 7% more during the merge.
+
+### OpenSearch at 12 million documents
+
+OpenSearch 3.5 ran on host C as [before](first-release-figures.md#beside-meilisearch-and-opensearch), with 4
+cores, a heap of 8 GiB and one force-merged segment of 9.9 GiB. Its load took 846 s and its merge another 400 s;
+Lockstep's load took 85 s. It never met 20 ms: p99 was 96-272 ms in twelve steps of 2-20 searches/s per core,
+with a median of 7-13 ms. It served 50 per core with a p99 of 279 ms, and collapsed at 100. Category pages were
+its slowest kind. Lockstep had `partNumberAttributes`, for which OpenSearch has no counterpart.
