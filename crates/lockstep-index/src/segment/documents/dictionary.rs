@@ -403,7 +403,7 @@ mod tests {
             let sample = Vec::from_iter((0..sample_length).map(|_| generate_text(random)));
             let dictionary = Dictionary::train(&sample);
             assert!(Arc::ptr_eq(&dictionary, &Dictionary::open(&dictionary.serialize())));
-            for _ in 0..500 {
+            for _ in 0..2000 {
                 let old_text = [generate_text(random), generate_text(random)].concat();
                 let start = random.random_range(0..=old_text.len());
                 let mut text = old_text.clone();
