@@ -57,8 +57,8 @@ fn no_merge_replaces_the_segments_of_a_large_preparation() {
         if large_merge_bytes == u64::MAX {
             wait_for_segment_sizes(&engine, &[2000, 2000]);
         }
-        // This is ample time for a merge, which would otherwise have finished.
-        std::thread::sleep(Duration::from_secs(2));
+        // This is ample time for a merge, and longer than a large one waits for a small preparation.
+        std::thread::sleep(Duration::from_secs(if large_merge_bytes == u64::MAX { 2 } else { 15 }));
         assert_eq!(list_segment_sizes(&engine)[0], 2000);
         engine.apply_task(settings);
         wait_for_segment_sizes(&engine, &[4000]);

@@ -17,8 +17,8 @@ use mimalloc::sys::{
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CHECKS_PER_PURGE: u64 = 10;
 
-/// By these checks the log is replayed, and the threads that did so have ended.
-const STARTUP_PURGE_CHECKS: [u64; 3] = [20, 40, 150];
+/// At some time in these checks the log is replayed, and the threads that did so have ended.
+const STARTUP_PURGE_CHECKS: std::ops::RangeInclusive<u64> = 20..=600;
 
 /// A node that is not busy is idle once its heap has not grown for this many checks.
 const IDLE_CHECK_COUNT: u64 = 30;
@@ -78,7 +78,9 @@ impl PurgeSchedule {
             Action::PurgeWithinHugePages
         } else if is_busy && heap_bytes <= max_heap_bytes - max_heap_bytes / HEADROOM_DIVISOR {
             Action::Retain
-        } else if !is_busy && (has_become_idle || STARTUP_PURGE_CHECKS.contains(&self.check)) {
+        } else if !is_busy
+            && (has_become_idle || (is_purge_due && STARTUP_PURGE_CHECKS.contains(&self.check)))
+        {
             Action::PurgeWithinHugePages
         } else if is_purge_due {
             Action::Purge
