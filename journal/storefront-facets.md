@@ -65,6 +65,37 @@ faster for uncached sets, because a changed row now costs up to two more cache m
 
 The heap decided: the node was at its limit of 3 GiB, and aging had added 1.2 GB of it.
 
+## Result
+
+One aged index of 12 million documents on a separate host, commit da3820e against f6244a8, which also has the changes
+to ranking and rendering. Mean µs and p99 ms, over alternating runs.
+
+| Request | Before | After |
+| --- | --- | --- |
+| Text with facets (two runs) | 1,556-2,603; 9.2-17.1 | 737-769; 5.4-6.0 |
+| Vehicle page after 40,000 pages (three runs) | 272-512; 1.3-2.5 | 194-226; 0.6-0.8 |
+| Category page, the same | 371-680; 1.3-2.8 | 301-347; 1.1-1.4 |
+| The same with 5% of the prices changed | | 329-496; 1.3-2.3 |
+| The same with an update after every 200 pages (one run) | | 478; 2.1 |
+| Category page after only 2,500 pages (two runs) | 568-937; 2.7-3.7 | 664-815; 3.4-11.0 |
+
+Cold pages did not gain. A category's rows are now cached at their second use instead of their first, and a later
+search that needs another lane gathers them again. Those are the suspected causes; neither was measured by itself.
+
+Over HTTP, 10 million listings in 8 indexes stood in for 24 million in 40: a search meets an index of about the same
+mean size. The server and the load generator shared an 8-core host, with 400 update tasks a minute and no bulk task.
+
+| Build | Server cores | Requests/s per core at a p99 of 20 ms |
+| --- | --- | --- |
+| da3820e, for all requests together (category pages had 31 ms) | 6 | 50 |
+| 93a06b1, for each kind | 3 | 330 |
+| f6244a8, for each kind, two runs on another host | 4 | 350 and 181 |
+
+The target of 1,000 is missed. The server took 1.6-1.9 ms of CPU for a request, where one thread of `time_searches`
+on the same host took 0.79 ms on 3 million listings. That gap is not explained. The server's profile is flat: filters
+and facets 17%, rendering hits 14%, the kernel 11%, ranking 10%, the allocator 8%, term lookup 7%. The generator
+needed about 1 ms for each answer, and the median latency was 3.5 ms at any rate, also for lookups of 0.1 ms.
+
 ## Failures and options not taken
 
 - Wrong guess: counting was to be most of "text with facets". It was 19%; finding and ranking the matches was 75%.
@@ -78,11 +109,12 @@ The heap decided: the node was at its limit of 3 GiB, and aging had added 1.2 GB
 
 ## Roofline and what is left
 
-An uncached row costs a cache line. Category pages without a cache spend 2-3 ns on each, about 25 GB/s, and 85% of
+An uncached row costs a cache line. Category pages without a cache spend an estimated 2-3 ns on each, and 85% of
 the samples in the gather loop stall on its prefetch. Only fewer rows or stored copies would lower that. On indexes of
 15,000 documents on average a page still costs 70-90 µs: hits 22%, binding the filter 20%, selecting rows 18%, merging
 and writing facets 12%, ordering the page 12%.
 
-A text's first use reads all its rows: 7-11 ms for a one-letter or two-letter prefix on 3 million listings. A range
+On the aged 12 million, a range with a facet takes 2.9 ms by itself, but 8.0 ms among other expensive requests, which
+was not diagnosed. A text's first use reads all its rows: 7-11 ms for a one-letter or two-letter prefix on 3 million listings. A range
 beside an unselective condition, such as `stock > 0`, still takes the bitmaps. Facets under `distinct` read every
 match, and the first list of the makes of a year reads the postings of every satisfying element.
