@@ -50,7 +50,7 @@ outdated index format, so the log's tail was never released.
 
 With the chunks packed into blocks of 256 KiB, the keys' index in one hash table, and three purges
 within huge pages after a start, the figure was 68 MB, but 111 MB on an overloaded machine. These purges now repeat every second
-of the first minute. A node that keeps running after a
+of the first minute, and four runs gave 58-64 MB. A node that keeps running after a
 burst of 512 concurrent writers holds more, whatever the length of its history: 440-650 MiB after
 300,000 tasks. The burst starts up to 150 threads, and their freed pages lie inside huge pages. In a shorter run, purging
 these left 170 MiB. That costs searches their huge pages, so it happens only above the memory budget.
