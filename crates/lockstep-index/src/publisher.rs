@@ -94,6 +94,31 @@ impl VersionPublisher {
         }
         Ok(())
     }
+
+    /// Applies `update`, which may change only the representation, to the served version and to
+    /// each staged one. Batches wait meanwhile, and [`Self::publish_batches`] does not.
+    pub fn update_all_versions(&self, mut update: impl FnMut(&mut Version)) {
+        let _guard = self.update_lock.lock();
+        let versions = {
+            let staged = self.staged_versions.lock();
+            Vec::from_iter(self.get_served_version().into_iter().chain(staged.iter().cloned()))
+        };
+        for old in &versions {
+            let mut new = Version::clone(old);
+            update(&mut new);
+            let new = Arc::new(new);
+            // `publish_batches` may have served or dropped `old` meanwhile.
+            let mut staged = self.staged_versions.lock();
+            if let Some(slot) = staged.iter_mut().find(|version| Arc::ptr_eq(version, old)) {
+                *slot = new.clone();
+            }
+            for slot in [&self.served_version, &self.version] {
+                if slot.load().as_ref().is_some_and(|version| Arc::ptr_eq(version, old)) {
+                    slot.store(Some(new.clone()));
+                }
+            }
+        }
+    }
 }
 
 impl VersionUpdate<'_> {

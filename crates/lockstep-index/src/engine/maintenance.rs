@@ -1,13 +1,14 @@
 //! Background work on single segments. It changes their representation, and never an answer.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::preparer::Preparer;
 use crate::priority::PoolThreads;
 use crate::publisher::VersionPublisher;
 use crate::storage::{CancellationCheck, FileStore, SectionWriter};
-use crate::{SegmentView, Version};
+use crate::{IndexView, SegmentView, Version};
 
 const COMPACTION_THREAD_COUNT: usize = 2;
 
@@ -82,18 +83,29 @@ pub(super) fn find_corrupt_overlays(version: &Version) -> Vec<(&String, &Segment
     iterate_segments(version).filter(|(_, segment)| segment.overlay().is_corrupt()).collect()
 }
 
-/// Derives the overlay of `segment` from its patches again. Batches wait meanwhile.
-pub(super) fn rebuild_overlay(
+/// Derives the overlays of `corrupt_segments`, and any other corrupt overlay, from their patches
+/// again, in each version that searches can still get. Batches wait meanwhile.
+pub(super) fn rebuild_overlays(
     files: &FileStore,
     publisher: &VersionPublisher,
     preparer: &Preparer,
-    (uid, segment): (&String, &SegmentView),
-) -> io::Result<()> {
-    tracing::error!(index = uid, "an overlay file is corrupt; rebuilding it");
-    publisher.update_segment(uid, segment, |current, index| {
-        current.rebuild_overlay(files, index.settings());
+    corrupt_segments: &[(&String, &SegmentView)],
+) {
+    publisher.update_all_versions(|version| {
+        for (uid, base) in version.indexes.clone().iter() {
+            for (segment_index, segment) in base.segments().iter().enumerate() {
+                // An earlier version can have a segment that a merge has since replaced.
+                if corrupt_segments.iter().any(|(_, other)| other.is_same_segment(segment))
+                    || segment.overlay().is_corrupt()
+                {
+                    tracing::error!(index = uid, "an overlay file is corrupt; rebuilding it");
+                    let mut index = IndexView::clone(&version.indexes[uid]);
+                    index.segments[segment_index].rebuild_overlay(files, base.settings());
+                    version.indexes.insert(uid.clone(), Arc::new(index));
+                }
+            }
+        }
         // A prepared task would publish the old layers again.
         preparer.cache.clear();
-        Ok(())
-    })
+    });
 }

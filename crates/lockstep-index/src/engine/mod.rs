@@ -192,12 +192,10 @@ impl Engine {
             }
             io::Result::Ok(maintenance::find_corrupt_overlays(&version))
         })?;
-        let has_corrupt_overlays = !corrupt_overlays.is_empty();
-        for segment in corrupt_overlays {
-            self.foreground_pool
-                .install(|| maintenance::rebuild_overlay(files, publisher, preparer, segment))?;
-        }
-        if has_corrupt_overlays {
+        if !corrupt_overlays.is_empty() {
+            self.foreground_pool.install(|| {
+                maintenance::rebuild_overlays(files, publisher, preparer, &corrupt_overlays)
+            });
             preparer.cache.clear();
             files.forget_damaged_files()?;
         }

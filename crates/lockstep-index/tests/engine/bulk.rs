@@ -209,6 +209,29 @@ fn the_scrub_rebuilds_a_corrupt_overlay_also_after_its_compaction() {
 }
 
 #[test]
+fn the_scrub_rebuilds_a_corrupt_overlay_in_the_served_and_each_staged_version() {
+    let engine = create_engine(400_000);
+    let rows = (0..100_000).map(|id| json!({ "id": id, "price": id + 1 }));
+    engine.apply_task(Task::update_documents(serde_json::Value::from_iter(rows)));
+    corrupt_overlay_files(&engine);
+    let served_uid = engine.get_position().unwrap().batch_uid;
+    for id in [1, 2] {
+        let task = create_price_list(id..id + 1, 999_999);
+        let batch = engine.create_batch(served_uid + u64::from(id), &[task]);
+        engine.engine.stage_batch(&batch).unwrap();
+    }
+    assert_eq!(count_price(&engine, 7), 0, "the corruption must hide the price");
+    engine.engine.verify_files().unwrap();
+    for published_count in 0..=2 {
+        engine.engine.publish_batches(served_uid + published_count);
+        let read = || [7, 999_999].map(|price| count_price(&engine, price));
+        assert_eq!(engine.engine.run_checked_read(read).unwrap(), [1, published_count]);
+    }
+    engine.apply_task(create_price_list(3..4, 7));
+    assert_eq!(count_price(&engine, 7), 2);
+}
+
+#[test]
 fn a_merge_rebuilds_the_corrupt_overlay_of_its_input() {
     let engine = create_engine(200_000);
     let rows = (0..100_000).map(|id| json!({ "id": id, "price": id + 1 }));

@@ -121,18 +121,18 @@ impl TestEngine {
     }
 
     pub fn try_apply_batch(&self, tasks: &[Task]) -> Result<BatchResult, EngineError> {
-        let first_uid = self.get_applied_count() as u64;
+        self.engine.apply_batch(&self.create_batch(self.get_applied_count() as u64, tasks))
+    }
+
+    /// `first_uid` is the uid of the batch and of its first task.
+    pub fn create_batch(&self, first_uid: u64, tasks: &[Task]) -> BatchInput {
         let inputs = tasks.iter().zip(first_uid..).map(|(task, uid)| TaskInput {
             uid,
             enqueued_at: compute_enqueued_at(uid) + self.clock_offset,
             operation: Some(task.operation.clone()),
             payload: Some(task.create_payload()),
         });
-        self.engine.apply_batch(&BatchInput {
-            uid: first_uid,
-            engine_version: ENGINE_VERSION,
-            tasks: inputs.collect(),
-        })
+        BatchInput { uid: first_uid, engine_version: ENGINE_VERSION, tasks: inputs.collect() }
     }
 
     pub fn apply_task(&self, task: Task) -> TaskOutcome {
