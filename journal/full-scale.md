@@ -102,3 +102,46 @@ eight indexes was flat, except that the kernel cleared pages for 22% of the time
   the check of free space.
 - On five hosts the p99 rose from 10-14 ms with two nodes down to 18-24 ms after their return, and the
   empty node took longer than in the first release, for a smaller index. Neither was traced.
+
+## Figures before the second pass over the engine
+
+These stood in the manual for `da3820e`. The capacity search then had a warm-up of 5 s, and its driver
+generated the 300 MB body during the step, so the rates are not comparable with later ones.
+
+| Three runs | This release | First release | Target |
+| --- | --- | --- | --- |
+| Searches/s per core | **1,320, 1,102 and 1,100** | 838, 839 and 839 | 5,000 |
+| The lowest rate that failed, per core | 1,540, 1,320 and 1,320 | 1,176 | |
+| Category page p99 at the passing rate | 10-15 ms | 35-44 ms | |
+| Small task visible, p99 | **4.8-10.8 s** | 18-28 ms | 3 s behind a feed |
+| Heap | **3.5 GiB** | 2.6-3.0 GiB | 3 GiB |
+| Data directory, for 29.8 GB of JSON | 32-33 GB | 28-30 GB | |
+| Initial load (one run) | 294 s | 332 s | |
+
+| Figure | Measured | Target |
+| --- | --- | --- |
+| Search latency, p50; p99 | 4-5; **18-21 ms** | p99 of 20 ms |
+| Median p99 of a second with two nodes down | **10-14 ms** | 10 ms |
+| Seconds with a p99 over 20 ms | **189-286** of 600 | None |
+| Small task acknowledged, p50; p99 | 23-24; **71-72 ms** | p99 of 25 ms |
+| Small task visible on every replica, p50; p99 | 35-37; **97-146 ms** | p99 of 40 ms |
+| The same p99 on the generator whose small tasks waited for its 300 MB tasks | **5.8 s** | 3 s |
+| 300 MB of documents; of prices, from the first byte to visible | **11.6; 15.0 s** | A transfer's time + 3 s |
+| Slowest acknowledgement when the leader was killed | 0.4 s | 0.5 s |
+| Peak heap, without a long task history | 2.7 GiB | 3 GiB |
+| A node that was down for two to three minutes is fresh | 6-8 s | |
+| The empty node is fresh | **163 s** | 139 s |
+| Loading 12 GB of JSON | 266 s | |
+
+The same commit later held 12,000 searches/s for 52 minutes on five other hosts, with a million tasks of
+history, a follower down for 40 minutes and two killed leaders: 37.2 million answers, none wrong or failed,
+at a p99 of 8.9-14.5 ms and a heap of up to 3.1 GiB. Bulk tasks were visible after 9.8-11.2 s.
+
+## What a million tasks of history exposed
+
+- **A stale 404.** Under 2,200 tasks a second, followers fell 25 s behind, and one answered
+  `GET /tasks/UID` with 404 for an acknowledged task. A stale node now answers 503.
+- **Full disks.** With the history and the catalog loading at once, 450,000-650,000 files of tiny payloads
+  waited for deletion in id order, and the 300 MB payloads behind them. 8-11 GB were on disk with 0.4 GB
+  retained, and the load ended with `no_space_left_on_device`. The largest are now deleted first. That
+  change has a unit test, and the combined load was not repeated with it.
