@@ -9,7 +9,7 @@ use lockstep_types::{Digest, IndexFile};
 use parking_lot::Mutex;
 
 use crate::content::{ReadMode, finish_file_id, hash_content, write_back_in_steps};
-use crate::files::parse_file_name;
+use crate::names::parse_file_name;
 use crate::{FileStore, create_corruption_error, is_corruption};
 
 const DOWNLOAD_EXTENSION: &str = "download";

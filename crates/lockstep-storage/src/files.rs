@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use crate::StorageLimits;
 use crate::content::{ReadMode, populate_page_tables};
 use crate::modifications::Modifications;
+use crate::names::{FILE_EXTENSION, parse_stored_name};
 use crate::spare::{MIN_SPARE_BYTES, SpareFiles};
 
-const FILE_EXTENSION: &str = "index";
 const TEMPORARY_EXTENSION: &str = "tmp";
 
 /// Work that can fail leaves this share of the disk free, up to a maximum.
@@ -307,13 +307,4 @@ impl FileStore {
         }
         Ok(())
     }
-}
-
-pub(crate) fn parse_stored_name(name: &str) -> Option<Digest> {
-    parse_file_name(name, FILE_EXTENSION)
-}
-
-pub(crate) fn parse_file_name(name: &str, extension: &str) -> Option<Digest> {
-    let stem = name.strip_suffix(extension)?.strip_suffix('.')?;
-    Some(Digest(blake3::Hash::from_hex(stem).ok()?.into()))
 }

@@ -9,6 +9,7 @@ mod error;
 mod files;
 mod limits;
 mod modifications;
+mod names;
 mod scratch;
 mod section;
 mod spare;

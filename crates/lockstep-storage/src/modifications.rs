@@ -40,7 +40,7 @@ impl Modifications {
         self.needs_lock.store(true, SeqCst);
         let names = watcher.take_file_names();
         files.has_lost_events |= names.is_none();
-        for hash in names.iter().flatten().filter_map(|name| crate::files::parse_stored_name(name))
+        for hash in names.iter().flatten().filter_map(|name| crate::names::parse_stored_name(name))
         {
             if !files.rewritten.contains(&hash) {
                 files.record_write(hash);

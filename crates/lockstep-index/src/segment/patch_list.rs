@@ -5,11 +5,28 @@ use std::ops::Range;
 
 use lockstep_codec::encoding::prefetch_range;
 
-use super::Patch;
+use crate::apply_patch;
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
 
 /// In patches.
 const PREFETCH_DISTANCE: usize = 16;
+
+/// The patch of one document.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Patch<'a> {
+    pub ordinal: u32,
+    pub json: &'a str,
+    /// Replaces the versions of the document.
+    pub versions: &'a [u8],
+}
+
+impl Patch<'_> {
+    /// Turns the JSON that a segment was built with into the current one.
+    #[inline]
+    pub fn apply_to(&self, document: &mut String) {
+        apply_patch(document, self.json, |_, _| {});
+    }
+}
 
 /// Patches by ascending ordinal.
 pub(crate) trait PatchList: Sync {

@@ -10,33 +10,15 @@ use std::sync::Arc;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::PatchList;
 use super::ascending::{AscendingArray, append_u32_array, load_u32_element};
 use super::record::{append_record, read_record};
-use crate::apply_patch;
+use super::{Patch, PatchList};
 use crate::layers::{LayerPolicy, replace_layer_run, weigh_entries};
 use crate::rank_directory::RankDirectory;
 use crate::storage::{Section, SectionWriter, read_footer};
 use lockstep_codec::encoding::prefetch_range;
 
 const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 4, min_large_length: 1 << 16 };
-
-/// The patch of one document.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Patch<'a> {
-    pub ordinal: u32,
-    pub json: &'a str,
-    /// Replaces the versions of the document.
-    pub versions: &'a [u8],
-}
-
-impl Patch<'_> {
-    /// Turns the JSON that a segment was built with into the current one.
-    #[inline]
-    pub fn apply_to(&self, document: &mut String) {
-        apply_patch(document, self.json, |_, _| {});
-    }
-}
 
 /// Numbers the calls of `PatchStack::add_patches`, from 1.
 pub(crate) type Generation = u32;

@@ -18,6 +18,7 @@ mod reindex;
 mod resolution;
 mod resolve;
 mod summary;
+mod version_transfer;
 mod write;
 
 use std::io;
@@ -33,7 +34,6 @@ pub(crate) use self::preparation::*;
 use self::summary::DocumentCounts;
 use crate::merge::{MergePolicy, plan_merges};
 use crate::storage::FileStore;
-use crate::versioning::restore_versions;
 use crate::{IndexView, SettingsPatch, Version};
 
 /// Applies one task to a version that is not yet published.
@@ -131,7 +131,7 @@ impl<'a> TaskApplier<'a> {
                 let payload = (*self.get_payload()?.bytes).as_ref();
                 self.change_index(index_uid, false, |index| {
                     index.metadata.epoch = task.uid;
-                    restore_versions(files, index, payload)
+                    version_transfer::restore_versions(files, index, payload)
                 })?;
             }
             IndexOperation::UpdateSettings { index_uid, allow_index_creation } => {

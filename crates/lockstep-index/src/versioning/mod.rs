@@ -3,11 +3,12 @@
 
 mod stamp;
 mod state;
-mod transfer;
 mod value;
 
 pub(crate) use stamp::Stamp;
-pub(crate) use state::{TaskTime, VersionRules, VersionState, create_time_token};
-pub(crate) use transfer::restore_versions;
+pub(crate) use state::{
+    FloorEntry, IndexVersions, TaskTime, VersionRules, VersionState, create_time_token,
+    decode_floor,
+};
 pub use value::validate_version;
 pub(crate) use value::{ParsedVersion, VersionKind, WriteVersion, parse_version, read_version};

@@ -42,7 +42,7 @@ impl Stamp {
     }
 
     /// Whether [`Self::iterate_versions`] covers any number of fields.
-    pub(super) fn is_well_formed(&self) -> bool {
+    pub fn is_well_formed(&self) -> bool {
         self.runs.last().is_some_and(|(_, length)| *length == 0)
     }
 

@@ -28,7 +28,7 @@ pub(crate) struct FeedFloor {
 
 /// A value in the `FloorTable`. Its key is an absent id, or a control character and a time token.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct FloorEntry {
+pub(crate) struct FloorEntry {
     version: WriteVersion,
     /// `None` for the time of a token, which stamps refer to for as long as they exist.
     pub expiry_day: Option<u64>,
@@ -36,7 +36,7 @@ pub(super) struct FloorEntry {
 
 /// The part of a [`VersionState`] that another index can adopt.
 #[derive(Serialize, Deserialize)]
-pub(super) struct IndexVersions {
+pub(crate) struct IndexVersions {
     kind: Option<VersionKind>,
     min_version: WriteVersion,
     feed_floors: Vec<FeedFloor>,
@@ -158,7 +158,7 @@ impl VersionState {
     }
 
     /// The keys must be distinct.
-    pub(super) fn insert_floors<'a>(
+    pub(crate) fn insert_floors<'a>(
         &mut self,
         files: &FileStore,
         table: &mut FloorTable,
@@ -180,12 +180,12 @@ impl VersionState {
         table.insert_entries(files, entries)
     }
 
-    pub(super) fn export_index_versions(&self) -> IndexVersions {
+    pub(crate) fn export_index_versions(&self) -> IndexVersions {
         let Self { kind, min_version, feed_floors, .. } = self.clone();
         IndexVersions { kind, min_version, feed_floors }
     }
 
-    pub(super) fn import_index_versions(&mut self, versions: IndexVersions) {
+    pub(crate) fn import_index_versions(&mut self, versions: IndexVersions) {
         IndexVersions {
             kind: self.kind,
             min_version: self.min_version,
@@ -229,7 +229,7 @@ fn compute_expiry_day(time: TimestampMicros) -> u64 {
     time / MICROS_PER_DAY + FLOOR_LIFETIME_DAYS + 1
 }
 
-pub(super) fn decode_floor(value: &[u8]) -> FloorEntry {
+pub(crate) fn decode_floor(value: &[u8]) -> FloorEntry {
     postcard::from_bytes(value).expect("a verified floor is well formed")
 }
 

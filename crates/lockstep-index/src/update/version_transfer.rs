@@ -6,13 +6,12 @@ use std::collections::BTreeMap;
 use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 
-use super::state::{FloorEntry, IndexVersions, decode_floor};
-use super::{Stamp, TaskTime, VersionRules};
+use super::TaskError;
 use crate::merge::PATCH_GARBAGE_WEIGHT;
 use crate::segment::{Patch, SegmentBuilder, hash_document_id};
 use crate::storage::FileStore;
 use crate::totals::TotalsDelta;
-use crate::update::TaskError;
+use crate::versioning::{FloorEntry, IndexVersions, Stamp, TaskTime, VersionRules, decode_floor};
 use crate::{IndexView, extract_document_id};
 
 /// Keeps the applier's time for one payload near that of a small write.
@@ -75,7 +74,7 @@ impl IndexView {
 }
 
 /// Applies one payload of [`IndexView::export_versions`].
-pub(crate) fn restore_versions(
+pub(super) fn restore_versions(
     files: &FileStore,
     index: &mut IndexView,
     payload: &[u8],
