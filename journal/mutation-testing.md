@@ -69,4 +69,7 @@ seen to fail it.
 | A scrub after a failed read; backpressure; the log of slow members and failed tasks; the retention blocker | Tests of real processes cover these, and were not run against the mutants |
 | The status of an unconfirmed version is `Usable` | No test. The gate checks the same count again |
 | Pacing of reports, renewals, finishes and scrubs; the choice of an exchange's first peer; message size limits; counters | No test. They change cost or latency within the scenarios' bounds |
-| `has_recent_request`; the named holders of a reply; deferred merges; the session check of a renewal; the bound of one payload deletion; the outvoting of samples | **No test yet** |
+| `has_recent_request` is always true; large merges are not deferred; a renewal is installed after a release; a disputed sample restores a replica | New scenarios |
+| The named holders of a reply; the bound of one payload deletion | Unit tests of `select_holders` and `select_deletions`. Their callers' arguments have no test |
+| `prepare_installation` is not called | Its scenario passed, because a lease reply already required the missing batches. It now cuts the leader's link before that reply |
+| The comparison of a renewal's session nonce | **No test yet** |

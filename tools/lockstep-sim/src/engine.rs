@@ -110,6 +110,7 @@ struct EngineState {
     preparation_fault: Option<PreparationFault>,
     /// Makes every batch fail with a local error.
     is_stalled: bool,
+    are_large_merges_deferred: bool,
     /// The payload hashes of the preparations that were not discarded.
     preparations: BTreeSet<Digest>,
 }
@@ -142,6 +143,11 @@ impl ModelEngine {
     #[cfg(test)]
     pub fn set_batches_stalled(&self, is_stalled: bool) {
         self.state.lock().is_stalled = is_stalled;
+    }
+
+    #[cfg(test)]
+    pub fn are_large_merges_deferred(&self) -> bool {
+        self.state.lock().are_large_merges_deferred
     }
 
     pub fn set_read_fault(&self, fault: Option<ReadFault>) {
@@ -468,7 +474,9 @@ impl IndexEngine for ModelEngine {
         Ok(position)
     }
 
-    fn set_large_merges_deferred(&self, _deferred: bool) {}
+    fn set_large_merges_deferred(&self, deferred: bool) {
+        self.state.lock().are_large_merges_deferred = deferred;
+    }
 }
 
 /// Returns the position of the intact checkpoint that `image` keeps through any power loss.

@@ -387,3 +387,16 @@ impl BatchFinisher {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reply_names_the_other_holders_that_follow_the_requester() {
+        let holders = BTreeSet::from([1, 3, 5, 7]);
+        assert_eq!(select_holders(&holders, 5, usize::MAX), [7, 1, 3]);
+        assert_eq!(select_holders(&holders, 5, 2), [7, 1]);
+        assert_eq!(select_holders(&holders, 2, 2), [3, 5]);
+    }
+}

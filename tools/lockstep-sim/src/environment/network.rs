@@ -45,6 +45,8 @@ pub struct Router {
     pub conditions: LinkConditions,
     /// Pairs of source and destination between which every message is lost.
     pub blocked_links: BTreeSet<(usize, usize)>,
+    /// Hosts that receive no request from another host, and still get the responses to their own.
+    pub blocked_listeners: BTreeSet<usize>,
     /// The extra delay of each message, by source and destination.
     pub link_delays: BTreeMap<(usize, usize), Duration>,
     /// The probability that a link loses a message, in addition to `conditions`.
@@ -63,6 +65,7 @@ impl Router {
             now: Duration::ZERO,
             conditions: LinkConditions::default(),
             blocked_links: BTreeSet::new(),
+            blocked_listeners: BTreeSet::new(),
             link_delays: BTreeMap::new(),
             link_losses: BTreeMap::new(),
             message_count: 0,
@@ -93,7 +96,11 @@ impl Router {
             (self.now, source, destination, body).hash(&mut self.hasher);
         }
         let link_loss = self.link_losses.get(&(source, destination)).copied().unwrap_or(0.0);
-        if !self.blocked_links.contains(&(source, destination))
+        let is_filtered = matches!(message, Message::Request { .. })
+            && source != destination
+            && self.blocked_listeners.contains(&destination);
+        if !is_filtered
+            && !self.blocked_links.contains(&(source, destination))
             && !self.random.sample_bool(self.conditions.loss + link_loss)
         {
             let is_delayed = self.random.sample_bool(self.conditions.long_delay);

@@ -48,10 +48,21 @@ fn file_that_stays_unreadable_is_copied_from_a_peer() {
     });
 }
 
+/// The follower has reported a batch after its checkpoint, and no lease reply requires that batch.
 #[test]
 fn repaired_checkpoint_is_not_fresh_under_the_earlier_lease() {
-    run_cluster(3, |simulation, leader, followers| {
-        let follower = followers[0];
+    run_cluster(3, |simulation, old_leader, _| {
+        // A repair asks the peer with the lowest id, whose link must stay open.
+        let mut indexes = [0, 1, 2];
+        indexes.sort_by_key(|index| simulation.get_node(*index).consensus().get_view().node_id);
+        let [source, follower, leader] = indexes;
+        if leader != old_leader {
+            let name = simulation.hosts[leader].config.name.clone();
+            simulation.hosts[old_leader]
+                .spawn_operation(|node| async move { node.transfer_leadership(Some(&name)).await });
+            simulation.wait_until(|simulation| simulation.find_leader() == Some(leader));
+        }
+        simulation.time_completion(leader);
         simulation.wait_for_truncation();
         let engine = simulation.get_process(follower).engine.clone();
         let node = simulation.hosts[follower].get_node().unwrap().clone();
@@ -63,10 +74,15 @@ fn repaired_checkpoint_is_not_fresh_under_the_earlier_lease() {
             sender.send((is_older, freshness.unwrap().stale)).unwrap();
         });
         simulation.set_index_fault(follower, Some(IndexFault::UnreadableFiles));
-        for _ in 0..3 {
-            simulation.time_completion(leader);
+        for _ in 0..2 {
             assert_eq!(simulation.count_failed_members(leader), 1);
         }
+        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        simulation.wait_until(|simulation| simulation.count_published_tasks(follower) > task_uid);
+        simulation.router.lock().blocked_links.insert((leader, follower));
+        simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+        assert!(simulation.is_fresh(follower));
+        assert_eq!(simulation.count_failed_members(source), 1);
         simulation.run_for_millis(1000);
         assert_eq!(receiver.try_recv(), Ok((true, true)), "expected an older, stale version");
     });
@@ -126,6 +142,19 @@ fn replica_with_wrong_postings_is_outvoted_and_restores() {
                 simulation.get_counters(index).divergence_count,
                 u64::from(index == followers[0])
             );
+        }
+    });
+}
+
+#[test]
+fn two_replicas_with_different_samples_both_fail_and_neither_restores() {
+    run_cluster(2, |simulation, leader, followers| {
+        simulation.wait_for_truncation();
+        simulation.set_index_fault(followers[0], Some(IndexFault::WrongPostings));
+        assert_eq!(simulation.count_failed_members(leader), 2);
+        for index in 0..2 {
+            assert_eq!(simulation.get_counters(index).divergence_count, 0);
+            assert!(simulation.is_fresh(index));
         }
     });
 }

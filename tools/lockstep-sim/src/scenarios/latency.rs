@@ -123,6 +123,17 @@ fn leader_that_is_cut_off_from_one_follower_hands_over_once() {
     });
 }
 
+#[test]
+fn leader_that_accepts_no_connection_hands_over() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.router.lock().blocked_listeners.insert(leader);
+        let duration = simulation
+            .wait_until(|simulation| simulation.find_leader().is_some_and(|index| index != leader));
+        assert!(duration < Duration::from_secs(10), "the handover took {duration:?}");
+        simulation.time_completion(followers[0]);
+    });
+}
+
 /// The crashed member pins the retention floor, so only applying the task can release the payload.
 #[test]
 fn prepared_payload_is_released_while_it_is_retained() {

@@ -229,6 +229,55 @@ fn stopping_leader_answers_fresh() {
     });
 }
 
+/// The delay keeps a reply with a grant in flight when the lease is released.
+#[test]
+fn late_renewal_does_not_restore_a_released_lease() {
+    run_scenario(|simulation, leader, followers| {
+        let follower = followers[0];
+        simulation.router.lock().link_delays.insert((leader, follower), Duration::from_millis(300));
+        simulation.run_for_millis(1000);
+        assert!(simulation.is_fresh(follower));
+        simulation.call_node(follower, async |node| node.replica().leases.release_lease().await);
+        simulation.run_steps(LEASE_DURATION, |simulation| assert!(!simulation.is_fresh(follower)));
+    });
+}
+
+#[test]
+fn large_merges_are_deferred_while_the_transfers_of_a_replica_do_not_shrink() {
+    run_cluster(3, |simulation, leader, followers| {
+        let count_deferring = |simulation: &Simulation| {
+            let engines = (0..3).map(|index| &simulation.get_process(index).engine);
+            engines.filter(|engine| engine.are_large_merges_deferred()).count()
+        };
+        simulation.revoke_lease(leader, followers[0]);
+        // The second transfer of a catch-up is the first that can be compared with another. A
+        // transfer of a recent checkpoint makes the replica fresh, which ends the catch-up.
+        let count_transfers = |simulation: &Simulation| {
+            simulation.get_counters(followers[0]).installed_snapshot_count
+        };
+        let deadline = simulation.now + 3 * WAIT_TIMEOUT;
+        let (mut count_when_fresh, mut unassisted_at) = (0, simulation.now);
+        while simulation.now < unassisted_at + Duration::from_millis(700) {
+            assert!(simulation.now < deadline, "expected two transfers in one catch-up");
+            assert!(count_transfers(simulation) >= 2 || count_deferring(simulation) == 0);
+            simulation.send_write(leader, SMALL_BODY_BYTES);
+            simulation.run_steps(Duration::from_millis(100), |simulation| {
+                if simulation.is_fresh(followers[0]) {
+                    count_when_fresh = count_transfers(simulation);
+                }
+            });
+            if count_transfers(simulation) < count_when_fresh + 2 {
+                unassisted_at = simulation.now;
+            }
+        }
+        assert_eq!(count_deferring(simulation), 3);
+        simulation.get_process(followers[0]).engine.set_batches_stalled(false);
+        simulation.wait_until(|simulation| simulation.is_fresh(followers[0]));
+        simulation.run_for_millis(700);
+        assert_eq!(count_deferring(simulation), 0);
+    });
+}
+
 #[test]
 fn node_that_restarts_alone_replays_its_log_first() {
     run_scenario(|simulation, leader, followers| {
