@@ -44,3 +44,9 @@ The slowest reads were phrases of words that fill whole documents, highlights wi
 The client's latencies on these hosts say little. Their network runs through tunnels on the hosts' own cores: without any extreme request, a 10 s run had a search p99 of 26 ms, and beside transfers of 250 MB it is 60-90 ms. We first looked for that time in the server. A probe on each server's loopback interface, and runs with the client on the server's host, separate the two.
 
 The probe times a price change until its task has succeeded. With one node its p99 is 56 ms although the acknowledgement takes 5 ms: overlapping batches are reported and finished in groups of 40 ms, one after the other ([small-writes.md](small-writes.md)). We scaled that interval with the number of overlapping batches, and dropped the change. In three noisy pairs of runs, eight writers got 2,317, 2,597 and 2,791 acknowledgements instead of 4,324, 2,129 and 3,660. Searches see the new price earlier in either case.
+
+## On one machine with 32 cores
+
+`cfbc5b9`, seed 11, 660 s, three nodes pinned to 8 cores each and data in tmpfs, with short builds beside
+them: search p99 4.4 ms, no price change of 12,795 over 100 ms (longest 94), and heaps of 3,045, 2,960 and
+3,281 MiB. That build has the allocator's retention, which the hour's build lacked. No hour has run there.
