@@ -113,7 +113,15 @@ restarted outside the schedule. The slowest 503 took 4.1 s.
 
 ### With disk markers, write order and read routing
 
-[The manual](../docs/verification.md) describes schedules A and B. Their fault intervals were added to
+Five 8-core hosts ran these schedules, once each.
+
+| Schedule | Faults |
+| --- | --- |
+| A: 335 s at 40 writes and 500 reads a second | The leader is killed, paused, wiped and stopped; a majority is paused; power loss on one node, on two of which one returns with an old image, and on all five, which return as three, four and five; two-way, one-way, partial and three-sided partitions; a reboot inside a minority |
+| B: 235 s at 100 writes and 1,000 reads a second | An old image beside two voters that missed writes; a disk with 20 IOPS; a full disk; a follower with 300-500 ms of delay and 5% loss; two disks wiped at once; power loss on all five at once; a one-way partition |
+| C: 110 s at the rates of B | The follower with delay and loss, for 75 s |
+
+The fault intervals of A and B were added to
 `expectations` and `network_changes`, and `Progress` and `MinorityWrite` hold in all 11 of each.
 
 | Commit | Schedule, seed | Acknowledged writes | Answered reads | Violations |
@@ -127,6 +135,33 @@ reordering and 5% duplication. The proxies of the local harness delay and hold b
 - Three writes to that follower were registered after their clients gave up ([trace](write-order.md)).
 - The leadership moved every 8 s among the healthy voters, twice with the message that another voter
   reaches more voters. The checker does not judge delays; the final listing's timestamps showed it.
+
+C ran with the fix for the first finding: 10,984 writes, 114,515 reads and no violation. The leadership
+still moved three times ([cause](slow-replicas.md#a-lossy-follower-made-the-leader-hand-over)).
+
+### With staged versions and the group commit
+
+[The manual](../docs/verification.md#results-on-separate-hosts) describes the schedule. Its operator wrote no
+server code. Each row ran once. `Progress` and `MinorityWrite` hold in all 12 majority and 4 minority
+intervals of both full runs, and the leader stayed beside the lossy follower in both.
+
+| Build, seed | Acknowledged writes | Answered reads | Violations | Acknowledgement on the other nodes beside the lossy follower, p50 and p99 |
+| --- | --- | --- | --- | --- |
+| Before `9c978a8`, 3 | 32,378 | 329,838 (27,874 stale) | 0 | 659 ms, 4.2 s |
+| The same with only the lossy follower, and no client on it, 3 | 10,292 | 105,312 (1 stale) | 0 | 16 ms, 190 ms |
+| `cfbc5b9`, 4 | 32,502 | 327,412 (26,831 stale) | 0 | 639 ms, 3.6 s |
+
+The second row shows that the delay comes from the writes that arrive through the slow node. The likely
+cause, which was not traced: such a write holds its position while the leader waits for its payload or
+its confirmation, and conflicting writes wait behind it. That is not fixed.
+
+A review of the code found three faults that no recording had shown.
+
+| Fault | Fix |
+| --- | --- |
+| An installed checkpoint was served under the earlier lease until the new session began, although it could lack finished tasks | `9c978a8` |
+| A page whose name resolved to a node without a master key counted as that node's own | `9c978a8` |
+| With a batch staged, the scrub rebuilt a corrupt overlay only in the newest version | `cfbc5b9` |
 
 ## Sensitivity
 
@@ -191,6 +226,10 @@ its parent, but requires a corrupted payload file on one node only, where the ve
 journal required one on each. In one run it corrupted 2 to 7 files and the journal on each of the five.
 
 ## Unexplained
+
+One local run at a load average of 300 failed `NewestState` twice. Every lease had lapsed for about 0.2 s
+after an election, but the checker took a node with fresh answers 374 ms apart as continuously fresh. Both
+stale answers had the same task uid as every other node. The checker is unchanged, and the run counts as failed.
 
 In one run a node ended with SIGKILL that the harness had not sent. The kernel logged no
 out-of-memory kill, the server contains no code that sends that signal, and other jobs shared the
