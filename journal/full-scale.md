@@ -145,3 +145,10 @@ at a p99 of 8.9-14.5 ms and a heap of up to 3.1 GiB. Bulk tasks were visible aft
   waited for deletion in id order, and the 300 MB payloads behind them. 8-11 GB were on disk with 0.4 GB
   retained, and the load ended with `no_space_left_on_device`. The largest are now deleted first. That
   change has a unit test, and the combined load was not repeated with it.
+
+## The 44-minute run
+
+It began on `13cea99`, and rolled to `cfbc5b9` after 22 minutes. The catalog's load had been interrupted
+by the full disks above, and was completed from index 30. The slow host overlapped one restart by mistake.
+**Not traced:** every node failed `/health/fresh` for about a second when the absent follower returned, and
+twice during the rolling restart. No answer was stale or refused then.
