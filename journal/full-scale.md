@@ -152,3 +152,7 @@ It began on `13cea99`, and rolled to `cfbc5b9` after 22 minutes. The catalog's l
 by the full disks above, and was completed from index 30. The slow host overlapped one restart by mistake.
 **Not traced:** every node failed `/health/fresh` for about a second when the absent follower returned, and
 twice during the rolling restart. No answer was stale or refused then.
+
+Steps of 15 s followed at once, without bulk tasks. 24,000 searches/s had a p99 of 28-173 ms, and 36,000 of
+158-226 ms, with no wrong or failed answer and the servers at most 80% busy. The steps include the generators'
+connection setup, and two nodes had just rejoined. The bottleneck was not identified.
