@@ -175,3 +175,10 @@ cores, a heap of 8 GiB and one force-merged segment of 9.9 GiB. Its load took 84
 Lockstep's load took 85 s. It never met 20 ms: p99 was 96-272 ms in twelve steps of 2-20 searches/s per core,
 with a median of 7-13 ms. It served 50 per core with a p99 of 279 ms, and collapsed at 100. Category pages were
 its slowest kind. Lockstep had `partNumberAttributes`, for which OpenSearch has no counterpart.
+
+## The alternating runs of `cfbc5b9`
+
+[The manual](../docs/performance.md) has the figures: 1,781-2,030 per core against 702-932, a ratio of the
+medians of 2.5. The peak of 2,254-2,580 is a third below what the replay client measured on another machine,
+with the data in a tmpfs with huge pages. The machine, the file system and the client all differ, and the gap
+was not attributed. The rate that passes is 75-90% of the peak, so the cost of a search is what limits it.
