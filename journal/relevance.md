@@ -106,3 +106,9 @@ histories. The engine was wrong each time, in how it reads a query, and not in i
 | `ab71270`, with `exactness` before `attributeRank` | Without `partNumberAttributes`, a code in `sku` was also a verbatim mention of itself in any spelling, so `AB0 71270` tied with `AB71270` |
 
 The generator put negations only at the end of a query, and now puts a third of them first.
+
+## A stop word matched a hard separator
+
+A stop word and a hard separator both advanced the position by two, so `"cap for radiator"` matched
+`cap. radiator`. A wider gap everywhere would cost position bits in every index, so it is 64 only in an index
+with stop words. Its size cost there was not measured. A phrase with 63 consecutive stop words would still cross.

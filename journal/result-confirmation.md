@@ -55,3 +55,12 @@ message to the documented 30 s. The leader's wait is now 29.8 s.
 A `stale: true` answer can come from an unconfirmed batch, because a node without peers has nothing to
 compare with and must answer. A cluster with one voter has no second result for that voter. Two
 replicas with the same fault confirm each other.
+
+## A repaired checkpoint under the earlier lease
+
+The engine publishes an installed checkpoint before the replica begins a new session, so the old lease
+covered a version that could lack finished tasks. Ending the session first would refuse searches while all
+replicas repair at once. `prepare_installation` instead makes any version below the staged one stale.
+
+The first scenario passed without the fix, because a lease reply had already raised the required batch count.
+The gap lies only between a report and its reply. The scenario now cuts that link, and fails without the fix.
