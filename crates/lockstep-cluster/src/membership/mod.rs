@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use admission::Admissions;
 use lockstep_types::ApiError;
+pub(crate) use version::raise_initial_version;
 use voters::VoterChanges;
 
 use crate::background_tasks::BackgroundTasks;

@@ -12,7 +12,7 @@ use crate::{
     TaskState, TaskSummary,
 };
 
-/// The version of a new cluster, and of one that was migrated from format version 1.
+/// The version of a cluster whose log has not raised it.
 const FIRST_CLUSTER_VERSION: u32 = 2;
 
 impl TaskState {

@@ -9,6 +9,7 @@ mod host_operations;
 mod index_faults;
 mod latency;
 mod membership;
+mod new_cluster;
 mod replica;
 mod staleness;
 mod stores;
@@ -35,21 +36,24 @@ fn run_scenario(scenario: fn(&mut Simulation, usize, &[usize])) {
     run_cluster(HOST_COUNT, scenario);
 }
 
+fn create_simulation(seed: u64, host_count: usize) -> Simulation {
+    let config = ClusterConfig {
+        raft: RaftConfig { reserve_file_bytes: 0, ..RaftConfig::default() },
+        payload: PayloadConfig {
+            journal_slot_count: 2,
+            disk_reserve_bytes: 0,
+            ..Default::default()
+        },
+        ..ClusterConfig::new(String::new(), "/data".into(), Default::default())
+    };
+    Simulation::from_config(SeededRandom::new(seed), config, host_count)
+}
+
 fn run_cluster(host_count: usize, scenario: fn(&mut Simulation, usize, &[usize])) {
     std::env::var("RUST_LOG").iter().for_each(|filter| crate::install_logger(filter));
     for seed in 0..SEED_COUNT {
         let result = crate::run_isolated(seed, move || {
-            let config = ClusterConfig {
-                raft: RaftConfig { reserve_file_bytes: 0, ..RaftConfig::default() },
-                payload: PayloadConfig {
-                    journal_slot_count: 2,
-                    disk_reserve_bytes: 0,
-                    ..Default::default()
-                },
-                ..ClusterConfig::new(String::new(), "/data".into(), Default::default())
-            };
-            let mut simulation =
-                Simulation::from_config(SeededRandom::new(seed), config, host_count);
+            let mut simulation = create_simulation(seed, host_count);
             simulation.wait_until(|simulation| {
                 let nodes = simulation.hosts.iter().map(|host| host.get_node());
                 nodes

@@ -19,6 +19,7 @@ use super::pause::{MAX_PAUSE, PauseDetector};
 use crate::apply::{Preparer, TaskCost};
 use crate::consensus::ConsensusError;
 use crate::leader_call::AttemptError;
+use crate::membership::raise_initial_version;
 use crate::replica::ReplicaContext;
 use crate::retention::RetentionPlanner;
 use crate::{ClusterConfig, ReplicaComponents};
@@ -98,6 +99,7 @@ impl Registrar {
             let lead = async {
                 // Once this entry is applied, the state holds the outcome of every earlier proposal.
                 consensus.propose(term, Command::CloseWrites { request_ids: Vec::new() }).await?;
+                raise_initial_version(consensus, term).await?;
                 self.context.clock.wait_for_majority().await;
                 Session::new(self, term, &mut payload_ids).run(&mut arrivals).await
             };
