@@ -5,6 +5,10 @@
 //! last [`Disk::sync_directory`]; each later creation, link, rename or removal may be undone.
 //! After a mere process crash, unsynced state is still readable but remains unsynced.
 //!
+//! A failed `sync_data` may drop the unsynced writes for good: they stay readable, and the next
+//! `sync_data` succeeds without them, in this process or a later one. Discard such a file, write its
+//! content again, or call [`DiskFile::rewrite_and_sync`].
+//!
 //! Every method blocks: call it inside [`Runtime::run_blocking`](crate::Runtime::run_blocking).
 
 use std::io;
@@ -12,6 +16,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use lockstep_types::SharedBytes;
+
+const PAGE_BYTES: usize = 4 << 10;
+const REWRITE_BLOCK_BYTES: usize = 1 << 20;
 
 /// How [`Disk::open_file`] treats an existing or a missing file. No mode truncates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +58,40 @@ pub trait DiskFile: Send + Sync + 'static {
 
     /// Makes the content and the size durable, but not the directory entry.
     fn sync_data(&self) -> io::Result<()>;
+
+    /// Makes the readable content durable, even if an earlier `sync_data` has failed, by writing it
+    /// again in place. Holes stay unallocated. No other write to the file may overlap this call.
+    fn rewrite_and_sync(&self) -> io::Result<()> {
+        let size_bytes = self.get_size()?;
+        let mut buffer = vec![0; size_bytes.min(REWRITE_BLOCK_BYTES as u64) as usize];
+        for offset in (0..size_bytes).step_by(REWRITE_BLOCK_BYTES) {
+            let length = (size_bytes - offset).min(REWRITE_BLOCK_BYTES as u64) as usize;
+            let block = &mut buffer[..length];
+            let is_block_read = self.read_exact_at(offset, block).is_ok();
+            let mut run_start = 0;
+            for start in (0..length).step_by(PAGE_BYTES) {
+                let end = length.min(start + PAGE_BYTES);
+                let (page_offset, page) = (offset + start as u64, &mut block[start..end]);
+                // An unreadable page is not in the page cache, so it holds no unwritten content.
+                let is_read = is_block_read || self.read_exact_at(page_offset, page).is_ok();
+                // XFS turns a page that it failed to write into a hole, and keeps it readable.
+                if !is_read
+                    || (page.iter().all(|byte| *byte == 0)
+                        && self.is_hole(page_offset, page.len() as u64))
+                {
+                    self.write_all_at(offset + run_start as u64, &block[run_start..start])?;
+                    run_start = end;
+                }
+            }
+            self.write_all_at(offset + run_start as u64, &block[run_start..])?;
+        }
+        self.sync_data()
+    }
+
+    /// Whether the range is known to have no blocks on the device.
+    fn is_hole(&self, _offset: u64, _length: u64) -> bool {
+        false
+    }
 
     /// Writes a range to the device and waits for it, so that dirty pages do not accumulate and
     /// stall the fsyncs of other files. Guarantees no durability.

@@ -219,3 +219,21 @@ fn disk_replaces_and_links_files() {
     assert_eq!(SystemDisk.list_directory(&directory).unwrap(), ["first", "second"]);
     assert!(SystemDisk.open_file(&first, OpenMode::CreateNew).is_err());
 }
+
+#[test]
+fn rewrite_keeps_the_content_and_allocates_no_hole() {
+    use std::os::unix::fs::MetadataExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("sparse");
+    let file = SystemDisk.open_file(&path, OpenMode::CreateNew).unwrap();
+    for offset in [0, 9000, (1 << 20) - 100, 8 << 20] {
+        file.write_all_at(offset, &[7; 5000]).unwrap();
+    }
+    file.set_size((16 << 20) + 1).and_then(|()| file.sync_data()).unwrap();
+    let get_allocated_bytes = || std::fs::metadata(&path).unwrap().blocks() * 512;
+    let (content, allocated_bytes) = (std::fs::read(&path).unwrap(), get_allocated_bytes());
+    file.rewrite_and_sync().unwrap();
+    assert!(std::fs::read(&path).unwrap() == content);
+    assert!(get_allocated_bytes() < allocated_bytes + (1 << 20));
+}

@@ -88,8 +88,10 @@ impl Downloads {
         }
         self.store.ensure_space(bytes.len() as u64)?;
         let hasher = self.hashers.lock().remove(&id.hash).filter(|hasher| hasher.count() == offset);
+        // An earlier process may have ended after a failed writeback of the stored bytes.
+        let rewrite_bytes = |offset, bytes: &[u8]| file.write_all_at(offset, bytes);
         let mut hasher =
-            hasher.map_or_else(|| hash_content(&*file, ReadMode::Cached, |_, _| Ok(())), Ok)?;
+            hasher.map_or_else(|| hash_content(&*file, ReadMode::Cached, rewrite_bytes), Ok)?;
         hasher.update(bytes);
         let completed_steps = offset - offset % WRITE_BACK_BYTES..end - end % WRITE_BACK_BYTES;
         if let Err(error) = file.write_all_at(offset, bytes) {

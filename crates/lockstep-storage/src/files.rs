@@ -70,6 +70,8 @@ struct Directory {
     path: PathBuf,
     /// Every complete file. `None` marks one from an earlier process that is not yet verified.
     files: Mutex<BTreeMap<Digest, Option<Arc<StoredFile>>>>,
+    /// The files that an earlier process is known to have synced.
+    synced_hashes: Mutex<BTreeSet<Digest>>,
     spares: Mutex<SpareFiles>,
     modifications: Modifications,
     next_temporary_number: AtomicU64,
@@ -112,6 +114,7 @@ impl FileStore {
             disk,
             path: path.to_owned(),
             files: Mutex::new(files),
+            synced_hashes: Mutex::default(),
             spares: Mutex::new(spares),
             next_temporary_number: AtomicU64::new(next_number),
         };
@@ -214,6 +217,9 @@ impl FileStore {
                 durability = Durability::Synced;
             }
             self.disk().rename_file(source_path, &path)?;
+        } else if !self.directory.synced_hashes.lock().contains(&id.hash) {
+            // An earlier process wrote the file, and its fsync may have failed.
+            durability = Durability::SyncFailed;
         }
         let file =
             StoredFile { id, map, durability: Mutex::new(durability), is_damaged: false.into() };
@@ -225,6 +231,12 @@ impl FileStore {
     /// The file `id`, if it is mapped and passed its last verification.
     pub fn find_intact_file(&self, id: IndexFile) -> Option<Arc<StoredFile>> {
         self.find_file(id.hash).filter(|file| !file.is_damaged.load(Relaxed))
+    }
+
+    /// Declares which of the files from earlier processes are durable. [`Self::sync_file`] writes
+    /// the others again.
+    pub fn set_synced_files(&self, files: &[IndexFile]) {
+        *self.directory.synced_hashes.lock() = files.iter().map(|file| file.hash).collect();
     }
 
     /// Verifies and maps a file.

@@ -429,3 +429,24 @@ fn a_checkpoint_is_never_durable_before_the_names_of_its_files() {
         }
     }
 }
+
+#[test]
+fn a_transfer_rewrites_the_files_whose_sync_failed_in_an_earlier_process() {
+    let source_disk = FaultyDisk::default();
+    let (source, positions) = create_loaded_engine(&source_disk);
+    let checkpoint = source.get_committed_checkpoint().unwrap();
+    for (extension, missing_bytes) in [("index", 0), ("download", 1)] {
+        let disk = FaultyDisk::default();
+        for file in &checkpoint.files {
+            let path = format!("{DIRECTORY}/{}.{extension}", file.hash);
+            let content = source.read_file_range(*file, 0, file.size_bytes as _).unwrap();
+            disk.create_directory(DIRECTORY.as_ref()).unwrap();
+            disk.write_file_atomically(path.as_ref(), &content[..content.len() - missing_bytes])
+                .unwrap();
+            disk.disk.fail_first_sync(&path);
+        }
+        copy_checkpoint(&source, &open_engine(&disk)).unwrap();
+        let disk = disk.end_process(Some(&SeededRandom::new(0)));
+        assert_recovery(&disk, &positions, positions.last().copied());
+    }
+}

@@ -217,6 +217,7 @@ impl Checkpointer {
             retention.unconfirmed = vec![checkpoint.clone()];
             retention.deletion = Deletion::AwaitingTransferTarget;
             drop(retention);
+            self.files.set_synced_files(&checkpoint.files);
             if migration::needs_migration(&checkpoint) {
                 return self.migrate_checkpoint(&checkpoint, policy);
             }

@@ -197,7 +197,7 @@ impl FileLock {
             let is_intact = read_and_verify(&*file, payload, None)?.is_some();
             let entry = lock.files.entries.lock().get(&lock.id).cloned();
             if is_intact && entry.is_none_or(|entry| entry.durable_hash.is_none()) {
-                file.sync_data()?;
+                disk.open_file(path, OpenMode::OpenOrCreate)?.rewrite_and_sync()?;
                 lock.sync_entry(disk, payload.size_bytes, payload.hash)?;
             }
             Ok(is_intact)

@@ -80,9 +80,10 @@ impl Journal {
         }
         let content = match disk.open_file(&path, OpenMode::Read) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            file => {
-                // The previous process may have ended between a write and its fsync.
-                file?.sync_data()?;
+            Err(error) => return Err(error),
+            Ok(_) => {
+                // The previous process may have ended before an fsync, or after a failed one.
+                disk.open_file(&path, OpenMode::OpenOrCreate)?.rewrite_and_sync()?;
                 disk.sync_directory(directory)?;
                 disk.read_file(&path)?
             }

@@ -127,6 +127,14 @@ impl DiskFile for SystemFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn is_hole(&self, offset: u64, length: u64) -> bool {
+        match rustix::fs::seek(&self.0, rustix::fs::SeekFrom::Data(offset)) {
+            Ok(data_offset) => data_offset >= offset + length,
+            Err(error) => error == rustix::io::Errno::NXIO,
+        }
+    }
+
+    #[cfg(target_os = "linux")]
     fn write_back_range(&self, offset: u64, length: u64) -> io::Result<()> {
         use std::os::fd::AsRawFd;
 

@@ -3,6 +3,7 @@
 //! Each file and the name table exist twice: as the process sees them, and as of their last sync.
 //! A power loss applies a random subset of the operations in between, and tears writes at sector
 //! boundaries. A crash can be scheduled for any operation, so it also interrupts blocking jobs.
+//! As on Linux, a failed fsync leaves the unsynced writes readable, and no later fsync stores them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -61,6 +62,20 @@ struct FileData {
     content: Vec<u8>,
     durable_content: Vec<u8>,
     unsynced_changes: Vec<FileChange>,
+}
+
+impl FileData {
+    /// Keeps the changes of the size, and with `random` a subset of the written sectors.
+    fn drop_unsynced_writes(&mut self, random: Option<&SeededRandom>) {
+        let keep_probability = random.map_or(0.0, |random| random.choose_item(&[0.0, 0.5]));
+        let changes = self.unsynced_changes.drain(..).flat_map(FileChange::split_into_sectors);
+        let kept_changes = changes.filter(|change| {
+            matches!(change, FileChange::Resize(_))
+                || random.is_some_and(|random| random.sample_bool(keep_probability))
+        });
+        self.unsynced_changes =
+            kept_changes.chain([FileChange::Resize(self.content.len())]).collect();
+    }
 }
 
 /// The content of a disk and of its page cache.
@@ -246,6 +261,16 @@ impl SimulatedDisk {
         self.0.lock().fails_syncs = fails_syncs;
     }
 
+    /// Leaves `path` as if the fsync of its whole content had failed. Returns that content.
+    #[cfg(test)]
+    pub fn fail_first_sync(&self, path: &str) -> Vec<u8> {
+        let image = &mut *self.lock_image();
+        let file = image.files.get_mut(&image.names[path]).expect("it has a name");
+        file.durable_content.clear();
+        file.drop_unsynced_writes(None);
+        file.content.clone()
+    }
+
     /// `None` restores the whole capacity.
     pub fn set_available_bytes(&self, available_bytes: Option<u64>) {
         let state = &mut *self.0.lock();
@@ -384,8 +409,12 @@ impl DiskFile for SimulatedFile {
 
     fn sync_data(&self) -> io::Result<()> {
         let mut state = self.disk.begin_operation();
-        state.inject_sync_error()?;
+        let (result, random) = (state.inject_sync_error(), state.error_source.clone());
         let file = state.image.files.entry(self.inode).or_default();
+        if result.is_err() {
+            file.drop_unsynced_writes(random.as_ref());
+            return result;
+        }
         for change in file.unsynced_changes.drain(..) {
             change.apply_to(&mut file.durable_content);
         }
@@ -440,6 +469,22 @@ mod tests {
             disk.read_file(path).ok()
         });
         outcomes.collect()
+    }
+
+    #[test]
+    fn only_a_rewrite_stores_the_writes_of_a_failed_sync() {
+        let disk = SimulatedDisk::default();
+        disk.create_directory("/data".as_ref()).unwrap();
+        let file = disk.open_file("/data/file".as_ref(), OpenMode::CreateNew).unwrap();
+        disk.sync_directory("/data".as_ref()).unwrap();
+        file.write_all_at(0, &[1; 10]).unwrap();
+        disk.set_sync_failure(true);
+        file.sync_data().unwrap_err();
+        disk.set_sync_failure(false);
+        file.sync_data().unwrap();
+        assert_eq!(disk.lock_image().get_durable_content("/data/file"), Some(&[0; 10][..]));
+        file.rewrite_and_sync().unwrap();
+        assert_eq!(disk.lock_image().get_durable_content("/data/file"), Some(&[1; 10][..]));
     }
 
     #[test]

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use lockstep_runtime::{Disk, OpenMode};
+use lockstep_tasks::Command;
 
 use super::{HOST_COUNT, run_scenario};
+use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH};
 use crate::simulation::Simulation;
 
 const STORE_PATHS: [&str; 2] = ["/data/raft/log.redb", "/data/tasks/state.redb"];
@@ -107,5 +109,88 @@ fn scrub_repairs_a_payload_and_a_stalled_replica_fetches_the_ones_that_it_missed
         simulation.start_hosts(&followers[..1]);
         simulation.get_process(followers[0]).engine.set_batches_stalled(true);
         simulation.wait_until(|simulation| list_payloads(simulation, followers[0]) == expected);
+    });
+}
+
+/// Fails the fsyncs of every running node during ten writes, and then cuts the power of all.
+fn assert_failed_syncs_lose_no_task(simulation: &mut Simulation, restarts_processes: bool) {
+    let (all, running) = (Vec::from_iter(0..HOST_COUNT), Vec::from_iter(1..HOST_COUNT));
+    let list_ids = |simulation: &Simulation| {
+        Vec::from_iter(
+            all.iter().map(|index| simulation.get_node(*index).consensus().get_view().node_id),
+        )
+    };
+    let expected_ids = list_ids(simulation);
+    // The pin of the stopped member retains the log.
+    simulation.run_for_millis(4000);
+    simulation.kill_process(0);
+    for _ in 0..10 {
+        simulation.time_recovery();
+        let leader = simulation.find_leader().expect("a task has just finished");
+        running.iter().for_each(|index| simulation.hosts[*index].disk.set_sync_failure(true));
+        // More than one page of entries, none of which needs a payload.
+        for _ in 0..100 {
+            simulation.hosts[leader].spawn_operation(|node| async move {
+                let command = Command::CloseWrites { request_ids: Vec::new() };
+                node.consensus().propose(node.consensus().get_view().term, command).await
+            });
+        }
+        simulation.run_for_millis(100);
+        if restarts_processes {
+            running.iter().for_each(|index| simulation.kill_process(*index));
+            simulation.start_hosts(&running);
+        }
+        running.iter().for_each(|index| simulation.hosts[*index].disk.set_sync_failure(false));
+        simulation.run_for_millis(1000);
+    }
+    simulation.time_recovery();
+    all.iter().for_each(|index| simulation.crash_host(*index));
+    simulation.start_hosts(&all);
+    assert_eq!(list_ids(simulation), expected_ids, "a log is corrupt");
+    simulation.time_recovery();
+}
+
+#[test]
+fn power_loss_after_failed_syncs_keeps_every_log() {
+    run_scenario(|simulation, _, _| assert_failed_syncs_lose_no_task(simulation, false));
+}
+
+#[test]
+fn power_loss_after_failed_syncs_and_process_restarts_keeps_every_log() {
+    run_scenario(|simulation, _, _| assert_failed_syncs_lose_no_task(simulation, true));
+}
+
+/// The process ends after the failed fsync of each copy, before it can discard that copy.
+#[test]
+fn payloads_of_an_earlier_process_are_durable_once_they_are_confirmed() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(4000);
+        simulation.crash_host(followers[0]);
+        for body_bytes in [100_000, super::SMALL_BODY_BYTES] {
+            let task_uid = simulation.send_write(leader, body_bytes);
+            simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+        }
+        let payloads = simulation.get_node(leader).read_state(|state| {
+            Vec::from_iter(state.get_replay_tasks_from(1).filter_map(|task| task.payload))
+        });
+        let index = followers[1];
+        simulation.kill_process(index);
+        let disk = simulation.hosts[index].disk.clone();
+        let paths =
+            [format!("{PAYLOAD_DIRECTORY}{}.v1", payloads[0].id), PAYLOAD_JOURNAL_PATH.to_owned()];
+        let contents = paths.each_ref().map(|path| disk.fail_first_sync(path));
+        simulation.start_hosts(&[index]);
+        for payload in payloads {
+            simulation
+                .call_node(
+                    index,
+                    |node| async move { node.payloads().repair_payload(payload).await },
+                )
+                .unwrap();
+        }
+        for (path, content) in paths.iter().zip(&contents) {
+            let image = disk.lock_image();
+            assert!(image.get_durable_content(path) == Some(content), "{path} is not durable");
+        }
     });
 }

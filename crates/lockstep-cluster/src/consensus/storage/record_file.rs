@@ -270,7 +270,8 @@ impl RecordFile {
     fn open_database(&self, path: &Path) -> Result<Database, StoreError> {
         let file = self.disk.open_file(path, OpenMode::OpenOrCreate)?;
         // openraft counts whatever it reads at startup as durable, even after a process crash.
-        file.sync_data()?;
+        // Later commits also refer to the pages of a commit whose fsync has failed.
+        file.rewrite_and_sync()?;
         open_database(DiskBackend(file), self.cache_bytes)
     }
 }
