@@ -27,3 +27,9 @@ pub const MAX_PAYLOAD_BYTES: u64 = u32::MAX as u64;
 
 /// Largest settings patch, in bytes.
 pub const MAX_SETTINGS_BYTES: usize = 4 << 20;
+
+/// Most entries in a setting that lists attributes. Each field is compared with each entry.
+pub const MAX_ATTRIBUTE_LIST_LENGTH: usize = 10_000;
+
+/// Most patterns with a wildcard in such a list, which cost far more than names.
+pub const MAX_WILDCARD_PATTERN_COUNT: usize = 1000;

@@ -13,9 +13,9 @@ use serde_json::json;
 
 use crate::FacetSearchRequest;
 use crate::facets::{FacetCounter, FacetRequest};
-use crate::json::{write_member, write_processing_time};
+use crate::json::write_member;
 use crate::plan::{QueryScope, RequestContext};
-use crate::search::{get_distinct_path, run_query};
+use crate::search::{finish_response, get_distinct_path, run_query};
 
 /// Appends the response of a facet search to `output`.
 pub fn execute_facet_search(
@@ -55,8 +55,7 @@ pub fn execute_facet_search(
     output.push(b'{');
     write_member(output, "facetHits", &hits);
     write_member(output, "facetQuery", &request.facet_query);
-    write_processing_time(output, start_time);
-    output.push(b'}');
+    finish_response(start_time, result.is_degraded, output);
     Ok(())
 }
 
@@ -87,10 +86,8 @@ enum ValueMatcher {
 impl ValueMatcher {
     fn new(tolerance: &TypoTolerance, path: &str, query: &str) -> Self {
         let query = fold_text(query).into_owned();
-        let is_exact_number =
-            tolerance.disable_on_numbers && query.bytes().any(|byte| byte.is_ascii_digit());
         let is_tolerant = tolerance.enabled
-            && !is_exact_number
+            && !query.contains(char::is_numeric)
             && !tolerance
                 .disable_on_attributes
                 .iter()

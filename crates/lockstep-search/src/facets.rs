@@ -2,15 +2,16 @@
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 use lockstep_index::columns::{
-    FacetCounts, FieldView, MatchSet, Number, ValueCount, ValueInterner, ValueKey,
+    ColumnValue, FacetCounts, FieldView, MatchSet, Number, ValueCount, ValueInterner, ValueKey,
 };
 use lockstep_index::filter::Filter;
-use lockstep_index::{FacetOrder, IndexView};
+use lockstep_index::{FacetOrder, IndexView, SegmentView};
 use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
+use smallvec::SmallVec;
 
 use crate::group_sets::GroupSets;
 use crate::json::{write_key, write_member, write_separator, write_value};
@@ -19,8 +20,8 @@ use crate::json::{write_key, write_member, write_separator, write_value};
 const RETAINED_VALUE_UNITS: u64 = 500;
 /// A facet in count order drops its rarest values when it has this many more than twice its limit.
 const MIN_DROPPED_VALUE_COUNT: usize = 1024;
-/// The group of a document without a value of the distinct attribute.
-const NO_GROUP: u32 = u32::MAX;
+/// The charge for listing a match of one of several sources, which bounds the lists' memory.
+const LISTED_DOCUMENT_UNITS: u64 = 16;
 
 /// The facets of a set of documents, by attribute path.
 #[derive(Default)]
@@ -31,6 +32,12 @@ pub(crate) struct Facet<'a> {
     pub values: Vec<ValueCount<'a>>,
     /// The minimum and the maximum.
     bounds: Option<(Number, Number)>,
+}
+
+impl Facet<'_> {
+    pub fn create_empty(request: FacetRequest<'_>) -> Self {
+        Self { order: request.order, values: Vec::new(), bounds: None }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -82,15 +89,22 @@ pub(crate) fn list_prepared_facets<'a>(
 /// The ordinals of a segment's matches, and their groups.
 type SegmentGroups = (Vec<u32>, Vec<u32>);
 
-/// Counts values among the matches of a query.
-pub(crate) struct FacetCounter<'a, 'm> {
-    index: &'a IndexView,
+/// The matches of one query, or of several with the same element conditions.
+#[derive(Clone, Copy)]
+pub(crate) struct FacetSource<'a, 'm> {
+    pub index: &'a IndexView,
     /// For each segment.
-    matches: &'m [MatchSet<'a>],
+    pub matches: &'m [MatchSet<'a>],
     /// Its element conditions select the elements that count.
-    filter: Option<&'m Filter>,
+    pub filter: Option<&'m Filter>,
+}
+
+/// Counts values among the matches of queries. A document or group counts once for each value.
+pub(crate) struct FacetCounter<'a, 'm> {
+    sources: Vec<FacetSource<'a, 'm>>,
     distinct: Option<&'m str>,
     work: &'m WorkContext,
+    /// For each segment of each source.
     groups: OnceCell<Vec<SegmentGroups>>,
 }
 
@@ -101,7 +115,27 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         (filter, distinct): (Option<&'m Filter>, Option<&'m str>),
         work: &'m WorkContext,
     ) -> Self {
-        Self { index, matches, filter, distinct, work, groups: OnceCell::new() }
+        Self::from_sources(vec![FacetSource { index, matches, filter }], distinct, work)
+    }
+
+    pub fn from_sources(
+        sources: Vec<FacetSource<'a, 'm>>,
+        distinct: Option<&'m str>,
+        work: &'m WorkContext,
+    ) -> Self {
+        Self { sources, distinct, work, groups: OnceCell::new() }
+    }
+
+    fn iterate_segments(
+        &self,
+    ) -> impl Iterator<Item = (&'a SegmentView, &'m MatchSet<'a>, Option<&'m Filter>)> {
+        self.sources.iter().flat_map(|&FacetSource { index, matches, filter }| {
+            index
+                .segments()
+                .iter()
+                .zip(matches)
+                .map(move |(segment, matches)| (segment, matches, filter))
+        })
     }
 
     /// Returns the first `limit` values in `order` whose normalized text is accepted, and the
@@ -113,8 +147,8 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
     ) -> Result<Facet<'a>, ApiError> {
         let FacetRequest { path, order, limit, .. } = request;
         self.work.check_cancellation()?;
-        if let Some(distinct) = self.distinct {
-            let mut counts = self.count_groups(path, distinct)?;
+        if self.distinct.is_some() || self.sources.len() > 1 {
+            let mut counts = self.count_groups(request)?;
             let numbers = counts.iter().filter_map(|entry| match entry.value.key {
                 ValueKey::Number(number) => Some(number),
                 ValueKey::String(_) => None,
@@ -123,52 +157,76 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
             counts.retain(|entry| accept.is_none_or(|accept| accept(entry.value.normalized)));
             return Ok(Facet {
                 order,
-                values: select_values(counts.into_iter(), (order, limit), Some(self.work))?,
+                values: select_values(counts.into_iter(), (order, limit), Some(self.work), |_| 0)?,
                 bounds,
             });
         }
         let value_limit = request.get_value_limit();
         let mut counts = FacetCounts::default();
-        for (segment, matches) in self.index.segments().iter().zip(self.matches) {
+        let mut fields = SmallVec::<[_; 8]>::new();
+        for (segment, matches, filter) in self.iterate_segments() {
             if matches.count_documents() > 0 {
-                let field = Filter::open_field(self.filter, segment, path);
+                let field = Filter::open_field(filter, segment, path);
                 matches.count_facet(&field, value_limit, &mut counts);
+                fields.push((field, matches));
             }
         }
-        let values = select_values(counts.iterate_values(accept), (order, limit), Some(self.work))?;
+        let count_overlap = |values: [ColumnValue<'a>; 2]| {
+            (fields.iter())
+                .map(|(field, matches)| field.count_overlap(values, || matches.get_documents()))
+                .sum()
+        };
+        let values = select_values(
+            counts.iterate_values(accept),
+            (order, limit),
+            Some(self.work),
+            count_overlap,
+        )?;
         Ok(Facet { order, values, bounds: counts.get_numeric_bounds() })
     }
 
-    fn list_groups(&self, distinct: &str) -> Result<Vec<SegmentGroups>, WorkError> {
+    /// A document's group is its smallest value at `distinct`. One without a value is a group by
+    /// itself, and these have ids from the top down.
+    fn list_groups(&self) -> Result<Vec<SegmentGroups>, WorkError> {
         let mut interner = ValueInterner::new(self.work, false);
-        let list_segment = |(segment, matches): (&'a _, &MatchSet)| {
-            let (ordinals, field) =
-                (matches.get_documents().to_vec(), FieldView::new(segment, distinct));
-            let mut groups = vec![NO_GROUP; ordinals.len()];
-            interner.visit_ids(&field, (&ordinals, 1), |position, id| groups[position] = id)?;
+        let (mut first_lone_groups, mut lowest_lone_group) = (HashMap::new(), u32::MAX);
+        let list_segment = |(segment, matches, _): (&'a SegmentView, &MatchSet, _)| {
+            let first_lone_group =
+                *first_lone_groups.entry(std::ptr::from_ref(segment)).or_insert_with(|| {
+                    lowest_lone_group -= segment.document_count();
+                    lowest_lone_group
+                });
+            if self.sources.len() > 1 {
+                self.work.charge_units(matches.count_documents() * LISTED_DOCUMENT_UNITS)?;
+            }
+            let ordinals = matches.get_documents().to_vec();
+            let mut groups =
+                Vec::from_iter(ordinals.iter().map(|ordinal| first_lone_group + ordinal));
+            if let Some(distinct) = self.distinct {
+                let field = FieldView::new(segment, distinct);
+                interner.visit_ids(&field, (&ordinals, 1), |position, id| groups[position] = id)?;
+            }
             Ok((ordinals, groups))
         };
-        self.index.segments().iter().zip(self.matches).map(list_segment).collect()
+        self.iterate_segments().map(list_segment).collect()
     }
 
-    /// Returns every value in ascending order, with the number of groups that have it. A document's
-    /// group is its smallest value at `distinct`, and one without a value is a group by itself.
-    fn count_groups(&self, path: &str, distinct: &str) -> Result<Vec<ValueCount<'a>>, ApiError> {
+    /// Returns every value in ascending order, with the number of groups that have it.
+    fn count_groups(&self, request: FacetRequest<'_>) -> Result<Vec<ValueCount<'a>>, ApiError> {
         if self.groups.get().is_none() {
-            let groups = self.list_groups(distinct)?;
+            let groups = self.list_groups()?;
             self.groups.get_or_init(|| groups);
         }
-        // For each value, its groups. Ids from the top down stand for documents without a value.
-        let (mut interner, mut members) =
-            (ValueInterner::new(self.work, true), GroupSets::default());
-        let mut first_lone_group = NO_GROUP;
-        for (segment, (ordinals, groups)) in
-            self.index.segments().iter().zip(self.groups.get().into_iter().flatten())
+        // A facet search returns only strings.
+        let mut interner =
+            ValueInterner::new(self.work, true).unite_facet_keys(!request.is_searched);
+        let mut members = GroupSets::default();
+        for ((segment, _, filter), (ordinals, groups)) in
+            self.iterate_segments().zip(self.groups.get().into_iter().flatten())
         {
-            first_lone_group -= ordinals.len() as u32;
-            let field = Filter::open_field(self.filter, segment, path);
+            let field = Filter::open_field(filter, segment, request.path);
             interner.visit_ids(&field, (ordinals, usize::MAX), |position, id| {
-                members.add_group(id, groups[position].min(first_lone_group + position as u32));
+                members.add_group(id, groups[position]);
             })?;
         }
         let counts = interner.into_spellings().into_iter().zip(members.count_groups());
@@ -178,11 +236,13 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
 }
 
 /// Sums the counts of equal values of an ascending sequence, and returns the first `limit` in
-/// `order`. The smallest spelling of a value represents it.
+/// `order`. The smallest spelling of a value represents it. `count_overlap` returns how many
+/// documents were counted both for a number and for the string with its text.
 fn select_values<'a>(
     counts: impl Iterator<Item = ValueCount<'a>>,
     (order, limit): (FacetOrder, usize),
     work: Option<&WorkContext>,
+    count_overlap: impl Fn([ColumnValue<'a>; 2]) -> u64,
 ) -> Result<Vec<ValueCount<'a>>, WorkError> {
     let (mut values, mut charged_count) = (Vec::<ValueCount<'a>>::new(), MIN_DROPPED_VALUE_COUNT);
     let keep_first = |values: &mut Vec<ValueCount>| {
@@ -191,6 +251,7 @@ fn select_values<'a>(
         }
         values.truncate(limit);
     };
+    let mut corrected_key = None;
     for next in counts {
         let mut equal_keys = values
             .iter_mut()
@@ -203,12 +264,19 @@ fn select_values<'a>(
             equal_keys.find(|entry| match (entry.value.key, entry.value.normalized) {
                 (ValueKey::String(_), _) => true,
                 (_, text) if text == next.value.normalized => true,
-                (ValueKey::Number(number), text) => {
-                    text.is_empty() && number.to_string() == next.value.normalized
+                (ValueKey::Number(_), text) => {
+                    text.is_empty() && next.value.get_facet_key().normalized.is_empty()
                 }
             });
         if let Some(entry) = equal_entry {
             entry.count += next.count;
+            if entry.value.normalized.is_empty()
+                && !next.value.normalized.is_empty()
+                && corrected_key.replace(next.value.key) != Some(next.value.key)
+            {
+                work.map_or(Ok(()), WorkContext::check_cancellation)?;
+                entry.count -= count_overlap([entry.value, next.value]);
+            }
         } else if is_new_key && order == FacetOrder::Alpha && values.len() >= limit {
             break;
         } else {
@@ -241,6 +309,10 @@ impl<'a> Facets<'a> {
         facets.iter().map(compute_facet).collect::<Result<_, _>>().map(Self)
     }
 
+    pub fn insert_facet(&mut self, path: &'a str, facet: Facet<'a>) {
+        self.0.insert(path, facet);
+    }
+
     /// Merges the facets of several indexes, keeping `limit` values of each.
     pub fn merge(inputs: impl Iterator<Item = Self>, limit: usize) -> Result<Self, ApiError> {
         let mut merged = Self::default();
@@ -262,7 +334,8 @@ impl<'a> Facets<'a> {
         }
         for facet in merged.0.values_mut() {
             facet.values.sort_by_key(|entry| entry.value);
-            facet.values = select_values(facet.values.iter().copied(), (facet.order, limit), None)?;
+            facet.values =
+                select_values(facet.values.iter().copied(), (facet.order, limit), None, |_| 0)?;
         }
         Ok(merged)
     }

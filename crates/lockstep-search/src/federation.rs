@@ -1,18 +1,19 @@
 //! Executes a multi-search, with one result per query or one merged list of hits.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Instant;
 
 use itertools::Itertools;
-use lockstep_index::columns::{ColumnValue, FieldView, MatchSet};
+use lockstep_index::columns::FieldView;
 use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
 use serde_json::json;
 
-use crate::distinct::{RECORDED_VALUE_UNITS, charge_values, count_distinct};
+use crate::distinct::{RECORDED_VALUE_UNITS, charge_values};
 use crate::facet_paths::resolve_facet_paths;
-use crate::facets::{FacetCounter, FacetRequest, Facets};
+use crate::facets::{FacetRequest, Facets};
+use crate::federated_matches::{MatchCollector, count_facets};
 use crate::hits::HitWriter;
 use crate::json::{write_key, write_member, write_separator};
 use crate::plan::{QueryResult, QueryScope, RequestContext};
@@ -86,9 +87,17 @@ fn execute_federation<'a>(
     let hit_range = federation.pagination.get_hit_range(usize::MAX);
     let query_counts = queries.iter().counts_by(|query| &query.index_uid);
     let facet_paths = resolve_paths_by_index(version, queries, federation, context.work)?;
-    let mut results = Vec::with_capacity(queries.len());
-    // The union of the matches in each segment, for the indexes that several queries search.
-    let mut unions = BTreeMap::<&str, Vec<croaring::Bitmap>>::new();
+    // If one group can have hits in several queries, only merging all of them gives an exact total.
+    let can_share_groups = |query: &IndexQuery| {
+        let index = version.get_index(&query.index_uid).ok();
+        let distinct = index.and_then(|index| get_distinct_path(index, &query.request, None));
+        (federation.distinct.is_some() && queries.len() > 1)
+            || (distinct.is_some() && query_counts[&query.index_uid] > 1)
+    };
+    let merges_all_hits =
+        federation.pagination.is_numbered() && queries.iter().any(can_share_groups);
+    let merged_count = if merges_all_hits { usize::MAX } else { hit_range.end };
+    let (mut results, mut collectors) = (Vec::with_capacity(queries.len()), BTreeMap::new());
     for (position, query) in queries.iter().enumerate() {
         let add_context = |error| add_query_context(error, position);
         let index = version.get_index(&query.index_uid).map_err(add_context)?;
@@ -96,52 +105,46 @@ fn execute_federation<'a>(
         let is_shared = query_counts[&query.index_uid] > 1;
         let distinct = get_distinct_path(index, &query.request, federation.distinct.as_deref());
         let scope = QueryScope {
-            hit_range: 0..hit_range.end.min(index.settings().pagination.max_total_hits),
+            hit_range: 0..merged_count.min(index.settings().pagination.max_total_hits),
             needs_exact_total: federation.pagination.is_numbered(),
             facets: paths.map(|(_, paths)| &paths[..]).or(is_shared.then_some(&[])),
             distinct,
         };
         let mut result = run_query(context, (index, &query.index_uid), &query.request, &scope)
             .map_err(add_context)?;
-        if is_shared {
-            let union = unions.entry(&query.index_uid).or_default();
-            union.resize_with(result.matches.len(), Default::default);
-            union
-                .iter_mut()
-                .zip(result.matches.drain(..))
-                .for_each(|(it, matches)| *it |= matches.get_documents());
-        }
+        let facets = paths.map_or(&[][..], |(_, paths)| paths);
+        (collectors.entry(query.index_uid.as_str()))
+            .or_insert_with(|| MatchCollector::new(index, distinct, facets, is_shared))
+            .add_query(query.request.filter.as_ref(), std::mem::take(&mut result.matches));
         results.push(RankedQuery { query, index, distinct, result });
     }
     check_sort_compatibility(&results)?;
 
-    let (mut total_hits, mut facets) = (0, Vec::new());
-    for ranked in results.iter().unique_by(|ranked| &ranked.query.index_uid) {
-        let RankedQuery { query, index, distinct, result } = ranked;
-        let paths = facet_paths.iter().position(|(index_uid, _)| *index_uid == query.index_uid);
-        let union = unions.remove(&*query.index_uid).map(|union| {
-            let segments = index.segments().iter().zip(union);
-            Vec::from_iter(segments.map(|(segment, it)| MatchSet::from_documents(segment, it)))
-        });
-        total_hits += union
-            .as_ref()
-            .map_or(Ok(result.total_hits), |it| count_union(index, it, *distinct, context.work))?;
-        if let Some(position) = paths {
-            // The queries of a union may have different element conditions, so all elements count.
-            let filter = query.request.filter.as_ref().filter(|_| union.is_none());
-            let matches = union.as_ref().unwrap_or(&result.matches);
-            let counter = FacetCounter::new(index, matches, (filter, *distinct), context.work);
-            let (index_uid, paths) = &facet_paths[position];
-            facets.push((position, (*index_uid, Facets::compute(&counter, paths)?)));
-        }
-    }
-    let facets =
-        facets.into_iter().sorted_by_key(|(position, _)| *position).map(|(_, it)| it).collect();
+    let matches = BTreeMap::from_iter(collectors.into_iter().map(|(uid, it)| (uid, it.finish())));
+    let faceted = Vec::from_iter(facet_paths.iter().map(|(index_uid, _)| &matches[index_uid]));
+    let shares_groups = federation.distinct.is_some() && federation.merged_facet_limit.is_some();
+    let facets = count_facets(&faceted, shares_groups, context.work)?;
+    let facets = facet_paths.iter().map(|(index_uid, _)| *index_uid).zip(facets).collect();
     let (hits, removed_count) =
-        merge_hits(&results, federation.distinct.as_deref(), hit_range.end, context.work)?;
+        merge_hits(&results, federation.distinct.is_some(), merged_count, context.work)?;
+    let mut total_hits = 0_usize;
+    for RankedQuery { query, index, result, .. } in
+        results.iter().unique_by(|it| &it.query.index_uid)
+    {
+        total_hits = total_hits.saturating_add(match query_counts[&query.index_uid] {
+            _ if merges_all_hits => index.settings().pagination.max_total_hits,
+            1 => result.total_hits,
+            _ => matches[&*query.index_uid].count_hits(context.work)?,
+        });
+    }
+    let total_hits = if merges_all_hits {
+        total_hits.min(hits.len())
+    } else {
+        total_hits.saturating_sub(removed_count)
+    };
 
     output.extend_from_slice(br#"{"hits":["#);
-    let page = hits.iter().skip(hit_range.start);
+    let page = hits.iter().take(hit_range.end).skip(hit_range.start);
     SegmentView::prefetch_documents(page.clone().take(SegmentView::PREFETCH_BATCH_LENGTH).map(
         |FederatedHit { query_position, hit, .. }| {
             (&results[*query_position].index.segments()[hit.segment], hit.ordinal)
@@ -168,7 +171,7 @@ fn execute_federation<'a>(
         output.push(b'}');
     }
     output.push(b']');
-    write_pagination(federation.pagination, total_hits.saturating_sub(removed_count), output);
+    write_pagination(federation.pagination, total_hits, output);
     write_facets(facets, federation.merged_facet_limit, output)?;
     finish_response(start_time, results.iter().any(|ranked| ranked.result.is_degraded), output);
     Ok(vec![SearchSummary { total_hits, duration: start_time.elapsed() }; queries.len()])
@@ -214,10 +217,11 @@ fn check_sort_compatibility(results: &[RankedQuery<'_>]) -> Result<(), ApiError>
     Ok(())
 }
 
-/// Returns the first `count` hits, each document once, and how many documents `distinct` removed.
+/// Returns the first `count` hits, each document and each group once, and how many documents were
+/// removed for a hit of another index. Only with `shares_groups` does a group span indexes.
 fn merge_hits<'a>(
     results: &'a [RankedQuery<'_>],
-    distinct: Option<&str>,
+    shares_groups: bool,
     count: usize,
     work: &WorkContext,
 ) -> Result<(Vec<FederatedHit<'a>>, usize), WorkError> {
@@ -234,24 +238,26 @@ fn merge_hits<'a>(
         }))
     });
     let (mut seen_documents, mut seen_values, mut removed_count) =
-        (HashSet::new(), HashSet::new(), 0);
+        (HashSet::new(), HashMap::new(), 0);
     let keep_first_occurrence = |federated: FederatedHit<'a>| {
-        let RankedQuery { query, index, .. } = &results[federated.query_position];
+        let RankedQuery { query, index, distinct, .. } = &results[federated.query_position];
         let RankedHit { segment, ordinal, .. } = *federated.hit;
         if !seen_documents.insert((&query.index_uid, segment, ordinal)) {
             return None;
         }
-        let Some(path) = distinct else { return Some(Ok(federated)) };
+        let Some(path) = *distinct else { return Some(Ok(federated)) };
         let field = FieldView::new(&index.segments()[segment], path);
-        let values: Vec<_> = field.iterate_values(ordinal).map(ColumnValue::get_identity).collect();
+        let scope = (!shares_groups).then_some((&query.index_uid, path));
+        let values =
+            Vec::from_iter(field.iterate_values(ordinal).map(|it| (scope, it.get_identity())));
         if let Err(error) = charge_values(work, values.len(), RECORDED_VALUE_UNITS) {
             return Some(Err(error));
         }
-        if values.iter().any(|value| seen_values.contains(value)) {
-            removed_count += 1;
+        if let Some(&index_uid) = values.iter().find_map(|value| seen_values.get(value)) {
+            removed_count += usize::from(index_uid != &query.index_uid);
             return None;
         }
-        seen_values.extend(values);
+        seen_values.extend(values.into_iter().map(|value| (value, &query.index_uid)));
         Some(Ok(federated))
     };
     let merged = lists.kmerge_by(|left, right| left.compare_rank(right).is_lt());
@@ -280,20 +286,6 @@ impl FederatedHit<'_> {
             .then(other.rule_scores.len().cmp(&self.rule_scores.len()))
             .then_with(compare_totals)
             .then(self.query_position.cmp(&other.query_position))
-    }
-}
-
-/// Returns the capped number of hits that `matches` give.
-fn count_union<'a>(
-    index: &'a IndexView,
-    matches: &[MatchSet<'a>],
-    distinct: Option<&str>,
-    work: &WorkContext,
-) -> Result<usize, WorkError> {
-    let max_count = index.settings().pagination.max_total_hits;
-    match distinct {
-        Some(path) => count_distinct(index, path, matches, max_count, work),
-        None => Ok(max_count.min(matches.iter().map(|it| it.count_documents() as usize).sum())),
     }
 }
 

@@ -9,6 +9,7 @@ mod documents;
 mod facet_paths;
 mod facet_search;
 mod facets;
+mod federated_matches;
 mod federation;
 mod group_sets;
 mod hits;

@@ -20,13 +20,13 @@ pub const COLUMN_SECTION: Format = Format::new("column section", 2, 2);
 pub const SCALAR_SECTION: Format = Format::new("scalar section", 2, 2);
 /// Covers tokenization, folding, stemming and the Unicode tables that they use. An index keeps the
 /// analyzer that it was created with.
-pub const ANALYZER: Format = Format::new("analyzer", 2, 2);
+pub const ANALYZER: Format = Format::new("analyzer", 2, 3);
 pub const BACKUP: Format = Format::new("backup", 2, 2);
 
 /// Returns the analyzer of an index that a batch of `engine_version` creates.
 pub fn select_analyzer_version(engine_version: u32) -> u32 {
     // Each analyzer has the number of the cluster version that introduced it.
-    const ANALYZER_VERSIONS: &[u32] = &[2];
+    const ANALYZER_VERSIONS: &[u32] = &[2, 3];
     let mut versions = ANALYZER_VERSIONS.iter().copied();
     versions.rfind(|version| *version <= engine_version).unwrap_or(ANALYZER.oldest_readable)
 }

@@ -15,8 +15,12 @@ pub(crate) use options::MIN_TASK_PARAMETERS;
 
 use crate::Api;
 use crate::config::MAX_REQUEST_BODY_BYTES;
-use crate::request::{ReadParser, ReadPlan, Request};
+use crate::request::{ReadContext, ReadParser, ReadPlan, Request};
 use crate::response::ApiResult;
+
+/// The plan of a larger request is dropped while the read waits, and parsed again to execute it. A
+/// parsed filter can have 170 times the size of its text.
+const MAX_RETAINED_REQUEST_BYTES: usize = 1024;
 
 async fn parse_read(
     api: &Api,
@@ -55,6 +59,18 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
     let (body, options, execute) = match parsed {
         Ok(parsed) => parsed,
         Err(error) => return access.and(Err(error)),
+    };
+    let request_bytes = body.len() + request.head.uri.query().map_or(0, str::len);
+    let is_large = request_bytes > MAX_RETAINED_REQUEST_BYTES;
+    // `--max-connections` bounds these bytes, so indexing never makes a search fail.
+    let _reservation =
+        is_large.then(|| api.config.memory_budget.force_reserve(request_bytes as u64));
+    let execute = if is_large {
+        drop(execute);
+        let body = body.clone();
+        Box::new(move |context: &ReadContext| (parse(context.request, &body)?.execute)(context))
+    } else {
+        execute
     };
     let mut read = local::HttpRead { api, request, access, body, execute: Some(execute) };
     match terms {

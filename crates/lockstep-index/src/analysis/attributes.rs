@@ -94,6 +94,12 @@ pub fn is_category_attribute(path: &str) -> bool {
     split_path_words(path).iter().any(|word| CATEGORY_NAMES.contains(&&**word))
 }
 
+/// Whether there are no `partNumberAttributes`, and the name `path` says that it could be one.
+pub(crate) fn has_part_number_name(settings: &Settings, path: &str) -> bool {
+    settings.part_number_attributes.is_empty()
+        && split_path_words(path).iter().any(|word| CODE_NAMES.contains(&&**word))
+}
+
 /// How surely the name `path` denotes a title. Lower is surer.
 fn rate_title_name(path: &str) -> Option<u8> {
     let owned_words = split_path_words(path);
@@ -127,13 +133,18 @@ pub(crate) fn find_fallback_title(settings: &Settings) -> Option<&str> {
 
 /// A document's titles are its searchable strings with the lowest priority. `Some(None)` means that
 /// a string at `path` is the title if no other is, and it is the first that looks like one.
-pub(crate) fn get_title_priority(settings: &Settings, path: &str) -> Option<Option<u8>> {
+/// `fallback_title` is the result of [`find_fallback_title`].
+pub(crate) fn get_title_priority(
+    settings: &Settings,
+    fallback_title: Option<&str>,
+    path: &str,
+) -> Option<Option<u8>> {
     if settings.is_part_number(path) {
         return None;
     }
     let attribute = &settings.searchable_attributes[settings.get_searchable_rank(path)?];
     if attribute != "*" {
-        let is_fallback = || find_fallback_title(settings) == Some(attribute);
+        let is_fallback = || fallback_title == Some(attribute);
         return rate_title_name(attribute).or_else(|| is_fallback().then_some(2)).map(Some);
     }
     let is_foreign = |word: &String| {
@@ -200,9 +211,7 @@ impl AttributeRole {
             title_length,
             is_category: title_length == 0 && is_category_attribute(path),
             is_part_number,
-            names_parts: is_part_number
-                || (settings.part_number_attributes.is_empty()
-                    && split_path_words(path).iter().any(|word| CODE_NAMES.contains(&&**word))),
+            names_parts: is_part_number || has_part_number_name(settings, path),
             is_localized: !settings.get_locales(path).is_empty(),
             allows_typos: !is_part_number && !exact_attributes.any(|it| is_path_within(path, it)),
         }

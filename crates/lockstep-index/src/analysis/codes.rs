@@ -8,6 +8,17 @@ use twox_hash::XxHash3_64;
 
 use super::{Token, TokenKind, TokenList};
 
+/// Which keys the values of an attribute get.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CodeRules {
+    /// The attribute is one of `partNumberAttributes`.
+    pub is_part_number: bool,
+    /// Every short value with a digit has a key, also `13.0460-7184.2` and `TRICO-18220`.
+    pub has_part_number_name: bool,
+    /// A short end of a part number with zeros has the key of [`pad_partial_key`].
+    pub pads_partial_keys: bool,
+}
+
 /// Shorter parts and prefixes of a part number match too many values to be useful.
 pub const MIN_PARTIAL_KEY_BYTES: usize = 3;
 /// Outside `partNumberAttributes`, a shorter value may be a size, whose separators matter.
@@ -97,15 +108,39 @@ fn is_code_value(tokens: &TokenList) -> bool {
         && numbers.map(|token| token.text.len()).sum::<usize>() >= MIN_PARTIAL_KEY_BYTES
 }
 
+fn has_characters<'a>(pieces: impl Iterator<Item = &'a str>, min_count: usize) -> bool {
+    let mut characters = pieces.flat_map(str::chars).filter(|&it| is_alphanumeric(it));
+    characters.nth(min_count - 1).is_some()
+}
+
+/// Whether a value gets a key in an attribute that only its name marks as a part number.
+pub fn is_named_code<'a>(tokens: impl Iterator<Item = Token<'a>> + Clone) -> bool {
+    tokens.clone().nth(MAX_CODE_TOKEN_COUNT).is_none()
+        && tokens.clone().any(|token| token.kind == TokenKind::Number)
+        && has_characters(tokens.map(|token| token.text), MIN_CODE_KEY_BYTES)
+}
+
+/// If only its zeros make the partial `key` of `pieces` too short, puts zeros before it. No other
+/// key begins with one, so `095` and `0095` match each other and not `95`.
+pub fn pad_partial_key<'a>(pieces: impl Iterator<Item = &'a str>, key: &mut String) {
+    if (1..MIN_PARTIAL_KEY_BYTES).contains(&key.len())
+        && has_characters(pieces, MIN_PARTIAL_KEY_BYTES)
+    {
+        key.insert_str(0, &"0".repeat(MIN_PARTIAL_KEY_BYTES - key.len()));
+    }
+}
+
 /// Calls `visit` with each key of a value, the index of the token that it starts in, and whether it
 /// is the key of the whole value. `key` is scratch space.
 pub fn visit_code_keys(
     tokens: &TokenList,
-    is_part_number: bool,
+    rules: CodeRules,
     key: &mut String,
     mut visit: impl FnMut(&mut String, usize, bool),
 ) {
-    if !is_part_number && !is_code_value(tokens) {
+    let is_part_number = rules.is_part_number;
+    let is_named = rules.has_part_number_name && is_named_code(tokens.iter());
+    if !is_part_number && !is_named && !is_code_value(tokens) {
         return;
     }
     let start_count = if is_part_number { MAX_PARTIAL_KEY_TOKEN_COUNT } else { 1 };
@@ -117,14 +152,19 @@ pub fn visit_code_keys(
                 token.text[start..].bytes().position(is_separator).map(|it| start + it + 1);
             let rest = (index + 1..).map_while(|next| Some(tokens.get(next)?.text));
             key.clear();
-            canonicalize_code([&token.text[start..]].into_iter().chain(rest), key);
+            let pieces = [&token.text[start..]].into_iter().chain(rest);
+            canonicalize_code(pieces.clone(), key);
             let is_whole = index == 0 && start == 0;
+            if !is_whole && rules.pads_partial_keys {
+                pad_partial_key(pieces, key);
+            }
             let min_length = match (is_part_number, is_whole) {
                 (true, true) => 1,
                 (true, false) => MIN_PARTIAL_KEY_BYTES,
+                (false, _) if is_named => 1,
                 (false, _) => MIN_CODE_KEY_BYTES,
             };
-            if key.len() >= min_length {
+            if key.len() >= min_length && (is_part_number || is_whole) {
                 visit(key, index, is_whole);
             }
         }

@@ -19,10 +19,13 @@ mod tests;
 mod tokenizer;
 
 pub use attributes::{ANY_KEY_SUFFIX, AttributeRole, is_category_attribute};
-pub(crate) use attributes::{find_fallback_title, get_field_name, get_title_priority};
+pub(crate) use attributes::{
+    find_fallback_title, get_field_name, get_title_priority, has_part_number_name,
+};
 pub use codes::{
-    CODE_END, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, canonicalize_code, is_code_token,
-    visit_code_keys, write_literal_head, write_spelling_hash,
+    CODE_END, CodeRules, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, canonicalize_code,
+    is_code_token, is_named_code, pad_partial_key, visit_code_keys, write_literal_head,
+    write_spelling_hash,
 };
 pub use folding::{normalize_text, push_normalized};
 pub use language::{Language, list_plural_forms};

@@ -15,6 +15,7 @@ impl From<&Settings> for TokenizerOptions {
             separator_tokens: to_vec(&settings.separator_tokens),
             non_separator_tokens: to_vec(&settings.non_separator_tokens),
             dictionary: to_vec(&settings.dictionary),
+            has_version_2_numbers: false,
         }
     }
 }

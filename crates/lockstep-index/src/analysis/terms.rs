@@ -6,7 +6,8 @@
 use twox_hash::XxHash3_64;
 
 use super::codes::{
-    CODE_END, is_code_token, visit_code_keys, write_hash, write_literal_head, write_spelling_hash,
+    CODE_END, CodeRules, is_code_token, visit_code_keys, write_hash, write_literal_head,
+    write_spelling_hash,
 };
 use super::language::push_inflection_free;
 use super::{Gap, Language, MAX_WORD_BYTES, Token, TokenKind, TokenList};
@@ -177,7 +178,7 @@ fn join_size_digits(tokens: &TokenList, index: usize) -> Option<(String, usize)>
 #[inline]
 pub(crate) fn visit_terms(
     (text, tokens): (&str, &TokenList),
-    (kind, languages): (ValueKind, &[Language]),
+    (kind, languages, code_rules): (ValueKind, &[Language], CodeRules),
     first_position: u32,
     key: &mut String,
     mut visit: impl FnMut(Namespace, &str, u32),
@@ -222,7 +223,7 @@ pub(crate) fn visit_terms(
     if kind != ValueKind::Scalar
         && let (Some(first), Some(last)) = (tokens.get(0), tokens.iter().next_back())
     {
-        visit_code_keys(tokens, kind == ValueKind::PartNumber, key, |key, _, is_whole| {
+        visit_code_keys(tokens, code_rules, key, |key, _, is_whole| {
             if !is_whole {
                 return visit(Namespace::PartialCodes, key, 0);
             }

@@ -6,6 +6,9 @@ use rand::prelude::*;
 use super::*;
 use crate::Settings;
 
+const PART_NUMBER_RULES: CodeRules =
+    CodeRules { is_part_number: true, has_part_number_name: false, pads_partial_keys: true };
+
 /// Joins the tokens by a character for each gap: `+` none, `_` punctuation, a space, or `|` hard.
 fn render_tokens(tokenizer: &Tokenizer, text: &str) -> String {
     let mut tokens = TokenList::default();
@@ -37,6 +40,7 @@ fn tokens_are_normalized_words_and_whole_numbers() {
 #[test]
 fn settings_change_separators_and_words() {
     let tokenizer = Tokenizer::new(&TokenizerOptions {
+        has_version_2_numbers: false,
         stop_words: vec!["The".into()],
         separator_tokens: vec!["xx".into()],
         non_separator_tokens: vec!["#".into()],
@@ -87,6 +91,7 @@ fn tokens_of_any_text_are_ordered_ranges() {
         let mut generate_list =
             || (0..round % 3).map(|_| PIECES.choose(random).unwrap().to_string()).collect();
         let options = TokenizerOptions {
+            has_version_2_numbers: false,
             stop_words: generate_list(),
             separator_tokens: generate_list(),
             non_separator_tokens: generate_list(),
@@ -105,7 +110,14 @@ fn tokens_of_any_text_are_ordered_ranges() {
             for kind in [ValueKind::Title, ValueKind::PartNumber] {
                 visit_terms(
                     (&text, &tokens),
-                    (kind, &languages),
+                    (
+                        kind,
+                        &languages,
+                        CodeRules {
+                            is_part_number: kind == ValueKind::PartNumber,
+                            ..PART_NUMBER_RULES
+                        },
+                    ),
                     0,
                     &mut String::new(),
                     |_, term, _| {
@@ -125,13 +137,15 @@ fn part_number_keys_start_at_every_boundary() {
     let cases: [(_, &[_]); 4] = [
         ("KLT.0412-30", &["klt41230", "41230"]),
         ("284F6130", &["284f6130", "f6130", "6130"]),
-        ("0 986 004", &["986004", "986004"]),
+        ("0 986 004", &["986004", "986004", "004"]),
         ("007", &["7"]),
     ];
     for (value, expected) in cases {
         let (mut tokens, mut keys) = (TokenList::default(), Vec::new());
         Tokenizer::default().tokenize(value, &mut tokens);
-        visit_code_keys(&tokens, true, &mut String::new(), |key, _, _| keys.push(key.clone()));
+        visit_code_keys(&tokens, PART_NUMBER_RULES, &mut String::new(), |key, _, _| {
+            keys.push(key.clone())
+        });
         assert_eq!(keys, expected);
     }
 }
@@ -140,7 +154,7 @@ fn part_number_keys_start_at_every_boundary() {
 fn long_part_number_has_a_bounded_number_of_keys() {
     let (mut tokens, mut key_count) = (TokenList::default(), 0);
     Tokenizer::default().tokenize(&"a1".repeat(10_000), &mut tokens);
-    visit_code_keys(&tokens, true, &mut String::new(), |_, _, _| key_count += 1);
+    visit_code_keys(&tokens, PART_NUMBER_RULES, &mut String::new(), |_, _, _| key_count += 1);
     assert_eq!((tokens.len(), key_count), (20_000, 4096));
 }
 
@@ -163,7 +177,8 @@ fn plural_forms_are_symmetric() {
 fn names_and_settings_select_the_title() {
     let mut settings = Settings::default();
     let paths = ["title", "productName", "name.de", "long_title", "brandName", "fits.name", "note"];
-    let priorities = paths.map(|path| get_title_priority(&settings, path));
+    let priorities =
+        paths.map(|path| get_title_priority(&settings, find_fallback_title(&settings), path));
     assert_eq!(
         priorities,
         [Some(Some(0)), Some(Some(0)), Some(Some(0)), Some(Some(1)), None, Some(None), Some(None)]
@@ -171,7 +186,11 @@ fn names_and_settings_select_the_title() {
     settings.searchable_attributes = ["sku", "text", "note"].map(str::to_owned).into();
     settings.part_number_attributes = vec!["sku".to_owned()];
     assert_eq!(
-        ["sku", "text", "note"].map(|path| get_title_priority(&settings, path)),
+        ["sku", "text", "note"].map(|path| get_title_priority(
+            &settings,
+            find_fallback_title(&settings),
+            path
+        )),
         [None, Some(Some(2)), None]
     );
 }
@@ -186,4 +205,49 @@ fn keys_that_look_like_data_share_a_field() {
     );
     settings.searchable_attributes = vec!["refs.0A1BCDEF".to_owned()];
     assert_eq!(get_field_name(&settings, paths[0]), paths[0]);
+}
+
+#[test]
+fn a_mixed_number_is_one_token_after_punctuation_since_analyzer_3() {
+    let options = TokenizerOptions { has_version_2_numbers: true, ..TokenizerOptions::default() };
+    for prefix in ["\"", "<li>", ":", "\n", "\t", "“", "&nbsp;", ";"] {
+        let text = format!("{prefix}2-1/2");
+        assert_eq!(render_tokens(&Tokenizer::default(), &text), "2-1/2", "{text}");
+    }
+    assert_eq!(render_tokens(&Tokenizer::default(), "#8 1/2"), "8 1/2");
+    assert_eq!(render_tokens(&Tokenizer::new(&options), ":2-1/2"), "2_1/2");
+}
+
+/// Indexes of earlier releases were built with the matches of `aho_corasick`.
+#[test]
+fn dictionary_words_are_the_leftmost_longest_matches() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut generate_text = |max_length| {
+        let length = random.random_range(1..=max_length);
+        String::from_iter((0..length).map(|_| ['a', 'b', 'c'][random.random_range(0..3)]))
+    };
+    for _ in 0..5000 {
+        let dictionary = Vec::from_iter((0..6).map(|_| generate_text(6)));
+        let mut builder = aho_corasick::AhoCorasick::builder();
+        let automaton = builder
+            .match_kind(aho_corasick::MatchKind::LeftmostLongest)
+            .build(&dictionary)
+            .unwrap();
+        let (text, mut tokens) = (generate_text(40), TokenList::default());
+        let matches = automaton.find_iter(&text).flat_map(|found| [found.start(), found.end()]);
+        let expected = [0]
+            .into_iter()
+            .chain(matches)
+            .chain([text.len()])
+            .dedup()
+            .tuple_windows()
+            .collect_vec();
+        Tokenizer::new(&TokenizerOptions { dictionary, ..TokenizerOptions::default() })
+            .tokenize(&text, &mut tokens);
+        assert_eq!(
+            tokens.iter().map(|token| (token.start, token.end)).collect_vec(),
+            expected,
+            "{text}"
+        );
+    }
 }

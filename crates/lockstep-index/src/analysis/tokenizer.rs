@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use aho_corasick::{AhoCorasick, MatchKind};
+use daachorse::{DoubleArrayAhoCorasick, DoubleArrayAhoCorasickBuilder, MatchKind};
 use encoding_rs::Encoding;
 use foldhash::HashSet;
+use itertools::Itertools;
 use unicode_normalization::char::is_combining_mark;
 
 use super::folding::{is_unspaced, normalize_text, push_folded};
@@ -33,6 +34,8 @@ pub struct TokenizerOptions {
     pub separator_tokens: Vec<String>,
     pub non_separator_tokens: Vec<String>,
     pub dictionary: Vec<String>,
+    /// Analyzer 2 reads a mixed number only after a space, `(`, `x` or `_`.
+    pub has_version_2_numbers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -166,7 +169,8 @@ struct Rules {
     byte_classes: [ByteClass; 256],
     non_separators: HashSet<char>,
     /// The custom separators and dictionary words, and for each whether it is a word.
-    patterns: Option<(AhoCorasick, Vec<bool>)>,
+    patterns: Option<DoubleArrayAhoCorasick<bool>>,
+    has_version_2_numbers: bool,
     stop_words: HashSet<String>,
 }
 
@@ -196,19 +200,29 @@ impl Tokenizer {
             ..=b' ' => ByteClass::Separator(Gap::Space),
             _ => ByteClass::Separator(Gap::Punctuation),
         });
-        let separators = (options.separator_tokens.iter())
-            .filter(|token| !options.non_separator_tokens.contains(token));
-        let (patterns, are_words): (Vec<_>, Vec<_>) = (separators.map(|token| (token, false)))
+        let overridden = HashSet::from_iter(&options.non_separator_tokens);
+        let separators = options.separator_tokens.iter().filter(|it| !overridden.contains(it));
+        let patterns = (separators.map(|token| (token, false)))
             .chain(options.dictionary.iter().map(|word| (word, true)))
             .filter(|(pattern, _)| (1..=MAX_WORD_BYTES).contains(&pattern.len()))
-            .unzip();
+            .unique_by(|&(pattern, _)| pattern)
+            .collect_vec();
         let patterns = (!patterns.is_empty()).then(|| {
-            let automaton =
-                AhoCorasick::builder().match_kind(MatchKind::LeftmostLongest).build(patterns);
-            (automaton.expect("the settings size limit keeps the automaton small"), are_words)
+            let builder =
+                DoubleArrayAhoCorasickBuilder::new().match_kind(MatchKind::LeftmostLongest);
+            builder
+                .build_with_values(patterns)
+                .expect("the settings size limit keeps the automaton small")
         });
+        let has_version_2_numbers = options.has_version_2_numbers;
         let stop_words = options.stop_words.iter().map(|word| normalize_text(word)).collect();
-        Self(Arc::new(Rules { byte_classes, non_separators, patterns, stop_words }))
+        Self(Arc::new(Rules {
+            byte_classes,
+            non_separators,
+            patterns,
+            has_version_2_numbers,
+            stop_words,
+        }))
     }
 
     /// Replaces the content of `list` by the tokens of `text`, which is shorter than 4 GiB.
@@ -218,14 +232,15 @@ impl Tokenizer {
         list.next_gap = Gap::Hard;
         list.uses_stop_words = !self.0.stop_words.is_empty();
         let mut start = 0;
-        if let Some((automaton, are_words)) = &self.0.patterns {
-            for found in automaton.find_iter(text) {
+        if let Some(automaton) = &self.0.patterns {
+            for found in automaton.leftmost_find_iter(text) {
                 self.tokenize_part(&text[start..found.start()], start, list);
                 list.next_gap = list.next_gap.max(Gap::Punctuation);
                 let text_start = list.normalized.len();
-                if are_words[found.pattern()] {
-                    list.normalized
-                        .push_str(&normalize_text(&text[found.range()]).replace(' ', "_"));
+                if found.value() {
+                    list.normalized.push_str(
+                        &normalize_text(&text[found.start()..found.end()]).replace(' ', "_"),
+                    );
                 }
                 if list.normalized.len() > text_start {
                     let bounds = [text_start, list.normalized.len(), found.start(), found.end()];
@@ -342,7 +357,9 @@ impl Tokenizer {
                 Some(NumberForm::CommaDecimal(comma)) => {
                     list.normalized.replace_range(base + comma..=base + comma, ".")
                 }
-                Some(NumberForm::Fraction) if ends_with_whole_part(&bytes[..start]) => {
+                Some(NumberForm::Fraction)
+                    if ends_with_whole_part(&bytes[..start], self.0.has_version_2_numbers) =>
+                {
                     if let Some(whole) = list.tokens.pop_if(|last| last.kind == TokenKind::Number) {
                         list.normalized.replace_range(base + start - 1..base + start, "-");
                         (bounds[0], bounds[2]) = (whole.text_start as usize, whole.start as usize);

@@ -4,9 +4,10 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use aho_corasick::AhoCorasick;
+use daachorse::DoubleArrayAhoCorasick;
 use itertools::Itertools;
 
 use crate::FilterFeatures;
@@ -43,7 +44,20 @@ pub(super) enum Condition {
 #[derive(Clone, Debug)]
 pub(super) struct Substrings {
     pub patterns: Vec<String>,
-    automaton: OnceLock<AhoCorasick>,
+    automaton: OnceLock<Automaton>,
+}
+
+#[derive(Clone)]
+enum Automaton {
+    /// Scans fastest, but takes quadratic time and up to 1 KiB for each byte of the patterns to build.
+    Small(AhoCorasick),
+    Large(Arc<DoubleArrayAhoCorasick<u32>>),
+}
+
+impl std::fmt::Debug for Automaton {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Automaton")
+    }
 }
 
 impl Hash for Substrings {
@@ -182,15 +196,33 @@ impl Condition {
     }
 }
 
+impl Automaton {
+    fn new(patterns: &[String]) -> Self {
+        const MAX_SMALL_PATTERN_BYTES: usize = 64;
+        const MESSAGE: &str = "a request's patterns fit an automaton";
+        if patterns.iter().map(String::len).sum::<usize>() <= MAX_SMALL_PATTERN_BYTES {
+            return Self::Small(AhoCorasick::new(patterns).expect(MESSAGE));
+        }
+        Self::Large(DoubleArrayAhoCorasick::new(patterns.iter().unique()).expect(MESSAGE).into())
+    }
+
+    /// Returns the end of the match that ends first.
+    fn find_end(&self, text: &[u8]) -> Option<usize> {
+        match self {
+            Self::Small(automaton) => Some(automaton.find(text)?.end()),
+            Self::Large(automaton) => Some(automaton.find_iter(text).next()?.end()),
+        }
+    }
+}
+
 impl Substrings {
     fn resolve_codes(&self, column: &Column) -> CodeSet {
-        let build =
-            || AhoCorasick::new(&self.patterns).expect("a request's patterns fit an automaton");
-        let automaton = self.automaton.get_or_init(build);
+        let automaton = self.automaton.get_or_init(|| Automaton::new(&self.patterns));
         let timestamps = column.get_timestamps().map_or(0..0, |layout| layout.codes.clone());
-        let others = column.search_texts(|texts| Some(automaton.find(texts)?.end()));
+        let others = column.search_texts(|texts| automaton.find_end(texts));
         let others = others.filter(|code| !timestamps.contains(code));
-        let is_match = |&code: &u32| automaton.is_match(&*column.get_written_text(code));
+        let is_match =
+            |&code: &u32| automaton.find_end(column.get_written_text(code).as_bytes()).is_some();
         CodeSet::from_sorted(
             column,
             others.merge(timestamps.clone().filter(is_match)).map(to_range),

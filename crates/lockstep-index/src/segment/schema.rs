@@ -41,7 +41,9 @@ impl Schema {
     }
 
     fn derive(settings: Settings, analyzer_version: u32, section: Arc<Section>) -> Arc<Self> {
-        let tokenizer = Tokenizer::new(&(&settings).into());
+        let mut options = crate::analysis::TokenizerOptions::from(&settings);
+        options.has_version_2_numbers = analyzer_version == 2;
+        let tokenizer = Tokenizer::new(&options);
         let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
         Arc::new(Self {
             has_scalar_terms: ScalarRules::new(&settings, "").is_some(),

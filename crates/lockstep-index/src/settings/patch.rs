@@ -6,7 +6,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde_json::{Map, Value, json};
 
 use super::{FacetOrder, MinWordSizeForTypos, RankingRule, Settings};
-use crate::limits::MAX_SETTINGS_BYTES;
+use crate::limits::{MAX_ATTRIBUTE_LIST_LENGTH, MAX_SETTINGS_BYTES, MAX_WILDCARD_PATTERN_COUNT};
 use crate::payload::parse_json_payload;
 
 macro_rules! define_settings {
@@ -109,6 +109,46 @@ impl SettingsPatch {
                      version {cluster_version}. Upgrade every node first."
                 );
                 return Err(ApiError::new(ErrorCode::FeatureNotEnabled, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a list of attributes exceeds its limits. Logged patches of earlier releases may.
+    pub fn check_list_lengths(&self) -> Result<(), ApiError> {
+        for (name, value) in &self.0 {
+            let settings = parse_setting(name, value)?;
+            let entries = match name.as_str() {
+                "displayedAttributes" => settings.displayed_attributes,
+                "searchableAttributes" => settings.searchable_attributes,
+                "partNumberAttributes" => settings.part_number_attributes,
+                "sortableAttributes" => Vec::from_iter(settings.sortable_attributes),
+                "typoTolerance" => Vec::from_iter(settings.typo_tolerance.disable_on_attributes),
+                "rankingRules" => (settings.ranking_rules.iter())
+                    .filter_map(|rule| Some(rule.attribute()?.to_owned()))
+                    .collect(),
+                "filterableAttributes" => (settings.filterable_attributes.iter())
+                    .flat_map(|rule| rule.patterns().to_vec())
+                    .collect(),
+                "localizedAttributes" => (settings.localized_attributes.into_iter().flatten())
+                    .flat_map(|rule| rule.attribute_patterns)
+                    .collect(),
+                _ => continue,
+            };
+            let entry_count = entries.len().max(value.as_array().map_or(0, Vec::len));
+            let wildcard_count = entries.iter().filter(|entry| entry.contains('*')).count();
+            if entry_count > MAX_ATTRIBUTE_LIST_LENGTH
+                || wildcard_count > MAX_WILDCARD_PATTERN_COUNT
+            {
+                let message = format!(
+                    "Invalid value at `.{name}`: it lists {entry_count} attributes, {wildcard_count} \
+                     with a wildcard. The limits are {MAX_ATTRIBUTE_LIST_LENGTH} and \
+                     {MAX_WILDCARD_PATTERN_COUNT}. Name a parent attribute or a common pattern instead."
+                );
+                return Err(ApiError::new(
+                    get_error_code(name).unwrap_or(ErrorCode::BadRequest),
+                    message,
+                ));
             }
         }
         Ok(())

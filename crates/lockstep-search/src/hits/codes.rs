@@ -1,7 +1,7 @@
 //! Finds the part numbers and codes of a query in a value. They match the whole value or its end.
 
 use lockstep_index::analysis::{
-    AttributeRole, CODE_END, MAX_WORD_BYTES, Namespace, TokenList, canonicalize_code,
+    AttributeRole, CODE_END, CodeRules, MAX_WORD_BYTES, Namespace, TokenList, canonicalize_code,
     visit_code_keys, write_literal_head,
 };
 
@@ -40,7 +40,12 @@ impl CodeMatcher<'_> {
         }
         let mut best: Option<(&str, TermMask, usize)> = None;
         let codes = self.codes.iter().filter(|code| code.scope.contains(role));
-        visit_code_keys(tokens, role.is_part_number, buffer, |key, token, is_whole| {
+        let rules = CodeRules {
+            is_part_number: role.is_part_number,
+            has_part_number_name: role.names_parts,
+            pads_partial_keys: true,
+        };
+        visit_code_keys(tokens, rules, buffer, |key, token, is_whole| {
             key.extend(is_whole.then_some(CODE_END));
             for code in codes.clone() {
                 if let Pattern::Term { namespace, text: term, is_prefix } = &code.pattern

@@ -3,9 +3,12 @@
 //! A different number is a different part. So one key must cover a whole run of groups: a match is
 //! never assembled from several keys, and never leaves out a neighboring group.
 
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
 use lockstep_index::analysis::{
     CODE_END, Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, canonicalize_code,
-    is_code_token, write_literal_head, write_spelling_hash,
+    is_code_token, is_named_code, pad_partial_key, write_literal_head, write_spelling_hash,
 };
 use smallvec::SmallVec;
 
@@ -23,6 +26,10 @@ struct Span<'a> {
     key: String,
     /// The letters and digits as typed, if zeros leave too short a key.
     literal: Option<String>,
+    /// The key as the end of a part number, if zeros leave it too short.
+    padded_key: Option<String>,
+    /// See [`is_named_code`].
+    is_named_code: bool,
     spelling: &'a str,
     coverage: Coverage,
     /// A separator at the end of the query does not end a code, which has separators inside.
@@ -30,20 +37,33 @@ struct Span<'a> {
 }
 
 impl<'a> Span<'a> {
-    fn new(text: &'a QueryText<'_>, first: usize, last: usize) -> Self {
-        let tokens =
-            text.iterate_tokens(text.terms[first].first_token, text.terms[last].last_token);
+    /// `token_range` has the terms from `first` to `last`, and may have ignored words around them.
+    fn new(
+        text: &'a QueryText<'_>,
+        first: usize,
+        last: usize,
+        token_range: RangeInclusive<usize>,
+    ) -> Self {
+        let tokens = text.iterate_tokens(*token_range.start(), *token_range.end());
         let mut key = String::with_capacity(24);
         canonicalize_code(tokens.clone().map(|token| token.text), &mut key);
         let mut literal = String::new();
         let has_zeros = key.len() < MIN_PARTIAL_KEY_BYTES
             && write_literal_head(tokens.clone().map(|token| token.text), &mut literal);
+        let padded_key = has_zeros.then(|| {
+            let mut padded_key = key.clone();
+            pad_partial_key(tokens.clone().map(|token| token.text), &mut padded_key);
+            padded_key
+        });
+        let is_named_code = !key.is_empty() && is_named_code(tokens.clone());
         let bounds =
             tokens.map(|token| token.start..token.end).reduce(|first, last| first.start..last.end);
         let is_last = last + 1 == text.terms.len();
         Self {
             key,
             literal: (has_zeros && literal.len() >= MIN_PARTIAL_KEY_BYTES).then_some(literal),
+            padded_key: padded_key.filter(|key| key.len() >= MIN_PARTIAL_KEY_BYTES),
+            is_named_code,
             spelling: &text.text[bounds.unwrap_or_default()],
             coverage: Coverage {
                 is_whole_query: first == 0 && is_last,
@@ -68,6 +88,9 @@ impl<'a> Span<'a> {
         let coverage = Coverage { is_whole_query: false, ..self.coverage };
         if let Some(literal) = self.literal.as_ref().filter(|_| self.is_unfinished) {
             query.add_term(coverage, (CodePrefix, scope), Namespace::Codes, literal, true);
+        }
+        if let Some(key) = self.padded_key.as_ref().filter(|_| has_part_numbers) {
+            query.add_term(coverage, (PartialCode, scope), Namespace::PartialCodes, key, false);
         }
         if self.key.len() < MIN_PARTIAL_KEY_BYTES {
             return;
@@ -107,10 +130,8 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
     {
         return None;
     }
-    let mut span = Span::new(text, 0, terms.len() - 1);
-    let is_code = span.key.len() >= MIN_CODE_KEY_BYTES
-        && text.tokens.iter().all(|token| is_code_token(token) && is_plain(token.text));
-    if !has_part_numbers && !is_code {
+    let mut span = Span::new(text, 0, terms.len() - 1, 0..=text.tokens.len() - 1);
+    if !has_part_numbers && !span.is_named_code {
         return None;
     }
     span.coverage = Coverage { is_whole_query: true, ..Coverage::from_span(0, 0) };
@@ -120,7 +141,9 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
     span.add_partial_keys(Scope::PartNumbers, has_part_numbers, &mut query);
     let (coverage, class) = (Coverage::from_span(0, 0), (Mention, Scope::ExceptPartNumbers));
     query.add_phrase(coverage, class, Phrase::from_tokens(text.tokens.iter()));
-    if span.key.len() >= MIN_CODE_KEY_BYTES {
+    if span.key.len() >= MIN_CODE_KEY_BYTES
+        && (has_part_numbers || text.tokens.iter().all(|token| is_plain(token.text)))
+    {
         let class = (Mention, Scope::OtherAttributes);
         span.key.push(CODE_END);
         query.add_term(coverage, class, Namespace::Codes, span.key, true);
@@ -177,9 +200,13 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
             let has_number = inner.iter().any(Term::is_numeric);
             let is_whole_query = inner.len() == terms.len();
             let is_compact = inner[1..].iter().all(|term| term.gap < Gap::Space);
-            let is_run = has_number && group_count <= MAX_GROUP_COUNT && inner.iter().all(is_group);
-            let is_part_number = has_part_numbers && (is_compact || is_whole_query && has_number);
-            if inner.iter().any(|term| term.kind == TermKind::Phrase) || !(is_run || is_part_number)
+            let has_only_groups = group_count <= MAX_GROUP_COUNT && inner.iter().all(is_group);
+            let is_run = has_number && has_only_groups;
+            let is_part_number = (has_part_numbers || has_number) && (is_compact || is_whole_query);
+            // Short words beside other words are one part number only as a whole.
+            let is_letter_run = has_part_numbers && has_only_groups && !is_run && !is_part_number;
+            if inner.iter().any(|term| term.kind == TermKind::Phrase)
+                || !(is_run || is_part_number || is_letter_run)
             {
                 continue;
             }
@@ -189,33 +216,73 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
             {
                 break;
             }
-            let is_attached = |neighbor: Option<&Term>, max_letters: usize| {
-                neighbor.is_some_and(|term| {
+            let select_attached = |neighbor: Option<&Term>, index: usize, max_letters: usize| {
+                let is_attached = neighbor.is_some_and(|term| {
                     term.is_numeric()
                         || (has_number && text.get_word(term.first_token).len() <= max_letters)
-                })
+                });
+                if is_attached { 1 << index } else { 0 }
             };
-            let is_isolated = !is_attached(before, MAX_LEADING_LETTERS)
-                && !is_attached(after, MAX_TRAILING_LETTERS);
-            let span = Span::new(text, first, end - 1);
-            let is_code = is_run
-                && span.key.len() >= MIN_CODE_KEY_BYTES
-                && inner.iter().all(|term| is_plain(text.get_word(term.last_token)));
-            let scope = match (is_code, has_part_numbers) {
-                (true, _) => Scope::All,
-                (false, true) => Scope::PartNumbers,
-                (false, false) => continue,
-            };
-            if is_isolated
-                || (span.key.len() >= MIN_CODE_KEY_BYTES && (has_part_numbers || is_compact))
-            {
-                span.add_whole_keys(scope, has_part_numbers, query);
-            }
-            if is_isolated {
-                span.add_partial_keys(scope, has_part_numbers, query);
+            let neighbors = select_attached(before, first.wrapping_sub(1), MAX_LEADING_LETTERS)
+                | select_attached(after, end, MAX_TRAILING_LETTERS);
+            let is_plain = inner.iter().all(|term| is_plain(text.get_word(term.last_token)));
+            for (token_range, omits_group) in list_token_ranges(text, first, end - 1) {
+                let mut span = Span::new(text, first, end - 1, token_range);
+                let is_long = span.key.len() >= MIN_CODE_KEY_BYTES;
+                let omits_group = has_number && omits_group;
+                let is_isolated = neighbors == 0 && !omits_group;
+                let is_code = is_run && is_long && is_plain;
+                if !is_code && !has_part_numbers && !span.is_named_code {
+                    continue;
+                }
+                let scope = if is_code { Scope::All } else { Scope::PartNumbers };
+                if is_isolated || (is_long && (has_part_numbers || is_compact)) {
+                    span.add_whole_keys(scope, has_part_numbers, query);
+                } else if has_part_numbers && has_number && !omits_group {
+                    span.coverage.neighbors = neighbors;
+                    span.add_whole_keys(Scope::PartNumbers, has_part_numbers, query);
+                }
+                if is_isolated && !is_letter_run && (is_code || has_part_numbers) {
+                    span.add_partial_keys(scope, has_part_numbers, query);
+                }
             }
         }
     }
+}
+
+/// Lists the tokens that the terms from `first` to `last` may stand for in a code. A stop word or
+/// minor word is no term, but may be a group: always if no space separates it, and otherwise in one
+/// of two readings. With each range, tells whether it omits such a group at an end of the query.
+fn list_token_ranges(
+    text: &QueryText<'_>,
+    first: usize,
+    last: usize,
+) -> impl Iterator<Item = (RangeInclusive<usize>, bool)> {
+    let (terms, tokens) = (&text.terms, &text.tokens);
+    let lower_bound = terms[..first].last().map_or(0, |term| term.last_token + 1);
+    let upper_bound = terms.get(last + 1).map_or(tokens.len(), |term| term.first_token);
+    let is_ignored_group = |index: usize| {
+        (lower_bound..upper_bound).contains(&index)
+            && tokens.get(index).is_some_and(is_code_token)
+            && !text.is_negated(index)
+    };
+    let touches_previous = |index: usize| tokens.get(index).is_some_and(|it| it.gap < Gap::Space);
+    let (mut start, mut end) = (terms[first].first_token, terms[last].last_token);
+    while touches_previous(start) && is_ignored_group(start.wrapping_sub(1)) {
+        start -= 1;
+    }
+    while touches_previous(end + 1) && is_ignored_group(end + 1) {
+        end += 1;
+    }
+    let list_bounds = |bound: usize, neighbor: usize, (edge, max_letters): (usize, usize)| {
+        let is_group = is_ignored_group(neighbor);
+        let omits_group =
+            is_group && neighbor == edge && text.get_word(neighbor).len() <= max_letters;
+        [(bound, omits_group)].into_iter().chain(is_group.then_some((neighbor, false)))
+    };
+    let starts = list_bounds(start, start.wrapping_sub(1), (0, MAX_LEADING_LETTERS));
+    let ends = list_bounds(end, end + 1, (tokens.len() - 1, MAX_TRAILING_LETTERS));
+    starts.cartesian_product(ends).map(|(start, end)| (start.0..=end.0, start.1 || end.1))
 }
 
 /// Outside `partNumberAttributes`, `1/2` and `1.2` must not match `12`.

@@ -89,7 +89,9 @@ impl Parser<'_> {
     }
 
     fn read_token(&mut self, tokens: &TokenList, index: usize, token: Token<'_>) {
-        let is_prefix = token.end == self.parsed.text.len() && index + 1 == tokens.len();
+        let is_prefix = token.end == self.parsed.text.len()
+            && index + 1 == tokens.len()
+            && self.parsed.allows_prefix();
         let term = Term {
             kind: TermKind::Phrase,
             first_token: index,
@@ -113,7 +115,6 @@ impl Parser<'_> {
                 (!words.iter().any(|word| word == token.text)).then(|| token.text.to_owned()),
             );
         }
-        let is_prefix = is_prefix && self.parsed.allows_prefix();
         let is_code_start = |previous: &Term| {
             let letters = tokens.get(previous.last_token).filter(|it| it.kind == TokenKind::Word);
             previous.kind == TermKind::Word

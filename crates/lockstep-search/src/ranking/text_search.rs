@@ -8,7 +8,7 @@ use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language};
 use lockstep_index::columns::{TextMatches, select_top_documents};
 use lockstep_index::filter::{Selection, SplitFilter};
-use lockstep_index::{IndexView, Locale, SegmentView, is_path_within, matches_attribute_pattern};
+use lockstep_index::{IndexView, Locale, SegmentView, is_path_within};
 use lockstep_types::{ApiError, WorkContext, WorkError};
 
 use super::collect::collector::Collector;
@@ -17,6 +17,7 @@ use super::collect::top_k::{SegmentMatches, collect_hits};
 use super::plan::broad_matches::SegmentText;
 use super::plan::match_list::MatchList;
 use super::plan::match_set::MatchSet;
+use super::plan::nested_scalars::{NestedScalarFilter, may_select_nested, selects_path};
 use super::plan::sources::{RoleFinder, SourceSet};
 use super::scan::filter::DocumentFilter;
 use super::scan::union::{Scratch, with_scratch};
@@ -81,21 +82,26 @@ impl<'a> TextSearch<'a> {
             word_budget: (work_budget / index.document_count().max(1))
                 .clamp(MIN_WORD_BUDGET, MAX_WORD_BUDGET) as usize,
         };
-        let text = QueryText::parse(request.query, options);
+        // A space in `nonSeparatorTokens` would make a word of a blank query.
         let has_text = !request.query.trim().is_empty();
+        let text = QueryText::parse(if has_text { request.query } else { "" }, options);
         let request_copy = *request;
         let find_role: RoleFinder<'a> = Rc::new(move |name| {
             let role = AttributeRole::new(settings, name, 0);
             AttributeRole {
-                is_searched: role.is_searched && is_searched(name, &request_copy),
+                is_searched: role.is_searched
+                    && is_searched(name, &request_copy, may_select_nested),
                 ..role
             }
         });
+        let nested_scalars = request
+            .attributes_to_search_on
+            .map(|patterns| Rc::new(NestedScalarFilter::new(patterns, work)));
         let create_set = |view| {
             SourceSet::new(
                 view,
                 if has_text { select_roles(index, view, request) } else { Arc::default() },
-                find_role.clone(),
+                (find_role.clone(), nested_scalars.clone()),
             )
         };
         let tenant_filters = tenant_filter.as_ref().filter(|_| has_text).map(|filter| {
@@ -113,6 +119,7 @@ impl<'a> TextSearch<'a> {
                 (work, scratch),
             )
         })?;
+        nested_scalars.map_or(Ok(()), |filter| filter.check_work_budget())?;
         Ok(Self { index, excluded, list: MatchList::new(matches, work).into() })
     }
 
@@ -280,19 +287,18 @@ fn select_roles(
     let fields = roles.iter().zip(view.text().get_fields());
     fields
         .map(|(&role, field)| AttributeRole {
-            is_searched: role.is_searched && is_searched(&field.name, request),
+            is_searched: role.is_searched && is_searched(&field.name, request, is_path_within),
             ..role
         })
         .collect()
 }
 
 /// A field that stands for many keys is searched if any of them is requested, unless any is excluded.
-fn is_searched(name: &str, request: &TextRequest<'_>) -> bool {
+/// `may_select` tells whether a pattern requests keys of a parent.
+fn is_searched(name: &str, request: &TextRequest<'_>, may_select: fn(&str, &str) -> bool) -> bool {
     let (excluded, parent) = (&request.restrictions.excluded, name.strip_suffix(ANY_KEY_SUFFIX));
     let is_selected = |pattern: &String| {
-        is_path_within(name, pattern)
-            || matches_attribute_pattern(name, pattern)
-            || parent.is_some_and(|parent| is_path_within(pattern, parent))
+        selects_path(pattern, name) || parent.is_some_and(|parent| may_select(pattern, parent))
     };
     request.attributes_to_search_on.is_none_or(|patterns| patterns.iter().any(is_selected))
         && !excluded.contains(name)

@@ -97,3 +97,76 @@ fn errors_name_the_query() {
         assert!(error.message.contains(".queries[1]"), "{error}");
     }
 }
+
+#[test]
+fn queries_of_one_index_share_its_distinct_groups() {
+    let documents = (0..20).map(|id| json!({"id": id, "mpn": id / 2, "warehouse": id % 2}));
+    let engine = TestEngine::with_index(
+        json!({"distinctAttribute": "mpn", "filterableAttributes": ["warehouse"], "sortableAttributes": ["id"]}),
+        documents.collect(),
+    );
+    let queries = [0, 1].map(|it| json!({"indexUid": "parts", "filter": format!("warehouse = {it}"), "sort": ["id:asc"]}));
+    let run = |federation| {
+        engine.run_multi_search(json!({"federation": federation, "queries": queries})).unwrap()
+    };
+    for (page, expected) in [(1, [0, 2, 4, 6, 8]), (2, [10, 12, 14, 16, 18])] {
+        let response = run(json!({"page": page, "hitsPerPage": 5}));
+        assert_eq!(
+            (get_ids(&response["hits"]), &response["totalHits"]),
+            (expected.into(), &json!(10))
+        );
+        let response = run(json!({"offset": page * 5 - 5, "limit": 5}));
+        assert_eq!(
+            (get_ids(&response["hits"]), &response["estimatedTotalHits"]),
+            (expected.into(), &json!(10))
+        );
+    }
+}
+
+#[test]
+fn a_federated_group_counts_once_in_all_indexes() {
+    let engine = TestEngine::open(None);
+    for (index_uid, ids) in [("a", 0..30), ("b", 10..40)] {
+        let documents = ids.map(|id| json!({"id": id, "mpn": id, "brand": "x"}));
+        let documents = documents.chain([json!({"id": 99, "brand": "y"})]);
+        engine.add_index(
+            index_uid,
+            json!({"filterableAttributes": ["mpn", "brand"]}),
+            documents.collect(),
+        );
+    }
+    for (page, hit_count) in [(1, 20), (2, 20), (3, 2), (4, 0)] {
+        let federation = json!({"distinct": "mpn", "page": page, "hitsPerPage": 20,
+            "mergeFacets": {}, "facetsByIndex": {"a": ["brand"], "b": ["brand"]}});
+        let body =
+            json!({"federation": federation, "queries": [{"indexUid": "a"}, {"indexUid": "b"}]});
+        let response = engine.run_multi_search(body).unwrap();
+        assert_eq!(
+            (get_ids(&response["hits"]).len(), &response["totalHits"]),
+            (hit_count, &json!(42))
+        );
+        assert_eq!(response["facetDistribution"]["brand"], json!({"x": 40, "y": 2}));
+    }
+}
+
+#[test]
+fn federated_facets_follow_the_element_conditions_of_each_query() {
+    let create_fits = |makes: &[(&str, u32)]| {
+        Vec::from_iter(makes.iter().map(|(make, year)| json!({"make": make, "year": year})))
+    };
+    let engine = TestEngine::with_index(
+        json!({"filterableAttributes": ["fits", "id"]}),
+        json!([
+            {"id": 1, "fits": create_fits(&[("Ford", 2010), ("Audi", 2010), ("Kia", 2011)])},
+            {"id": 2, "fits": create_fits(&[("Audi", 2012), ("Kia", 2013)])},
+            {"id": 3, "fits": create_fits(&[("Kia", 2014)])},
+        ]),
+    );
+    let queries = ["fits.{make = Ford}", "fits.{make = Audi}", "id = 3"]
+        .map(|filter| json!({"indexUid": "parts", "filter": filter}));
+    let body = json!({"federation": {"facetsByIndex": {"parts": ["fits.year", "id"]}}, "queries": queries});
+    assert_eq!(
+        engine.run_multi_search(body).unwrap()["facetsByIndex"]["parts"]["distribution"],
+        json!({"fits.year": {"2010": 1, "2012": 1, "2014": 1}, "id": {"1": 1, "2": 1, "3": 1}})
+    );
+}

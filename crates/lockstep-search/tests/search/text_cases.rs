@@ -253,3 +253,43 @@ fn a_stop_word_in_a_phrase_does_not_stand_for_a_hard_separator() {
     let engine = TestEngine::with_index(json!({"stopWords": ["for"]}), documents);
     assert_eq!(engine.search_ids(json!({"q": "\"cap for radiator\""})), [3]);
 }
+
+#[test]
+fn a_blank_query_is_empty_even_if_a_space_is_no_separator() {
+    let documents = json!([{"id": 1, "name": " brake pad"}, {"id": 2, "name": "disc"}]);
+    let engine = TestEngine::with_index(json!({"nonSeparatorTokens": [" "]}), documents);
+    assert_eq!(engine.search_ids(json!({"q": " "})), [1, 2]);
+}
+
+#[test]
+fn a_nested_attribute_to_search_on_excludes_its_sibling_numbers() {
+    let engine = TestEngine::with_index(
+        json!({}),
+        json!([
+            {"id": 1, "offers": [{"sku": "9001", "seller": "North", "price": 4711, "count": 3}]},
+            {"id": 2, "offers": [{"sku": "9002", "seller": "North", "price": 5, "count": 4711}]},
+            {"id": 3, "offers": [{"sku": "4711", "seller": "South", "price": 47110}]},
+        ]),
+    );
+    let search_ids = |query: &str, attribute: &str| {
+        let mut ids = engine.search_ids(json!({"q": query, "attributesToSearchOn": [attribute]}));
+        ids.sort_unstable();
+        ids
+    };
+    assert_eq!(search_ids("4711", "offers.sku"), [3]);
+    assert!(search_ids("4711", "offers.seller").is_empty());
+    assert_eq!(search_ids("4711 ", "offers.price"), [1]);
+    assert_eq!(search_ids("4711", "offers.price"), [1, 3]);
+    assert_eq!(search_ids("4711", "*.count"), [2]);
+    assert_eq!(search_ids("4711", "offers"), [1, 2, 3]);
+    let change = json!([{"id": 2, "offers": [{"sku": "9002", "seller": "North", "price": 4711, "count": 5}]}]);
+    engine.write_documents("parts", lockstep_types::WriteMethod::Update, change.to_string());
+    assert_eq!(search_ids("4711 ", "offers.price"), [1, 2]);
+}
+
+#[test]
+fn a_last_stop_word_is_ignored_without_prefix_search() {
+    let settings = json!({"stopWords": ["in"], "prefixSearch": "disabled"});
+    let engine = TestEngine::with_index(settings, json!([{"id": 1, "name": "hose 3/8 in"}]));
+    assert_eq!(engine.search_ids(json!({"q": "hose 3/8 in", "matchingStrategy": "all"})), [1]);
+}

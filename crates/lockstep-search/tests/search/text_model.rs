@@ -70,6 +70,10 @@ enum Kind {
     CodePart(u64, u64),
 }
 
+fn is_named_code(tokens: &[String]) -> bool {
+    tokens.len() <= 8 && tokens.iter().any(|it| is_number(it)) && tokens.concat().len() >= 5
+}
+
 struct Found {
     terms: Range<usize>,
     kind: Kind,
@@ -168,7 +172,7 @@ impl Search<'_> {
             && tokens.iter().all(|it| is_code_token(it))
             && digit_count >= 3
             && whole.len() >= 5;
-        if !(is_part_number || is_code) {
+        if !(is_part_number || is_code || (field == SKU && is_named_code(tokens))) {
             return Vec::new();
         }
         let mut kinds = Vec::from_iter(
@@ -177,6 +181,11 @@ impl Search<'_> {
         let literal = spelling.replace(' ', "");
         if is_part_number && allows_parts && is_prefix && key.len() < 3 && literal.len() >= 3 {
             kinds.extend(tokens.concat().starts_with(&literal).then_some(Kind::CodePart(1, 2)));
+        }
+        if is_part_number && allows_parts && (1..3).contains(&key.len()) && literal.len() >= 3 {
+            let mut ends = (1..tokens.len()).map(|start| tokens[start..].concat());
+            let has_end = ends.any(|end| end.len() >= 3 && strip_leading_zeros(&end) == key);
+            kinds.extend(has_end.then_some(Kind::CodePart(2, 1)));
         }
         kinds.extend(
             (is_part_number && value.0 == spelling && !key.is_empty())
@@ -276,7 +285,14 @@ impl Search<'_> {
     }
 
     /// The matches of the terms `span`, two or more of them joined, as a synonym key or as a code.
-    fn match_span(&self, span: Range<usize>, field: usize, value: (&str, &[String])) -> Vec<Kind> {
+    /// `has_term` tells whether the document has a term beside the span.
+    fn match_span(
+        &self,
+        span: Range<usize>,
+        field: usize,
+        value: (&str, &[String]),
+        has_term: &dyn Fn(usize) -> bool,
+    ) -> Vec<Kind> {
         let (terms, is_last) = (&self.terms[span.clone()], span.end == self.terms.len());
         if terms.iter().any(|(term, _)| term.is_phrase) {
             return Vec::new();
@@ -320,12 +336,10 @@ impl Search<'_> {
                 }
             }
         }
-        let key = strip_leading_zeros(&joined);
-        let is_run = has_number
-            && terms.len() <= 6
+        let has_only_groups = terms.len() <= 6
             && terms.iter().flat_map(|(_, tokens)| tokens).all(|it| is_code_token(it));
-        let is_part_number =
-            is_run || terms.len() == 1 || (has_number && terms.len() == self.terms.len());
+        let is_run = has_number && has_only_groups;
+        let is_part_number = is_run || terms.len() == 1 || terms.len() == self.terms.len();
         let is_attached = |term: usize, max_length: usize| {
             self.is_numeric(term)
                 || self
@@ -334,16 +348,49 @@ impl Search<'_> {
                     .is_some_and(|(_, tokens)| has_number && tokens[0].len() <= max_length)
         };
         let is_isolated = !is_attached(span.start.wrapping_sub(1), 3) && !is_attached(span.end, 2);
-        let is_long = key.len() >= 5 && (self.settings.has_part_numbers || terms.len() == 1);
-        if (is_isolated || is_long)
-            && ((is_run && key.len() >= 5) || (self.is_part_number(field) && is_part_number))
-        {
-            kinds.extend(self.match_code(field, value, (&key, &spelling), is_isolated, is_last));
+        // A minor word beside the span may be one of its groups.
+        let [leading, trailing] = [span.start, span.end].map(|term| {
+            let has_minor_word = self.follows_minor_word.get(term) == Some(&true);
+            [None].into_iter().chain(has_minor_word.then_some(Some(MINOR_WORD)))
+        });
+        for (leading, trailing) in leading.cartesian_product(trailing) {
+            let spelling = [leading, Some(&*spelling), trailing].into_iter().flatten().join(" ");
+            let key = strip_leading_zeros(&spelling.replace(' ', ""));
+            let is_long = key.len() >= 5 && (self.settings.has_part_numbers || terms.len() == 1);
+            let is_code = is_run && key.len() >= 5;
+            let is_named =
+                field == SKU && is_part_number && is_named_code(&split_tokens(&spelling));
+            let is_declared = self.is_part_number(field) && (is_part_number || has_only_groups);
+            let has_neighbors = || {
+                [(span.start.wrapping_sub(1), 3), (span.end, 2)]
+                    .into_iter()
+                    .all(|(term, max_length)| !is_attached(term, max_length) || has_term(term))
+            };
+            if ((is_isolated || is_long) && (is_code || is_named || is_declared))
+                || (is_declared && has_number && has_neighbors())
+            {
+                let allows_parts = is_isolated && is_part_number && (is_code || is_declared);
+                kinds.extend(self.match_code(
+                    field,
+                    value,
+                    (&key, &spelling),
+                    allows_parts,
+                    is_last,
+                ));
+            }
         }
         kinds
     }
 
     fn find_matches(&self, document: &Document, max_typos: &[u64]) -> Vec<Found> {
+        let has_term = |term: usize| {
+            self.iterate_values(document).any(|(field, text, tokens)| {
+                !self.match_term(term, field, tokens, 0).is_empty()
+                    || !self
+                        .match_span(term..term + 1, field, (text, tokens), &|_| false)
+                        .is_empty()
+            })
+        };
         let mut found = Vec::new();
         for (field, text, tokens) in self.iterate_values(document) {
             for (first, &max_typos) in max_typos.iter().enumerate() {
@@ -354,7 +401,7 @@ impl Search<'_> {
                     field,
                 }));
                 for end in first + 1..=self.terms.len() {
-                    let kinds = self.match_span(first..end, field, (text, tokens));
+                    let kinds = self.match_span(first..end, field, (text, tokens), &has_term);
                     found.extend(kinds.into_iter().map(|kind| Found {
                         terms: first..end,
                         kind,
@@ -583,14 +630,8 @@ pub fn search_documents<'d>(
         })
     };
     let visible = documents.iter().filter(|document| document.group <= query.max_group);
-    let key = strip_leading_zeros(&query.terms.iter().map(|term| &term.text).join(""));
-    let is_code = query.strategy.is_none()
-        && key.len() >= 5
-        && query
-            .terms
-            .iter()
-            .flat_map(|term| split_tokens(&term.text))
-            .all(|it| is_code_token(&it));
+    let tokens = Vec::from_iter(query.terms.iter().flat_map(|term| split_tokens(&term.text)));
+    let is_code = query.strategy.is_none() && is_named_code(&tokens);
     let may_be_part_number = (settings.has_part_numbers || is_code)
         && query.negation.is_none()
         && (0..search.terms.len()).any(|term| search.is_numeric(term))

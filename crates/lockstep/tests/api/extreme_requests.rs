@@ -1,4 +1,6 @@
-//! A short run of `lockstep-bench stress`.
+//! Requests that cost far more than their size.
+
+use std::time::Duration;
 
 use anyhow::Result;
 use lockstep_bench::driver::{Driver, DriverOptions};
@@ -6,6 +8,9 @@ use lockstep_bench::load::load_catalog;
 use lockstep_bench::stress::{StressOptions, run_stress};
 use lockstep_bench::target::{Target, TargetOptions};
 use lockstep_bench::workload::{Catalog, Mix};
+use reqwest::Method;
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
 
 use crate::support::*;
 
@@ -37,4 +42,34 @@ async fn extreme_requests_end_no_node_and_change_no_ordinary_answer() -> Result<
     let is_running = async |node| cluster.get_client(node).get("/version").await.is_ok();
     assert!(is_running(0).await && is_running(1).await && is_running(2).await);
     cluster.verify_convergence().await
+}
+
+/// The parsed filter of each search has 9 MB.
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_searches_hold_no_parsed_filters() -> Result<()> {
+    const SEARCH_COUNT: usize = 200;
+    let (cluster, client) = start_cluster(1, &[]).await?;
+    let settings = json!({"filterableAttributes": ["fits"]});
+    let uid = client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
+    let filter = format!("fits.{}.{{{}}}", "p".repeat(995), vec!["y>1"; 8800].join(" OR "));
+    let body =
+        json!({"filter": filter, "minTaskUid": uid + 1, "minTaskTimeoutMs": 60_000}).to_string();
+    let status_path = format!("/proc/{}/status", cluster.get_process_id(0).expect("the node runs"));
+    let mut streams = Vec::new();
+    for _ in 0..SEARCH_COUNT {
+        let mut stream =
+            begin_request(&client, "/indexes/parts/search", MASTER_KEY, body.len()).await?;
+        stream.write_all(body.as_bytes()).await?;
+        streams.push(stream);
+        client.get("/version").await?;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let status = std::fs::read_to_string(status_path)?;
+    let line =
+        status.lines().find_map(|line| line.strip_prefix("RssAnon:")).expect("Linux reports it");
+    let heap_kib: usize = line.trim().trim_end_matches(" kB").parse()?;
+    assert!(heap_kib < SEARCH_COUNT * 5000, "the heap has {heap_kib} KiB");
+    let body = json!({"filter": filter});
+    client.send_json(Method::POST, "/indexes/parts/search", &body).await?.into_success()?;
+    Ok(())
 }

@@ -34,14 +34,12 @@ const EDITS: [(&str, &str, &str); 10] = [
     ),
     ("lockstep-cluster/src/lease/holder.rs", "    LeaseRequest {\n", r#"$0 rack: "a".into(),"#),
     // An analyzer for which `+` is part of a word.
-    ("lockstep-types/src/versions.rs", r#""analyzer", 2, 2"#, r#""analyzer", 2, 4"#),
-    ("lockstep-types/src/versions.rs", "ANALYZER_VERSIONS: &[u32] = &[2", "$0, 4"),
+    ("lockstep-types/src/versions.rs", r#""analyzer", 2, 3"#, r#""analyzer", 2, 4"#),
+    ("lockstep-types/src/versions.rs", "ANALYZER_VERSIONS: &[u32] = &[2, 3", "$0, 4"),
     (
         "lockstep-index/src/segment/schema.rs",
-        "let tokenizer = Tokenizer::new(&(&settings).into());",
-        r#"let mut options = crate::analysis::TokenizerOptions::from(&settings);
-           options.non_separator_tokens.extend((analyzer_version >= 4).then(|| "+".into()));
-           let tokenizer = Tokenizer::new(&options);"#,
+        "let tokenizer = Tokenizer::new(&options);",
+        r#"options.non_separator_tokens.extend((analyzer_version >= 4).then(|| "+".into())); $0"#,
     ),
 ];
 

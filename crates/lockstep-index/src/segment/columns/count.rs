@@ -222,6 +222,29 @@ impl<'a> FieldView<'a> {
         Some(output)
     }
 
+    /// Returns how many documents a facet counts for both `values`, among those that
+    /// `get_documents` returns.
+    pub fn count_overlap<'d>(
+        &self,
+        values: [ColumnValue<'_>; 2],
+        get_documents: impl FnOnce() -> &'d Bitmap,
+    ) -> u64 {
+        if !self.is_multi_valued() {
+            return 0;
+        }
+        let documents = self.find_documents(&values[..1], get_documents());
+        let has_both = |&ordinal: &u32| {
+            values.iter().all(|expected| {
+                let mut is_found = false;
+                self.visit_facet_values(ordinal, |it| {
+                    is_found |= it.get_identity() == expected.get_identity()
+                });
+                is_found
+            })
+        };
+        self.find_documents(&values[1..], &documents).iter().filter(has_both).count() as u64
+    }
+
     /// Calls `visit` with the values of a document that a facet counts. They may repeat.
     pub fn visit_facet_values(&self, ordinal: u32, visit: impl FnMut(ColumnValue<'a>)) {
         match &self.restriction {

@@ -147,6 +147,19 @@ impl<'a> ColumnValue<'a> {
         }
     }
 
+    /// Returns the JSON number for a string that is written exactly like it, and otherwise `self`.
+    /// Both are one key of a facet distribution.
+    pub fn get_facet_key(self) -> Self {
+        match self.key {
+            ValueKey::Number(number)
+                if !self.normalized.is_empty() && number.to_string() == self.normalized =>
+            {
+                Self::from_number(number)
+            }
+            _ => self,
+        }
+    }
+
     /// Drops the spelling. Facets and distinct treat values with one identity as the same value.
     pub fn get_identity(self) -> Self {
         Self { original: EMPTY_TEXT, ..self }

@@ -5,8 +5,9 @@ use foldhash::HashMap;
 use super::runs::RunWriter;
 use super::{Field, Occurrence, TextRun};
 use crate::analysis::{
-    Gap, Language, TokenKind, TokenList, Tokenizer, ValueKind, classify_title_length,
-    count_title_words, get_field_name, get_title_priority, visit_terms,
+    CodeRules, Gap, Language, TokenKind, TokenList, Tokenizer, ValueKind, classify_title_length,
+    count_title_words, find_fallback_title, get_field_name, get_title_priority,
+    has_part_number_name, visit_terms,
 };
 use crate::{FlatField, FlatValue, Settings};
 
@@ -16,7 +17,7 @@ const MIN_TITLE_WORD_BYTES: usize = 3;
 /// A searchable attribute.
 struct Attribute {
     name: String,
-    is_part_number: bool,
+    code_rules: CodeRules,
     /// See [`get_title_priority`].
     title_priority: Option<Option<u8>>,
     languages: Vec<Language>,
@@ -29,6 +30,8 @@ struct Attribute {
 pub struct TextBuilder<'a> {
     settings: &'a Settings,
     tokenizer: &'a Tokenizer,
+    analyzer_version: u32,
+    fallback_title: Option<&'a str>,
     tokens: TokenList,
     key: String,
     /// By path id, the index of the attribute. The inner option is `None` if it is not searchable.
@@ -41,10 +44,12 @@ pub struct TextBuilder<'a> {
 }
 
 impl<'a> TextBuilder<'a> {
-    pub fn new(settings: &'a Settings, tokenizer: &'a Tokenizer) -> Self {
+    pub fn new(settings: &'a Settings, tokenizer: &'a Tokenizer, analyzer_version: u32) -> Self {
         Self {
             settings,
             tokenizer,
+            analyzer_version,
+            fallback_title: find_fallback_title(settings),
             tokens: TokenList::default(),
             key: String::new(),
             paths: Vec::new(),
@@ -134,8 +139,13 @@ impl<'a> TextBuilder<'a> {
         }
         self.attribute_indexes.insert(name.to_string(), self.attributes.len());
         self.attributes.push(Attribute {
-            is_part_number: settings.is_part_number(&name),
-            title_priority: get_title_priority(settings, &name),
+            code_rules: CodeRules {
+                is_part_number: settings.is_part_number(&name),
+                has_part_number_name: self.analyzer_version >= 3
+                    && has_part_number_name(settings, &name),
+                pads_partial_keys: self.analyzer_version >= 3,
+            },
+            title_priority: get_title_priority(settings, self.fallback_title, &name),
             languages: settings
                 .get_locales(&name)
                 .iter()
@@ -161,7 +171,7 @@ impl<'a> TextBuilder<'a> {
             fields.push(Field { name: attribute.name.clone(), title_length });
             *number = fields.len() as u32;
         }
-        let kind = match (attribute.is_part_number, is_string, title_length) {
+        let kind = match (attribute.code_rules.is_part_number, is_string, title_length) {
             (true, ..) => ValueKind::PartNumber,
             (_, false, _) => ValueKind::Scalar,
             (.., 0) => ValueKind::Text,
@@ -178,7 +188,7 @@ impl<'a> TextBuilder<'a> {
         };
         let last_position = visit_terms(
             (text, &self.tokens),
-            (kind, &attribute.languages),
+            (kind, &attribute.languages, attribute.code_rules),
             first_position,
             &mut self.key,
             |namespace, term, position| {

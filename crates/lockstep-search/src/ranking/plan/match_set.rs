@@ -170,6 +170,7 @@ impl<'a> MatchSet<'a> {
         }
         this.query = text.build_query().into();
         expand_alternatives(&this.query.alternatives, &mut this.sets);
+        this.sets.iter_mut().for_each(|set| set.require_neighbors(counter.scratch));
         this.sets.iter_mut().for_each(SourceSet::prefetch_sources);
         if this.query.term_count > 0 {
             this.add_typos(strategy, &mut counter)?;

@@ -72,8 +72,21 @@ pub(crate) fn add_scalars(
 ) {
     for found in set.view.find_scalar_matches(word, is_prefix) {
         if let Some(zone) = find_zone((set.find_role)(found.field_name), alternative.scope) {
-            set.scalars.push(found);
-            let postings = Postings::Scalars(set.scalars.len() - 1);
+            let filter = set.nested_scalars.as_ref();
+            let postings = match filter
+                .and_then(|it| it.select_documents(set.view, &found, (word, is_prefix)))
+            {
+                Some(ordinals) if ordinals.is_empty() => continue,
+                Some(ordinals) => {
+                    let start = set.ordinals.len();
+                    set.ordinals.extend(ordinals);
+                    Postings::Decoded(start..set.ordinals.len())
+                }
+                None => {
+                    set.scalars.push(found);
+                    Postings::Scalars(set.scalars.len() - 1)
+                }
+            };
             push_source(set, alternative, postings, (Some(zone), true));
         }
     }

@@ -11,7 +11,8 @@ use lockstep_index::analysis::AttributeRole;
 use lockstep_index::scalars::ScalarMatch;
 use lockstep_index::text::ANY_TITLE;
 
-use crate::query::{Coverage, MatchKind};
+use super::nested_scalars::NestedScalarFilter;
+use crate::query::{Coverage, MatchKind, iterate_terms};
 use crate::ranking::scan::union::{Run, Scratch, Union};
 
 /// If a term has at least this many sources of at most this many documents, they become one array.
@@ -56,6 +57,8 @@ pub(crate) struct SourceSet<'a> {
     pub roles: Arc<[AttributeRole]>,
     /// The same for a field outside the text section, by its name.
     pub find_role: RoleFinder<'a>,
+    /// Present if the request has `attributesToSearchOn`.
+    pub nested_scalars: Option<Rc<NestedScalarFilter<'a>>>,
     pub sources: Vec<Source<'a>>,
     pub ordinals: Vec<u32>,
     pub scalars: Vec<ScalarMatch<'a>>,
@@ -68,18 +71,46 @@ impl<'a> SourceSet<'a> {
     pub fn new(
         view: &'a SegmentView,
         roles: Arc<[AttributeRole]>,
-        find_role: RoleFinder<'a>,
+        (find_role, nested_scalars): (RoleFinder<'a>, Option<Rc<NestedScalarFilter<'a>>>),
     ) -> Self {
         Self {
             view,
             roles,
             find_role,
+            nested_scalars,
             sources: Vec::new(),
             ordinals: Vec::new(),
             scalars: Vec::new(),
             merged_sources: Vec::new(),
             prefetched_count: 0,
         }
+    }
+
+    /// Removes from each source the documents that lack one of its [`Coverage::neighbors`].
+    pub fn require_neighbors(&mut self, scratch: &mut Scratch) {
+        let (mut ordinals, range) = (Vec::new(), 0..self.view.document_count());
+        for index in 0..self.sources.len() {
+            let source = &self.sources[index];
+            if source.coverage.neighbors == 0 {
+                continue;
+            }
+            Union::from_iter([self.get_run(source)]).read_range(
+                range.clone(),
+                &mut ordinals,
+                scratch,
+            );
+            for term in iterate_terms(source.coverage.neighbors) {
+                let has_term = |it: &Source<'_>| {
+                    it.is_matched && it.coverage.neighbors == 0 && it.coverage.terms == 1 << term
+                };
+                self.collect_union(has_term).retain_members(true, &mut ordinals, scratch);
+            }
+            let (source, start) = (&mut self.sources[index], self.ordinals.len());
+            self.ordinals.extend(&ordinals);
+            source.postings = Postings::Decoded(start..self.ordinals.len());
+            source.document_count = ordinals.len() as u32;
+        }
+        self.sources.retain(|source| source.coverage.neighbors == 0 || source.document_count > 0);
     }
 
     /// Starts loading the lists that were added since the last call.

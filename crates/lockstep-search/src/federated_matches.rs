@@ -1,0 +1,154 @@
+//! The matches of the queries of a federated search, by index, and their totals and facets.
+
+use std::collections::BTreeMap;
+
+use croaring::Bitmap;
+use lockstep_index::IndexView;
+use lockstep_index::columns::MatchSet;
+use lockstep_index::filter::Filter;
+use lockstep_types::{ApiError, WorkContext, WorkError};
+
+use crate::distinct::count_distinct;
+use crate::facets::{Facet, FacetCounter, FacetRequest, FacetSource, Facets};
+
+/// The documents that the queries of one index match.
+pub(crate) struct IndexMatches<'a, 'f> {
+    index: &'a IndexView,
+    distinct: Option<&'a str>,
+    facets: &'f [FacetRequest<'a>],
+    /// For each segment, the matches of all queries.
+    matches: Vec<MatchSet<'a>>,
+    /// The queries with element conditions, if a facet depends on them.
+    restricted: Vec<(&'a Filter, Vec<MatchSet<'a>>)>,
+    /// The matches of the other queries, if a facet can depend on element conditions.
+    unrestricted: Vec<MatchSet<'a>>,
+    /// The filter of the only query.
+    filter: Option<&'a Filter>,
+}
+
+/// Collects the matches of one query after another.
+pub(crate) struct MatchCollector<'a, 'f> {
+    result: IndexMatches<'a, 'f>,
+    /// Whether several queries search the index.
+    is_shared: bool,
+    union: Vec<Bitmap>,
+    unrestricted_union: Vec<Bitmap>,
+}
+
+fn unite_matches(union: &mut Vec<Bitmap>, matches: &[MatchSet<'_>]) {
+    union.resize_with(matches.len(), Bitmap::new);
+    union.iter_mut().zip(matches).for_each(|(it, matches)| *it |= matches.get_documents());
+}
+
+fn may_depend_on_elements(facet: &FacetRequest<'_>) -> bool {
+    facet.path.contains('.')
+}
+
+impl<'a, 'f> MatchCollector<'a, 'f> {
+    pub fn new(
+        index: &'a IndexView,
+        distinct: Option<&'a str>,
+        facets: &'f [FacetRequest<'a>],
+        is_shared: bool,
+    ) -> Self {
+        let (matches, restricted, unrestricted) = Default::default();
+        let result = IndexMatches {
+            index,
+            distinct,
+            facets,
+            matches,
+            restricted,
+            unrestricted,
+            filter: None,
+        };
+        Self { result, is_shared, union: Vec::new(), unrestricted_union: Vec::new() }
+    }
+
+    pub fn add_query(&mut self, filter: Option<&'a Filter>, matches: Vec<MatchSet<'a>>) {
+        if !self.is_shared {
+            (self.result.filter, self.result.matches) = (filter, matches);
+            return;
+        }
+        unite_matches(&mut self.union, &matches);
+        if self.result.facets.iter().any(may_depend_on_elements) {
+            match filter.filter(|filter| filter.has_element_condition()) {
+                Some(filter) => self.result.restricted.push((filter, matches)),
+                None => unite_matches(&mut self.unrestricted_union, &matches),
+            }
+        }
+    }
+
+    pub fn finish(self) -> IndexMatches<'a, 'f> {
+        if !self.is_shared {
+            return self.result;
+        }
+        let segments = self.result.index.segments();
+        let [matches, unrestricted] = [self.union, self.unrestricted_union].map(|union| {
+            segments
+                .iter()
+                .zip(union)
+                .map(|(segment, it)| MatchSet::from_documents(segment, it))
+                .collect()
+        });
+        IndexMatches { matches, unrestricted, ..self.result }
+    }
+}
+
+impl<'a> IndexMatches<'a, '_> {
+    /// Returns the number of hits, up to `maxTotalHits`.
+    pub fn count_hits(&self, work: &WorkContext) -> Result<usize, WorkError> {
+        let (max_count, matches) = (self.index.settings().pagination.max_total_hits, &self.matches);
+        match self.distinct {
+            Some(path) => count_distinct(self.index, path, matches, max_count, work),
+            None => Ok(max_count.min(matches.iter().map(|it| it.count_documents() as usize).sum())),
+        }
+    }
+
+    fn list_sources(&self, depends_on_elements: bool) -> Vec<FacetSource<'a, '_>> {
+        let create_source = |matches, filter| FacetSource { index: self.index, matches, filter };
+        if !depends_on_elements {
+            return vec![create_source(&self.matches[..], self.filter)];
+        }
+        let restricted = self.restricted.iter().map(|(filter, it)| create_source(it, Some(filter)));
+        restricted.chain([create_source(&self.unrestricted, None)]).collect()
+    }
+}
+
+/// Returns the facets of each of `indexes`. With `shares_groups`, a value of the distinct attribute
+/// is one group in all of them, and the first index with a facet gets the counts of all.
+pub(crate) fn count_facets<'a>(
+    indexes: &[&IndexMatches<'a, '_>],
+    shares_groups: bool,
+    work: &WorkContext,
+) -> Result<Vec<Facets<'a>>, ApiError> {
+    let mut members_by_path = BTreeMap::<_, Vec<_>>::new();
+    for (position, index) in indexes.iter().enumerate() {
+        for facet in index.facets {
+            let depends_on_elements = may_depend_on_elements(facet) && !index.restricted.is_empty();
+            let key = (facet.path, (!shares_groups).then_some(position));
+            members_by_path.entry(key).or_default().push(((position, depends_on_elements), *facet));
+        }
+    }
+    let mut results = Vec::from_iter(indexes.iter().map(|_| Facets::default()));
+    // A counter keeps the groups of its documents, which the next facet mostly shares.
+    let mut facets = Vec::from_iter(
+        members_by_path
+            .into_values()
+            .map(|members| members.into_iter().unzip::<_, _, Vec<_>, Vec<_>>()),
+    );
+    facets.sort_by(|left, right| left.0.cmp(&right.0));
+    for facets in facets.chunk_by(|left, right| left.0 == right.0) {
+        let members = &facets[0].0;
+        let sources = members.iter().flat_map(|&(position, it)| indexes[position].list_sources(it));
+        let counter =
+            FacetCounter::from_sources(sources.collect(), indexes[members[0].0].distinct, work);
+        for (_, requests) in facets {
+            let mut counted = Some(counter.count_facet(requests[0], None)?);
+            for (&(position, _), &request) in members.iter().zip(requests) {
+                let facet = counted.take().unwrap_or_else(|| Facet::create_empty(request));
+                results[position].insert_facet(request.path, facet);
+            }
+        }
+    }
+    Ok(results)
+}

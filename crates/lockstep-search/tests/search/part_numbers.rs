@@ -1,0 +1,127 @@
+//! Part numbers whose groups look like other things: ignored words, decimals and plain letters.
+
+use serde_json::{Value, json};
+
+use crate::harness::TestEngine;
+
+/// Checks the `sku` values that each query finds among `numbers`.
+#[track_caller]
+fn check_queries(settings: Value, numbers: &[&str], cases: &[(&str, &[&str])]) {
+    let documents =
+        numbers.iter().zip(0..).map(|(sku, id)| json!({"id": id, "name": "Hose", "sku": sku}));
+    let engine = TestEngine::with_index(settings, documents.collect());
+    for (query, expected) in cases {
+        let ids = engine.search_ids(json!({"q": query}));
+        assert_eq!(
+            Vec::from_iter(ids.iter().map(|&id| numbers[id as usize])),
+            *expected,
+            "{query}"
+        );
+    }
+}
+
+#[test]
+fn a_stop_word_can_be_a_group() {
+    check_queries(
+        json!({"partNumberAttributes": ["sku"], "stopWords": ["a", "de"]}),
+        &["N0004201220", "A0004201220", "N0009905503", "7731", "7731-DE"],
+        &[
+            ("A0004201220", &["A0004201220"]),
+            ("A 000 420 12 20", &["A0004201220"]),
+            ("A00042", &["A0004201220"]),
+            ("A0009905503", &[]),
+            ("hose A0004201220", &["A0004201220"]),
+            ("7731-DE ", &["7731-DE"]),
+            ("7731-de hose", &["7731-DE"]),
+        ],
+    );
+}
+
+#[test]
+fn a_minor_word_can_be_a_group() {
+    check_queries(
+        json!({"partNumberAttributes": ["sku"]}),
+        &["1234", "XK-1234", "OR 1234", "ZF-2200", "BY 88"],
+        &[
+            ("OR 1234", &["OR 1234"]),
+            ("TO 2200", &[]),
+            ("hose BY 88", &["BY 88"]),
+            ("hose for 2200", &["ZF-2200"]),
+        ],
+    );
+}
+
+#[test]
+fn groups_of_letters_match_with_spaces() {
+    check_queries(
+        json!({"partNumberAttributes": ["sku"]}),
+        &["LR AB", "WPTKIT", "VK BA 3644", "VKMA 01250"],
+        &[
+            ("LR AB", &["LR AB"]),
+            ("WPT KIT", &["WPTKIT"]),
+            ("VK BA", &["VK BA 3644"]),
+            ("VK MA", &["VKMA 01250"]),
+        ],
+    );
+}
+
+#[test]
+fn dotted_numbers_match_any_spelling_under_default_settings() {
+    check_queries(
+        json!({}),
+        &["13.0460-7184.2", "24012501131", "574.180", "574.181"],
+        &[
+            ("13046071842", &["13.0460-7184.2"]),
+            ("13 0460 7184 2", &["13.0460-7184.2"]),
+            ("hose 13046071842", &["13.0460-7184.2"]),
+            ("24.0125-0113.1", &["24012501131"]),
+            ("hose 24.0125-0113.1", &["24012501131"]),
+            ("574180", &["574.180"]),
+        ],
+    );
+}
+
+#[test]
+fn a_decimal_in_another_attribute_is_no_code() {
+    let documents = json!([{"id": 1, "size": "574.180"}, {"id": 2, "size": "574180"}]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    assert_eq!(engine.search_ids(json!({"q": "574180"})), [2]);
+    assert_eq!(engine.search_ids(json!({"q": "574.180"})), [1]);
+}
+
+#[test]
+fn long_words_and_zeros_belong_to_a_number_under_default_settings() {
+    check_queries(
+        json!({}),
+        &["TRICO-18220", "18220", "TCKWP329", "TCK329", "05820-B", "05820"],
+        &[
+            ("TRICO-18220", &["TRICO-18220"]),
+            ("TCKWP329", &["TCKWP329"]),
+            ("TCK-WP329", &["TCKWP329"]),
+            ("05820", &["05820", "05820-B"]),
+        ],
+    );
+}
+
+#[test]
+fn a_short_last_group_matches_with_its_zeros() {
+    check_queries(
+        json!({"partNumberAttributes": ["sku"]}),
+        &["760-095", "KLT.0051.0055", "760-55"],
+        &[("095", &["760-095"]), ("0055", &["KLT.0051.0055"]), ("055", &["KLT.0051.0055"])],
+    );
+}
+
+#[test]
+fn a_short_number_matches_beside_a_short_word_of_its_document() {
+    let documents = json!([
+        {"id": 1, "name": "Spark plug", "brand": "NGK", "sku": "4629"},
+        {"id": 2, "name": "Brake pad", "brand": "SKF", "sku": ["4629", "08263"]},
+    ]);
+    let engine = TestEngine::with_index(json!({"partNumberAttributes": ["sku"]}), documents);
+    for (query, expected) in
+        [("NGK 4629", &[1][..]), ("brake pad 08263", &[2]), ("XK 4629", &[]), ("4629 8263", &[])]
+    {
+        assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
+    }
+}
