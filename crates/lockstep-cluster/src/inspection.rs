@@ -98,9 +98,14 @@ impl Inspector {
         StatusReply { node_id: view.node_id, status: self.get_status(), blockers }
     }
 
-    /// Asks every member for its status, with a short timeout.
-    pub async fn get_replication_status(&self) -> ReplicationStatus {
-        let replies = self.context.call_members(&StatusRequest, STATUS_TIMEOUT).await;
+    /// Asks every member for its status, with a short timeout. `durable_ids` yields the members whose
+    /// logs count fully toward a quorum.
+    pub async fn get_replication_status(
+        &self,
+        durable_ids: impl Future<Output = BTreeSet<NodeId>>,
+    ) -> ReplicationStatus {
+        let replies = self.context.call_members(&StatusRequest, STATUS_TIMEOUT);
+        let (replies, durable_ids) = futures::future::join(replies, durable_ids).await;
         let mut replies: BTreeMap<NodeId, StatusReply> =
             replies.into_values().flatten().map(|reply| (reply.node_id, reply)).collect();
         let view = self.context.consensus.get_view();
@@ -120,6 +125,7 @@ impl Inspector {
         let healthy_ids: BTreeSet<NodeId> = (replies.values())
             .filter(|reply| reply.status.has_lease && reply.status.error.is_none())
             .map(|reply| reply.node_id)
+            .filter(|id| durable_ids.contains(id))
             .collect();
         let members = view.members.keys().map(|id| {
             let safe_to_stop = view.voter_sets.iter().all(|voters| {

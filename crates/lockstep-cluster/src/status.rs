@@ -1,6 +1,6 @@
 //! The data of `GET /cluster`.
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use lockstep_tasks::{PayloadStatus, TaskState};
 use lockstep_types::{NodeId, TaskUid};
 use schemars::JsonSchema;
@@ -107,17 +107,24 @@ impl Node {
             let peer = self.consensus().describe_peer(&member.address).await;
             peer.ok().filter(|peer| peer.view.node_id == *id)
         }));
-        let (mut replication, peers) =
-            join(self.replica().inspector.get_replication_status(), peers).await;
-        let members = view.members.iter().zip(peers).map(|((id, member), peer)| MemberStatus {
-            is_verified: peer.as_ref().map(|peer| peer.is_verified),
-            storage_error: peer.and_then(|peer| peer.storage_error),
-            name: member.name.clone(),
-            id: format!("{id:016x}"),
-            address: member.address.clone(),
-            role: get_member_role(&view, *id),
-            replication: replication.members.remove(id).unwrap_or_default(),
-        });
+        let mut descriptions = Vec::new();
+        let durable_ids = async {
+            descriptions = peers.await;
+            let peers = descriptions.iter().flatten();
+            let peers = peers.filter(|peer| peer.is_verified && peer.storage_error.is_none());
+            peers.map(|peer| peer.view.node_id).collect()
+        };
+        let mut replication = self.replica().inspector.get_replication_status(durable_ids).await;
+        let members =
+            view.members.iter().zip(descriptions).map(|((id, member), peer)| MemberStatus {
+                is_verified: peer.as_ref().map(|peer| peer.is_verified),
+                storage_error: peer.and_then(|peer| peer.storage_error),
+                name: member.name.clone(),
+                id: format!("{id:016x}"),
+                address: member.address.clone(),
+                role: get_member_role(&view, *id),
+                replication: replication.members.remove(id).unwrap_or_default(),
+            });
         let mut members: Vec<_> = members.collect();
         members.sort_by(|left, right| left.name.cmp(&right.name));
         ClusterStatus {

@@ -23,6 +23,10 @@ pub struct ReplayTask {
     /// The client's idempotency key, which a cluster that is restored from an archive must know.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub client_key: Option<Box<crate::IdempotencyKey>>,
+    /// Whether the task has finished with an error. Unlike the history, no request deletes this.
+    /// Releases before cluster version 3 leave it `false`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_failed: bool,
 }
 
 impl ReplayTask {

@@ -7,6 +7,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use lockstep_cluster::consensus::complete_founding;
+use lockstep_runtime::Disk;
+use lockstep_runtime::system::SystemDisk;
 use lockstep_types::versions::DATA_DIRECTORY;
 
 pub const INDEX_DIRECTORY_NAME: &str = "indexes";
@@ -14,6 +17,8 @@ const STATE_DIRECTORY_NAMES: [&str; 4] = ["raft", "tasks", "payloads", INDEX_DIR
 /// Tells a node's directory from that of another program.
 const PAYLOAD_JOURNAL_NAME: &str = "payloads.journal";
 const VERSION_FILE_NAME: &str = "FORMAT_VERSION";
+/// Exists from before the first file that `lockstep restore` writes until after the last.
+const INCOMPLETE_RESTORE_NAME: &str = "restore.incomplete";
 /// A killed process holds its lock until the kernel has unmapped its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -25,11 +30,60 @@ pub struct DataDirectoryLock {
 /// Creates `path` if needed, locks it, and checks or writes its format version. A directory that is
 /// refused is not modified.
 pub fn lock_data_directory(path: &Path) -> Result<DataDirectoryLock> {
+    lock_and_prepare(path, || {
+        ensure!(
+            !path.join(INCOMPLETE_RESTORE_NAME).try_exists()?,
+            "it holds an incomplete `lockstep restore`; run that again, or empty the directory"
+        );
+        ensure_format_version(path)?;
+        Ok(complete_founding(&SystemDisk, path)?)
+    })
+}
+
+/// Locks a directory that is empty or holds an incomplete restore, whose files it deletes. No node
+/// starts on it until [`finish_restore`].
+pub fn begin_restore(path: &Path) -> Result<DataDirectoryLock> {
+    lock_and_prepare(path, || {
+        if path.join(INCOMPLETE_RESTORE_NAME).try_exists()? {
+            remove_state_files(path)?;
+        } else if let Some(name) = find_state_directory(path) {
+            bail!("it is not empty: it contains {name}/");
+        }
+        ensure_format_version(path)?;
+        Ok(SystemDisk.write_file_atomically(&path.join(INCOMPLETE_RESTORE_NAME), &[])?)
+    })
+}
+
+pub fn finish_restore(path: &Path) -> Result<()> {
+    fs::remove_file(path.join(INCOMPLETE_RESTORE_NAME))?;
+    Ok(SystemDisk.sync_directory(path)?)
+}
+
+/// Leaves the subdirectories themselves, which may be mount points.
+fn remove_state_files(path: &Path) -> Result<()> {
+    for directory in STATE_DIRECTORY_NAMES.map(|name| path.join(name)).iter().filter(|p| p.exists())
+    {
+        for entry in walkdir::WalkDir::new(directory).min_depth(1).contents_first(true) {
+            let entry = entry?;
+            match entry.file_type().is_dir() {
+                true => fs::remove_dir(entry.path())?,
+                false => fs::remove_file(entry.path())?,
+            }
+        }
+        SystemDisk.sync_directory(directory)?;
+    }
+    Ok(SystemDisk.remove_file_if_present(&path.join(PAYLOAD_JOURNAL_NAME))?)
+}
+
+fn lock_and_prepare(
+    path: &Path,
+    prepare: impl FnOnce() -> Result<()>,
+) -> Result<DataDirectoryLock> {
     let open_directory = || {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let directory = File::open(path)?;
         acquire_lock(&directory)?;
-        ensure_format_version(path)?;
+        prepare()?;
         anyhow::Ok(DataDirectoryLock { _directory: directory })
     };
     open_directory().with_context(|| format!("cannot use the data directory {}", path.display()))

@@ -159,9 +159,9 @@ impl Applier {
 
     /// Returns `None` when there is nothing to do.
     fn plan_step(&self, state: &TaskState) -> Option<Step> {
-        if self.state.get_serving_state().skipped_task_uids != state.skipped_task_uids() {
+        if self.state.get_serving_state().skipped_task_uids.iter().ne(state.list_lost_task_uids()) {
             self.state.update_serving_state(|read| {
-                read.skipped_task_uids = state.skipped_task_uids().to_vec()
+                read.skipped_task_uids = state.list_lost_task_uids().cloned().collect()
             });
         }
         select_step(&self.state.get_progress(), state, |uid| self.peers.find_batch_source(uid))

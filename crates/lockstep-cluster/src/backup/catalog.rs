@@ -6,7 +6,7 @@
 //! | `manifest` | The generation of a backup of format version 1, which is the oldest |
 //! | `archive/<batch uid>` | Consecutive batches from that uid on |
 //! | `api-keys` | The newest API keys that any backup has seen |
-//! | `owner` | The cluster of all these, and the id of the archive's pin |
+//! | `owner` | The cluster of all these, the id of the archive's pin, and a task that they reach |
 //!
 //! A record is written only after its files, and removed before them, so an interruption at any
 //! point leaves every remaining record whole.
@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use lockstep_runtime::ClusterId;
 use lockstep_tasks::TaskState;
-use lockstep_types::{BatchUid, Digest};
+use lockstep_types::{BatchUid, Digest, TaskUid};
 use serde::{Deserialize, Serialize};
 
 use super::directory::{BackupDirectory, FILES_NAME};
@@ -34,6 +34,9 @@ const MIN_ARCHIVE_FILE_BYTES: usize = 256 << 10;
 struct Owner {
     cluster_id: Option<ClusterId>,
     pin_id: u64,
+    /// The newest generation or archive file holds this task, which reveals the loss of that record.
+    #[serde(default)]
+    recorded_task_uid: Option<TaskUid>,
 }
 
 fn format_record_name(directory: &str, number: u64) -> String {
@@ -90,10 +93,26 @@ impl BackupCatalog {
             )));
         }
         let Some(owner) = stored else {
-            self.directory.write_record(OWNER_NAME, &Owner { cluster_id, pin_id: new_pin_id })?;
+            let owner = Owner { cluster_id, pin_id: new_pin_id, recorded_task_uid: None };
+            self.directory.write_record(OWNER_NAME, &owner)?;
             return Ok(new_pin_id);
         };
         Ok(owner.pin_id)
+    }
+
+    /// Returns a task that the backup reaches unless one of its records is missing.
+    pub(super) fn read_recorded_task_uid(&self) -> Result<Option<TaskUid>, BackupError> {
+        let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
+        Ok(owner.and_then(|owner| owner.recorded_task_uid))
+    }
+
+    /// Call this after writing the record that holds task `uid`.
+    fn record_task_uid(&self, uid: Option<TaskUid>) -> Result<(), BackupError> {
+        let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
+        if let Some(owner) = owner.filter(|owner| owner.recorded_task_uid < uid) {
+            self.directory.write_record(OWNER_NAME, &Owner { recorded_task_uid: uid, ..owner })?;
+        }
+        Ok(())
     }
 
     /// Returns the names of the generations, oldest first.
@@ -118,6 +137,23 @@ impl BackupCatalog {
 
     pub fn find_newest_generation(&self) -> Result<Option<Generation>, BackupError> {
         self.list_generations()?.last().map(|name| self.read_generation(name)).transpose()
+    }
+
+    /// Returns the newest `periodic_count` generations that are not additional, and the additional
+    /// ones after the oldest of them. The newest is first.
+    pub fn read_newest_generations(
+        &self,
+        mut periodic_count: usize,
+    ) -> Result<Vec<Generation>, BackupError> {
+        let (mut names, mut generations) = (self.list_generations()?, Vec::new());
+        while periodic_count > 0
+            && let Some(name) = names.pop()
+        {
+            let generation = self.read_generation(&name)?;
+            periodic_count -= usize::from(!generation.is_additional);
+            generations.push(generation);
+        }
+        Ok(generations)
     }
 
     /// Refuses a generation that is older than the newest one, which it would push out.
@@ -145,13 +181,12 @@ impl BackupCatalog {
     ) -> Result<(), BackupError> {
         self.write_api_keys(&ApiKeys::from_state(state))?;
         let newest = self.find_newest_generation()?;
-        let is_repeated =
-            newest.is_some_and(|newest| newest.log_position == generation.log_position);
+        let is_repeated = !generation.is_additional
+            && newest.is_some_and(|newest| newest.log_position == generation.log_position);
         let last_number = self.list_numbers(GENERATIONS_NAME)?.pop();
         let number = last_number.map_or(1, |number| number + u64::from(!is_repeated));
-        self.directory
-            .write_record(&format_record_name(GENERATIONS_NAME, number), generation)
-            .map(drop)
+        self.directory.write_record(&format_record_name(GENERATIONS_NAME, number), generation)?;
+        self.record_task_uid(generation.last_task_uid)
     }
 
     pub fn read_api_keys(&self) -> Result<Option<ApiKeys>, BackupError> {
@@ -184,21 +219,36 @@ impl BackupCatalog {
         Ok(self.directory.read_record(&name)?.unwrap_or_default())
     }
 
+    /// Passes `visit_batch` each archived batch from `first_uid` on. A corrupt file counts as a gap.
+    pub fn visit_archived_batches(
+        &self,
+        first_uid: BatchUid,
+        mut visit_batch: impl FnMut(&ArchivedBatch),
+    ) -> Result<(), BackupError> {
+        for uid in self.list_archive_files(first_uid)? {
+            let batches = match self.read_archive_file(uid) {
+                Err(BackupError::Corrupt(_) | BackupError::Unsupported { .. }) => continue,
+                result => result?,
+            };
+            batches.iter().filter(|batch| batch.uid >= first_uid).for_each(&mut visit_batch);
+        }
+        Ok(())
+    }
+
     pub fn open_archive(&self) -> Result<ArchiveWriter, BackupError> {
         let last_file =
             self.list_numbers(ARCHIVE_NAME)?.pop().map(|uid| self.read_archive_file(uid));
         let last_batch = last_file.transpose()?.and_then(|mut batches| batches.pop());
         let end = last_batch.map(|batch| (batch.uid, batch.digest));
-        Ok(ArchiveWriter { directory: self.directory.clone(), open_batches: Vec::new(), end })
+        Ok(ArchiveWriter { catalog: self.clone(), open_batches: Vec::new(), end })
     }
 
-    /// Keeps the newest `kept_count` generations, the archive from the oldest of them on, and their
+    /// Keeps [`Self::read_newest_generations`], the archive from the oldest of them on, and their
     /// files. No other writer or reader may use the directory meanwhile.
     pub fn prune_generations(&self, kept_count: usize) -> Result<(), BackupError> {
         let names = self.list_generations()?;
-        let (removed, kept) = names.split_at(names.len().saturating_sub(kept_count));
-        let generations = kept.iter().map(|name| self.read_generation(name));
-        let generations: Vec<_> = generations.collect::<Result<_, _>>()?;
+        let generations = self.read_newest_generations(kept_count)?;
+        let removed = &names[..names.len() - generations.len()];
         let Some((first_uid, _)) = generations.iter().map(Generation::get_replay_start).min()
         else {
             return Ok(());
@@ -226,7 +276,7 @@ impl BackupCatalog {
 }
 
 pub struct ArchiveWriter {
-    directory: BackupDirectory,
+    catalog: BackupCatalog,
     /// The content of the last file while it is small.
     open_batches: Vec<ArchivedBatch>,
     end: Option<(BatchUid, Digest)>,
@@ -247,12 +297,14 @@ impl ArchiveWriter {
         if content.last().is_some_and(|previous| previous.uid + 1 != first.uid) {
             content.clear();
         }
+        let last_task_uid = last.tasks.last().map(|task| task.replay.uid);
+        let is_new_file = content.is_empty();
         content.extend(batches);
         let name = format_record_name(ARCHIVE_NAME, content[0].uid);
-        if self.directory.write_record(&name, &content)? < MIN_ARCHIVE_FILE_BYTES {
+        if self.catalog.directory.write_record(&name, &content)? < MIN_ARCHIVE_FILE_BYTES {
             self.open_batches = content;
         }
         self.end = end;
-        Ok(())
+        if is_new_file { self.catalog.record_task_uid(last_task_uid) } else { Ok(()) }
     }
 }

@@ -52,6 +52,10 @@ pub struct Generation {
     pub cluster_id: Option<ClusterId>,
     pub log_position: LogPosition,
     pub last_task_uid: Option<TaskUid>,
+    /// Taken between two periodic generations, after a gap or a restored index. It does not count
+    /// toward the number to keep, so it never shortens the history.
+    #[serde(default)]
+    pub is_additional: bool,
 }
 
 impl Generation {
@@ -68,7 +72,10 @@ impl Generation {
                 BackupError::Unusable(format!("cannot decode the task state: {error}"))
             })?;
         let last_task_uid = state.last_task_uid();
-        Ok((Self { manifest, cluster_id, log_position, last_task_uid }, state))
+        Ok((
+            Self { manifest, cluster_id, log_position, last_task_uid, is_additional: false },
+            state,
+        ))
     }
 
     /// The first batch and the first task that the checkpoint lacks.
@@ -140,7 +147,9 @@ pub fn encode_record(record: &impl Serialize) -> Vec<u8> {
 /// `name` describes the record in an error.
 pub fn decode_record<T: DeserializeOwned>(bytes: &[u8], name: &str) -> Result<T, BackupError> {
     let (version, body) = verify_record(bytes, name)?;
-    BACKUP.check_version(version)?;
+    // The hash does not cover the version.
+    (BACKUP.check_version(version))
+        .map_err(|cause| BackupError::Unsupported { name: name.to_owned(), cause })?;
     decode_tagged(body)
         .map_err(|error| BackupError::Unusable(format!("cannot decode {name}: {error}")))
 }
@@ -179,7 +188,8 @@ mod tests {
             let mut damaged = bytes.clone();
             damaged[index] ^= 4;
             let error = decode(&damaged).unwrap_err();
-            assert_eq!(matches!(error, BackupError::Unsupported(_)), index < 4, "{error}");
+            assert_eq!(matches!(error, BackupError::Unsupported { .. }), index < 4, "{error}");
+            assert!(error.to_string().starts_with("the record is corrupt"), "{error}");
             assert!(decode(&bytes[..index]).is_err());
         }
     }

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use lockstep_payload::{PayloadError, PayloadStore};
 use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_tasks::{ReplayTask, TaskState};
-use lockstep_types::{AppliedPosition, IndexEngine, TaskUid, VerifiedPayload};
+use lockstep_types::{
+    AppliedPosition, BatchInput, IndexEngine, TaskInput, TaskUid, VerifiedPayload,
+};
 
 use super::BackupError;
 use super::catalog::BackupCatalog;
@@ -32,6 +34,8 @@ pub struct RecoveryReport {
     pub skipped_task_uids: Range<TaskUid>,
     /// Tasks that fail in the new cluster, because this node lacks their payloads.
     pub failed_task_uids: BTreeSet<TaskUid>,
+    /// Later tasks that are not known to have failed, and that fail without `failed_task_uids`.
+    pub dependent_task_uids: BTreeSet<TaskUid>,
     /// Tasks whose effects the index holds, and whose records this node lacks.
     pub unlisted_task_uids: Range<TaskUid>,
 }
@@ -46,8 +50,9 @@ pub struct RestorePlan {
 
 impl RestorePlan {
     /// Selects the tasks through `until_uid`, or through the end of the archive. Keys that were
-    /// revoked later stay revoked.
+    /// revoked later stay revoked. Fails if the backup once had a selected task that it now lacks.
     pub fn new(catalog: BackupCatalog, until_uid: Option<TaskUid>) -> Result<Self, BackupError> {
+        let recorded_uid = catalog.read_recorded_task_uid()?;
         let (mut tasks, mut state) = Timeline::open(&catalog, |generation| {
             until_uid.is_none_or(|uid| generation.last_task_uid <= Some(uid))
         })?;
@@ -55,8 +60,8 @@ impl RestorePlan {
         loop {
             let (task, engine_version) = match tasks.read_next_task(until_uid) {
                 Ok(Some(task)) => task,
-                Ok(None) => break,
-                Err(BackupError::Gap(_)) if until_uid.is_none() => break,
+                Ok(None) if until_uid.is_some() || state.last_task_uid() >= recorded_uid => break,
+                Ok(None) | Err(BackupError::Gap(_)) => return Err(build_gap_error(&state)),
                 Err(error) => return Err(error),
             };
             let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
@@ -76,6 +81,18 @@ impl RestorePlan {
     pub fn count_bytes(&self) -> u64 {
         self.timeline.generation.manifest.list_files().iter().map(|file| file.size_bytes).sum()
     }
+}
+
+/// `state` has the tasks before the gap.
+fn build_gap_error(state: &TaskState) -> BackupError {
+    let advice = state.last_task_uid().map_or(String::new(), |uid| {
+        format!("; to accept the loss of every task after {uid}, add `--until-task {uid}`")
+    });
+    BackupError::Unusable(format!(
+        "the backup has a gap at task {}: a file in archive/ or generations/ is missing, or was \
+         never written{advice}",
+        state.next_task_uid()
+    ))
 }
 
 /// Makes `state` continue from `checkpoint`. Returns the tasks that the cluster had released and that
@@ -208,13 +225,51 @@ impl StoppedNode {
             self.runtime.clock.get_wall_time_micros(),
             state.cluster_version(),
         );
+        let dependent_task_uids = match failed_task_uids.first() {
+            Some(uid) => self.find_failing_tasks(&state, payloads).await?.split_off(uid),
+            None => BTreeSet::new(),
+        };
+        state.add_lost_tasks(&dependent_task_uids);
         let report = RecoveryReport {
             last_task_uid: state.last_task_uid(),
             skipped_task_uids,
             failed_task_uids,
+            dependent_task_uids,
             unlisted_task_uids: 0..0,
         };
-        found_cluster(&self.config, &self.runtime, state).await;
+        found_cluster(&self.config, &self.runtime, state).await.map_err(|source| {
+            BackupError::Io { path: self.config.data_directory.clone(), source }
+        })?;
         Ok(report)
+    }
+
+    /// Applies the batches after the checkpoint, as the new cluster will, and commits nothing.
+    async fn find_failing_tasks(
+        &self,
+        state: &TaskState,
+        payloads: &PayloadStore,
+    ) -> Result<BTreeSet<TaskUid>, BackupError> {
+        let first_uid = self.engine.load_committed_state()?.map_or(0, |last| last.batch_uid + 1);
+        let mut uids = BTreeSet::new();
+        for batch in (first_uid..).map_while(|uid| state.get_replay_batch(uid)) {
+            let mut tasks = Vec::new();
+            for task in state.get_replay_tasks(batch) {
+                let (uid, enqueued_at) = (task.uid, task.get_effective_time());
+                let payload = match task.payload.filter(|_| task.operation.is_some()) {
+                    Some(payload) => Some(payloads.read_payload(payload).await?),
+                    None => None,
+                };
+                tasks.push(TaskInput {
+                    uid,
+                    enqueued_at,
+                    operation: task.operation.clone(),
+                    payload,
+                });
+            }
+            let input = BatchInput { uid: batch.uid, engine_version: batch.engine_version, tasks };
+            let outcomes = input.tasks.iter().zip(self.engine.apply_batch(&input)?.outcomes);
+            uids.extend(outcomes.filter_map(|(task, outcome)| outcome.error.and(Some(task.uid))));
+        }
+        Ok(uids)
     }
 }

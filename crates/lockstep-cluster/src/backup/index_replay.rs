@@ -1,19 +1,25 @@
 //! The last step of `lockstep restore-index`: brings a rebuilt copy of an index up to date with the
 //! tasks that arrived meanwhile, and swaps it in without losing a write.
+//!
+//! A request outlives a client that is interrupted, and the client then deletes the copy. So the node
+//! itself checks, before the swap, that every repeated task has succeeded on the copy and that no
+//! other task has changed it. A deletion after that check fails the swap.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use lockstep_tasks::{ReplayTask, TaskOperation};
+use lockstep_tasks::{ReplayTask, TaskOperation, TaskState};
 use lockstep_types::{ApiError, ErrorCode, IndexOperation, IndexSwap, TaskUid};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use super::timeline::{describe_move, moves_index};
+use super::timeline::{
+    describe_failed_replay, describe_move, describe_unrelated_task, moves_index,
+};
 use crate::node_context::NodeContext;
 use crate::read_barrier::pass_read_barrier;
 use crate::write::{TaskRequest, Writer};
@@ -37,6 +43,10 @@ pub struct ReplayRequest {
     pub skipped_task_uids: Vec<TaskUid>,
     /// Whether to swap the two indexes once the copy is up to date.
     pub swaps_indexes: bool,
+    /// Whether the swap is a rename, because the original index does not exist.
+    pub renames_copy: bool,
+    /// The client's last task on the copy. If `None`, only a deletion counts as another's task.
+    pub last_upload_task_uid: Option<TaskUid>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -53,19 +63,35 @@ pub(super) async fn replay_index_tasks(
     request: ReplayRequest,
 ) -> Result<ReplayProgress, ApiError> {
     let progress = ReplayProgress { next_task_uid: request.next_task_uid, ..Default::default() };
-    let mut replay = IndexReplay { node: &writer.node, writer, request, progress };
-    if !pass_read_barrier(&writer.node).await {
+    let (next_checked_uid, repeated_tasks) = (request.next_task_uid, Vec::new());
+    let node = &writer.node;
+    let mut replay =
+        IndexReplay { node, writer, request, progress, next_checked_uid, repeated_tasks };
+    if !pass_read_barrier(node).await {
         return Err(ApiError::new(ErrorCode::NoQuorum, "This node reaches no leader."));
     }
-    let started_at = Instant::now();
-    replay.replay_finished_tasks(started_at + MAX_CATCH_UP_DURATION).await?;
-    if !replay.request.swaps_indexes {
-        replay.progress.is_complete = started_at.elapsed() < MAX_CATCH_UP_DURATION;
-    } else if !replay.progress.is_complete && started_at.elapsed() < CAUGHT_UP_DURATION {
-        // The timeout drops the hold, which abandons the swap.
-        timeout(MAX_HOLD_DURATION, replay.swap_indexes()).await.unwrap_or(Ok(()))?;
+    let result = replay.run_round().await;
+    if result.as_ref().is_err_and(|error| error.code == ErrorCode::BadRequest) {
+        replay.delete_recreated_copy().await;
     }
-    Ok(replay.progress)
+    result.map(|()| replay.progress)
+}
+
+fn build_refusal(cause: impl std::fmt::Display) -> ApiError {
+    ApiError::new(ErrorCode::BadRequest, format!("The restore failed: {cause}."))
+}
+
+fn check_task_retained(state: &TaskState, uid: TaskUid) -> Result<(), ApiError> {
+    match state.retention().floor.is_some_and(|floor| floor.task_uid >= uid) {
+        true => Err(build_refusal(format_args!("the cluster no longer retains task {uid}"))),
+        false => Ok(()),
+    }
+}
+
+/// A task that was registered for the copy.
+struct RepeatedTask {
+    uid: TaskUid,
+    original_uid: TaskUid,
 }
 
 struct IndexReplay<'a> {
@@ -73,32 +99,148 @@ struct IndexReplay<'a> {
     writer: &'a Arc<Writer>,
     request: ReplayRequest,
     progress: ReplayProgress,
+    /// The first task that [`Self::check_other_tasks`] has not read.
+    next_checked_uid: TaskUid,
+    /// Those whose outcome is not verified yet. A call returns no progress past them.
+    repeated_tasks: Vec<RepeatedTask>,
 }
 
 impl IndexReplay<'_> {
+    async fn run_round(&mut self) -> Result<(), ApiError> {
+        let started_at = Instant::now();
+        self.replay_finished_tasks(started_at + MAX_CATCH_UP_DURATION).await?;
+        let replay_duration = started_at.elapsed();
+        self.verify_copy().await?;
+        if !self.request.swaps_indexes {
+            self.progress.is_complete = replay_duration < MAX_CATCH_UP_DURATION;
+        } else if !self.progress.is_complete && replay_duration < CAUGHT_UP_DURATION {
+            // The timeout drops the hold, which abandons the swap.
+            timeout(MAX_HOLD_DURATION, self.swap_indexes()).await.unwrap_or(Ok(()))?;
+            self.verify_copy().await?;
+        }
+        Ok(())
+    }
+
+    /// A repeated write that followed the client's deletion of the copy has created it again.
+    async fn delete_recreated_copy(&self) {
+        let deletion = IndexOperation::DeleteIndex { index_uid: self.request.copy_uid.clone() };
+        let Some(last_uid) = self.repeated_tasks.last().map(|task| task.uid) else { return };
+        let is_recreated = self.node.read_state(|state| {
+            let tasks = state.get_replay_tasks_from(self.next_checked_uid);
+            let mut tasks = tasks.take_while(|task| task.uid < last_uid);
+            tasks.any(|task| task.operation.as_ref() == Some(&deletion))
+        });
+        if is_recreated {
+            let request = self.build_request(deletion, "cleanup");
+            drop(self.writer.submit_task(request, None, || None).await);
+        }
+    }
+
     async fn swap_indexes(&mut self) -> Result<(), ApiError> {
-        let indexes = (self.request.index_uid.clone(), self.request.copy_uid.clone());
-        let details = json!({"swaps": [{"indexes": indexes, "rename": false}]}).to_string();
+        let ReplayRequest { index_uid, copy_uid, renames_copy: rename, .. } = self.request.clone();
         // The copies of the earlier tasks must pass the swap, so it holds only the original index.
-        let held_uids = vec![indexes.0.clone()];
-        let swaps = vec![IndexSwap { indexes, rename: false }];
+        let held_uids = vec![index_uid.clone()];
+        let indexes = if rename { (copy_uid, index_uid) } else { (index_uid, copy_uid) };
+        let details = json!({"swaps": [{"indexes": indexes, "rename": rename}]}).to_string();
+        let swaps = vec![IndexSwap { indexes, rename }];
         let request = self.build_request(IndexOperation::SwapIndexes { swaps }, "swap");
         let held = match self.writer.hold_task(request, held_uids, Some(details)).await {
-            // An earlier request has registered the swap, and the next one finds it finished.
-            Err(error) if error.code == ErrorCode::IdempotencyKeyReused => return Ok(()),
+            Err(error) if error.code == ErrorCode::IdempotencyKeyReused => {
+                return self.find_registered_swap().await;
+            }
             result => result?,
         };
-        let mut applied = self.node.consensus.watch_applied();
-        while held.last_task_uid >= Some(self.progress.next_task_uid) {
-            applied.mark_unchanged();
-            self.replay_finished_tasks(Instant::now() + MAX_HOLD_DURATION).await?;
-            if held.last_task_uid >= Some(self.progress.next_task_uid) {
-                drop(applied.changed().await);
-            }
-        }
+        self.replay_through_task(held.last_task_uid).await?;
+        self.verify_copy().await?;
         self.progress.swap_task_uid = Some(held.register_task().await?.uid);
         self.progress.is_complete = true;
         Ok(())
+    }
+
+    /// Reads the tasks through the swap that an earlier request has registered.
+    async fn find_registered_swap(&mut self) -> Result<(), ApiError> {
+        if pass_read_barrier(self.node).await {
+            self.replay_through_task(self.node.read_state(TaskState::last_task_uid)).await?;
+            if !self.progress.is_complete {
+                return Err(build_refusal("its swap was canceled"));
+            }
+        }
+        Ok(())
+    }
+
+    async fn replay_through_task(&mut self, last_uid: Option<TaskUid>) -> Result<(), ApiError> {
+        while last_uid >= Some(self.progress.next_task_uid) && !self.progress.is_complete {
+            self.wait_for_task(self.progress.next_task_uid).await;
+            self.replay_finished_tasks(Instant::now() + MAX_HOLD_DURATION).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_task(&self, uid: TaskUid) {
+        let mut applied = self.node.consensus.watch_applied();
+        let is_finished = |state: &TaskState| {
+            state.last_finished_position().is_some_and(|position| position.task_uid >= uid)
+        };
+        applied.mark_unchanged();
+        while !self.node.read_state(is_finished) {
+            if applied.changed().await.is_err() {
+                // The node is stopping, which drops this call.
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// Fails unless the copy has the effect of every repeated task, and of no other task.
+    async fn verify_copy(&mut self) -> Result<(), ApiError> {
+        if self.progress.is_complete {
+            return Ok(());
+        }
+        if let Some(uid) = self.repeated_tasks.iter().map(|task| task.uid).max() {
+            self.wait_for_task(uid).await;
+        }
+        self.check_other_tasks()?;
+        let tasks = std::mem::take(&mut self.repeated_tasks);
+        let Some(first_uid) = tasks.first().map(|task| task.original_uid) else { return Ok(()) };
+        self.node.read_state(|state| {
+            check_task_retained(state, first_uid)?;
+            // Versions only rise, so the later tasks and all repetitions have this one's or a newer.
+            let version = state.find_replay_batch(first_uid).map(|batch| batch.engine_version);
+            if let Some(version) = version.filter(|version| *version != state.cluster_version()) {
+                return Err(build_refusal(format_args!(
+                    "task {first_uid} ran under cluster version {version}, whose rules the cluster \
+                     no longer applies; archive it with `lockstep backup --follow`, then retry"
+                )));
+            }
+            tasks.iter().try_for_each(|task| check_repeated_task(state, task))
+        })
+    }
+
+    /// Fails if a registered task that is no part of the restore changes the copy before the swap.
+    fn check_other_tasks(&mut self) -> Result<(), ApiError> {
+        let ReplayRequest { index_uid, copy_uid, last_upload_task_uid, .. } = &self.request;
+        self.node.read_state(|state| {
+            check_task_retained(state, self.next_checked_uid)?;
+            for task in state.get_replay_tasks_from(self.next_checked_uid) {
+                if let Some(operation) = &task.operation
+                    && task.original_enqueued_at.is_none()
+                    && let uids = operation.list_index_uids()
+                    && uids.contains(&&copy_uid[..])
+                {
+                    if uids.contains(&&index_uid[..]) {
+                        break;
+                    } else if last_upload_task_uid.is_some_and(|uid| uid < task.uid)
+                        || matches!(operation, IndexOperation::DeleteIndex { .. })
+                    {
+                        return Err(build_refusal(format_args!(
+                            "task {} has changed or deleted its copy `{copy_uid}`",
+                            task.uid
+                        )));
+                    }
+                }
+                self.next_checked_uid = task.uid + 1;
+            }
+            Ok(())
+        })
     }
 
     /// An unfinished task can still be canceled or failed, so it is not replayed.
@@ -121,10 +263,7 @@ impl IndexReplay<'_> {
     fn read_tasks(&self, end_uid: TaskUid) -> Result<Vec<ReplayTask>, ApiError> {
         let first_uid = self.progress.next_task_uid;
         self.node.read_state(|state| {
-            if state.retention().floor.is_some_and(|floor| floor.task_uid >= first_uid) {
-                let message = format!("The cluster no longer retains task {first_uid}.");
-                return Err(ApiError::new(ErrorCode::BadRequest, message));
-            }
+            check_task_retained(state, first_uid)?;
             let tasks = state.get_replay_tasks_from(first_uid).take(TASKS_PER_READ);
             Ok(tasks.take_while(|task| task.uid < end_uid).cloned().collect())
         })
@@ -133,19 +272,26 @@ impl IndexReplay<'_> {
     async fn replay_task(&mut self, task: ReplayTask) -> Result<(), ApiError> {
         let ReplayRequest { index_uid, copy_uid, skipped_task_uids, .. } = &self.request;
         let original_enqueued_at = Some(task.get_effective_time());
-        let Some(mut operation) = task.operation else { return Ok(()) };
+        let Some(mut operation) = task.operation.clone() else { return Ok(()) };
         let uids = operation.list_index_uids();
-        if !uids.contains(&&index_uid[..]) || skipped_task_uids.contains(&task.uid) {
+        let (names_index, is_skipped) =
+            (uids.contains(&&index_uid[..]), skipped_task_uids.contains(&task.uid));
+        if is_skipped && !names_index {
+            return Err(build_refusal(describe_unrelated_task(task.uid, index_uid)));
+        } else if is_skipped || !names_index {
             return Ok(());
         } else if uids.contains(&&copy_uid[..]) {
             (self.progress.swap_task_uid, self.progress.is_complete) = (Some(task.uid), true);
             return Ok(());
+        } else if self.node.read_state(|state| state.has_task_failed(&task)) {
+            return Ok(());
         } else if moves_index(&operation, index_uid) {
-            let message = format!("The restore failed: {}.", describe_move(task.uid, index_uid));
-            return Err(ApiError::new(ErrorCode::BadRequest, message));
+            return Err(build_refusal(describe_move(task.uid, index_uid)));
         } else if !redirect_operation(&mut operation, copy_uid) {
             return Ok(());
         }
+        // A write would create a deleted copy again.
+        self.check_other_tasks()?;
         let content = match task.payload {
             Some(payload) => Some(self.node.payloads.read_payload(payload).await?.bytes),
             None => None,
@@ -156,7 +302,9 @@ impl IndexReplay<'_> {
         });
         let request = self.build_request(operation, &task.uid.to_string());
         let request = TaskRequest { original_enqueued_at, ..request };
-        self.writer.submit_task(request, body, || None).await.map(drop)
+        let uid = self.writer.submit_task(request, body, || None).await?.uid;
+        self.repeated_tasks.push(RepeatedTask { uid, original_uid: task.uid });
+        Ok(())
     }
 
     fn build_request(&self, operation: IndexOperation, label: &str) -> TaskRequest {
@@ -166,6 +314,23 @@ impl IndexReplay<'_> {
             ..TaskRequest::new(TaskOperation::Index(operation))
         }
     }
+}
+
+/// Fails unless the finished `task` has succeeded.
+fn check_repeated_task(state: &TaskState, task: &RepeatedTask) -> Result<(), ApiError> {
+    let RepeatedTask { uid, original_uid } = *task;
+    let replay = state.get_replay_tasks_from(uid).next().filter(|task| task.operation.is_some());
+    let Some(replay) = replay else {
+        return Err(build_refusal(format_args!(
+            "task {uid}, which repeats task {original_uid}, was canceled or failed by an operator"
+        )));
+    };
+    if !state.has_task_failed(replay) {
+        return Ok(());
+    }
+    let error = state.get_task(uid).and_then(|task| task.error);
+    let cause = error.map_or_else(|| format!("as task {uid}"), |error| error.to_string());
+    Err(build_refusal(describe_failed_replay(original_uid, &cause)))
 }
 
 /// Makes `operation`, which names one index, name `new_uid`. Returns `false` for a swap.

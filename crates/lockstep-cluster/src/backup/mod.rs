@@ -44,8 +44,8 @@ use crate::StartError;
 pub enum BackupError {
     #[error("cannot access {}", path.display())]
     Io { path: PathBuf, source: io::Error },
-    #[error(transparent)]
-    Unsupported(#[from] UnsupportedVersion),
+    #[error("{name} is corrupt or from another release: {cause}")]
+    Unsupported { name: String, cause: UnsupportedVersion },
     #[error("{0} is corrupt")]
     Corrupt(String),
     #[error("the backup has a gap: it lacks task {0}, and holds later ones")]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use lockstep_tasks::{MAX_BATCH_TASK_COUNT, TaskState};
+use lockstep_tasks::{MAX_BATCH_TASK_COUNT, TaskState, TaskStatus};
 use lockstep_types::{
     BatchInput, BatchUid, IndexEngine, IndexOperation, TaskInput, TaskUid, VerifiedPayload,
 };
@@ -21,6 +21,13 @@ pub struct IndexSelection {
     pub skipped_task_uids: BTreeSet<TaskUid>,
 }
 
+impl IndexSelection {
+    fn names_index(&self, task: &ArchivedTask) -> bool {
+        let mut uids = task.replay.operation.iter().flat_map(IndexOperation::list_index_uids);
+        uids.any(|uid| uid == self.index_uid)
+    }
+}
+
 /// Whether `operation` is a swap or a rename that involves `index_uid`. Replaying it would need the
 /// other index as it was at that moment.
 pub(super) fn moves_index(operation: &IndexOperation, index_uid: &str) -> bool {
@@ -34,6 +41,18 @@ pub(super) fn describe_move(task_uid: TaskUid, index_uid: &str) -> String {
     )
 }
 
+pub(super) fn describe_unrelated_task(task_uid: TaskUid, index_uid: &str) -> String {
+    format!("`--skip-task` is {task_uid}, which does not change `{index_uid}`")
+}
+
+/// `cause` is the error of the replayed task.
+pub(super) fn describe_failed_replay(task_uid: TaskUid, cause: &str) -> String {
+    format!(
+        "task {task_uid} had succeeded, and fails when it is replayed ({cause}); to leave it out \
+         too, add `--skip-task {task_uid}`"
+    )
+}
+
 /// Yields each task with the engine version of its batch, in order and without a gap.
 #[derive(Clone)]
 pub struct Timeline {
@@ -43,6 +62,8 @@ pub struct Timeline {
     skipped_uids: Vec<std::ops::Range<TaskUid>>,
     /// The tasks in the generation's task state. They may not have been finished.
     known_tasks: VecDeque<(ArchivedTask, u32)>,
+    /// The known tasks that were not finished, until the archive or the cluster gives their outcome.
+    unfinished_uids: BTreeSet<TaskUid>,
     archived_tasks: VecDeque<(ArchivedTask, u32)>,
     archive_files: std::vec::IntoIter<BatchUid>,
 }
@@ -79,14 +100,18 @@ impl Timeline {
             }
             let version = state.get_replay_batch(batch_uid).map(|batch| batch.engine_version);
             let version = version.or(task.engine_version).unwrap_or(state.cluster_version());
-            (ArchivedTask { replay: task.clone(), record: None, inline_payload: None }, version)
+            let record = state.get_task(task.uid);
+            (ArchivedTask { replay: task.clone(), record, inline_payload: None }, version)
         });
+        let unfinished_uid = state.last_finished_position().map_or(0, |last| last.task_uid + 1);
+        let unfinished_tasks = state.get_replay_tasks_from(unfinished_uid.max(next_task_uid));
         let timeline = Self {
             catalog: catalog.clone(),
             generation,
             next_task_uid,
             skipped_uids: state.skipped_task_uids().to_vec(),
             known_tasks: known_tasks.collect(),
+            unfinished_uids: unfinished_tasks.map(|task| task.uid).collect(),
             archived_tasks: VecDeque::new(),
             archive_files,
         };
@@ -122,7 +147,11 @@ impl Timeline {
         }
         let is_next = |(task, _): &mut (ArchivedTask, u32)| task.replay.uid == uid;
         let known = self.known_tasks.pop_front_if(is_next);
-        match (self.archived_tasks.pop_front_if(is_next).or(known), until_uid) {
+        let archived = self.archived_tasks.pop_front_if(is_next);
+        if archived.is_some() {
+            self.unfinished_uids.remove(&uid);
+        }
+        match (archived.or(known), until_uid) {
             (Some(task), _) => {
                 self.next_task_uid = uid + 1;
                 Ok(Some(task))
@@ -168,8 +197,47 @@ impl Timeline {
         Ok(engine.install_checkpoint(checkpoint)?)
     }
 
+    /// Returns the selected tasks that were unfinished in the generation and are not archived, so
+    /// that only the cluster knows whether they took effect.
+    pub fn list_unfinished_tasks(
+        &self,
+        selection: &IndexSelection,
+    ) -> Result<Vec<TaskUid>, BackupError> {
+        let (mut tasks, mut uids) = (self.clone(), Vec::new());
+        let included_move_uid = self.find_included_move(selection);
+        while tasks.unfinished_uids.last() >= Some(&tasks.get_next_task_uid())
+            && let Some((task, _)) = tasks.read_next_task(selection.until_task_uid)?
+        {
+            let uid = task.replay.uid;
+            if tasks.unfinished_uids.contains(&uid)
+                && !selection.skipped_task_uids.contains(&uid)
+                && task.replay.operation.is_some()
+                && (selection.names_index(&task) || Some(uid) <= included_move_uid)
+            {
+                uids.push(uid);
+            }
+        }
+        Ok(uids)
+    }
+
+    /// Leaves out the unfinished task `uid`, which has been canceled or has failed since.
+    pub fn exclude_task(&mut self, uid: TaskUid) {
+        let tasks = self.known_tasks.iter_mut().filter(|(task, _)| task.replay.uid == uid);
+        tasks.for_each(|(task, _)| task.replay.operation = None);
+    }
+
+    /// The last swap or rename of the index that the generation includes, that its checkpoint lacks
+    /// and that precedes every skipped task. Replaying all indexes through it gives its result.
+    fn find_included_move(&self, selection: &IndexSelection) -> Option<TaskUid> {
+        let end_uid = selection.skipped_task_uids.first().copied().unwrap_or(TaskUid::MAX);
+        let mut tasks = self.known_tasks.iter().rev().map(|(task, _)| &task.replay);
+        let is_move = |operation| moves_index(operation, &selection.index_uid);
+        let task = tasks.find(|task| task.uid < end_uid && task.operation.iter().any(is_move));
+        task.map(|task| task.uid)
+    }
+
     /// Applies the selected tasks to `engine`, which holds the checkpoint, or only checks them if it
-    /// is `None`.
+    /// is `None`. Fails unless every task keeps its outcome.
     pub fn replay_index(
         &mut self,
         selection: &IndexSelection,
@@ -177,44 +245,78 @@ impl Timeline {
     ) -> Result<(), BackupError> {
         let IndexSelection { index_uid, until_task_uid, skipped_task_uids } = selection;
         let (uid, _) = self.generation.get_replay_start();
-        let mut batch = BatchInput { uid, engine_version: 0, tasks: Vec::new() };
-        let flush_batch = |batch: &mut BatchInput| {
-            if let Some(engine) = engine.filter(|_| !batch.tasks.is_empty()) {
-                engine.apply_batch(batch)?;
-                batch.uid += 1;
-            }
-            batch.tasks.clear();
-            Ok::<_, BackupError>(())
+        let included_move_uid = self.find_included_move(selection);
+        let mut batch = ReplayedBatch {
+            input: BatchInput { uid, engine_version: 0, tasks: Vec::new() },
+            succeeded_uids: BTreeSet::new(),
         };
         while let Some((task, engine_version)) = self.read_next_task(*until_task_uid)? {
             let uid = task.replay.uid;
             let mut operation = task.replay.operation.clone();
-            operation.take_if(|operation| !operation.list_index_uids().contains(&&index_uid[..]));
-            if skipped_task_uids.contains(&uid) && operation.take().is_none() {
-                let message =
-                    format!("`--skip-task` is {uid}, which does not change `{index_uid}`");
-                return Err(BackupError::Unusable(message));
-            } else if operation.as_ref().is_some_and(|operation| moves_index(operation, index_uid))
-            {
-                return Err(BackupError::Unusable(describe_move(uid, index_uid)));
+            // Before the first skipped task, a replay has the input of the original.
+            let follows_skipped_task = skipped_task_uids.range(..uid).next().is_some();
+            let status = task.record.as_ref().map(|record| record.status);
+            let has_failed = task.replay.has_failed || status == Some(TaskStatus::Failed);
+            if Some(uid) > included_move_uid {
+                operation.take_if(|_| !selection.names_index(&task));
+                if skipped_task_uids.contains(&uid) && operation.take().is_none() {
+                    return Err(BackupError::Unusable(describe_unrelated_task(uid, index_uid)));
+                }
+                let is_move = operation.iter().any(|operation| moves_index(operation, index_uid));
+                if has_failed && (follows_skipped_task || is_move) {
+                    operation = None;
+                } else if is_move {
+                    return Err(BackupError::Unusable(describe_move(uid, index_uid)));
+                }
             }
-            if batch.engine_version != engine_version
-                || batch.tasks.len() as u64 == MAX_BATCH_TASK_COUNT
-                || batch.tasks.last().is_some_and(|last| last.uid + 1 != uid)
+            let BatchInput { engine_version: batch_version, tasks, .. } = &batch.input;
+            if *batch_version != engine_version
+                || tasks.len() as u64 == MAX_BATCH_TASK_COUNT
+                || tasks.last().is_some_and(|last| last.uid + 1 != uid)
             {
-                flush_batch(&mut batch)?;
-                batch.engine_version = engine_version;
+                batch.apply_tasks(engine)?;
+                batch.input.engine_version = engine_version;
+            }
+            if follows_skipped_task || status == Some(TaskStatus::Succeeded) {
+                batch.succeeded_uids.insert(uid);
             }
             let payload = match operation.is_some() && engine.is_some() {
                 true => self.read_payload(&task)?,
                 false => None,
             };
             let enqueued_at = task.replay.get_effective_time();
-            batch.tasks.push(TaskInput { uid, enqueued_at, operation, payload });
+            batch.input.tasks.push(TaskInput { uid, enqueued_at, operation, payload });
             if task.get_payload_file().is_some() {
-                flush_batch(&mut batch)?;
+                batch.apply_tasks(engine)?;
             }
         }
-        flush_batch(&mut batch)
+        batch.apply_tasks(engine)
+    }
+}
+
+struct ReplayedBatch {
+    input: BatchInput,
+    /// The tasks of `input` that must not fail.
+    succeeded_uids: BTreeSet<TaskUid>,
+}
+
+impl ReplayedBatch {
+    /// Also begins the next batch.
+    fn apply_tasks(&mut self, engine: Option<&dyn IndexEngine>) -> Result<(), BackupError> {
+        if let Some(engine) = engine.filter(|_| !self.input.tasks.is_empty()) {
+            let outcomes = engine.apply_batch(&self.input)?.outcomes;
+            for (task, outcome) in self.input.tasks.iter().zip(outcomes) {
+                if let Some(error) = outcome.error
+                    && self.succeeded_uids.contains(&task.uid)
+                {
+                    let message = describe_failed_replay(task.uid, &error.to_string());
+                    return Err(BackupError::Unusable(message));
+                }
+            }
+            self.input.uid += 1;
+        }
+        self.input.tasks.clear();
+        self.succeeded_uids.clear();
+        Ok(())
     }
 }

@@ -26,7 +26,7 @@ pub use handle::{Applied, Consensus, ConsensusError};
 pub(crate) use leadership::MembershipChange;
 pub use monitor::QuorumStatus;
 pub use storage::{
-    FORK_DIRECTORY_PREFIX, StartError, StoreError, decode_task_state, found_cluster,
-    load_task_state,
+    FORK_DIRECTORY_PREFIX, StartError, StoreError, complete_founding, decode_task_state,
+    found_cluster, load_task_state,
 };
 pub use view::{ClusterView, LogStatus, Member, Role};

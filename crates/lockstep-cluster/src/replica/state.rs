@@ -95,7 +95,8 @@ pub(crate) struct ServingState {
     pub confirmed_batch_count: u64,
     /// A version with fewer batches is never fresh, because the session's lease may cover these.
     pub min_fresh_batch_count: u64,
-    /// A copy from the task state, whose lock a search must not wait for.
+    /// The uids that disaster recoveries skipped or lost. A copy from the task state, whose lock a
+    /// search must not wait for.
     pub skipped_task_uids: Vec<Range<TaskUid>>,
 }
 

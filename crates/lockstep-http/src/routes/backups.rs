@@ -1,6 +1,7 @@
 //! The routes that `lockstep backup` and `lockstep restore-index` call.
 
 use lockstep_cluster::backup::{BackupLocation, ReplayRequest, encode_record};
+use lockstep_index::SettingsPatch;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::{TaskOperation, UpdateBackups};
 use lockstep_types::{BatchUid, ErrorCode, IndexOperation, TaskUid, TimestampMicros};
@@ -11,11 +12,12 @@ use crate::Api;
 use crate::auth::Access;
 use crate::parameters::{parse_integer, validate_index_uid};
 use crate::request::Request;
+use crate::request::body::parse_json;
 use crate::response::{ApiResult, api_error, build_empty_response, build_response, respond_ok};
 use crate::write::submit_task;
 
 const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
-const MAX_VERSIONS_BODY_BYTES: u64 = 64 << 20;
+const MAX_RESTORED_BODY_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 pub(super) struct ArchiveUpdate {
@@ -51,6 +53,8 @@ impl Parameters for IndexReplay {
         fields.add("nextTaskUid", &mut request.next_task_uid, code).require(code);
         fields.add("skippedTaskUids", &mut request.skipped_task_uids, code);
         fields.add("swapsIndexes", &mut request.swaps_indexes, code);
+        fields.add("renamesCopy", &mut request.renames_copy, code);
+        fields.add("lastUploadTaskUid", &mut request.last_upload_task_uid, code);
     }
 }
 
@@ -116,8 +120,20 @@ pub(super) async fn replay_index(api: &Api, request: &mut Request, access: &Acce
     )
 }
 
+/// An index can hold settings that one update would be refused, such as a synonym that has become a
+/// stop word since.
+pub(super) async fn restore_settings(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let value = parse_json(&request.body.read_json_text(MAX_RESTORED_BODY_BYTES).await?)?;
+    let mut patch = SettingsPatch::from_json(value)?;
+    patch.restrict_to_version(api.node.read_state(|state| state.cluster_version()))?;
+    let (index_uid, details) = (request.index_uid.clone(), patch.to_json());
+    let operation = IndexOperation::UpdateSettings { index_uid, allow_index_creation: false };
+    let payload = details.to_string().into();
+    submit_task(api, request, TaskOperation::Index(operation), Some(payload), details).await
+}
+
 pub(super) async fn restore_versions(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
-    let payload = request.body.read_json_text(MAX_VERSIONS_BODY_BYTES).await?;
+    let payload = request.body.read_json_text(MAX_RESTORED_BODY_BYTES).await?;
     let operation = IndexOperation::RestoreVersions { index_uid: request.index_uid.clone() };
     let details = serde_json::json!({});
     submit_task(api, request, TaskOperation::Index(operation), Some(payload), details).await

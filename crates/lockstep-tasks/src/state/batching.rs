@@ -83,6 +83,7 @@ fn finish_batch(
     let finished_at = Some(state.advance_timestamp(timestamp));
     let mut deleted_uids = Bitmap64::new();
     for (task_uid, outcome) in (first_task_uid..).zip(outcomes) {
+        record_outcome(state, task_uid, outcome.error.is_some());
         // A batch that disaster recovery has reopened may have deleted tasks.
         state.tasks.update(task_uid, |task| {
             if let Some(patch) = &outcome.details_json {
@@ -111,6 +112,15 @@ fn finish_batch(
     state.tasks.remove_tasks(&deleted_uids);
     state.header.last_finished_position = Some(position);
     Ok(())
+}
+
+/// Marks the replay record as changed only if `has_failed` differs, so a success stores nothing.
+fn record_outcome(state: &mut TaskState, uid: TaskUid, has_failed: bool) {
+    if state.replay_tasks.get(&uid).is_some_and(|task| task.has_failed != has_failed)
+        && let Some(task) = state.replay_tasks.get_mut(&uid)
+    {
+        task.has_failed = has_failed;
+    }
 }
 
 pub(super) fn fail_task(state: &mut TaskState, uid: TaskUid) -> Result<Reply, ApiError> {

@@ -14,7 +14,7 @@ use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use lockstep_types::{
     AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, TaskUid, TimestampMicros,
 };
-use rangemap::RangeInclusiveSet;
+use rangemap::{RangeInclusiveSet, RangeSet};
 use serde::{Deserialize, Serialize};
 
 use self::api_keys::update_api_key_once;
@@ -66,6 +66,8 @@ pub(crate) struct Header {
     pub next_task_uid: TaskUid,
     pub next_unbatched_task_uid: TaskUid,
     pub skipped_task_uids: Vec<Range<TaskUid>>,
+    #[serde(skip_serializing_if = "RangeSet::is_empty")]
+    pub lost_task_uids: RangeSet<TaskUid>,
     pub next_batch_uid: BatchUid,
     pub last_finished_position: Option<AppliedPosition>,
     pub operator_failed_task_uids: Vec<TaskUid>,

@@ -17,6 +17,27 @@ impl TaskState {
         &self.header.skipped_task_uids
     }
 
+    /// The skipped uids, and those of the tasks whose effects a disaster recovery has lost.
+    pub fn list_lost_task_uids(&self) -> impl Iterator<Item = &Range<TaskUid>> {
+        self.header.skipped_task_uids.iter().chain(self.header.lost_task_uids.iter())
+    }
+
+    /// Records that the tasks `uids` may have succeeded in the old cluster, and fail in the new one.
+    pub fn add_lost_tasks(&mut self, uids: &BTreeSet<TaskUid>) {
+        self.header.lost_task_uids.extend(uids.iter().map(|uid| *uid..uid + 1));
+    }
+
+    /// Whether `task` has finished with an error.
+    pub fn has_task_failed(&self, task: &ReplayTask) -> bool {
+        task.has_failed || self.get_task(task.uid).is_some_and(|task| task.error.is_some())
+    }
+
+    /// The retained batch of task `uid`. The cost grows with the number of later batches.
+    pub fn find_replay_batch(&self, uid: TaskUid) -> Option<&ReplayBatch> {
+        let batch = self.replay_batches.values().rev().find(|batch| batch.first_task_uid <= uid);
+        batch.filter(|batch| uid <= batch.last_task_uid)
+    }
+
     /// The uid that the next registered task gets.
     pub fn next_task_uid(&self) -> TaskUid {
         self.header.next_task_uid
@@ -53,10 +74,14 @@ impl TaskState {
     }
 
     /// Fails the retained tasks `uids`, whose payloads are lost. The outcomes of later tasks may
-    /// change, so their batches become unfinished again.
+    /// change, so their batches become unfinished again. A later task that had failed stays failed.
     pub fn fail_tasks_without_payload(&mut self, uids: &BTreeSet<TaskUid>) {
         let Some(&first_uid) = uids.first() else { return };
-        for uid in uids {
+        let later_tasks = self.get_replay_tasks_from(first_uid);
+        let failed_tasks = later_tasks.filter(|task| self.has_task_failed(task));
+        let failed_uids = BTreeSet::from_iter(failed_tasks.map(|task| task.uid));
+        self.add_lost_tasks(uids);
+        for uid in uids.union(&failed_uids) {
             let task = self.replay_tasks.get_mut(uid).expect("`uids` are retained");
             task.is_failed_by_operator |= task.operation.take().is_some();
             if let Some(payload) = task.payload.take() {
@@ -71,10 +96,18 @@ impl TaskState {
     }
 
     /// Adds an archived task, which the new cluster applies again. If the state already has the
-    /// task, it only learns that the task was canceled or failed by an operator afterward.
+    /// task, it only learns what happened afterward: a cancelation, an operator's decision to fail
+    /// it, and the engine version of its batch.
     pub fn recover_task(&mut self, replay: ReplayTask, record: Option<Task>) {
         let canceled_by = record.as_ref().and_then(|task| task.canceled_by);
+        let version = replay.engine_version.unwrap_or(0);
+        self.header.cluster_version = version.max(self.header.cluster_version);
         if replay.uid < self.header.next_task_uid {
+            if replay.uid >= self.header.next_unbatched_task_uid
+                && let Some(known) = self.replay_tasks.get_mut(&replay.uid)
+            {
+                known.engine_version = replay.engine_version;
+            }
             if let Some(known) = self.replay_tasks.get_mut(&replay.uid)
                 && replay.operation.is_none()
                 && known.operation.take().is_some()

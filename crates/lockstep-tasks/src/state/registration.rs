@@ -79,6 +79,7 @@ pub(super) fn register_task(
             operation,
             payload: record.payload,
             is_failed_by_operator: false,
+            has_failed: false,
             engine_version: record.engine_version,
             original_enqueued_at: record.original_enqueued_at,
             client_key: Some(record.idempotency_key).filter(|key| !key.is_generated).map(Box::new),

@@ -2,10 +2,10 @@
 //! `lockstep serve`, with the same flags, founds a new cluster.
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use lockstep_cluster::backup::{RecoveryReport, RestorePlan, StoppedNode};
 use lockstep_index::Engine;
 use lockstep_runtime::system::create_runtime;
@@ -13,7 +13,8 @@ use lockstep_runtime::system::create_runtime;
 use super::backup::{lock_for_reading, open_catalog};
 use super::create_progress_bar;
 use crate::data_directory::{
-    INDEX_DIRECTORY_NAME, find_state_directory, inherit_directory_owner, lock_data_directory,
+    DataDirectoryLock, INDEX_DIRECTORY_NAME, begin_restore, find_state_directory, finish_restore,
+    inherit_directory_owner, lock_data_directory,
 };
 use crate::serve::{NodeConfig, ServeOptions};
 
@@ -39,11 +40,15 @@ pub struct RestoreOptions {
     recovery: RecoveryOptions,
 }
 
-fn open_stopped_node(config: NodeConfig, next_task_uid: Option<u64>) -> Result<StoppedNode> {
+fn open_stopped_node(
+    config: NodeConfig,
+    next_task_uid: Option<u64>,
+    lock_directory: fn(&Path) -> Result<DataDirectoryLock>,
+) -> Result<StoppedNode> {
     let NodeConfig { cluster, engine, .. } = config;
     ensure!(cluster.is_voting, "a node with --non-voting cannot found a cluster");
     // Background threads can write until the process exits, so only the exit releases the lock.
-    std::mem::forget(lock_data_directory(&cluster.data_directory)?);
+    std::mem::forget(lock_directory(&cluster.data_directory)?);
     let engine = Engine::open(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine)?;
     // No service is offered on this listener.
     let runtime = create_runtime(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, None)?;
@@ -55,17 +60,17 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     let RestoreOptions { backup_directory, until_task, recovery } = options;
     let config = recovery.node.build_config()?;
     let data_directory = &config.cluster.data_directory.clone();
-    if let Some(name) = find_state_directory(data_directory) {
-        bail!("--data-dir {} is not empty: it contains {name}/", data_directory.display());
-    }
     let _lock = lock_for_reading(&backup_directory)?;
     let plan = RestorePlan::new(open_catalog(&backup_directory), until_task)?;
     let progress = create_progress_bar(plan.count_bytes())?;
-    let node = open_stopped_node(config, recovery.next_task_uid)?;
+    let node = open_stopped_node(config, recovery.next_task_uid, begin_restore)?;
     let result = node.restore_backup(plan, |bytes| progress.inc(bytes)).await;
     progress.finish_and_clear();
-    print_report(&result.context("the restore failed; empty the data directory before a retry")?);
-    inherit_directory_owner(data_directory)
+    let report = result.context("the restore failed")?;
+    inherit_directory_owner(data_directory)?;
+    finish_restore(data_directory)?;
+    print_report(&report);
+    Ok(())
 }
 
 pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
@@ -76,7 +81,8 @@ pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
         "--data-dir {} holds no data",
         data_directory.display()
     );
-    print_report(&open_stopped_node(config, options.next_task_uid)?.recover_cluster().await?);
+    let node = open_stopped_node(config, options.next_task_uid, lock_data_directory)?;
+    print_report(&node.recover_cluster().await?);
     inherit_directory_owner(data_directory)
 }
 
@@ -95,6 +101,7 @@ fn print_report(report: &RecoveryReport) {
         last_task_uid,
         skipped_task_uids: gap,
         failed_task_uids,
+        dependent_task_uids,
         unlisted_task_uids,
     } = report;
     match last_task_uid {
@@ -104,6 +111,10 @@ fn print_report(report: &RecoveryReport) {
     if !failed_task_uids.is_empty() {
         let uids = format_task_uids(failed_task_uids.iter().copied());
         println!("These tasks are lost with their payloads, and will be listed as failed: {uids}.");
+    }
+    if !dependent_task_uids.is_empty() {
+        let uids = format_task_uids(dependent_task_uids.iter().copied());
+        println!("These later tasks may have succeeded, and fail without the lost ones: {uids}.");
     }
     if !unlisted_task_uids.is_empty() {
         let uids = format_task_uids(unlisted_task_uids.clone());

@@ -4,6 +4,7 @@
 //! replays the tasks that arrived meanwhile onto that copy, and swaps the two. A pin retains those
 //! tasks' payloads from the start.
 
+use std::cell::RefCell;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -71,6 +72,8 @@ struct IndexRestore<'a> {
     options: &'a Options,
     copy_uid: String,
     pin_id: u64,
+    /// The tasks that have built the copy.
+    upload_task_uids: RefCell<Vec<TaskUid>>,
 }
 
 struct Options {
@@ -99,6 +102,7 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
         options: &options,
         copy_uid: format!("{COPY_UID_PREFIX}{pin_id:016x}"),
         pin_id,
+        upload_task_uids: RefCell::default(),
     };
     let first_retained_uid = restore.set_pin(Some(0)).await?;
     let renew_pin = async {
@@ -107,15 +111,21 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
             drop(restore.set_pin(Some(0)).await);
         }
     };
+    let mut is_interrupted = false;
     let result = tokio::select! {
         result = restore.run_steps(first_retained_uid) => result,
-        _ = crate::signal::listen_for_termination()? => Err(anyhow::anyhow!("interrupted")),
+        _ = crate::signal::listen_for_termination()? => {
+            is_interrupted = true;
+            Err(anyhow::anyhow!("interrupted; the index is either unchanged or fully restored"))
+        }
         () = renew_pin => unreachable!("the loop never ends"),
     };
-    // After a swap the copy holds the replaced content.
-    if restore.has_index(&restore.copy_uid).await.unwrap_or(false) {
+    // After a swap the copy holds the replaced content. After a signal its creation may be pending.
+    if is_interrupted || restore.has_index(&restore.copy_uid).await.unwrap_or(false) {
         let path = format!("/indexes/{}", restore.copy_uid);
-        if let Err(error) = restore.run_task(Method::DELETE, path, json!({})).await {
+        if let Err(error) = restore.run_task(Method::DELETE, path, json!({})).await
+            && restore.has_index(&restore.copy_uid).await.unwrap_or(true)
+        {
             eprintln!("Cannot delete the index `{}`: {error:#}", restore.copy_uid);
         }
     }
@@ -133,6 +143,7 @@ impl IndexRestore<'_> {
         }
         let lock = lock_for_reading(backup_directory)?;
         let mut timeline = self.open_timeline()?;
+        self.exclude_unsuccessful_tasks(&mut timeline).await?;
         let mut checked = timeline.clone();
         checked.replay_index(selection, None)?;
         self.check_continuation(&checked, first_retained_uid).await?;
@@ -153,10 +164,6 @@ impl IndexRestore<'_> {
 
         let target_uid = new_index_uid.as_ref().unwrap_or(index_uid);
         let swaps_indexes = new_index_uid.is_none();
-        if swaps_indexes && !self.has_index(index_uid).await? {
-            // A write may create it first.
-            drop(self.run_task(Method::POST, "/indexes".into(), json!({"uid": index_uid})).await);
-        }
         let mut task_uid = None;
         if selection.until_task_uid.is_none() {
             task_uid = self.replay_later_tasks(timeline.get_next_task_uid(), swaps_indexes).await?;
@@ -164,8 +171,8 @@ impl IndexRestore<'_> {
         let task = match task_uid {
             Some(uid) => self.submitter.wait_for_task(uid).await?,
             None => {
-                let swap =
-                    json!([{"indexes": [self.copy_uid, target_uid], "rename": !swaps_indexes}]);
+                let rename = !(swaps_indexes && self.has_index(index_uid).await?);
+                let swap = json!([{"indexes": [self.copy_uid, target_uid], "rename": rename}]);
                 self.run_task(Method::POST, "/swap-indexes".into(), swap).await?
             }
         };
@@ -182,6 +189,33 @@ impl IndexRestore<'_> {
         Ok(Timeline::open(&catalog, |generation| generation.get_replay_start().1 <= end_uid)?.0)
     }
 
+    /// Asks the cluster how the tasks ended that were unfinished when the backup was taken. Another
+    /// cluster cannot tell, so they then count as they do in `lockstep restore`.
+    async fn exclude_unsuccessful_tasks(&self, timeline: &mut Timeline) -> Result<()> {
+        let uids = timeline.list_unfinished_tasks(&self.options.selection)?;
+        if uids.is_empty() || !self.is_same_cluster(timeline).await? {
+            return Ok(());
+        }
+        for uid in uids {
+            let task = self.submitter.wait_until_finished(uid).await.with_context(|| {
+                format!(
+                    "the backup lacks the outcome of task {uid}; to leave it out, add \
+                     `--skip-task {uid}`"
+                )
+            })?;
+            if task["status"] != "succeeded" {
+                timeline.exclude_task(uid);
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_same_cluster(&self, timeline: &Timeline) -> Result<bool> {
+        let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
+        let cluster_id = timeline.generation.cluster_id.map(|id| format!("{id:032x}"));
+        Ok(status["clusterId"].as_str() == cluster_id.as_deref())
+    }
+
     /// Checks that the cluster has the tasks after the end of `timeline`, unless none is needed.
     async fn check_continuation(
         &self,
@@ -193,17 +227,20 @@ impl IndexRestore<'_> {
         let next_uid = timeline.get_next_task_uid();
         for uid in skipped_task_uids.range(next_uid..) {
             ensure!(until_task_uid.is_none(), "--skip-task is {uid}, which is after --until-task");
-            let task =
-                self.submitter.fetch_json(Method::GET, &format!("/tasks/{uid}"), None).await?;
+            let Some(task) = self.find_resource(&format!("/tasks/{uid}")).await? else {
+                // The replay checks a task that was deleted from the history.
+                let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
+                let is_registered = status["lastRegisteredTaskUid"].as_u64() >= Some(*uid);
+                ensure!(is_registered, "--skip-task is {uid}, and no task has that uid yet");
+                continue;
+            };
             let is_own = task["indexUid"] == **index_uid || task["type"] == "indexSwap";
             ensure!(is_own, "--skip-task is {uid}, which does not change `{index_uid}`");
         }
         if until_task_uid.is_none() {
-            let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
-            let cluster_id = timeline.generation.cluster_id.map(|id| format!("{id:032x}"));
             let advice = format!("add `--until-task {}`", next_uid.saturating_sub(1));
             ensure!(
-                status["clusterId"].as_str() == cluster_id.as_deref(),
+                self.is_same_cluster(timeline).await?,
                 "the backup is of another cluster, so later tasks cannot be replayed; {advice}"
             );
             ensure!(
@@ -220,12 +257,12 @@ impl IndexRestore<'_> {
         let index =
             version.get_index(index_uid).context("the backup lacks the index at that task")?;
         let creation = json!({"uid": self.copy_uid, "primaryKey": index.primary_key()});
-        self.run_task(Method::POST, "/indexes".into(), creation).await?;
+        let creation = TaskRequest::from_json(Method::POST, "/indexes".into(), &creation);
+        let created_at = self.run_upload_task(&creation).await?["enqueuedAt"].take();
         // Versions would make the cluster judge the upload itself.
         let mut settings = index.settings().to_json();
         let version_attribute = settings["versionAttribute"].take();
-        let settings_path = format!("/indexes/{}/settings", self.copy_uid);
-        self.run_task(Method::PATCH, settings_path.clone(), settings).await?;
+        self.upload_settings(&settings).await?;
 
         let (mut cursor, mut limit) = (None, MAX_PAGE_DOCUMENT_COUNT);
         let (mut page_json, mut payload) = (Vec::new(), Vec::new());
@@ -263,23 +300,49 @@ impl IndexRestore<'_> {
             self.upload_documents(payload).await?;
         }
         if !version_attribute.is_null() {
-            let settings = json!({"versionAttribute": version_attribute});
-            self.run_task(Method::PATCH, settings_path, settings).await?;
+            self.upload_settings(&json!({"versionAttribute": version_attribute})).await?;
         }
         for payload in index.export_versions() {
             let path = format!("/cluster/restore-versions/{}", self.copy_uid);
             let request =
                 TaskRequest::new(Method::POST, path, "application/json".into(), payload.into());
-            self.submitter.run_task(&request).await?;
+            self.run_upload_task(&request).await?;
         }
+        self.verify_upload(&created_at).await
+    }
+
+    /// Fails if a task of another client has changed the copy, or deleted it: the next upload then
+    /// creates it anew, later than `created_at`.
+    async fn verify_upload(&self, created_at: &Value) -> Result<()> {
+        let copy_uid = &self.copy_uid;
+        let path = format!("/tasks?indexUids={copy_uid}&limit=0");
+        let task_count = self.submitter.fetch_json(Method::GET, &path, None).await?["total"].take();
+        let path = format!("/indexes/{copy_uid}");
+        let copy = self.submitter.fetch_json(Method::GET, &path, None).await?;
+        ensure!(
+            task_count.as_u64() <= Some(self.upload_task_uids.borrow().len() as u64)
+                && copy["createdAt"] == *created_at,
+            "another client has changed or deleted the copy `{copy_uid}`"
+        );
         Ok(())
+    }
+
+    async fn run_upload_task(&self, request: &TaskRequest) -> Result<Value> {
+        let task = self.submitter.run_task(request).await?;
+        self.upload_task_uids.borrow_mut().extend(task["uid"].as_u64());
+        Ok(task)
+    }
+
+    async fn upload_settings(&self, settings: &Value) -> Result<()> {
+        let path = format!("/cluster/restore-settings/{}", self.copy_uid);
+        self.run_upload_task(&TaskRequest::from_json(Method::POST, path, settings)).await.map(drop)
     }
 
     async fn upload_documents(&self, payload: Vec<u8>) -> Result<()> {
         let path = format!("/indexes/{}/documents", self.copy_uid);
         let request =
             TaskRequest::new(Method::POST, path, "application/x-ndjson".into(), payload.into());
-        self.submitter.run_task(&request).await.map(drop)
+        self.run_upload_task(&request).await.map(drop)
     }
 
     /// Returns the uid of the swap.
@@ -294,8 +357,12 @@ impl IndexRestore<'_> {
             next_task_uid,
             skipped_task_uids: Vec::from_iter(self.options.selection.skipped_task_uids.clone()),
             swaps_indexes,
+            renames_copy: false,
+            last_upload_task_uid: self.upload_task_uids.borrow().last().copied(),
         };
         loop {
+            // If a task creates or deletes the index before the swap, the swap fails.
+            request.renames_copy = !self.has_index(&request.index_uid).await?;
             let body = serde_json::to_value(&request)?;
             let reply =
                 self.submitter.fetch_json(Method::POST, "/cluster/replay-index", Some(&body));
@@ -316,10 +383,14 @@ impl IndexRestore<'_> {
     }
 
     async fn has_index(&self, uid: &str) -> Result<bool> {
+        Ok(self.find_resource(&format!("/indexes/{uid}")).await?.is_some())
+    }
+
+    async fn find_resource(&self, path: &str) -> Result<Option<Value>> {
         let is_missing = |error: &ResponseError| error.status == StatusCode::NOT_FOUND;
-        match self.submitter.fetch_json(Method::GET, &format!("/indexes/{uid}"), None).await {
-            Err(error) if error.downcast_ref().is_some_and(is_missing) => Ok(false),
-            result => result.map(|_| true),
+        match self.submitter.fetch_json(Method::GET, path, None).await {
+            Err(error) if error.downcast_ref().is_some_and(is_missing) => Ok(None),
+            result => result.map(Some),
         }
     }
 

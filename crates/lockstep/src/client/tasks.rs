@@ -67,18 +67,23 @@ impl<'a> TaskSubmitter<'a> {
         self.wait_for_task(task_uid).await.inspect(|_| progress.finish_and_clear())
     }
 
-    /// Returns the task once it has succeeded.
-    pub async fn wait_for_task(&self, task_uid: u64) -> Result<Value> {
+    /// Returns the task once it has finished, whatever its status.
+    pub async fn wait_until_finished(&self, task_uid: u64) -> Result<Value> {
         let (path, start_time) = (format!("/tasks/{task_uid}"), Instant::now());
-        let task = loop {
+        loop {
             let task = self.fetch_json(Method::GET, &path, None).await.with_context(|| {
                 format!("task {task_uid} is saved, but its status could not be read")
             })?;
             if !task["finishedAt"].is_null() {
-                break task;
+                return Ok(task);
             }
             tokio::time::sleep(start_time.elapsed().min(MAX_POLL_INTERVAL)).await;
-        };
+        }
+    }
+
+    /// Returns the task once it has succeeded.
+    pub async fn wait_for_task(&self, task_uid: u64) -> Result<Value> {
+        let task = self.wait_until_finished(task_uid).await?;
         ensure!(
             task["status"] == "succeeded",
             "task {task_uid} changed nothing: {}",

@@ -4,10 +4,12 @@
 #![cfg(target_os = "linux")]
 
 mod abandoned_writes;
+mod backup_history;
 mod catalog;
 mod deleted_parts;
 mod disaster_recovery;
 mod disk_trust;
+mod interrupted_recovery;
 mod interrupted_uploads;
 mod load_balancer;
 mod lost_disks;
@@ -21,7 +23,9 @@ mod read_routing;
 mod rejoining;
 mod replica_faults;
 mod retention;
+mod safe_to_stop;
 mod undo;
+mod undo_outcomes;
 
 use lockstep_verify::ClusterOptions;
 

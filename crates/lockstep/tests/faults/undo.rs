@@ -14,10 +14,10 @@ use crate::catalog::*;
 use crate::create_options;
 use crate::disaster_recovery::run_on_data_directory;
 
-const MASTER_KEY: &str = "undo-test-master-key";
+pub const MASTER_KEY: &str = "undo-test-master-key";
 const DOCUMENT_COUNT: u64 = 3000;
 
-async fn start_cluster(node_count: usize) -> Result<Cluster> {
+pub async fn start_cluster(node_count: usize) -> Result<Cluster> {
     let mut options = create_options().with_node_count(node_count);
     options.master_key = Some(MASTER_KEY.into());
     Cluster::start(options.with_arguments(&["--checkpoint-interval-ms", "200"])).await
@@ -43,18 +43,18 @@ async fn start_round_robin_proxy(cluster: &Cluster) -> Result<String> {
     Ok(url)
 }
 
-fn get_backup_path(cluster: &Cluster) -> String {
+pub fn get_backup_path(cluster: &Cluster) -> String {
     cluster.get_scratch_directory().join("backup").to_string_lossy().into()
 }
 
-fn spawn_follower(cluster: &Cluster, url: &str) -> Result<Child> {
+pub fn spawn_follower(cluster: &Cluster, url: &str) -> Result<Child> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
     command.args(["backup", &get_backup_path(cluster), "--follow", "--url", url]);
     Ok(command.env("LOCKSTEP_MASTER_KEY", MASTER_KEY).kill_on_drop(true).spawn()?)
 }
 
 /// The pin of the archive holds the retention floor, so a floor past a new task shows it archived.
-async fn wait_for_archive(cluster: &Cluster) -> Result<()> {
+pub async fn wait_for_archive(cluster: &Cluster) -> Result<()> {
     wait_for_status_number(cluster, 0, "/backupAgeSeconds", |_| true).await?;
     let client = cluster.get_client(0);
     let uid =
@@ -65,7 +65,7 @@ async fn wait_for_archive(cluster: &Cluster) -> Result<()> {
         .map(drop)
 }
 
-async fn read_prices(client: &Client, index_uid: &str) -> Result<BTreeMap<u64, u64>> {
+pub async fn read_prices(client: &Client, index_uid: &str) -> Result<BTreeMap<u64, u64>> {
     let path = format!("/indexes/{index_uid}/documents?limit=100000");
     let documents: Vec<Value> =
         serde_json::from_value(client.get_json(&path).await?["results"].take())?;
@@ -229,7 +229,7 @@ async fn backup_keeps_generations_and_refuses_an_older_state_or_another_cluster(
 }
 
 /// Stops the node after a task that writes the document `id`, and copies its data directory.
-async fn save_state_after_write(cluster: &mut Cluster, id: u64) -> Result<std::path::PathBuf> {
+pub async fn save_state_after_write(cluster: &mut Cluster, id: u64) -> Result<std::path::PathBuf> {
     cluster.verify_convergence().await?;
     let uid = cluster
         .get_client(0)

@@ -2,6 +2,7 @@
 
 mod backend;
 mod durable_file;
+mod founding;
 mod log;
 mod log_store;
 mod marker;
@@ -19,6 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use durable_file::{DurableFile, restore_reserve_file};
+pub use founding::complete_founding;
+use founding::{NEW_LOG_FILE, NEW_STATE_FILE};
 use lockstep_runtime::{ClusterId, Priority, Runtime};
 use lockstep_tasks::{Command, LogPosition, TaskState};
 use lockstep_types::NodeId;
@@ -308,7 +311,11 @@ pub async fn load_task_state(
 
 /// Replaces the stores of a stopped node, so that it starts as the only voter of a new cluster
 /// whose state is `tasks`. The new log continues after every position that `tasks` refers to.
-pub async fn found_cluster(config: &ClusterConfig, runtime: &Runtime, tasks: TaskState) {
+pub async fn found_cluster(
+    config: &ClusterConfig,
+    runtime: &Runtime,
+    tasks: TaskState,
+) -> std::io::Result<()> {
     let identity = Identity {
         name: config.name.clone(),
         node_id: generate_node_id(runtime),
@@ -327,9 +334,12 @@ pub async fn found_cluster(config: &ClusterConfig, runtime: &Runtime, tasks: Tas
     let mut log = Log::default();
     log.header.identity = identity;
     align_log(&mut log, Some(log_id));
-    for (kind, records) in [(STATE_FILE, state.to_records()), (LOG_FILE, log.take_all_records())] {
+    for (kind, records) in
+        [(NEW_STATE_FILE, state.to_records()), (NEW_LOG_FILE, log.take_all_records())]
+    {
         let file = DurableFile::new(config, runtime, kind);
         file.replace_records(records).await;
         file.close().await;
     }
+    complete_founding(&*runtime.disk, &config.data_directory)
 }

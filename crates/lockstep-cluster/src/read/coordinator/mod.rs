@@ -310,8 +310,8 @@ impl ReadCoordinator {
             return Ok(());
         };
         let message = format!(
-            "Task {task_uid} (`minTaskUid`) may have been lost: disaster recovery skipped the task \
-             uids {} to {}.",
+            "Task {task_uid} (`minTaskUid`) may have been lost: disaster recovery could not \
+             recover the task uids {} to {}.",
             gap.start,
             gap.end - 1
         );

@@ -6,7 +6,9 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use lockstep_cluster::backup::{ArchivePage, ArchiveWriter, ArchivedTask, BackupError};
+use lockstep_cluster::backup::{
+    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, BackupError,
+};
 use lockstep_types::{BatchUid, IndexOperation};
 use serde_json::json;
 use tokio::sync::watch;
@@ -27,12 +29,18 @@ pub(super) async fn follow_cluster(
     generation_interval: Duration,
 ) -> Result<()> {
     let termination = listen_for_termination()?;
-    // `None` until the pin exists, and then the first batch after the last gap or restored index
-    // that this run has seen.
+    // `None` until the pin exists, and then the first batch after the last gap or restored index.
     let (range_start, range_starts) = watch::channel(None);
     let archive = writer.catalog.open_archive()?;
-    let mut follower =
-        Follower { writer, archive, pin_id: None, renewed_at: Instant::now(), range_start };
+    let initial_range_start = find_range_start(&writer.catalog)?;
+    let mut follower = Follower {
+        writer,
+        archive,
+        pin_id: None,
+        renewed_at: Instant::now(),
+        range_start,
+        initial_range_start,
+    };
     tokio::select! {
         result = follower.run_archive(RemoteCluster::new(client)) => result,
         result = run_generations(writer, RemoteCluster::new(client), generation_interval, range_starts) => result,
@@ -40,7 +48,23 @@ pub(super) async fn follow_cluster(
     }
 }
 
-/// Takes a generation when the newest is `interval` old, or does not reach the archive.
+/// Returns the first batch after the last gap or restored index that follows the newest generation,
+/// or 0. An earlier run may have stopped before it took the generation that those need.
+fn find_range_start(catalog: &BackupCatalog) -> Result<BatchUid> {
+    let Some(newest) = catalog.find_newest_generation()? else { return Ok(0) };
+    let (mut range_start, mut expected_uid) = (0, newest.get_replay_start().0);
+    catalog.visit_archived_batches(expected_uid, |batch| {
+        if has_restoring_swap(batch) {
+            range_start = batch.uid + 1;
+        } else if batch.uid != expected_uid {
+            range_start = batch.uid;
+        }
+        expected_uid = batch.uid + 1;
+    })?;
+    Ok(range_start)
+}
+
+/// Takes a generation each `interval`, and an additional one if the newest does not reach the archive.
 async fn run_generations(
     writer: &BackupWriter,
     mut cluster: RemoteCluster<'_>,
@@ -49,17 +73,22 @@ async fn run_generations(
 ) -> Result<()> {
     loop {
         let range_start = range_starts.wait_for(Option::is_some).await?.unwrap_or_default();
-        let newest = writer.catalog.find_newest_generation()?;
-        let newest = newest.filter(|generation| generation.get_replay_start().0 >= range_start);
+        let generations = writer.catalog.read_newest_generations(1)?;
+        let reaches_archive =
+            generations.first().is_some_and(|newest| newest.get_replay_start().0 >= range_start);
+        let periodic = generations.iter().find(|generation| !generation.is_additional);
         let started_at =
-            Duration::from_micros(newest.map_or(0, |newest| newest.manifest.started_at));
+            Duration::from_micros(periodic.map_or(0, |periodic| periodic.manifest.started_at));
         let remaining = (started_at + interval).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?);
-        if !remaining.is_zero()
+        if reaches_archive
+            && !remaining.is_zero()
             && timeout(remaining.min(interval), range_starts.changed()).await.is_ok()
         {
             continue;
         }
-        match writer.create_generation(&cluster, range_start).await {
+        let is_additional = !reaches_archive && !remaining.is_zero();
+        match writer.create_generation(&cluster, range_start, is_additional).await {
+            Ok(()) if is_additional => {}
             Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
             // The node's clock may be behind this machine's by more than `interval`.
             Ok(()) => drop(timeout(interval, range_starts.changed()).await),
@@ -74,6 +103,8 @@ struct Follower<'a> {
     pin_id: Option<u64>,
     renewed_at: Instant,
     range_start: watch::Sender<Option<BatchUid>>,
+    /// The lower bound of `range_start`, from the archive that earlier runs have written.
+    initial_range_start: BatchUid,
 }
 
 impl Follower<'_> {
@@ -160,8 +191,7 @@ impl Follower<'_> {
         }
         // A replay cannot pass the swap of a restored index, so the next undo needs a later generation.
         for batch in &page.batches {
-            let mut operations = batch.tasks.iter().flat_map(|task| &task.replay.operation);
-            if operations.any(is_restoring_swap) {
+            if has_restoring_swap(batch) {
                 self.record_range_start(batch.uid + 1);
             }
         }
@@ -180,13 +210,15 @@ impl Follower<'_> {
     fn record_range_start(&self, batch_uid: BatchUid) -> bool {
         self.range_start.send_if_modified(|start| {
             let previous = *start;
-            *start = previous.max(Some(batch_uid));
+            *start = previous.max(Some(batch_uid.max(self.initial_range_start)));
             *start != previous
         })
     }
 }
 
-fn is_restoring_swap(operation: &IndexOperation) -> bool {
-    matches!(operation, IndexOperation::SwapIndexes { .. })
-        && operation.list_index_uids().iter().any(|uid| uid.starts_with(COPY_UID_PREFIX))
+fn has_restoring_swap(batch: &ArchivedBatch) -> bool {
+    batch.tasks.iter().flat_map(|task| &task.replay.operation).any(|operation| {
+        matches!(operation, IndexOperation::SwapIndexes { .. })
+            && operation.list_index_uids().iter().any(|uid| uid.starts_with(COPY_UID_PREFIX))
+    })
 }

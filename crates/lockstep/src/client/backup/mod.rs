@@ -92,12 +92,13 @@ impl BackupWriter {
         &self,
         cluster: &RemoteCluster<'_>,
         min_batch_count: u64,
+        is_additional: bool,
     ) -> Result<()> {
         let manifest = cluster.open_backup().await?;
         let location = manifest.location.clone();
         let batch_count = manifest.checkpoint.as_ref().map_or(0, |c| c.position.batch_uid + 1);
         let result = match batch_count >= min_batch_count {
-            true => self.copy_generation(cluster, manifest).await,
+            true => self.copy_generation(cluster, manifest, is_additional).await,
             false => {
                 Err(anyhow!("the node has no checkpoint of batch {} yet", min_batch_count - 1))
             }
@@ -119,6 +120,7 @@ impl BackupWriter {
         &self,
         cluster: &RemoteCluster<'_>,
         manifest: BackupManifest,
+        is_additional: bool,
     ) -> Result<()> {
         const PARTIAL_NAME: &str = "partial";
         ensure!(
@@ -129,6 +131,7 @@ impl BackupWriter {
         let append_chunk = |chunk: &[u8]| Ok(task_state.write_all(chunk)?);
         cluster.read_file(&manifest.location, manifest.task_state, append_chunk).await?;
         let (generation, state) = Generation::new(manifest, &task_state)?;
+        let generation = Generation { is_additional, ..generation };
         self.catalog.claim_directory(generation.cluster_id, rand::random())?;
         self.catalog.check_successor(&generation)?;
 
@@ -177,10 +180,10 @@ pub async fn create_backup(options: BackupOptions) -> Result<()> {
     }
     let mut cluster = RemoteCluster::new(&client);
     for _ in 1..attempt_count {
-        match writer.create_generation(&cluster, 0).await {
+        match writer.create_generation(&cluster, 0, false).await {
             Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
             result => return result,
         }
     }
-    writer.create_generation(&cluster, 0).await
+    writer.create_generation(&cluster, 0, false).await
 }

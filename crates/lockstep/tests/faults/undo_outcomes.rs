@@ -1,0 +1,276 @@
+//! `restore-index` gives every other task its original outcome, or changes nothing.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use lockstep_verify::{Client, Cluster, Method, wait_until};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::process::Command;
+
+use crate::backup_history::wait_for_records;
+use crate::catalog::*;
+use crate::create_options;
+use crate::undo::*;
+
+const SETTINGS_PATH: &str = "/indexes/catalog/settings";
+
+/// Makes the cluster retain every later task.
+pub async fn pin_tasks(client: &Client) -> Result<()> {
+    let pin = json!({"pinId": 1, "batchUid": 0});
+    client.send_json(Method::POST, "/cluster/archive", &pin).await?.into_success().map(drop)
+}
+
+pub async fn take_backup(cluster: &Cluster, node: usize) -> Result<()> {
+    let (path, url) = (get_backup_path(cluster), cluster.get_client(node).url);
+    cluster.run_command(&["backup", &path, "--url", &url]).await.map(drop)
+}
+
+fn list_undo_arguments(cluster: &Cluster, node: usize, skipped_uids: &[u64]) -> Vec<String> {
+    let (path, url) = (get_backup_path(cluster), cluster.get_client(node).url);
+    let arguments = ["restore-index", &path, "--index", "catalog", "--url", &url].map(String::from);
+    arguments
+        .into_iter()
+        .chain(skipped_uids.iter().map(|uid| format!("--skip-task={uid}")))
+        .collect()
+}
+
+pub async fn undo_tasks(cluster: &Cluster, node: usize, skipped_uids: &[u64]) -> Result<()> {
+    let arguments = list_undo_arguments(cluster, node, skipped_uids);
+    cluster.run_command(&Vec::from_iter(arguments.iter().map(String::as_str))).await.map(drop)
+}
+
+pub async fn read_ids(client: &Client) -> Result<Vec<u64>> {
+    Ok(read_prices(client, "catalog").await?.into_keys().collect())
+}
+
+#[tokio::test]
+async fn undo_keeps_the_outcome_of_every_later_task_or_refuses() -> Result<()> {
+    for is_archived in [false, true] {
+        let cluster = start_cluster(1).await?;
+        let client = cluster.get_client(0);
+        pin_tasks(&client).await?;
+        client
+            .run_task(Method::PATCH, SETTINGS_PATH, &json!({"filterableAttributes": ["id"]}))
+            .await?;
+        client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..4)).await?;
+        take_backup(&cluster, 0).await?;
+        let settings = json!({"filterableAttributes": ["price"]});
+        let mistake_uid = client.run_task(Method::PATCH, SETTINGS_PATH, &settings).await?;
+        let path = format!("{DOCUMENTS_PATH}/delete");
+        let dependent_uid =
+            client.run_task(Method::POST, &path, &json!({"filter": "price = 0"})).await?;
+        let failed_uid =
+            client.submit_task(Method::POST, &path, &json!({"filter": "id = 1"})).await?;
+        assert_eq!(client.wait_for_task(failed_uid).await?["status"], "failed");
+        let history_path = format!("/tasks?uids={dependent_uid},{failed_uid}");
+        client.run_task(Method::DELETE, &history_path, &json!({})).await?;
+        let _follower = is_archived.then(|| spawn_follower(&cluster, &client.url)).transpose()?;
+        if is_archived {
+            let body = json!({"pinId": 1});
+            wait_for_records(&cluster, "archive", 1).await?;
+            client.send_json(Method::POST, "/cluster/archive", &body).await?.into_success()?;
+            wait_for_archive(&cluster).await?;
+        }
+
+        let error = undo_tasks(&cluster, 0, &[mistake_uid]).await.unwrap_err().to_string();
+        assert!(error.contains(&format!("task {dependent_uid} had succeeded")), "{error}");
+        assert_eq!(read_ids(&client).await?, [1, 2, 3]);
+        assert_eq!(
+            client.get_json("/indexes/catalog/settings/filterable-attributes").await?,
+            json!(["price"])
+        );
+        undo_tasks(&cluster, 0, &[mistake_uid, dependent_uid]).await?;
+        assert_eq!(read_ids(&client).await?, [0, 1, 2, 3]);
+    }
+    Ok(())
+}
+
+/// The request of an interrupted command continues on the node, after the command's deletion.
+#[tokio::test]
+async fn copy_that_another_task_has_changed_is_not_swapped_in() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let client = cluster.get_client(0);
+    pin_tasks(&client).await?;
+    for (copy_uid, suffix) in [("deleted", ""), ("emptied", "/documents")] {
+        let path = format!("/indexes/{copy_uid}/documents");
+        client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..2)).await?;
+        let upload_uid = client.run_task(Method::POST, &path, &generate_parts(0..2)).await?;
+        client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(2..3)).await?;
+        let path = format!("/indexes/{copy_uid}{suffix}");
+        let other_uid = client.run_task(Method::DELETE, &path, &json!({})).await?;
+        let request = json!({
+            "indexUid": "catalog", "copyUid": copy_uid, "nextTaskUid": upload_uid,
+            "lastUploadTaskUid": upload_uid, "swapsIndexes": true,
+        });
+        let reply = client.send_json(Method::POST, "/cluster/replay-index", &request).await?.body;
+        assert!(reply.to_string().contains(&format!("task {other_uid} has changed")), "{reply}");
+        assert_eq!(read_ids(&client).await?, [0, 1, 2]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn interrupted_undo_leaves_the_damaged_or_the_restored_index() -> Result<()> {
+    const FEED_COUNT: u64 = 100_000;
+    let cluster = start_cluster(1).await?;
+    let client = cluster.get_client(0);
+    pin_tasks(&client).await?;
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..10)).await?;
+    take_backup(&cluster, 0).await?;
+    let mistake_uid =
+        client.run_task(Method::DELETE, &format!("{DOCUMENTS_PATH}/0"), &json!({})).await?;
+    let feed = generate_parts(10..10 + FEED_COUNT);
+    let is_queued = async |task_type: &str| {
+        anyhow::Ok(client.get_json("/cluster").await?["writeQueue"].to_string().contains(task_type))
+    };
+    let upload = client.run_task(Method::POST, DOCUMENTS_PATH, &feed);
+    let interrupt_undo = async {
+        let is_registered = async || {
+            anyhow::Ok(
+                read_status_number(&cluster, 0, "/lastRegisteredTaskUid").await? > mistake_uid,
+            )
+        };
+        while !is_queued("documentAddition").await? && !is_registered().await? {}
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
+        command.args(list_undo_arguments(&cluster, 0, &[mistake_uid]));
+        let mut child =
+            command.env("LOCKSTEP_MASTER_KEY", MASTER_KEY).kill_on_drop(true).spawn()?;
+        while child.try_wait()?.is_none() && !is_queued("indexSwap").await? {}
+        if let Some(id) = child.id() {
+            kill_process(Pid::from_raw(id.try_into()?).context("no process id")?, Signal::INT)?;
+        }
+        anyhow::Ok(child.wait().await?)
+    };
+    tokio::try_join!(upload, interrupt_undo)?;
+    wait_until("only the index remains", async || {
+        ensure!(client.get_json("/cluster").await?["writeQueue"] == json!([]));
+        client.run_task(Method::POST, DOCUMENTS_PATH, &json!([])).await?;
+        ensure!(client.get_json("/indexes").await?["total"] == 1);
+        Ok(())
+    })
+    .await?;
+    let count = client.get_json("/indexes/catalog/stats").await?["numberOfDocuments"].as_u64();
+    assert!([Some(FEED_COUNT + 9), Some(FEED_COUNT + 10)].contains(&count), "{count:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn new_backup_allows_a_second_undo_before_the_next_checkpoint() -> Result<()> {
+    let options = create_options().with_node_count(1);
+    let cluster =
+        Cluster::start(options.with_arguments(&["--checkpoint-interval-ms", "3600000"])).await?;
+    let client = cluster.get_client(0);
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..3)).await?;
+    for _ in 0..3 {
+        take_backup(&cluster, 0).await?;
+        let mistake_uid = client.run_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
+        undo_tasks(&cluster, 0, &[mistake_uid]).await?;
+        assert_eq!(read_ids(&client).await?, [0, 1, 2]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn task_that_an_operator_failed_after_the_backup_stays_out() -> Result<()> {
+    let options = create_options().with_node_count(3).with_arguments(&["--read-lease-ms", "20000"]);
+    let mut cluster = Cluster::start(options).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let (client, follower) = (cluster.get_client(leader), cluster.list_other_nodes(&[leader])[0]);
+    pin_tasks(&client).await?;
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..3)).await?;
+    cluster.wait_until_fresh(&cluster.list_nodes()).await?;
+    // No task finishes while the paused node holds its lease.
+    cluster.pause_node(follower);
+    let uid = client.submit_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
+    take_backup(&cluster, leader).await?;
+    cluster.run_command(&["cluster", "fail-task", &uid.to_string(), "--url", &client.url]).await?;
+    cluster.resume_node(follower);
+    assert_eq!(client.wait_for_task(uid).await?["status"], "failed");
+    undo_tasks(&cluster, leader, &[]).await?;
+    assert_eq!(read_ids(&client).await?, [0, 1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn undo_keeps_a_synonym_that_an_update_would_refuse() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let client = cluster.get_client(0);
+    pin_tasks(&client).await?;
+    for patch in
+        [json!({"synonyms": {"plus": ["+"]}, "dictionary": ["+"]}), json!({"dictionary": []})]
+    {
+        client.run_task(Method::PATCH, SETTINGS_PATH, &patch).await?;
+    }
+    let expected = client.get_json(SETTINGS_PATH).await?;
+    take_backup(&cluster, 0).await?;
+    let mistake_uid = client.run_task(Method::DELETE, "/indexes/catalog", &json!({})).await?;
+    undo_tasks(&cluster, 0, &[mistake_uid]).await?;
+    assert_eq!(client.get_json(SETTINGS_PATH).await?, expected);
+    Ok(())
+}
+
+/// Sends the same versioned writes to both indexes, in random version order.
+async fn send_versioned_writes(client: &Client, random: &mut StdRng) -> Result<()> {
+    for _ in 0..15 {
+        let (id, version) = (random.random_range(0..8), random.random_range(1..100));
+        let field = ["price", "stock"][random.random_range(0..2)];
+        let row = json!([{"id": id, "shop": id % 2, field: version, "v": version}]);
+        let feed = format!(
+            "?version={version}&deleteMissing=true&maxDeletedFraction=1&filter=shop={}",
+            id % 2
+        );
+        let (method, suffix, body) = match random.random_range(0..8) {
+            0 => (Method::POST, format!("/delete-batch?version={version}"), json!([id])),
+            1 => (Method::POST, feed, row),
+            2 | 3 => (Method::POST, String::new(), row),
+            _ => (Method::PUT, String::new(), row),
+        };
+        let mut statuses = Vec::new();
+        for index_uid in ["catalog", "reference"] {
+            let path = format!("/indexes/{index_uid}/documents{suffix}");
+            let uid = client.submit_task(method.clone(), &path, &body).await?;
+            statuses.push(client.wait_for_task(uid).await?["status"].take());
+        }
+        assert_eq!(statuses[0], statuses[1], "{suffix} {body}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn undo_with_versions_equals_an_index_that_never_got_the_task() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (client, mut random) = (cluster.get_client(0), StdRng::seed_from_u64(1));
+    pin_tasks(&client).await?;
+    let read_documents = async |index_uid: &str| {
+        let documents = client.list_all(&format!("/indexes/{index_uid}/documents")).await?;
+        anyhow::Ok(BTreeMap::<_, Value>::from_iter(
+            documents.into_iter().map(|d| (d["id"].as_u64(), d)),
+        ))
+    };
+    for _ in 0..4 {
+        for index_uid in ["catalog", "reference"] {
+            let settings = json!({"versionAttribute": "v", "filterableAttributes": ["shop"], "displayedAttributes": ["id"]});
+            client
+                .run_task(Method::DELETE, &format!("/indexes/{index_uid}"), &json!({}))
+                .await
+                .ok();
+            client
+                .run_task(Method::PATCH, &format!("/indexes/{index_uid}/settings"), &settings)
+                .await?;
+        }
+        send_versioned_writes(&client, &mut random).await?;
+        take_backup(&cluster, 0).await?;
+        let rows = Value::from_iter((0..8).map(|id| json!({"id": id, "price": 0, "v": 1000})));
+        let mistake_uid = client.run_task(Method::PUT, DOCUMENTS_PATH, &rows).await?;
+        send_versioned_writes(&client, &mut random).await?;
+        undo_tasks(&cluster, 0, &[mistake_uid]).await?;
+        for _ in 0..2 {
+            assert_eq!(read_documents("catalog").await?, read_documents("reference").await?);
+            send_versioned_writes(&client, &mut random).await?;
+        }
+    }
+    Ok(())
+}
