@@ -35,8 +35,8 @@ pub use lockstep_storage::{FileStore, StorageLimits, catch_failures};
 pub use merge::MergePolicy;
 pub use ordinal_map::OrdinalMap;
 pub use payload::{
-    CharsetDecoder, PayloadRow, PayloadValidator, RowOptions, convert_payload_to_ndjson,
-    read_payload_rows, read_row_id,
+    CharsetDecoder, PayloadHeader, PayloadRow, PayloadValidator, RowOptions,
+    convert_payload_to_ndjson, read_payload_rows, read_row_id, split_type_suffix,
 };
 use segment::schema;
 pub use segment::{FloorTable, SegmentView, columns, scalars, text};

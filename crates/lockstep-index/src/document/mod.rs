@@ -17,6 +17,7 @@ pub(crate) use fields::{apply_patch, find_nested_value, push_field, visit_change
 pub use flatten::{FlatDocument, FlatElement, FlatField, FlatValue, Flattener};
 pub(crate) use normalize::{Normalizer, SyntaxError, find_string_end, is_json_number};
 pub use number_spelling::{DecimalMark, NumberSpelling, parse_number_spelling};
+pub(crate) use number_spelling::{has_point_currency, parse_spelling_by_digits};
 pub use path::*;
 pub(crate) use primary_key::{escape_document_id, extract_document_id};
 pub use primary_key::{

@@ -86,6 +86,25 @@ enum Currency {
 
 /// Returns `None` if `text` is no number. An exponent needs a sign, so that `12E3` is text.
 pub fn parse_number_spelling(text: &str) -> Option<NumberSpelling> {
+    parse_spelling(text, true)
+}
+
+/// Like [`parse_number_spelling`], but a currency proves no decimal mark, because many countries
+/// write `$ 1.049,50`.
+pub(crate) fn parse_spelling_by_digits(text: &str) -> Option<NumberSpelling> {
+    parse_spelling(text, false)
+}
+
+/// Whether the currency of an ambiguous `text` makes a decimal point its likely notation: `$1,234`
+/// and `1.250 KWD`, but neither `$1.234` nor `1,250 TND`.
+pub(crate) fn has_point_currency(text: &str) -> bool {
+    let lowercase_text = text.to_lowercase();
+    let has_three_decimals = THREE_DECIMAL_CODES.iter().any(|code| lowercase_text.contains(code));
+    text.contains(',') != has_three_decimals
+        && matches!(parse_number_spelling(text), Some(NumberSpelling::Unambiguous { .. }))
+}
+
+fn parse_spelling(text: &str, uses_currency: bool) -> Option<NumberSpelling> {
     let text = text.trim();
     if text.len() > MAX_SPELLING_BYTES || !text.bytes().any(|byte| byte.is_ascii_digit()) {
         return None;
@@ -115,7 +134,7 @@ pub fn parse_number_spelling(text: &str) -> Option<NumberSpelling> {
                 (json, Some(DecimalMark::Comma))
             }
             (Some(json), Some(_))
-                if !exponent.is_empty() || currency == Currency::PointNotation =>
+                if !exponent.is_empty() || uses_currency && currency == Currency::PointNotation =>
             {
                 (json, Some(DecimalMark::Point))
             }

@@ -28,6 +28,11 @@ impl CharsetDecoder {
         Ok(Self(encoding.new_decoder()))
     }
 
+    /// Whether decoding a complete file can change `bytes`, apart from marking invalid UTF-8.
+    pub(super) fn is_required(charset: Option<&str>, bytes: &[u8]) -> bool {
+        charset.is_some() || Encoding::for_bom(bytes).is_some()
+    }
+
     /// A chunk may end anywhere. No call may follow the one with `is_last`.
     pub fn decode_chunk<'a>(&mut self, mut chunk: &'a [u8], is_last: bool) -> Cow<'a, [u8]> {
         // ASCII needs no copy if the decoder is between two characters of a superset of it.

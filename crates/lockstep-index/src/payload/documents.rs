@@ -9,8 +9,8 @@ use lockstep_types::{ApiError, DocumentFormat, SharedBytes};
 
 use super::json::JsonSplitter;
 use super::{
-    CsvHeader, FormatSplitter, RecordConverter, Splitter, TextPosition, check_payload_limits,
-    decode_utf8,
+    CsvHeader, CsvRules, FormatSplitter, RecordConverter, Splitter, TextPosition,
+    check_payload_limits, decode_utf8,
 };
 use crate::parallel::{map_in_parallel, split_range};
 
@@ -54,7 +54,7 @@ impl DocumentPayload {
     pub fn split(format: DocumentFormat, shared_bytes: SharedBytes) -> Result<Self, ApiError> {
         let bytes = (*shared_bytes).as_ref();
         check_payload_limits(bytes.len() as u64, 0)?;
-        let mut splitter = Splitter::new(format);
+        let mut splitter = Splitter::new(format, CsvRules::select_for_version(2));
         let runs = predict_record_runs(format, bytes);
         // The records around each chunk boundary are in no run.
         let mut records = Vec::with_capacity(runs.iter().map(|run| run.len() + 2).sum());

@@ -15,9 +15,11 @@ use std::ops::Range;
 pub use charset::CharsetDecoder;
 pub(crate) use documents::{DocumentPayload, PREFETCH_DISTANCE};
 use lockstep_types::{ApiError, DocumentFormat, ErrorCode, SharedBytes};
-pub use rows::{PayloadRow, RowOptions, read_payload_rows};
+pub use rows::{PayloadHeader, PayloadRow, RowOptions, read_payload_rows};
 pub use validator::PayloadValidator;
 
+pub(crate) use self::csv::CsvRules;
+pub use self::csv::split_type_suffix;
 use self::csv::{CsvConverter, CsvHeader, CsvSplitter, check_csv_id};
 use self::json::JsonSplitter;
 use crate::document::{Normalizer, SyntaxError, extract_document_id};
@@ -44,7 +46,7 @@ pub fn read_row_id<'a>(
 ) -> Result<&'a str, ApiError> {
     let id = extract_document_id(document, primary_key)?;
     if let DocumentFormat::Csv { .. } = format {
-        check_csv_id(document, id)?;
+        check_csv_id(document, id, CsvRules::Version2)?;
     }
     Ok(id)
 }
@@ -144,11 +146,13 @@ struct Splitter {
 }
 
 impl Splitter {
-    fn new(format: DocumentFormat) -> Self {
+    fn new(format: DocumentFormat, rules: CsvRules) -> Self {
         let inner = match format {
             DocumentFormat::Json => FormatSplitter::Json(JsonSplitter::Start),
             DocumentFormat::Ndjson => FormatSplitter::Json(JsonSplitter::Stream),
-            DocumentFormat::Csv { delimiter } => FormatSplitter::Csv(CsvSplitter::new(delimiter)),
+            DocumentFormat::Csv { delimiter } => {
+                FormatSplitter::Csv(CsvSplitter::new(delimiter, rules))
+            }
         };
         Self { inner, is_at_start: true }
     }

@@ -1,77 +1,172 @@
 //! Reads the rows of a complete file one at a time, and continues after invalid ones.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use lockstep_types::{ApiError, DocumentFormat};
 
+use super::csv::{CsvHeader, CsvRules, join_misquoted_rows, respell_row};
 use super::{CharsetDecoder, FormatSplitter, RecordConverter, Splitter, TextPosition};
+use crate::document::SyntaxError;
 
 /// How to read a file.
 pub struct RowOptions<'a> {
     pub format: DocumentFormat,
     /// As for [`CharsetDecoder::new`].
     pub charset: Option<&'a str>,
-    /// Replacements for the cells of a CSV header. A new name may have a type suffix.
+    /// New names for the columns of a CSV header. A new name may have a type suffix.
     pub renamed_columns: BTreeMap<String, String>,
+    /// For CSV converted from a workbook: for each line, whether each column has a number cell.
+    pub number_cells: Option<&'a [Vec<bool>]>,
+    /// The first lines of rows that are not imported. Their decimal marks can make a number of
+    /// another row ambiguous, but never decide its value.
+    pub rejected_lines: BTreeSet<usize>,
 }
 
 /// A CSV row or a JSON object.
 pub struct PayloadRow<'a> {
     /// The line on which the row begins, from 1.
     pub line: usize,
-    /// The row as the file has it, in UTF-8 and without a line terminator.
+    /// The row as the file has it, decoded and without a line terminator. With `rejected_lines`, a
+    /// number whose value depends on other rows has a spelling that does not.
     pub text: &'a [u8],
     /// The canonical JSON, or an error that names the line.
     pub document: Result<&'a str, ApiError>,
 }
 
-/// Calls `visit` for each row, and returns the text before the first one, such as a CSV header.
-/// Fails before the first call if the rows cannot be told apart: in a malformed CSV header, or
+/// What precedes the rows of a CSV file. It is empty for JSON.
+#[derive(Default)]
+pub struct PayloadHeader {
+    /// The text before the first row. It has a byte order mark unless the file is UTF-8 by default.
+    pub text: Vec<u8>,
+    /// The header cells before any renaming.
+    pub labels: Vec<String>,
+}
+
+pub(super) struct Record {
+    pub range: Range<usize>,
+    pub split_error: Option<Box<SyntaxError>>,
+    start_position: TextPosition,
+}
+
+/// Calls `visit` for each row. Fails if the rows cannot be told apart: in a malformed CSV header, or
 /// between the elements of a JSON array.
 pub fn read_payload_rows(
     options: &RowOptions,
     bytes: &[u8],
     mut visit: impl FnMut(PayloadRow),
-) -> Result<Vec<u8>, ApiError> {
-    let bytes = &*CharsetDecoder::new(options.charset)?.decode_chunk(bytes, true);
-    let format = options.format;
-    let mut splitter = Splitter::new(format);
+) -> Result<PayloadHeader, ApiError> {
+    // Undecoded, a row with invalid UTF-8 keeps its bytes.
+    let is_decoded = CharsetDecoder::is_required(options.charset, bytes);
+    let bytes = &*match is_decoded {
+        true => CharsetDecoder::new(options.charset)?.decode_chunk(bytes, true),
+        false => Cow::from(bytes),
+    };
+    let (records, header) = split_records(options, bytes)?;
+    let get_number_cells = |record: &Record| {
+        options.number_cells.map_or(&[][..], |lines| &lines[record.start_position.line])
+    };
+    let derive_header = |excluded_lines: &BTreeSet<usize>| {
+        let is_included = |record: &&Record| {
+            record.split_error.is_none()
+                && !excluded_lines.contains(&(record.start_position.line + 1))
+        };
+        let rows = records.iter().filter(is_included);
+        let rows = rows.map(|record| (&bytes[record.range.clone()], get_number_cells(record)));
+        Some(header.as_ref()?.derive_decimal_marks(rows))
+    };
+    let full_header = derive_header(&BTreeSet::new());
+    let accepted_header = (!options.rejected_lines.is_empty())
+        .then(|| derive_header(&options.rejected_lines))
+        .flatten();
+
+    let [mut converter, mut other_converter] = [(); 2].map(|()| RecordConverter::default());
+    for record in &records {
+        let Record { range, split_error, start_position } = record;
+        let describe_error = |mut error: SyntaxError| {
+            error.offset -= range.start;
+            start_position.describe_error(options.format, &bytes[range.start..], error)
+        };
+        let text = &bytes[range.clone()];
+        let mut text =
+            Cow::from(text.strip_suffix(b"\r").or(text.strip_suffix(b"\n")).unwrap_or(text));
+        converter.csv.number_cells = get_number_cells(record).to_vec();
+        let mut document = match split_error {
+            Some(error) => Err(SyntaxError::new(error.offset, error.message.clone())),
+            None => converter.convert_record(bytes, range.clone(), full_header.as_ref()),
+        };
+        if let (Some(full_header), Some(accepted_header)) = (&full_header, &accepted_header) {
+            other_converter.csv.number_cells = get_number_cells(record).to_vec();
+            document = document.and_then(|document| {
+                match other_converter.convert_record(bytes, range.clone(), Some(accepted_header))? {
+                    other_document if other_document == document => Ok(document),
+                    _ => Err(SyntaxError::new(
+                        range.start,
+                        "only an invalid row shows the decimal mark of a number",
+                    )),
+                }
+            });
+            let row = &bytes[range.start..][..text.len()];
+            text = respell_row([full_header, accepted_header], row, get_number_cells(record))
+                .map_err(|error| describe_error(error.add_offset(range.start)))?;
+        }
+        let document = document.map_err(describe_error);
+        visit(PayloadRow { line: start_position.line + 1, text: &text, document });
+    }
+    let Some(header) = header else { return Ok(PayloadHeader::default()) };
+    let preamble = &bytes[..records.first().map_or(bytes.len(), |record| record.range.start)];
+    let mark = if is_decoded { super::BYTE_ORDER_MARK } else { b"" };
+    Ok(PayloadHeader { text: [mark, preamble].concat(), labels: header.list_source_labels() })
+}
+
+fn split_records(
+    options: &RowOptions,
+    bytes: &[u8],
+) -> Result<(Vec<Record>, Option<CsvHeader>), ApiError> {
+    let rules = if options.number_cells.is_some() { CsvRules::Workbook } else { CsvRules::NEWEST };
+    let mut splitter = Splitter::new(options.format, rules);
     if let FormatSplitter::Csv(splitter) = &mut splitter.inner {
         splitter.renamed_labels.clone_from(&options.renamed_columns);
+        splitter.is_streaming = true;
     }
     let (mut records, mut offset) = (Vec::new(), 0);
+    let (mut start_position, mut start_offset) = (TextPosition::default(), 0);
     loop {
-        match splitter.find_record(bytes, &mut offset, true) {
+        let (range, split_error) = match splitter.find_record(bytes, &mut offset, true) {
             Ok(None) => break,
-            Ok(Some(record)) => records.push((record, None)),
+            Ok(Some(range)) => (range, None),
             Err(error) if splitter.can_skip_line() => {
-                let length = memchr::memchr2(b'\r', b'\n', &bytes[offset..]);
-                let end = length.map_or(bytes.len(), |length| offset + length);
-                records.push((offset..end, Some(Box::new(error))));
-                offset = end;
+                let start = offset;
+                offset += measure_invalid_record(&bytes[start..], options.format);
+                (start..offset, Some(Box::new(error)))
             }
-            Err(error) => return Err(TextPosition::default().describe_error(format, bytes, error)),
-        }
-    }
-
-    let preamble =
-        bytes[..records.first().map_or(bytes.len(), |(record, _)| record.start)].to_vec();
-    let (mut position, mut offset) = (TextPosition::default(), 0);
-    let mut converter = RecordConverter::default();
-    for (record, split_error) in records {
-        position = position.advance_over(&bytes[offset..record.start]);
-        offset = record.start;
-        let text = &bytes[record.clone()];
-        let text = text.strip_suffix(b"\r").or(text.strip_suffix(b"\n")).unwrap_or(text);
-        let document = match split_error {
-            Some(error) => Err(*error),
-            None => converter.convert_record(bytes, record, splitter.get_csv_header()),
+            Err(error) => {
+                return Err(TextPosition::default().describe_error(options.format, bytes, error));
+            }
         };
-        let document = document.map_err(|mut error| {
-            error.offset -= offset;
-            position.describe_error(format, &bytes[offset..], error)
-        });
-        visit(PayloadRow { line: position.line + 1, text, document });
+        start_position = start_position.advance_over(&bytes[start_offset..range.start]);
+        start_offset = range.start;
+        records.push(Record { range, split_error, start_position });
     }
-    Ok(preamble)
+    Ok(match splitter.into_csv_header() {
+        Some(header) => (join_misquoted_rows(&header, bytes, records), Some(header)),
+        None => (records, None),
+    })
+}
+
+/// Returns the length of the first line. In NDJSON that includes the indented and closing lines
+/// after it, whose objects are nested values.
+fn measure_invalid_record(input: &[u8], format: DocumentFormat) -> usize {
+    let is_continued = |offset: &usize| {
+        let next_byte = input[*offset..].iter().find(|byte| !b"\r\n".contains(byte));
+        format == DocumentFormat::Ndjson && next_byte.is_some_and(|byte| b" \t]}".contains(byte))
+    };
+    let line_ends = memchr::memchr2_iter(b'\r', b'\n', input);
+    let is_first_terminator =
+        |offset: &usize| *offset == 0 || !b"\r\n".contains(&input[offset - 1]);
+    line_ends
+        .filter(is_first_terminator)
+        .find(|offset| !is_continued(offset))
+        .unwrap_or(input.len())
 }

@@ -2,7 +2,9 @@
 
 use lockstep_types::{ApiError, DocumentFormat};
 
-use super::{FormatSplitter, RecordConverter, Splitter, TextPosition, check_payload_limits};
+use super::{
+    CsvRules, FormatSplitter, RecordConverter, Splitter, TextPosition, check_payload_limits,
+};
 
 /// Checks the syntax and limits of a document payload, in memory bounded by the document size
 /// limit plus one chunk. It cannot be used after an error.
@@ -24,7 +26,7 @@ pub struct PayloadValidator {
 
 impl PayloadValidator {
     pub fn new(format: DocumentFormat) -> Self {
-        let mut splitter = Splitter::new(format);
+        let mut splitter = Splitter::new(format, CsvRules::NEWEST);
         if let FormatSplitter::Csv(splitter) = &mut splitter.inner {
             splitter.is_streaming = true;
         }

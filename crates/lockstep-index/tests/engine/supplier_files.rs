@@ -111,13 +111,23 @@ fn a_byte_order_mark_overrides_the_charset_for_any_chunking() {
 fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<(usize, Result<String, String>)> {
     let renamed_columns = [("Preis".to_owned(), "price:number".to_owned())].into();
     let mut rows = Vec::new();
-    read_payload_rows(&RowOptions { format, charset: None, renamed_columns }, bytes, |row| {
-        let result = row.document.map(str::to_owned).map_err(|error| {
-            assert!(error.message.contains(&format!("at line {} ", row.line)), "{error}");
-            String::from_utf8_lossy(row.text).into_owned()
-        });
-        rows.push((row.line, result));
-    })
+    read_payload_rows(
+        &RowOptions {
+            format,
+            charset: None,
+            renamed_columns,
+            number_cells: None,
+            rejected_lines: [].into(),
+        },
+        bytes,
+        |row| {
+            let result = row.document.map(str::to_owned).map_err(|error| {
+                assert!(error.message.contains(&format!("at line {} ", row.line)), "{error}");
+                String::from_utf8_lossy(row.text).into_owned()
+            });
+            rows.push((row.line, result));
+        },
+    )
     .unwrap();
     rows
 }
@@ -139,4 +149,40 @@ fn the_row_reader_continues_after_invalid_rows() {
         list_rows(Ndjson, b"{\"id\":1\nx\n{\"id\": 3}"),
         [(1, invalid("{\"id\":1")), (2, invalid("x")), (3, valid("{\"id\":3}"))]
     );
+}
+
+#[test]
+fn no_line_inside_a_misquoted_cell_becomes_a_row() {
+    for invalid_row in [
+        "K1,\"Kit for 15\" wheels:\nB1,2 sets,front\nand bolts\",Brenner",
+        "K1,\"Kit for 15\"\nB1,2 sets,front\nand bolts\",Brenner",
+        "K1,\"Kit for 15\", 16 inch:\nB1,2 sets,front\nand bolts\",Brenner",
+        "K1,\"Kit:\nB1,15\" disc,front\nB2,2 sets,rear\nand bolts\",Brenner",
+        "K1,\"Kit for 15\" wheels:\nB1,disc 15\",front\nB2,2 sets,rear\nand bolts\",Brenner",
+        "K1,\"Kit for 15\" wheels:\n\"Premium\" pads,2,front\nB2,2 sets,rear\nand bolts\",Brenner",
+    ] {
+        let file = format!("id,name,brand\nA1,\"Pad, 5\",Ate\n{invalid_row}\nA2,Wiper 22\",Ate\n");
+        let rows = Vec::from_iter(list_rows(CSV, file.as_bytes()).into_iter().map(|(_, row)| row));
+        let expected = [
+            Ok(r#"{"id":"A1","name":"Pad, 5","brand":"Ate"}"#.to_owned()),
+            Err(invalid_row.to_owned()),
+            Ok(r#"{"id":"A2","name":"Wiper 22\"","brand":"Ate"}"#.to_owned()),
+        ];
+        assert_eq!(rows, expected);
+    }
+    for next_row in ["", "\nA2,Wiper 22\",Ate"] {
+        let file = format!("id,brand,name\nK1,Brenner,\"Kit 15\" wide:\nB1,2,front\n\"{next_row}");
+        assert!(matches!(list_rows(CSV, file.as_bytes())[..], [(2, Err(_))]), "{file}");
+    }
+    let closed_cell = "id,name,brand\nA1,\"15\" wheel\",Ate\nA2,Pad,Ate\nA3,Wiper 22\",Ate\n";
+    let rows = list_rows(CSV, closed_cell.as_bytes());
+    assert_eq!(Vec::from_iter(rows.iter().map(|(_, row)| row.is_ok())), [false, true, true]);
+}
+
+#[test]
+fn no_object_inside_an_invalid_ndjson_record_becomes_a_row() {
+    let invalid_record =
+        "{\"id\": \"K1\", \"name\": \"15\" kit\", \"parts\": [\n  {\"id\": \"B1\"}\n]}";
+    let rows = list_rows(Ndjson, format!("{invalid_record}\n{{\"id\":3}}").as_bytes());
+    assert_eq!(rows, [(1, Err(invalid_record.into())), (4, Ok("{\"id\":3}".into()))]);
 }

@@ -43,6 +43,7 @@ pub struct Client {
     http: reqwest::Client,
     urls: Vec<reqwest::Url>,
     key: Option<String>,
+    requires_fresh_reads: bool,
 }
 
 impl Client {
@@ -52,13 +53,21 @@ impl Client {
 
     pub fn with_key(urls: Vec<reqwest::Url>, key: Option<String>) -> Result<Self> {
         let http = reqwest::Client::builder().connect_timeout(Duration::from_secs(3)).build()?;
-        Ok(Self { http, urls, key })
+        Ok(Self { http, urls, key, requires_fresh_reads: false })
+    }
+
+    /// Makes a node answer 503 instead of a stale read.
+    pub fn require_fresh_reads(self) -> Self {
+        Self { requires_fresh_reads: true, ..self }
     }
 
     /// Successive values of `attempt` select successive nodes.
     pub fn build_request(&self, attempt: usize, method: Method, path: &str) -> RequestBuilder {
         let base_url = self.urls[attempt % self.urls.len()].as_str().trim_end_matches('/');
-        let request = self.http.request(method, format!("{base_url}{path}"));
+        let mut request = self.http.request(method, format!("{base_url}{path}"));
+        if self.requires_fresh_reads {
+            request = request.header("Lockstep-Read", "fresh");
+        }
         match &self.key {
             Some(key) => request.bearer_auth(key),
             None => request,

@@ -10,10 +10,10 @@ use tempfile::TempDir;
 use crate::support::*;
 
 /// A node whose index `parts` has the parts A1 and A2.
-struct Shop {
-    cluster: Cluster,
-    client: Client,
-    directory: TempDir,
+pub struct Shop {
+    pub cluster: Cluster,
+    pub client: Client,
+    pub directory: TempDir,
 }
 
 fn build_parts(prices: [f64; 2]) -> Value {
@@ -24,13 +24,18 @@ fn build_parts(prices: [f64; 2]) -> Value {
 }
 
 impl Shop {
-    async fn start() -> Result<Self> {
+    pub async fn start() -> Result<Self> {
         let (cluster, client) = start_cluster(1, &[]).await?;
         client.run_task(Method::POST, DOCUMENTS_PATH, &build_parts([10.5, 20.5])).await?;
         Ok(Self { cluster, client, directory: tempfile::tempdir()? })
     }
 
-    async fn import(&self, name: &str, content: impl AsRef<[u8]>, flags: &str) -> Result<String> {
+    pub async fn import(
+        &self,
+        name: &str,
+        content: impl AsRef<[u8]>,
+        flags: &str,
+    ) -> Result<String> {
         let path = self.directory.path().join(name);
         std::fs::write(&path, content)?;
         let arguments = ["import", path.to_str().unwrap(), "--url", &self.client.url];
@@ -39,20 +44,40 @@ impl Shop {
             .await
     }
 
-    async fn assert_refused(
+    pub async fn assert_refused(
         &self,
         content: &str,
         flags: &str,
         expected_message: &str,
     ) -> Result<()> {
+        self.assert_file_refused("feed.csv", content, flags, expected_message).await
+    }
+
+    pub async fn assert_file_refused(
+        &self,
+        name: &str,
+        content: impl AsRef<[u8]>,
+        flags: &str,
+        expected_message: &str,
+    ) -> Result<()> {
         let before = self.client.get_json("/tasks").await?;
-        let message = self.import("feed.csv", content, flags).await.unwrap_err().to_string();
+        let message =
+            self.import(name, content, flags).await.expect_err(expected_message).to_string();
         assert!(message.contains(expected_message), "{message}");
         assert_eq!(self.client.get_json("/tasks").await?, before);
         Ok(())
     }
 
-    async fn list_documents(&self, index: &str) -> Result<Value> {
+    pub async fn store_documents(&self, index: &str, documents: Value) -> Result<()> {
+        let path = format!("/indexes/{index}/documents");
+        self.client.run_task(Method::POST, &path, &documents).await.map(drop)
+    }
+
+    pub async fn list_values(&self, index: &str, attribute: &str) -> Result<Value> {
+        Ok(collect_field(&self.list_documents(index).await?, attribute).into())
+    }
+
+    pub async fn list_documents(&self, index: &str) -> Result<Value> {
         Ok(self.client.get_json(&format!("/indexes/{index}/documents")).await?["results"].take())
     }
 }

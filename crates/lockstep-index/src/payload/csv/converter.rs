@@ -1,26 +1,24 @@
 //! Converts CSV rows to documents.
 
-use super::header::{Column, ColumnType, CsvHeader, DecimalMarks};
-use super::reject;
+use super::header::{Column, ColumnType, CsvHeader};
 use super::row_parser::RowParser;
+use super::{CsvRules, reject};
 use crate::document::{RawField, SyntaxError, is_json_number};
 use crate::payload::{check_document_size, decode_utf8};
-use crate::{NumberSpelling, parse_number_spelling};
+use crate::{DecimalMark, NumberSpelling};
 
 /// Converts the rows of one payload.
 #[derive(Default)]
 pub(in crate::payload) struct CsvConverter {
     parser: Option<RowParser>,
     output: Vec<u8>,
+    /// For each column, whether the next row of a workbook has a number cell there.
+    pub number_cells: Vec<bool>,
 }
 
 impl CsvConverter {
     pub fn convert_row(&mut self, header: &CsvHeader, row: &str) -> Result<&str, SyntaxError> {
-        let parser = self.parser.get_or_insert_with(|| {
-            let mut parser = RowParser::new(header.delimiter);
-            parser.skips_space = header.skips_space;
-            parser
-        });
+        let parser = self.parser.get_or_insert_with(|| header.create_parser());
         parser.parse_row(row.as_bytes(), true)?;
         let cells = parser.iterate_cells()?;
         let (cell_count, column_count) = (parser.get_cell_count(), header.columns.len());
@@ -32,15 +30,23 @@ impl CsvConverter {
         }
         let pairs = header.columns.iter().zip(cells);
         let is_label = |(column, cell): (&Column, &str)| {
-            column.label == cell.trim_start_matches('\u{feff}').trim_matches('"')
+            let cell = cell.trim_start_matches('\u{feff}').trim_matches('"');
+            column.source_label
+                == if header.rules == CsvRules::Version2 { cell } else { cell.trim() }
         };
         if column_count > 1 && pairs.clone().all(is_label) {
             return reject("a row repeats the header");
         }
         self.output.clear();
         self.output.push(b'{');
-        for (column, cell) in pairs {
-            append_cell(header, column, cell, &mut self.output)?;
+        for (position, (column, cell)) in pairs.enumerate() {
+            if column.column_type == ColumnType::Number
+                && self.number_cells.get(position) == Some(&true)
+            {
+                RawField { key: &column.key, value: cell }.append_to(&mut self.output);
+            } else {
+                append_cell(header, column, cell, &mut self.output)?;
+            }
         }
         self.output.push(b'}');
         check_document_size(self.output.len())?;
@@ -74,23 +80,30 @@ fn append_cell(
         (ColumnType::Boolean, text) if text.eq_ignore_ascii_case("true") => append_value("true"),
         (ColumnType::Boolean, text) if text.eq_ignore_ascii_case("false") => append_value("false"),
         (ColumnType::Boolean, _) => return reject_value("`true` or `false`"),
-        (ColumnType::Number, text) if is_json_number(text) && !header.has_decimal_comma => {
+        (ColumnType::Number, text)
+            if is_json_number(text) && (header.has_default_point() || !text.contains('.')) =>
+        {
             append_value(text)
         }
-        (ColumnType::Number, text) => match parse_number_spelling(text) {
+        (ColumnType::Number, text) => match header.rules.parse_number(text) {
             Some(NumberSpelling::Unambiguous { json, .. }) => append_value(&json),
             Some(NumberSpelling::Ambiguous { point_json, comma_json }) => {
-                let DecimalMarks { has_point, has_comma } = column.decimal_marks;
-                // A decimal point is the default notation.
-                let allows_default = !header.has_decimal_comma && !text.contains(',');
-                match (has_point || allows_default, has_comma) {
-                    (true, false) => append_value(&point_json),
-                    (false, true) => append_value(&comma_json),
-                    _ => {
+                match header.select_decimal_mark(column.decimal_marks, text) {
+                    Some(DecimalMark::Point) => append_value(&point_json),
+                    Some(DecimalMark::Comma) => append_value(&comma_json),
+                    None => {
+                        let advice = match header.rules {
+                            CsvRules::Version2 => {
+                                "write the column with decimal points and without digit grouping"
+                            }
+                            _ => {
+                                "use one mark in the column, and show it in at least one cell, \
+                                  such as `35,00`, `35.00` or `1.0490`"
+                            }
+                        };
                         return reject(format!(
                             "`{text}` in column `{}` can mean {point_json} or {comma_json}, and \
-                             the other cells do not show one decimal mark (write the column \
-                             with decimal points and without digit grouping)",
+                             the other cells do not show one decimal mark ({advice})",
                             column.label
                         ));
                     }

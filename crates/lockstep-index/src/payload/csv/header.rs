@@ -1,13 +1,18 @@
 //! The typed header of a CSV payload.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 
-use super::reject;
 use super::row_parser::RowParser;
-use crate::document::SyntaxError;
+use super::{CsvRules, reject};
+use crate::document::{SyntaxError, has_point_currency, parse_spelling_by_digits};
 use crate::limits::MAX_FIELD_PATH_BYTES;
 use crate::{DecimalMark, NumberSpelling, parse_number_spelling};
+
+const TYPE_SUFFIXES: [(&str, ColumnType); 3] = [
+    (":string", ColumnType::String),
+    (":number", ColumnType::Number),
+    (":boolean", ColumnType::Boolean),
+];
 
 /// The decimal marks that the cells of a number column prove.
 #[derive(Clone, Copy, Default)]
@@ -25,7 +30,10 @@ pub(super) enum ColumnType {
     Unnamed,
 }
 
+#[derive(Clone)]
 pub(super) struct Column {
+    /// The header cell before any renaming.
+    pub(super) source_label: String,
     /// The header cell, with its type suffix.
     pub(super) label: String,
     /// The field name, escaped for JSON.
@@ -34,12 +42,16 @@ pub(super) struct Column {
     pub(super) decimal_marks: DecimalMarks,
 }
 
+#[derive(Clone)]
 pub(in crate::payload) struct CsvHeader {
     pub(super) delimiter: u8,
     pub(super) skips_space: bool,
     pub(super) columns: Vec<Column>,
+    pub(super) rules: CsvRules,
     /// Whether a cell of any column proves a decimal comma.
     pub(super) has_decimal_comma: bool,
+    /// Whether a cell of any column proves a decimal point.
+    pub(super) has_decimal_point: bool,
 }
 
 impl CsvHeader {
@@ -47,24 +59,18 @@ impl CsvHeader {
     pub(super) fn parse(
         parser: &RowParser,
         renamed_labels: &BTreeMap<String, String>,
+        rules: CsvRules,
     ) -> Result<Self, SyntaxError> {
         let mut names = HashSet::new();
         let mut columns = Vec::new();
-        for label in parser.iterate_cells()?.map(str::trim) {
-            let label = &*rename_label(label, renamed_labels);
-            let (name, column_type) = match label.rsplit_once(':') {
-                Some((name, suffix)) if suffix.eq_ignore_ascii_case("string") => {
-                    (name, ColumnType::String)
-                }
-                Some((name, suffix)) if suffix.eq_ignore_ascii_case("number") => {
-                    (name, ColumnType::Number)
-                }
-                Some((name, suffix)) if suffix.eq_ignore_ascii_case("boolean") => {
-                    (name, ColumnType::Boolean)
-                }
+        for source_label in parser.iterate_cells()?.map(str::trim) {
+            let label = &*rename_label(source_label, renamed_labels);
+            let (name, column_type) = match split_type(label) {
+                Some((name, column_type)) if rules == CsvRules::Version2 => (name, column_type),
+                Some((name, column_type)) => (name.trim_end(), column_type),
                 // Data frame libraries write their row index as an unnamed first column.
-                _ if label.is_empty() && !columns.is_empty() => (label, ColumnType::Unnamed),
-                _ => (label, ColumnType::String),
+                None if label.is_empty() && !columns.is_empty() => (label, ColumnType::Unnamed),
+                None => (label, ColumnType::String),
             };
             let quoted_key = serde_json::Value::from(name).to_string();
             let key = quoted_key[1..quoted_key.len() - 1].to_owned();
@@ -77,6 +83,7 @@ impl CsvHeader {
                 return reject(format!("the header names the column `{name}` twice"));
             }
             columns.push(Column {
+                source_label: source_label.to_owned(),
                 label: label.to_owned(),
                 key,
                 column_type,
@@ -87,14 +94,57 @@ impl CsvHeader {
             delimiter: parser.delimiter,
             skips_space: parser.skips_space,
             columns,
+            rules,
             has_decimal_comma: false,
+            has_decimal_point: false,
         })
     }
 
-    /// Records the decimal marks that the cells of a row prove.
-    pub(super) fn record_decimal_marks(&mut self, parser: &RowParser) {
-        for (column, cell) in self.columns.iter_mut().zip(parser.iterate_cell_bytes()) {
-            if column.column_type != ColumnType::Number {
+    pub fn list_source_labels(&self) -> Vec<String> {
+        self.columns.iter().map(|column| column.source_label.clone()).collect()
+    }
+
+    /// Returns a parser for the rows below the header.
+    pub(super) fn create_parser(&self) -> RowParser {
+        let mut parser = RowParser::new(self.delimiter);
+        parser.skips_space = self.skips_space;
+        parser.checks_joined_rows = self.rules != CsvRules::Workbook;
+        parser
+    }
+
+    /// Returns a copy with the decimal marks that `rows` prove. Each row has its text and the flags
+    /// of its number cells.
+    pub fn derive_decimal_marks<'a>(
+        &self,
+        rows: impl Iterator<Item = (&'a [u8], &'a [bool])>,
+    ) -> Self {
+        let mut header = self.clear_decimal_marks();
+        let mut parser = self.create_parser();
+        for (text, number_cells) in rows {
+            if parser.parse_row(text, true).is_ok() {
+                header.record_decimal_marks(&parser, number_cells);
+            }
+        }
+        header
+    }
+
+    pub(super) fn clear_decimal_marks(&self) -> Self {
+        let mut header =
+            Self { has_decimal_comma: false, has_decimal_point: false, ..self.clone() };
+        header.columns.iter_mut().for_each(|column| column.decimal_marks = DecimalMarks::default());
+        header
+    }
+
+    /// Records the decimal marks that the cells of a row prove. The number cells of a workbook have
+    /// no notation, and the cells of a row with another cell count belong to no column.
+    pub(super) fn record_decimal_marks(&mut self, parser: &RowParser, number_cells: &[bool]) {
+        if parser.get_cell_count() != self.columns.len() {
+            return;
+        }
+        let pairs = self.columns.iter_mut().zip(parser.iterate_cell_bytes());
+        for (position, (column, cell)) in pairs.enumerate() {
+            if column.column_type != ColumnType::Number || number_cells.get(position) == Some(&true)
+            {
                 continue;
             }
             let DecimalMarks { has_point, has_comma } = &mut column.decimal_marks;
@@ -103,12 +153,40 @@ impl CsvHeader {
             };
             if !cell.iter().all(is_known)
                 && let Some(NumberSpelling::Unambiguous { decimal_mark: Some(mark), .. }) =
-                    str::from_utf8(cell).ok().and_then(parse_number_spelling)
+                    str::from_utf8(cell).ok().and_then(|text| self.rules.parse_number(text))
             {
                 *has_point |= mark == DecimalMark::Point;
                 *has_comma |= mark == DecimalMark::Comma;
                 self.has_decimal_comma |= *has_comma;
+                self.has_decimal_point |= *has_point;
             }
+        }
+    }
+
+    /// Whether `1.234` has a decimal point in a column that proves no mark. Programs with decimal
+    /// commas avoid the comma as the delimiter, but any other delimiter occurs with both marks.
+    pub(super) fn has_default_point(&self) -> bool {
+        let is_point_format = match self.rules {
+            CsvRules::Version2 => true,
+            CsvRules::Version3 => self.delimiter == b',',
+            CsvRules::Workbook => false,
+        };
+        !self.has_decimal_comma && (is_point_format || self.has_decimal_point)
+    }
+
+    /// Returns the decimal mark of the ambiguous `text` in a column with `marks`, if it is known.
+    pub(super) fn select_decimal_mark(
+        &self,
+        marks: DecimalMarks,
+        text: &str,
+    ) -> Option<DecimalMark> {
+        let has_point = marks.has_point
+            || (self.has_default_point() && !text.contains(','))
+            || (!self.has_decimal_comma && has_point_currency(text));
+        match (has_point, marks.has_comma) {
+            (true, false) => Some(DecimalMark::Point),
+            (false, true) => Some(DecimalMark::Comma),
+            _ => None,
         }
     }
 
@@ -118,11 +196,33 @@ impl CsvHeader {
     }
 }
 
+impl CsvRules {
+    pub(super) fn parse_number(self, text: &str) -> Option<NumberSpelling> {
+        match self {
+            Self::Version2 => parse_number_spelling(text),
+            Self::Version3 | Self::Workbook => parse_spelling_by_digits(text),
+        }
+    }
+}
+
+fn split_type(label: &str) -> Option<(&str, ColumnType)> {
+    let (name, suffix) = label.split_at(label.rfind(':')?);
+    let (_, column_type) =
+        TYPE_SUFFIXES.iter().find(|(known, _)| known.eq_ignore_ascii_case(suffix))?;
+    Some((name, *column_type))
+}
+
+/// Splits a header cell into its column name and its suffix, such as `:number`, which may be empty.
+pub fn split_type_suffix(label: &str) -> (&str, &str) {
+    split_type(label).map_or((label, ""), |(name, _)| (name.trim_end(), &label[name.len()..]))
+}
+
 /// A new name without a type suffix keeps that of `label`.
-fn rename_label<'a>(label: &'a str, renamed_labels: &'a BTreeMap<String, String>) -> Cow<'a, str> {
-    let rename_typed = || {
-        let (name, suffix) = label.rsplit_once(':')?;
-        Some(format!("{}:{suffix}", renamed_labels.get(name)?).into())
-    };
-    renamed_labels.get(label).map(Cow::from).or_else(rename_typed).unwrap_or(label.into())
+fn rename_label(label: &str, renamed_labels: &BTreeMap<String, String>) -> String {
+    let (name, suffix) = split_type_suffix(label);
+    match renamed_labels.get(name) {
+        None => label.to_owned(),
+        Some(new_label) if split_type(new_label).is_some() => new_label.clone(),
+        Some(new_name) => format!("{new_name}{suffix}"),
+    }
 }

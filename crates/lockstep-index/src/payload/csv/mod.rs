@@ -2,6 +2,8 @@
 
 mod converter;
 mod header;
+mod quote_errors;
+mod respelling;
 mod row_checks;
 mod row_parser;
 
@@ -9,12 +11,32 @@ use std::collections::BTreeMap;
 
 pub(super) use self::converter::CsvConverter;
 pub(super) use self::header::CsvHeader;
+pub use self::header::split_type_suffix;
+pub(super) use self::quote_errors::join_misquoted_rows;
+pub(super) use self::respelling::respell_row;
 pub(super) use self::row_checks::check_csv_id;
 use self::row_parser::RowParser;
 use super::{Token, decode_utf8};
 use crate::document::SyntaxError;
 
 const COMMON_DELIMITERS: [u8; 4] = *b",;\t|";
+
+/// How a payload is read. A logged task keeps the rules of its batch's cluster version.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum CsvRules {
+    Version2,
+    Version3,
+    /// Version 3 for a converted sheet, whose delimiter and quotes do not come from its author.
+    Workbook,
+}
+
+impl CsvRules {
+    pub const NEWEST: Self = Self::Version3;
+
+    pub fn select_for_version(engine_version: u32) -> Self {
+        if engine_version < 3 { Self::Version2 } else { Self::Version3 }
+    }
+}
 
 fn reject<T>(message: impl Into<String>) -> Result<T, SyntaxError> {
     Err(SyntaxError::new(0, message))
@@ -40,6 +62,7 @@ fn count_delimiters(input: &[u8]) -> (Vec<(usize, u8)>, Option<usize>) {
 pub(super) struct CsvSplitter {
     /// From the `csvDelimiter` parameter or a `sep=` line.
     explicit_delimiter: Option<u8>,
+    rules: CsvRules,
     parser: RowParser,
     pub header: Option<CsvHeader>,
     pub renamed_labels: BTreeMap<String, String>,
@@ -49,9 +72,10 @@ pub(super) struct CsvSplitter {
 }
 
 impl CsvSplitter {
-    pub fn new(explicit_delimiter: Option<u8>) -> Self {
+    pub fn new(explicit_delimiter: Option<u8>, rules: CsvRules) -> Self {
         Self {
             explicit_delimiter,
+            rules,
             parser: RowParser::new(b','),
             header: None,
             renamed_labels: BTreeMap::new(),
@@ -90,14 +114,16 @@ impl CsvSplitter {
         }
         if let Some(header) = &mut self.header {
             if !self.is_streaming {
-                header.record_decimal_marks(&self.parser);
+                header.record_decimal_marks(&self.parser, &[]);
             }
             return Ok(Token::Record(length));
         }
         decode_utf8(&input[..length])?;
         self.parser.skips_space =
             self.parser.skipped_space_count + 1 == self.parser.get_cell_count();
-        let header = self.header.insert(CsvHeader::parse(&self.parser, &self.renamed_labels)?);
+        let header =
+            self.header.insert(CsvHeader::parse(&self.parser, &self.renamed_labels, self.rules)?);
+        self.parser.checks_joined_rows = self.rules != CsvRules::Workbook;
         if self.is_streaming {
             header.assume_decimal_points();
         }

@@ -4,6 +4,7 @@
 
 use lockstep_types::{ApiError, ErrorCode};
 
+use super::CsvRules;
 use crate::iterate_fields;
 
 const TOTALS_LABELS: [&str; 13] = [
@@ -22,13 +23,24 @@ const TOTALS_LABELS: [&str; 13] = [
     "sous-total",
 ];
 
+/// The labels that version 3 adds: those that spreadsheets write in other languages.
+const ADDED_TOTALS_LABELS: &str = "sub-total|subtotals|ergebnis|gesamtergebnis|teilergebnis|\
+    endergebnis|endsumme|gesamtbetrag|insgesamt|somme|totaux|totales|subtotale|somma|soma|\
+    eindtotaal|subtotaal|razem|ogółem|celkem|součet|spolu|súčet|summa|totalsumma|delsumma|totalt|\
+    totalsum|hovedtotal|i alt|yhteensä|összesen|végösszeg|toplam|ukupno|skupaj|σύνολο|άθροισμα|\
+    итог|итого|всего|сумма|разом|підсумок|общо|合计|总计|小计|合計|總計|総計|小計|합계|총합계|소계";
+
 /// Checks the valid `id` of a document that was a CSV row.
-pub(in crate::payload) fn check_csv_id(document: &str, id: &str) -> Result<(), ApiError> {
+pub(in crate::payload) fn check_csv_id(
+    document: &str,
+    id: &str,
+    rules: CsvRules,
+) -> Result<(), ApiError> {
     let has_digit = id.bytes().any(|byte| byte.is_ascii_digit());
     if has_digit && id.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
         return Ok(());
     }
-    let (code, problem) = if is_totals_row(document, id) {
+    let (code, problem) = if is_totals_row(document, id, rules) {
         (ErrorCode::MalformedPayload, "probably labels a row of totals (remove the row")
     } else if is_note_row(document, id) {
         (
@@ -59,15 +71,35 @@ fn iterate_other_values<'a>(document: &'a str, id: &'a str) -> impl Iterator<Ite
 }
 
 /// Whether `id` is a label such as `Total:` or `Total (3 items)`, beside amounts only.
-fn is_totals_row(document: &str, id: &str) -> bool {
+fn is_totals_row(document: &str, id: &str, rules: CsvRules) -> bool {
     let label = id.split([':', '(']).next().unwrap_or(id).trim();
     let is_amount = |value: &str| {
         !value.contains(char::is_alphabetic)
             || crate::parse_number_spelling(value.trim_matches('"')).is_some()
     };
-    TOTALS_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label))
+    let has_totals_label = match rules {
+        CsvRules::Version2 => TOTALS_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label)),
+        _ => is_totals_label(label),
+    };
+    has_totals_label
         && iterate_fields(document).nth(1).is_some()
         && iterate_other_values(document, id).all(is_amount)
+}
+
+/// Also recognizes `Total général`, and the label of a group such as `Bosch Ergebnis`. A label in
+/// capitals that only begins with the word, such as `TOTAL QUARTZ`, is more likely a product.
+fn is_totals_label(label: &str) -> bool {
+    if label.bytes().any(|byte| byte.is_ascii_digit()) {
+        return false;
+    }
+    let is_known = |text: &str| {
+        let text = text.to_lowercase();
+        TOTALS_LABELS.into_iter().chain(ADDED_TOTALS_LABELS.split('|')).any(|known| known == text)
+    };
+    let (first_word, rest) = label.split_once(' ').unwrap_or((label, ""));
+    is_known(label)
+        || label.rsplit_once(' ').is_some_and(|(_, last_word)| is_known(last_word))
+        || (rest.contains(char::is_lowercase) && is_known(first_word))
 }
 
 /// Whether `id` has several words, and the row has other columns that are all empty.

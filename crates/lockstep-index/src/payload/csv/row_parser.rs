@@ -16,6 +16,7 @@ pub(super) struct RowParser {
     /// Whether a space after a delimiter belongs to the delimiter, as in `id, name`.
     pub skips_space: bool,
     pub skipped_space_count: usize,
+    pub checks_joined_rows: bool,
     reader: Box<Reader>,
     content: Vec<u8>,
     cell_ends: Vec<usize>,
@@ -28,6 +29,7 @@ impl RowParser {
             delimiter,
             skips_space: true,
             skipped_space_count: 0,
+            checks_joined_rows: true,
             reader,
             content: vec![0; MAX_PLAIN_ROW_BYTES],
             cell_ends: Vec::new(),
@@ -120,7 +122,10 @@ impl RowParser {
     /// is then likely unclosed, and its closing one an inch mark in a later row.
     fn check_joined_rows(&self) -> Result<(), SyntaxError> {
         let last_column = self.get_cell_count() - 1;
-        if last_column == 0 || memchr::memchr2(b'\r', b'\n', self.get_content()).is_none() {
+        if !self.checks_joined_rows
+            || last_column == 0
+            || memchr::memchr2(b'\r', b'\n', self.get_content()).is_none()
+        {
             return Ok(());
         }
         // Prose has a space after a comma.
@@ -171,7 +176,7 @@ impl RowParser {
 }
 
 /// Whether a quote after `text` would be an inch mark.
-fn ends_with_size(text: &[u8]) -> bool {
+pub(super) fn ends_with_size(text: &[u8]) -> bool {
     String::from_utf8_lossy(text).trim_end().ends_with(char::is_numeric)
 }
 

@@ -1,8 +1,12 @@
 //! Matches the columns of a file to the attributes of its index.
 
-use anyhow::{Result, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
+use lockstep_index::split_type_suffix;
 
 use super::ImportOptions;
+use super::column_types::infer_column_types;
 use super::rows::{ReadOptions, Rows};
 use super::source::Source;
 use super::stored_index::StoredIndex;
@@ -11,90 +15,106 @@ fn normalize_name(name: &str) -> String {
     name.to_lowercase().replace([' ', '_', '-'], "")
 }
 
-fn strip_type_suffix(label: &str) -> &str {
-    let suffixes = [":string", ":number", ":boolean"];
-    suffixes.iter().find_map(|suffix| label.strip_suffix(suffix)).unwrap_or(label)
-}
-
-/// Reads the rows with `--map` applied. A column that differs from one stored attribute only in
-/// case or separators takes its name, and in an update an untyped column of numbers stays one.
-pub(super) fn read_matched_rows(
+/// Reads the rows with `--map` applied, and assigns their ids. A column that differs from one
+/// attribute only in case or separators takes its name, and in an update an untyped column takes
+/// the type of the stored values.
+pub(super) async fn read_matched_rows(
     source: &Source,
     options: &ImportOptions,
-    index: Option<&StoredIndex>,
+    index: Option<&StoredIndex<'_>>,
 ) -> Result<Rows> {
-    let mut read_options = ReadOptions {
-        renamed_columns: options.map.iter().cloned().collect(),
-        omits_empty_cells: options.update,
-        keeps_text: options.skip_invalid.is_some(),
-    };
-    let rows = Rows::read(source, &read_options)?;
+    let mut read_options = ReadOptions { omits_empty_cells: options.update, ..Default::default() };
     for (column, label) in &options.map {
         ensure!(
-            source.is_csv() || strip_type_suffix(label) == label,
+            source.is_csv() || split_type_suffix(label).1.is_empty(),
             "--map {column}={label}: only the columns of CSV files and workbooks take a type"
         );
+        let name = if source.is_csv() { split_type_suffix(column).0 } else { column };
+        let is_new = read_options.renamed_columns.insert(name.to_owned(), label.clone()).is_none();
+        ensure!(is_new, "--map names the column `{name}` twice");
+    }
+    let mut rows = Rows::read(source, &read_options)?;
+    let names = rows.list_column_names();
+    for (column, label) in &read_options.renamed_columns {
         ensure!(
-            rows.accepted.is_empty() || rows.attributes.contains(strip_type_suffix(label)),
-            "--map {column}={label}: the file has no column `{column}`, only {:?}",
-            rows.attributes
+            names.is_empty() || names.contains(column.as_str()),
+            "--map {column}={label}: the file has no column `{column}`, only {names:?}"
         );
     }
-    let Some(index) = index.filter(|index| !index.attributes.is_empty()) else { return Ok(rows) };
-
-    let header = String::from_utf8_lossy(&rows.preamble).into_owned();
-    let mut has_new_labels = false;
-    for attribute in &rows.attributes {
-        let mapping = options.map.iter().find(|(_, label)| strip_type_suffix(label) == attribute);
-        let column = mapping.map_or(attribute, |(column, _)| column);
-        let mut label = match mapping {
-            Some((_, label)) => label.clone(),
-            None => match_attribute(attribute, &rows, index, options.update)?,
-        };
-        if options.update
-            && source.is_csv()
-            && index.attributes.get(&label) == Some(&true)
-            && index.primary_key.as_ref() != Some(&label)
-            && !header.contains(&format!("{column}:"))
-        {
-            label.push_str(":number");
-        }
-        if label != *attribute {
-            has_new_labels = true;
-            read_options.renamed_columns.insert(column.clone(), label);
-        }
-    }
-    if has_new_labels {
+    if let Some(index) = index
+        && match_columns(&names, index, options.update, &mut read_options)?
+    {
         drop(rows);
-        return Rows::read(source, &read_options);
+        rows = Rows::read(source, &read_options)?;
+    }
+
+    let stored_key = index.and_then(|index| index.primary_key.as_deref());
+    let primary_key = options.primary_key.as_deref().or(stored_key);
+    let read_again = |rows: Rows, read_options: &ReadOptions| {
+        drop(rows);
+        let mut rows = Rows::read(source, read_options)?;
+        rows.assign_ids(primary_key, options.update).map(|()| rows)
+    };
+    rows.assign_ids(primary_key, options.update)?;
+    if let Some(index) = index.filter(|_| options.update && source.is_csv())
+        && infer_column_types(index, &rows, &mut read_options).await?
+    {
+        rows = read_again(rows, &read_options)?;
+    }
+    if options.skip_invalid.is_some() && !rows.rejected.is_empty() {
+        read_options.rejected_lines = rows.rejected.iter().map(|row| row.line).collect();
+        rows = read_again(rows, &read_options)?;
     }
     Ok(rows)
 }
 
-fn match_attribute(
-    column: &str,
-    rows: &Rows,
+/// Adds the names of matching attributes to `options`. Returns whether it added any.
+fn match_columns(
+    columns: &BTreeSet<&str>,
     index: &StoredIndex,
     is_update: bool,
-) -> Result<String> {
-    if index.attributes.contains_key(column) {
-        return Ok(column.to_owned());
+    options: &mut ReadOptions,
+) -> Result<bool> {
+    let mappings = options.renamed_columns.clone();
+    let find_target = |column| mappings.get(column).map(|label| split_type_suffix(label).0);
+    let targets =
+        BTreeSet::from_iter(columns.iter().map(|column| find_target(*column).unwrap_or(column)));
+    for &column in columns {
+        let target = find_target(column).unwrap_or(column);
+        if target.is_empty()
+            || index.attributes.contains(target)
+            || index.configured_attributes.contains(target)
+        {
+            continue;
+        }
+        let normalized = normalize_name(target);
+        let is_match =
+            |name: &&String| normalize_name(name) == normalized && !targets.contains(name.as_str());
+        let mut names = Vec::from_iter(index.attributes.iter().filter(is_match));
+        if names.is_empty() {
+            names.extend(index.configured_attributes.iter().filter(is_match));
+        }
+        if let Some(label) = mappings.get(column) {
+            if let Some(name) =
+                names.iter().find(|name| name.to_lowercase() == target.to_lowercase())
+            {
+                bail!(
+                    "--map {column}={label}: `{target}` differs only in case from the attribute `{name}`"
+                );
+            }
+            continue;
+        }
+        match names[..] {
+            [] if is_update && !index.attributes.is_empty() => eprintln!(
+                "The column `{column}` adds an attribute. To update an existing one, pass --map."
+            ),
+            [] => {}
+            [name] => {
+                eprintln!("The column `{column}` is stored as `{name}`.");
+                options.renamed_columns.insert(column.to_owned(), name.clone());
+            }
+            _ => bail!("the column `{column}` could be any of {names:?}; choose one with --map"),
+        }
     }
-    let normalized = normalize_name(column);
-    let names = index.attributes.keys().filter(|name| normalize_name(name) == normalized);
-    let names = Vec::from_iter(names.filter(|name| !rows.attributes.contains(*name)));
-    ensure!(
-        names.len() < 2,
-        "the column `{column}` could be any of {names:?}; choose one with --map"
-    );
-    if let Some(name) = names.first() {
-        eprintln!("The column `{column}` is stored as `{name}`.");
-        return Ok((*name).clone());
-    }
-    if is_update {
-        eprintln!(
-            "The column `{column}` adds an attribute. To update an existing one, pass --map."
-        );
-    }
-    Ok(column.to_owned())
+    Ok(options.renamed_columns.len() > mappings.len())
 }

@@ -5,12 +5,12 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use lockstep_index::SettingsPatch;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use serde_json::{Map, Value, json};
 
+use super::dump_settings::{is_unset, remove_unsupported_settings};
 use super::format_index_path;
-use super::stored_index::StoredIndex;
+use super::stored_index::{StoredIndex, get_status};
 use crate::client::tasks::{TaskRequest, TaskSubmitter, is_rejection};
 
 /// The format that every Meilisearch 1.x writes.
@@ -36,21 +36,17 @@ fn read_value(path: PathBuf) -> Result<Value> {
     read_values(path)?.next().unwrap_or(Ok(Value::Null))
 }
 
-/// Whether `value` configures nothing.
-fn is_unset(value: &Value) -> bool {
-    match value {
-        Value::Object(fields) => fields.values().all(is_unset),
-        Value::Array(elements) => elements.is_empty(),
-        _ => value.is_null() || *value == false || *value == "",
-    }
+/// Fails if the checksum is wrong, which follows the end marker of the archive.
+fn unpack_dump(path: &Path, directory: &Path) -> std::io::Result<()> {
+    let mut archive = tar::Archive::new(flate2::read::MultiGzDecoder::new(File::open(path)?));
+    archive.unpack(directory)?;
+    std::io::copy(&mut archive.into_inner(), &mut std::io::sink()).map(drop)
 }
 
 pub(super) async fn import_dump(submitter: &TaskSubmitter<'_>, path: &Path) -> Result<()> {
     let temporary_directory = tempfile::tempdir()?;
     let directory = temporary_directory.path();
-    let unpack =
-        || tar::Archive::new(flate2::read::GzDecoder::new(File::open(path)?)).unpack(directory);
-    unpack().with_context(|| {
+    unpack_dump(path, directory).with_context(|| {
         format!("cannot unpack {} into {}", path.display(), directory.display())
     })?;
     let version = read_value(directory.join("metadata.json"))?["dumpVersion"].take();
@@ -91,20 +87,8 @@ impl DumpImport<'_> {
             .run_task(&TaskRequest::from_json(Method::POST, "/indexes".into(), &creation))
             .await?;
 
-        let mut settings: Map<_, _> =
-            serde_json::from_value(read_value(directory.join("settings.json"))?)?;
-        settings.retain(|name, value| match SettingsPatch::from_setting(name, value.clone()) {
-            Ok(_) => true,
-            Err(error) => {
-                if !is_unset(value) {
-                    self.omissions.push(format!("the setting `{name}` of `{uid}`: {error}"));
-                }
-                false
-            }
-        });
-        let request =
-            TaskRequest::from_json(Method::PATCH, format!("{path}/settings"), &settings.into());
-        self.submitter.run_task(&request).await?;
+        let settings = serde_json::from_value(read_value(directory.join("settings.json"))?)?;
+        self.load_settings(uid, settings).await?;
 
         let mut reader = BufReader::new(File::open(directory.join("documents.jsonl"))?);
         let mut document_count = 0;
@@ -124,6 +108,35 @@ impl DumpImport<'_> {
         }
         println!("Imported {document_count} documents into `{uid}`.");
         Ok(())
+    }
+
+    async fn load_settings(&mut self, uid: &str, mut settings: Map<String, Value>) -> Result<()> {
+        let mut omissions = remove_unsupported_settings(&mut settings);
+        if self.submit_settings(uid, settings.clone().into()).await?.is_some() {
+            // The other settings decide which synonyms are valid.
+            let synonyms = settings.shift_remove_entry("synonyms");
+            for (name, value) in settings.into_iter().chain(synonyms) {
+                let refusal = self.submit_settings(uid, json!({ &name: value })).await?;
+                omissions.extend(refusal.map(|error| (format!("the setting `{name}`"), error)));
+            }
+        }
+        let describe = |(subject, cause)| format!("{subject} of `{uid}`: {cause}");
+        self.omissions.extend(omissions.into_iter().map(describe));
+        Ok(())
+    }
+
+    /// Returns the cause if the cluster refuses the content of `settings`.
+    async fn submit_settings(&self, uid: &str, settings: Value) -> Result<Option<String>> {
+        let path = format!("{}/settings", format_index_path(uid));
+        let result =
+            self.submitter.run_task(&TaskRequest::from_json(Method::PATCH, path, &settings)).await;
+        let Err(error) = result else { return Ok(None) };
+        match get_status(&error) {
+            Some(StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE) => {
+                Ok(Some(error.to_string()))
+            }
+            _ => Err(error),
+        }
     }
 
     /// A key's value derives from its uid and the master key, as in Meilisearch.

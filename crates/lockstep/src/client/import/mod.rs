@@ -1,9 +1,14 @@
 //! `lockstep import`: checks a file against its index, and uploads it as one task.
 
+mod column_types;
 mod columns;
+mod digit_mask;
 mod dump;
+mod dump_settings;
+mod json_text;
 mod preview;
 mod rows;
+mod sheet_cells;
 mod source;
 mod stored_index;
 mod workbook;
@@ -104,7 +109,7 @@ impl ImportOptions {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn import_file(ImportCommand { options, connection }: ImportCommand) -> Result<()> {
-    let client = Client::new(connection)?;
+    let client = Client::new(connection)?.require_fresh_reads();
     let submitter = TaskSubmitter::new(&client, Duration::from_secs(options.retry_seconds));
     match (&options.meilisearch_dump, &options.file, &options.index) {
         (Some(path), ..) => dump::import_dump(&submitter, path).await,
@@ -128,9 +133,7 @@ async fn import_rows(
         index.is_some() || !options.update,
         "the index `{index_uid}` does not exist, so --update has nothing to change"
     );
-    let mut rows = columns::read_matched_rows(&source, options, index.as_ref())?;
-    let stored_key = index.as_ref().and_then(|index| index.primary_key.as_deref());
-    rows.assign_ids(options.primary_key.as_deref().or(stored_key), options.update)?;
+    let rows = columns::read_matched_rows(&source, options, index.as_ref()).await?;
     report_rejects(options, &rows)?;
     if let Some(index) = index.as_ref().filter(|_| !options.update && !options.replace) {
         preview::check_replacement(index, &rows).await?;

@@ -4,49 +4,89 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::ImportOptions;
+use super::json_text::{find_value, is_equal_json, parse_fields};
 use super::rows::{Row, Rows};
-use super::stored_index::{PAGE_LENGTH, StoredIndex, find_value};
+use super::stored_index::{PAGE_LENGTH, StoredIndex};
 
 /// A preview names this many ids of each kind.
 const EXAMPLE_COUNT: usize = 10;
 
-/// Splits the rows into pages, each of which is spread over the whole file.
 fn iterate_pages(rows: &Rows) -> impl Iterator<Item = Vec<&Row>> {
-    let page_count = rows.accepted.len().div_ceil(PAGE_LENGTH);
-    (0..page_count).map(move |page| rows.accepted[page..].iter().step_by(page_count).collect())
+    rows.accepted.chunks(PAGE_LENGTH).map(Vec::from_iter)
 }
 
-/// Fails if a sample of the rows lacks at least half of the values of the documents that they
-/// replace, as a price list does.
+/// Adds the dotted path of each scalar in `value` that is not empty. Arrays add no path segment.
+fn collect_value_paths(path: &str, value: &Value, paths: &mut BTreeSet<String>) {
+    match value {
+        Value::Null => {}
+        Value::String(text) if text.trim().is_empty() => {}
+        Value::Array(elements) => {
+            elements.iter().for_each(|element| collect_value_paths(path, element, paths))
+        }
+        Value::Object(fields) => {
+            let separator = if path.is_empty() { "" } else { "." };
+            for (name, value) in fields {
+                collect_value_paths(&format!("{path}{separator}{name}"), value, paths);
+            }
+        }
+        _ => drop(paths.insert(path.to_owned())),
+    }
+}
+
+fn list_value_paths(document: &str, primary_key: &str) -> Result<BTreeSet<String>> {
+    let mut paths = BTreeSet::new();
+    collect_value_paths("", &serde_json::from_str(document)?, &mut paths);
+    paths.remove(primary_key);
+    Ok(paths)
+}
+
+/// Whether `paths` has `path` or a path below it.
+fn contains_path(paths: &BTreeSet<String>, path: &str) -> bool {
+    let prefix = format!("{path}.");
+    paths.contains(path)
+        || paths.range(prefix.clone()..).next().is_some_and(|next| next.starts_with(&prefix))
+}
+
+#[derive(Default)]
+struct ErasureCount {
+    stored_count: u64,
+    erased_count: u64,
+}
+
+/// Fails if the rows lack at least half of the values of the documents that they replace, as a price
+/// list does. Top-level attributes and nested values are counted separately, so that neither a large
+/// object nor a single one hides the rest.
 pub(super) async fn check_replacement(index: &StoredIndex<'_>, rows: &Rows) -> Result<()> {
-    let (mut document_count, mut value_count, mut dropped_count) = (0, 0, 0);
+    let mut counts: [ErasureCount; 2] = Default::default();
     let mut dropped_names = BTreeSet::new();
     for page in iterate_pages(rows).take_while(|_| !index.attributes.is_empty()) {
         let mut documents = index.fetch_documents(&page, &["*"]).await?;
         for (row, stored) in page.iter().filter_map(|row| Some((row, documents.remove(&row.id)?))) {
-            let incoming: Value = serde_json::from_str(&row.document)?;
-            document_count += 1;
-            for (name, value) in stored.as_object().into_iter().flatten() {
-                if *name != rows.primary_key && !value.is_null() {
-                    value_count += 1;
-                    if incoming.get(name).is_none() {
-                        dropped_count += 1;
-                        dropped_names.insert(name.clone());
+            let incoming = list_value_paths(&row.document, &rows.primary_key)?;
+            let stored = list_value_paths(stored.get(), &rows.primary_key)?;
+            let paths = BTreeSet::from_iter(stored.iter().map(String::as_str));
+            let names = paths.iter().filter_map(|path| path.split('.').next()).collect();
+            for (count, paths) in counts.iter_mut().zip([names, paths]) {
+                count.stored_count += paths.len() as u64;
+                for path in paths.into_iter().filter(|path| !contains_path(&incoming, path)) {
+                    count.erased_count += 1;
+                    if dropped_names.len() < 2 * EXAMPLE_COUNT {
+                        dropped_names.insert(path.to_owned());
                     }
                 }
             }
         }
-        if document_count >= PAGE_LENGTH / 2 {
-            break;
-        }
     }
     ensure!(
-        dropped_count == 0 || 2 * dropped_count < value_count,
+        counts
+            .iter()
+            .all(|count| count.erased_count == 0 || 2 * count.erased_count < count.stored_count),
         "nothing was imported, because the rows would replace documents and erase {:?}. Pass \
          --update to change only the file's columns, or --replace to erase the others",
-        Vec::from_iter(dropped_names.iter().take(2 * EXAMPLE_COUNT))
+        Vec::from_iter(dropped_names)
     );
     Ok(())
 }
@@ -62,7 +102,6 @@ pub(super) async fn print_unknown_rows(index: &StoredIndex<'_>, rows: &Rows) -> 
             "Skipped {} rows with an unknown id, which --create-missing adds:",
             unknown_rows.len()
         );
-        unknown_rows.sort_by_key(|row| row.line);
         unknown_rows.iter().for_each(|row| println!("  {}", row.id));
     }
     Ok(())
@@ -101,8 +140,7 @@ pub(super) async fn print_preview(
         }
     }
     println!("Dry run: nothing was written.");
-    for (kind, mut rows) in rows_by_kind {
-        rows.sort_by_key(|row| row.line);
+    for (kind, rows) in rows_by_kind {
         let examples = Vec::from_iter(rows.iter().take(EXAMPLE_COUNT).map(|row| row.id.as_str()));
         let ellipsis = if rows.len() > EXAMPLE_COUNT { ", ..." } else { "" };
         println!(
@@ -114,14 +152,12 @@ pub(super) async fn print_preview(
     Ok(())
 }
 
-fn is_unchanged(stored: &Value, row: &Row, rows: &Rows, is_update: bool) -> Result<bool> {
-    let incoming: serde_json::Map<_, _> = serde_json::from_str(&row.document)?;
-    let has_value = |(name, value): (&String, &Value)| {
-        *name == rows.primary_key
-            || find_value(stored, name).is_some_and(|stored| {
-                stored == value || (stored.is_number() && stored.as_f64() == value.as_f64())
-            })
+fn is_unchanged(stored: &RawValue, row: &Row, rows: &Rows, is_update: bool) -> Result<bool> {
+    let incoming = parse_fields(serde_json::from_str(&row.document)?);
+    let stored_fields = parse_fields(stored);
+    let has_value = |(name, value): (&String, &&RawValue)| {
+        let stored = stored_fields.get(name).copied().or_else(|| find_value(stored, name));
+        *name == rows.primary_key || stored.is_some_and(|stored| is_equal_json(stored, value))
     };
-    let has_same_names = stored.as_object().is_some_and(|stored| stored.len() == incoming.len());
-    Ok((is_update || has_same_names) && incoming.iter().all(has_value))
+    Ok((is_update || stored_fields.keys().eq(incoming.keys())) && incoming.iter().all(has_value))
 }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use lockstep_index::{
     RawField, RowOptions, infer_primary_key, iterate_fields, read_payload_rows, read_row_id,
-    unescape_string,
+    split_type_suffix, unescape_string,
 };
 
 use super::source::Source;
@@ -22,7 +22,7 @@ pub(super) struct Row {
 
 pub(super) struct RejectedRow {
     pub message: String,
-    line: usize,
+    pub line: usize,
     text: Vec<u8>,
 }
 
@@ -30,19 +30,22 @@ pub(super) struct RejectedRow {
 pub(super) struct ReadOptions {
     pub renamed_columns: BTreeMap<String, String>,
     pub omits_empty_cells: bool,
-    pub keeps_text: bool,
+    /// The lines that an earlier read rejected. With any, each row keeps its text.
+    pub rejected_lines: BTreeSet<usize>,
+    /// The cause for each line that is invalid for the index.
+    pub line_errors: BTreeMap<usize, String>,
 }
 
 pub(super) struct Rows {
     /// After `assign_ids`, one for each distinct document.
     pub accepted: Vec<Row>,
     pub rejected: Vec<RejectedRow>,
-    /// The top-level attributes of all rows.
-    pub attributes: BTreeSet<String>,
+    /// The header cells, or the top-level keys of all JSON rows, before any renaming.
+    pub columns: BTreeSet<String>,
     /// Empty until `assign_ids`.
     pub primary_key: String,
     /// The text before the first row.
-    pub preamble: Vec<u8>,
+    preamble: Vec<u8>,
     source: Source,
     is_modified: bool,
 }
@@ -52,31 +55,44 @@ impl Rows {
         let mut rows = Self {
             accepted: Vec::new(),
             rejected: Vec::new(),
-            attributes: BTreeSet::new(),
+            columns: BTreeSet::new(),
             primary_key: String::new(),
             preamble: Vec::new(),
             source: source.clone(),
-            is_modified: !options.renamed_columns.is_empty(),
+            is_modified: !options.renamed_columns.is_empty() || source.sheet.is_some(),
         };
         let row_options = RowOptions {
             format: source.format,
             charset: source.charset.as_deref(),
             renamed_columns: options.renamed_columns.clone(),
+            number_cells: source.sheet.as_ref().map(|sheet| &sheet.number_cells[..]),
+            rejected_lines: options.rejected_lines.clone(),
         };
-        let preamble = read_payload_rows(&row_options, &source.bytes, |row| {
-            let text = if options.keeps_text { row.text.to_vec() } else { Vec::new() };
+        let header = read_payload_rows(&row_options, &source.bytes, |row| {
+            let text =
+                if options.rejected_lines.is_empty() { Vec::new() } else { row.text.to_vec() };
             let line = row.line;
-            match row
-                .document
-                .map_err(Into::into)
-                .and_then(|json| rows.rewrite_document(json, options))
-            {
+            let document = match source.find_row_error(line).or(options.line_errors.get(&line)) {
+                Some(cause) => Err(anyhow!("{cause}")),
+                None => row.document.map_err(Into::into),
+            };
+            match document.and_then(|json| rows.rewrite_document(json, options)) {
                 Ok(document) => rows.accepted.push(Row { line, id: String::new(), document, text }),
                 Err(error) => rows.reject_row(line, text, &error.to_string()),
             }
         })?;
-        rows.preamble = if source.is_csv() { preamble } else { Vec::new() };
+        rows.columns.extend(header.labels);
+        rows.preamble = header.text;
         Ok(rows)
+    }
+
+    pub fn list_column_names(&self) -> BTreeSet<&str> {
+        let is_csv = self.source.is_csv();
+        let names = self
+            .columns
+            .iter()
+            .map(|label| if is_csv { split_type_suffix(label).0 } else { label });
+        names.collect()
     }
 
     /// Renames the attributes of JSON, which has no header, and omits the empty cells of CSV.
@@ -85,15 +101,22 @@ impl Rows {
         for field in iterate_fields(document) {
             let name = field.name();
             let new_name = options.renamed_columns.get(&*name).filter(|_| !self.source.is_csv());
-            let attribute = new_name.map_or(&*name, String::as_str);
-            if !self.attributes.contains(attribute) {
-                self.attributes.insert(attribute.to_owned());
+            if !self.source.is_csv() && !self.columns.contains(&*name) {
+                self.columns.insert(name.to_string());
             }
             if options.omits_empty_cells && self.source.is_csv() && is_empty_cell(field.value) {
                 self.is_modified = true;
             } else if let Some(new_name) = new_name.filter(|new_name| **new_name != name) {
-                let has_both = iterate_fields(document).any(|other| other.name() == **new_name);
-                anyhow::ensure!(!has_both, "it has both `{name}` and `{new_name}`");
+                for other_name in iterate_fields(document).map(|other| other.name()) {
+                    let other_target = options
+                        .renamed_columns
+                        .get(&*other_name)
+                        .map_or(&*other_name, String::as_str);
+                    ensure!(
+                        other_name == name || other_target != new_name,
+                        "it has both `{name}` and `{other_name}`"
+                    );
+                }
                 let key = serde_json::to_string(new_name)?;
                 RawField { key: &key[1..key.len() - 1], ..field }.append_to(&mut output);
             } else {

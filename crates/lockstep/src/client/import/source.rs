@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::path::Path;
+use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use clap::ValueEnum;
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 use lockstep_types::DocumentFormat;
 
-use super::workbook::convert_sheet_to_csv;
+use super::workbook::{SheetLayout, convert_sheet_to_csv};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
@@ -44,8 +45,8 @@ pub(super) struct Source {
     pub bytes: Bytes,
     pub format: DocumentFormat,
     pub charset: Option<String>,
-    /// For a workbook, the sheet row that each line of `bytes` belongs to.
-    pub sheet_rows: Option<Vec<u32>>,
+    /// Set if `bytes` are converted from a workbook.
+    pub sheet: Option<Rc<SheetLayout>>,
 }
 
 impl Source {
@@ -69,32 +70,32 @@ impl Source {
             FileFormat::Csv => DocumentFormat::Csv { delimiter },
             FileFormat::Tsv => DocumentFormat::Csv { delimiter: delimiter.or(Some(b'\t')) },
             FileFormat::Xlsx => {
-                let (csv, sheet_rows) = convert_sheet_to_csv(&bytes, options.sheet.as_deref())?;
+                let (csv, layout) = convert_sheet_to_csv(&bytes, options.sheet.as_deref())?;
                 let format = DocumentFormat::Csv { delimiter: Some(b',') };
                 return Ok(Self {
                     bytes: csv.into(),
                     format,
                     charset: None,
-                    sheet_rows: Some(sheet_rows),
+                    sheet: Some(Rc::new(layout)),
                 });
             }
         };
-        Ok(Self {
-            bytes: bytes.into(),
-            format,
-            charset: options.encoding.clone(),
-            sheet_rows: None,
-        })
+        Ok(Self { bytes: bytes.into(), format, charset: options.encoding.clone(), sheet: None })
     }
 
     pub fn is_csv(&self) -> bool {
         matches!(self.format, DocumentFormat::Csv { .. })
     }
 
+    /// Returns why the sheet row of a line is invalid, if its text does not show that.
+    pub fn find_row_error(&self, line: usize) -> Option<&String> {
+        self.sheet.as_ref().and_then(|sheet| sheet.row_errors.get(&sheet.line_rows[line - 1]))
+    }
+
     /// Names a line of `bytes`, counted from 1, as the user's file has it.
     pub fn describe_line(&self, line: usize) -> String {
-        match &self.sheet_rows {
-            Some(rows) => format!("row {}", rows[line - 1]),
+        match &self.sheet {
+            Some(sheet) => format!("row {}", sheet.line_rows[line - 1]),
             None => format!("line {line}"),
         }
     }

@@ -1,12 +1,15 @@
 //! Reads of the index that a file is imported into.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 use reqwest::{Method, StatusCode};
+use serde::Deserialize;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::format_index_path;
+use super::json_text::find_value;
 use super::rows::Row;
 use crate::client::ResponseError;
 use crate::client::tasks::TaskSubmitter;
@@ -14,28 +17,50 @@ use crate::client::tasks::TaskSubmitter;
 /// The number of documents in one read.
 pub(super) const PAGE_LENGTH: usize = 1000;
 
+/// The number of documents in one read of a scan, which selects few attributes.
+const SCAN_PAGE_LENGTH: usize = 10_000;
+
+#[derive(Deserialize)]
+pub(super) struct Page {
+    pub results: Vec<Box<RawValue>>,
+    /// The cursor of the next page.
+    pub next: Option<Value>,
+    total: u64,
+}
+
 pub(super) struct StoredIndex<'a> {
     pub primary_key: Option<String>,
-    /// The dotted path of each known attribute, and whether a sample of its values is all numbers.
-    pub attributes: BTreeMap<String, bool>,
+    /// Every top-level attribute, and the dotted paths in a sample of the documents.
+    pub attributes: BTreeSet<String>,
+    /// The attributes that the settings name.
+    pub configured_attributes: BTreeSet<String>,
     path: String,
     submitter: &'a TaskSubmitter<'a>,
 }
 
-fn get_status(error: &anyhow::Error) -> Option<StatusCode> {
+pub(super) fn get_status(error: &anyhow::Error) -> Option<StatusCode> {
     error.downcast_ref::<ResponseError>().map(|error| error.status)
 }
 
-/// Returns the value of a literal key, or else of a dotted path.
-pub(super) fn find_value<'a>(document: &'a Value, path: &str) -> Option<&'a Value> {
-    document.get(path).or_else(|| path.split('.').try_fold(document, |value, name| value.get(name)))
-}
-
-fn collect_attributes(prefix: &str, object: &Value, attributes: &mut BTreeMap<String, bool>) {
+fn collect_attributes(prefix: &str, object: &Value, attributes: &mut BTreeSet<String>) {
     for (name, value) in object.as_object().into_iter().flatten().filter(|(_, v)| !v.is_null()) {
         let path = format!("{prefix}{name}");
         collect_attributes(&format!("{path}."), value, attributes);
-        *attributes.entry(path).or_insert(true) &= value.is_number();
+        attributes.insert(path);
+    }
+}
+
+/// Collects the names in a setting, which is a name, or a list of names or of rules with patterns.
+fn collect_configured_attributes(setting: &Value, attributes: &mut BTreeSet<String>) {
+    match setting {
+        Value::String(name) if !name.contains('*') => drop(attributes.insert(name.clone())),
+        Value::Array(items) => {
+            items.iter().for_each(|item| collect_configured_attributes(item, attributes))
+        }
+        Value::Object(_) => {
+            collect_configured_attributes(&setting["attributePatterns"], attributes)
+        }
+        _ => {}
     }
 }
 
@@ -47,7 +72,13 @@ impl<'a> StoredIndex<'a> {
         is_optional: bool,
     ) -> Result<Option<Self>> {
         let path = format_index_path(uid);
-        let mut index = Self { primary_key: None, attributes: BTreeMap::new(), path, submitter };
+        let mut index = Self {
+            primary_key: None,
+            attributes: BTreeSet::new(),
+            configured_attributes: BTreeSet::new(),
+            path,
+            submitter,
+        };
         match index.fetch_schema().await {
             Ok(()) => Ok(Some(index)),
             Err(error) => match get_status(&error) {
@@ -64,21 +95,45 @@ impl<'a> StoredIndex<'a> {
     async fn fetch_schema(&mut self) -> Result<()> {
         let index = self.submitter.fetch_json(Method::GET, &self.path, None).await?;
         self.primary_key = index["primaryKey"].as_str().map(Into::into);
-        let sample = self.fetch_page(json!({"limit": 100})).await?;
-        for document in sample["results"].as_array().into_iter().flatten() {
-            collect_attributes("", document, &mut self.attributes);
+        for document in self.fetch_page(json!({"limit": 100})).await?.results {
+            collect_attributes("", &serde_json::from_str(document.get())?, &mut self.attributes);
         }
         let stats =
             self.submitter.fetch_json(Method::GET, &format!("{}/stats", self.path), None).await?;
-        for name in stats["fieldDistribution"].as_object().into_iter().flat_map(|map| map.keys()) {
-            self.attributes.entry(name.clone()).or_default();
+        let distribution = stats["fieldDistribution"].as_object();
+        self.attributes.extend(distribution.into_iter().flat_map(|map| map.keys()).cloned());
+        let path = format!("{}/settings", self.path);
+        let settings = match self.submitter.fetch_json(Method::GET, &path, None).await {
+            Err(error) if get_status(&error) == Some(StatusCode::FORBIDDEN) => Value::Null,
+            result => result?,
+        };
+        for name in [
+            "filterableAttributes",
+            "sortableAttributes",
+            "searchableAttributes",
+            "versionAttribute",
+        ] {
+            collect_configured_attributes(&settings[name], &mut self.configured_attributes);
         }
         Ok(())
     }
 
-    async fn fetch_page(&self, body: Value) -> Result<Value> {
+    /// Whether a document can have a value at the dotted `path`.
+    pub fn may_have_attribute(&self, path: &str) -> bool {
+        let ends = path.match_indices('.').map(|(offset, _)| offset).chain([path.len()]);
+        ends.into_iter().any(|end| self.attributes.contains(&path[..end]))
+    }
+
+    async fn fetch_page(&self, body: Value) -> Result<Page> {
         let path = format!("{}/documents/fetch", self.path);
-        self.submitter.fetch_json(Method::POST, &path, Some(&body)).await
+        Ok(serde_json::from_slice(&serde_json::to_vec(
+            &self.submitter.fetch_json(Method::POST, &path, Some(&body)).await?,
+        )?)?)
+    }
+
+    /// Returns `fields` of the documents after `cursor`.
+    pub async fn list_documents(&self, fields: &[&str], cursor: Option<Value>) -> Result<Page> {
+        self.fetch_page(json!({"fields": fields, "after": cursor, "limit": SCAN_PAGE_LENGTH})).await
     }
 
     /// Returns the stored documents of `rows` by id. `fields` selects attributes beside the key.
@@ -86,18 +141,17 @@ impl<'a> StoredIndex<'a> {
         &self,
         rows: &[&Row],
         fields: &[&str],
-    ) -> Result<HashMap<String, Value>> {
+    ) -> Result<HashMap<String, Box<RawValue>>> {
         let Some(key) = &self.primary_key else { return Ok(HashMap::new()) };
         let fields = [fields, &[key]].concat();
         let ids = Vec::from_iter(rows.iter().map(|row| &row.id));
-        let mut page =
+        let page =
             self.fetch_page(json!({"ids": ids, "fields": fields, "limit": ids.len()})).await?;
-        let documents = page["results"].as_array_mut().map(std::mem::take).unwrap_or_default();
-        let pair_with_id = |document: Value| {
-            let id = find_value(&document, key)?;
-            Some((id.as_str().map_or_else(|| id.to_string(), Into::into), document))
+        let pair_with_id = |document: Box<RawValue>| {
+            let id = find_value(&document, key)?.get();
+            Some((serde_json::from_str(id).unwrap_or_else(|_| id.to_owned()), document))
         };
-        Ok(documents.into_iter().filter_map(pair_with_id).collect())
+        Ok(page.results.into_iter().filter_map(pair_with_id).collect())
     }
 
     /// Counts the documents that match `filter`, among those of `rows` if there are any.
@@ -108,6 +162,6 @@ impl<'a> StoredIndex<'a> {
     ) -> Result<u64> {
         let ids = rows.map(|rows| Vec::from_iter(rows.iter().map(|row| &row.id)));
         let page = self.fetch_page(json!({"filter": filter, "ids": ids, "limit": 0})).await?;
-        Ok(page["total"].as_u64().unwrap_or(0))
+        Ok(page.total)
     }
 }

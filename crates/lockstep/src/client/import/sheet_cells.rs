@@ -1,0 +1,177 @@
+//! Reads the cells of a sheet of an .xlsx workbook as a spreadsheet program shows them.
+
+use std::collections::BTreeMap;
+use std::io::{Cursor, read_to_string};
+
+use anyhow::{Context, Result, bail, ensure};
+use calamine::{Data, DataRef, Dimensions, Reader, Xlsx};
+
+use super::digit_mask::apply_digit_mask;
+
+/// From this magnitude on, a floating-point number stands for several integers.
+const MIN_INEXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+
+type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
+
+/// Rows and columns count from 0.
+#[derive(Default)]
+pub(super) struct SheetCells {
+    /// The cells that have a value, by row and column.
+    pub rows: BTreeMap<u32, BTreeMap<u32, Data>>,
+    /// The cause for each row that has a value in several columns at once.
+    pub row_errors: BTreeMap<u32, String>,
+}
+
+pub(super) fn read_cells(bytes: &[u8], sheet: Option<&str>) -> Result<SheetCells> {
+    let mut workbook = Xlsx::new(Cursor::new(bytes)).context("cannot read the workbook")?;
+    let has_placeholders = requests_calculation(bytes);
+    let names = workbook.sheet_names();
+    let mut sheets = Vec::new();
+    for name in names.iter().filter(|name| sheet.is_none_or(|sheet| sheet == *name)) {
+        let cells = read_values(&mut workbook, name)?;
+        let formula_position = find_uncalculated_formula(&mut workbook, name, has_placeholders)?;
+        if !cells.rows.is_empty() || formula_position.is_some() {
+            sheets.push((name, cells, formula_position));
+        }
+    }
+    ensure!(sheets.len() < 2, "several sheets have data; pass --sheet with one of {names:?}");
+    let Some((name, mut cells, formula_position)) = sheets.pop() else {
+        bail!(
+            "found no sheet with data{}; the workbook has {names:?}",
+            sheet.map(|name| format!(" named `{name}`")).unwrap_or_default()
+        );
+    };
+    if let Some(position) = formula_position {
+        bail!(
+            "{} holds a formula whose result is not saved; recalculate and save the workbook in a \
+             spreadsheet program, or write values instead of formulas",
+            describe_cell(position)
+        );
+    }
+    workbook
+        .merge_cells_by_sheet_name(name)?
+        .iter()
+        .for_each(|range| cells.fill_merged_range(range));
+    for (row, row_cells) in &cells.rows {
+        row_cells.iter().try_for_each(|(column, cell)| check_cell((*row, *column), cell))?;
+    }
+    Ok(cells)
+}
+
+fn describe_cell((row, column): (u32, u32)) -> String {
+    format!("row {} column {}", row + 1, column + 1)
+}
+
+fn check_cell(position: (u32, u32), cell: &Data) -> Result<()> {
+    match cell {
+        Data::Error(error) => bail!("{} holds the formula error {error}", describe_cell(position)),
+        Data::Float(number) if !has_exact_digits(*number) => bail!(
+            "{} holds a number near {number:e}, which has too many digits for a number cell; enter \
+             it as text",
+            describe_cell(position)
+        ),
+        _ => Ok(()),
+    }
+}
+
+fn has_exact_digits(number: f64) -> bool {
+    number.abs() < MIN_INEXACT_INTEGER
+}
+
+fn read_values(workbook: &mut Workbook, name: &str) -> Result<SheetCells> {
+    let mut cells = SheetCells::default();
+    let mut reader = workbook.worksheet_cells_reader(name)?;
+    while let Some((cell, style_id)) = reader.next_cell_with_style_id()? {
+        let ((row, column), value) = (cell.get_position(), Data::from(cell.get_value().clone()));
+        let format = reader.styles().get(style_id).and_then(|style| style.number_format.as_ref());
+        let code = format
+            .filter(|_| matches!(value, Data::Float(number) if has_exact_digits(number)))
+            .and_then(|format| apply_digit_mask(&format_cell(&value), &format.format_code));
+        match code.map_or(value, Data::String) {
+            Data::Empty => {}
+            Data::String(text) if text.trim().is_empty() => {}
+            value => drop(cells.rows.entry(row).or_default().insert(column, value)),
+        }
+    }
+    Ok(cells)
+}
+
+/// Whether the workbook's writer left the formulas for the next program to calculate. XlsxWriter
+/// does, and saves 0 as each result.
+fn requests_calculation(bytes: &[u8]) -> bool {
+    let read_properties = || {
+        let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).ok()?;
+        read_to_string(archive.by_name("xl/workbook.xml").ok()?).ok()
+    };
+    let properties = read_properties().unwrap_or_default();
+    ["fullCalcOnLoad=\"1\"", "fullCalcOnLoad=\"true\""].iter().any(|flag| properties.contains(flag))
+}
+
+fn find_uncalculated_formula(
+    workbook: &mut Workbook,
+    name: &str,
+    has_placeholders: bool,
+) -> Result<Option<(u32, u32)>> {
+    let mut reader = workbook.worksheet_cells_reader(name)?;
+    while let Some(cell) = reader.next_cell_with_formula_metadata()? {
+        let is_uncalculated = match &cell.value {
+            DataRef::Empty => true,
+            DataRef::Float(number) => has_placeholders && *number == 0.0,
+            DataRef::DateTime(time) => has_placeholders && time.as_f64() == 0.0,
+            DataRef::String(text) => has_placeholders && text.is_empty(),
+            _ => false,
+        };
+        if cell.formula.is_some() && is_uncalculated {
+            return Ok(Some(cell.pos));
+        }
+    }
+    Ok(None)
+}
+
+impl SheetCells {
+    /// Gives each row of `range` the value that the range shows. A row without a value of its own
+    /// stays empty, and a header cell is not repeated.
+    fn fill_merged_range(&mut self, &Dimensions { start, end }: &Dimensions) {
+        let Some((&header_row, header)) = self.rows.first_key_value() else { return };
+        if start.0 <= header_row || start.0 > end.0 || start.1 > end.1 {
+            return;
+        }
+        let named_columns =
+            Vec::from_iter(header.range(start.1..=end.1).map(|(column, _)| *column));
+        let value = self.rows.get(&start.0).and_then(|row| row.get(&start.1)).cloned();
+        for (row, row_cells) in self.rows.range_mut(start.0..=end.0) {
+            // A covered cell can keep a value that the sheet does not show.
+            row_cells.retain(|column, _| !(start.1..=end.1).contains(column));
+            let Some(value) = &value else { continue };
+            row_cells.insert(named_columns.first().copied().unwrap_or(start.1), value.clone());
+            if let [first, .., last] = named_columns[..] {
+                let cause = format!(
+                    "one cell is merged over the columns {} to {} (unmerge it, or remove the row)",
+                    first + 1,
+                    last + 1
+                );
+                self.row_errors.insert(*row, cause);
+            }
+        }
+    }
+}
+
+pub(super) fn format_cell(cell: &Data) -> String {
+    match cell {
+        // A spreadsheet shows 15 significant digits, which hides the binary error of a formula.
+        Data::Float(number) if number.fract() != 0.0 => {
+            format!("{number:.14e}").parse().unwrap_or(*number).to_string()
+        }
+        Data::DateTime(time) if time.is_datetime() => {
+            let (year, month, day, hour, minute, second, _) = time.to_ymd_hms_milli();
+            let date = format!("{year:04}-{month:02}-{day:02}");
+            let time_of_day = format!("{hour:02}:{minute:02}:{second:02}");
+            match (hour, minute, second) {
+                _ if (0.0..1.0).contains(&time.as_f64()) => time_of_day,
+                (0, 0, 0) => date,
+                _ => format!("{date}T{time_of_day}"),
+            }
+        }
+        _ => cell.to_string(),
+    }
+}

@@ -1,0 +1,100 @@
+//! The checks of `lockstep import` against its index.
+
+use anyhow::Result;
+use lockstep_verify::Method;
+use serde_json::{Value, json};
+
+use crate::import::Shop;
+
+#[tokio::test]
+async fn an_update_takes_its_types_from_the_values_that_it_replaces() -> Result<()> {
+    let shop = Shop::start().await?;
+    let build_part = |id: usize| match id {
+        ..10_100 => json!({"id": id, "mpn": id}),
+        _ => json!({"id": id, "mpn": format!("0{id}"), "price": 10, "active": true}),
+    };
+    shop.store_documents("late", (0..10_102).map(build_part).collect()).await?;
+    let update = async |id: usize, content: &str| -> Result<Value> {
+        shop.import("a.csv", content, "--index late --update").await?;
+        shop.client.get_json(&format!("/indexes/late/documents/{id}")).await
+    };
+    assert_eq!(
+        update(10_100, "id;list_price:number;price;mpn;active\n10100;1,50;1.049,00;0451;FALSE\n")
+            .await?,
+        json!({"id": "10100", "mpn": "0451", "price": 1049.0, "active": false, "list_price": 1.5})
+    );
+    assert_eq!(update(1, "id,price\n1,2.50\n").await?["price"], 2.5);
+    let flags = "--index late --update";
+    shop.assert_refused("id,mpn\n2,0451\n", flags, r#"line 2: the stored values of `mpn`"#).await?;
+    shop.assert_refused("id,mpn\n2,45\n10101,46\n", flags, "--map 'mpn=mpn:string'").await?;
+    shop.import("a.csv", "id,mpn\n2,0451\n", "--index late --update --map mpn=mpn:string").await?;
+    assert_eq!(shop.client.get_json("/indexes/late/documents/2").await?["mpn"], "0451");
+    Ok(())
+}
+
+#[tokio::test]
+async fn empty_and_nested_values_count_as_erased() -> Result<()> {
+    let shop = Shop::start().await?;
+    shop.assert_refused("id,name,brand,price\nA1,, ,35\n", "--index parts", "erase").await?;
+    let part = json!({"name": "Pad", "brand": "Ate", "fits": [{"make": "Ford"}], "price": 30});
+    shop.store_documents("nested", json!([{"id": "A1", "part": part}])).await?;
+    let prices = r#"{"id": "A1", "part": {"price": 35, "fits": []}}"#;
+    shop.assert_file_refused("a.json", prices, "--index nested", "part.fits.make").await?;
+    let complete = "id,part.name,part.brand,part.price\nA1,Pad,Ate,35\n";
+    shop.import("a.csv", complete, "--index nested").await.map(drop)
+}
+
+#[tokio::test]
+async fn the_check_for_erased_values_reads_every_row() -> Result<()> {
+    let shop = Shop::start().await?;
+    let build_part = |id: usize| match id % 2 {
+        0 => json!({"id": id, "price": 1}),
+        _ => json!({"id": id, "price": 1, "name": "Pad", "brand": "Ate", "make": "Ford"}),
+    };
+    shop.store_documents("many", (0..2000).map(build_part).collect()).await?;
+    let rows = String::from_iter((0..2000).map(|id| format!("{id},2\n")));
+    shop.assert_refused(&format!("id,price\n{rows}"), "--index many", "erase").await
+}
+
+#[tokio::test]
+async fn a_mapping_keeps_the_checks_of_the_header() -> Result<()> {
+    let shop = Shop::start().await?;
+    let flags = "--index new --map Article=id";
+    shop.assert_refused("Article;name\nA1;Pad\nArticle;name\n", flags, "repeats the header")
+        .await?;
+    let settings = json!({"filterableAttributes": ["brand"]});
+    shop.client.run_task(Method::PATCH, "/indexes/new/settings", &settings).await?;
+    let other_case = format!("{flags} --map Marke=Brand");
+    shop.assert_refused("Article;Marke\nA1;Mann\n", &other_case, "only in case").await?;
+    shop.import("a.csv", "Article;Brand\nA1;Mann\n", flags).await?;
+    assert_eq!(shop.list_documents("new").await?, json!([{"id": "A1", "brand": "Mann"}]));
+
+    let prices = "id;price:number;net\nA1;99;35\n";
+    shop.assert_refused(prices, "--index parts --update --map Net=price", "no column `Net`")
+        .await?;
+    shop.assert_refused(prices, "--index b --map net=a --map net=b", "`net` twice").await?;
+    shop.import("a.csv", prices, "--index c --map price=list:string --map net=price:number")
+        .await?;
+    assert_eq!(shop.list_documents("c").await?, json!([{"id": "A1", "list": "99", "price": 35}]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_dry_run_compares_every_digit() -> Result<()> {
+    let shop = Shop::start().await?;
+    let format_rows = |values: [&str; 3]| {
+        let rows = (1..).zip(values).map(|(id, value)| format!(r#"{{"id":{id},"a":{value}}}"#));
+        Vec::from_iter(rows).join("\n")
+    };
+    let stored =
+        format_rows(["123456789012345678", "[12345678901234567890123]", r#"{"b":1.50,"c":1}"#]);
+    shop.import("a.ndjson", stored, "--index new").await?;
+    let rows =
+        format_rows(["123456789012345679", "[12345678901234567890124]", r#"{"c":1,"b":1.5}"#]);
+    let preview = shop.import("a.ndjson", rows, "--index new --dry-run").await?;
+    assert!(
+        preview.contains("2 changed    1, 2") && preview.contains("1 unchanged  3"),
+        "{preview}"
+    );
+    Ok(())
+}

@@ -1,0 +1,45 @@
+//! `--skip-invalid` changes the values of neither the imported rows nor the rejected ones.
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::import::Shop;
+
+/// Returns the rejects file.
+async fn import_valid_rows(shop: &Shop, content: &[u8], flags: &str) -> Result<Vec<u8>> {
+    let path = shop.directory.path().join("rejects.csv");
+    shop.import("feed.csv", content, &format!("{flags} --skip-invalid {}", path.display())).await?;
+    Ok(std::fs::read(path)?)
+}
+
+#[tokio::test]
+async fn a_rejected_row_does_not_decide_the_decimal_mark() -> Result<()> {
+    let shop = Shop::start().await?;
+    let shifted = b"id,name,price:number\nA1,Washer,1.250\nA2,Hose,\"2,5\",3.125\n";
+    import_valid_rows(&shop, shifted, "--index shifted").await?;
+    assert_eq!(shop.list_values("shifted", "price").await?, json!([1.25]));
+
+    let without_id = "id;price:number\nA1;1.250\n;2,5\nA3;7\n";
+    let rejects = import_valid_rows(&shop, without_id.as_bytes(), "--index other").await?;
+    assert_eq!(shop.list_values("other", "price").await?, json!([7]));
+    assert_eq!(rejects, b"id;price:number\nA1;1.250\n;2,5\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_corrected_row_has_the_values_of_the_original_file() -> Result<()> {
+    let shop = Shop::start().await?;
+    let flags = "--index new --encoding windows-1252";
+    let content =
+        b"id,name,price:number\nA1,Kerze,\"8,25\"\n#2,\xd6l,1.049\n#3,\"a,b\",\"1,049\"\n";
+    let rejects = String::from_utf8(import_valid_rows(&shop, content, flags).await?)?;
+    shop.import("corrected.csv", rejects.replace('#', "A"), flags).await?;
+    assert_eq!(shop.list_values("new", "name").await?, json!(["Kerze", "Öl", "a,b"]));
+    assert_eq!(shop.list_values("new", "price").await?, json!([8.25, 1049, 1.049]));
+
+    let rejects =
+        import_valid_rows(&shop, b"id,name\nA1,Kerze\nA2,\xd6l\n", "--index text").await?;
+    assert_eq!(rejects, b"id,name\nA2,\xd6l\n");
+    let flags = format!("--index new --skip-invalid {}/other.csv", shop.directory.path().display());
+    shop.assert_refused("id,price:number\nA1,\"8,25\"\nA2,x,1.049\n", &flags, "at line 3").await
+}

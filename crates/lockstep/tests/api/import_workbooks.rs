@@ -1,0 +1,80 @@
+//! `lockstep import` stores what a sheet shows, or refuses the workbook.
+
+use std::io::{Cursor, Write, read_to_string};
+
+use anyhow::Result;
+use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
+use serde_json::json;
+
+use crate::import::Shop;
+
+/// Returns a workbook with the header `id, price, stock`, the ids A1 and A2, and what `fill` writes.
+fn build_workbook(fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet>) -> Result<Vec<u8>> {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet().write_row(0, 0, ["id", "price", "stock"])?;
+    fill(sheet.write_column(1, 0, ["A1", "A2"])?)?;
+    Ok(workbook.save_to_buffer()?)
+}
+
+fn replace_in_parts(workbook: &[u8], old_text: &str, new_text: &str) -> Result<Vec<u8>> {
+    let mut archive = zip::ZipArchive::new(Cursor::new(workbook))?;
+    let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    for position in 0..archive.len() {
+        let part = archive.by_index(position)?;
+        writer.start_file(part.name()?.to_string(), zip::write::SimpleFileOptions::default())?;
+        writer.write_all(read_to_string(part)?.replace(old_text, new_text).as_bytes())?;
+    }
+    Ok(writer.finish()?.into_inner())
+}
+
+#[tokio::test]
+async fn number_cells_and_text_cells_do_not_share_a_decimal_mark() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_workbook(|sheet| Ok(sheet.write(1, 1, 2.125)?.write(2, 1, "12,50")?))?;
+    shop.import("a.xlsx", &workbook, "--index parts --update").await?;
+    shop.import("a.xlsx", &workbook, "--index new --map price=price:number").await?;
+    for index in ["parts", "new"] {
+        assert_eq!(shop.list_values(index, "price").await?, json!([2.125, 12.5]));
+    }
+    let workbook = build_workbook(|sheet| Ok(sheet.write(1, 1, 12.5)?.write(2, 1, "1.049")?))?;
+    shop.assert_file_refused("a.xlsx", workbook, "--index parts --update", "1.049 or 1049").await
+}
+
+#[tokio::test]
+async fn a_formula_needs_a_saved_result() -> Result<()> {
+    let shop = Shop::start().await?;
+    let flags = "--index parts --update";
+    let placeholder = build_workbook(|sheet| Ok(sheet.write(2, 1, Formula::new("7*2"))?))?;
+    let calculated_zero = replace_in_parts(&placeholder, r#" fullCalcOnLoad="1""#, "")?;
+    for workbook in [replace_in_parts(&calculated_zero, "<v>0</v>", "<v/>")?, placeholder] {
+        shop.assert_file_refused("a.xlsx", workbook, flags, "row 3 column 2 holds a formula")
+            .await?;
+    }
+    shop.import("a.xlsx", calculated_zero, flags).await?;
+    assert_eq!(shop.list_values("parts", "price").await?, json!([10.5, 0]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_merged_cell_applies_to_each_of_its_rows() -> Result<()> {
+    let (shop, format) = (Shop::start().await?, Format::new());
+    let workbook =
+        build_workbook(|sheet| Ok(sheet.merge_range(1, 1, 2, 1, "", &format)?.write(1, 1, 30)?))?;
+    shop.import("a.xlsx", workbook, "--index parts --update").await?;
+    assert_eq!(shop.list_values("parts", "price").await?, json!([30, 30]));
+    let workbook = build_workbook(|sheet| Ok(sheet.merge_range(2, 1, 2, 2, "5", &format)?))?;
+    shop.assert_file_refused("a.xlsx", workbook, "--index new", "row 3: one cell is merged").await
+}
+
+#[tokio::test]
+async fn ids_keep_their_digits_and_masks() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_workbook(|sheet| {
+        sheet.write_with_format(1, 0, 123, &Format::new().set_num_format("00000_);@"))?;
+        Ok(sheet.write(2, 0, 1_234_567_890_123_456_f64)?)
+    })?;
+    shop.import("a.xlsx", workbook, "--index new").await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["00123", "1234567890123456"]));
+    let workbook = build_workbook(|sheet| Ok(sheet.write(2, 0, 1e17)?))?;
+    shop.assert_file_refused("a.xlsx", workbook, "--index new", "too many digits").await
+}
