@@ -112,7 +112,8 @@ pub fn split_words(text: &str) -> impl Iterator<Item = &str> {
 }
 
 /// A necessary condition for a match of one of `words`: at some word boundary, and ignoring
-/// separators, the document's text starts within two edits of it. Two edits is the typo limit.
+/// separators, the document's text starts with a form of it, or within the edits that docs/search.md
+/// allows for its length.
 pub fn may_match_any_word(catalog: &Catalog, part: &Part, words: &[&str]) -> bool {
     let has_prefix = |candidate: &str| {
         let starts_with =
@@ -131,25 +132,57 @@ pub fn may_match_any_word(catalog: &Catalog, part: &Part, words: &[&str]) -> boo
     };
     let text = text.to_ascii_lowercase().replace('é', "e");
     let joined: String = split_words(&text).collect();
-    // Numbers match without the leading zeros of the query or of the document. The singular
-    // of a word that ends in `ves` is three edits away.
-    let spellings = words
-        .iter()
-        .flat_map(|word| [word, word.trim_start_matches('0'), word.trim_end_matches("ves")]);
-    // So is that of a word that ends in `ies`.
-    let singulars = words.iter().filter_map(|word| Some([word.strip_suffix("ies")?, "y"].concat()));
-    spellings.map(str::to_owned).chain(singulars).map(|word| word.to_ascii_lowercase()).any(
-        |word| {
-            let mut remainder = joined.as_str();
-            split_words(&text).any(|candidate| {
-                let start = remainder;
-                remainder = &remainder[candidate.len()..];
-                start.trim_start_matches('0').starts_with(&word)
-                    || (word.len().saturating_sub(2)..=start.len().min(word.len() + 2))
-                        .any(|length| strsim::osa_distance(&word, &start[..length]) <= 2)
-            })
-        },
-    )
+    let starts = Vec::from_iter(split_words(&text).scan(joined.as_str(), |remainder, word| {
+        Some(std::mem::replace(remainder, &remainder[word.len()..]))
+    }));
+    words.iter().map(|word| word.to_ascii_lowercase()).any(|word| {
+        let max_edit_count = match word.len() {
+            _ if word.contains(char::is_numeric) => 0,
+            0..5 => 0,
+            5..9 => 1,
+            _ => 2,
+        };
+        let is_within_edits = |start: &str| {
+            (word.len() - max_edit_count..=start.len().min(word.len() + max_edit_count)).any(
+                |length| {
+                    start
+                        .get(..length)
+                        .is_some_and(|it| strsim::osa_distance(&word, it) <= max_edit_count)
+                },
+            )
+        };
+        let spellings = list_spellings(&word);
+        starts.iter().any(|start| {
+            is_within_edits(start)
+                || spellings.iter().any(|it| start.trim_start_matches('0').starts_with(it))
+                || is_tire_size(&word, start)
+        })
+    })
+}
+
+/// Lists the starts of the other forms of `word`: without leading zeros, singular and plural.
+fn list_spellings(word: &str) -> Vec<String> {
+    const ENDINGS: [(&str, &str); 7] = [
+        ("s", ""),
+        ("es", ""),
+        ("ies", "y"),
+        ("y", "ies"),
+        ("ves", "f"),
+        ("f", "ves"),
+        ("fe", "ves"),
+    ];
+    let forms =
+        ENDINGS.iter().filter_map(|(old, new)| Some([word.strip_suffix(old)?, new].concat()));
+    let number = Some(word.trim_start_matches('0').to_owned()).filter(|it| !it.is_empty());
+    forms.filter(|form| form.len() >= 3).chain(number).collect()
+}
+
+/// Whether `word` is the digits of a size at the start of `text`, as `2254517` is of `22545r17`.
+fn is_tire_size(word: &str, text: &str) -> bool {
+    word.len() == 7
+        && (word.get(..5).and_then(|digits| text.strip_prefix(digits))).is_some_and(|rest| {
+            rest.trim_start_matches(char::is_alphabetic).starts_with(&word[5..])
+        })
 }
 
 pub fn check_answer(

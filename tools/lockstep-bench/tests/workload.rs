@@ -108,3 +108,16 @@ fn audit_rejects_a_sorted_answer_without_the_cheapest_part() {
     assert!(is_accepted(&parts[..20]));
     assert!(!is_accepted(&parts[1..21]));
 }
+
+#[test]
+fn a_word_matches_only_within_the_edits_of_its_length() {
+    let mut part = Model::new(CATALOG).get_part(0, 4, 0).unwrap();
+    part.name = "zqx wobble quizzically 987123".into();
+    let may_match = |word| lockstep_bench::check::may_match_any_word(&CATALOG, &part, &[word]);
+    for word in ["zqx", "zqxs", "wobbel", "quizzikaly", "0987123", "wobblequiz"] {
+        assert!(may_match(word), "{word}");
+    }
+    for word in ["qj", "zqj", "zqxj", "wubbel", "quizikaly", "987124"] {
+        assert!(!may_match(word), "{word}");
+    }
+}

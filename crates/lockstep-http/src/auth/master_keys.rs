@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::Api;
+use crate::response::ApiResult;
+
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval until the first voter has answered.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -76,6 +79,26 @@ pub(super) fn start_comparison(
     let (sender, receiver) = watch::channel(Agreement::Unknown);
     runtime.spawn(compare_periodically(own, Arc::downgrade(node), sender));
     receiver
+}
+
+/// Returns the master key from which responses derive the values of API keys. That is the previous
+/// one while a running member lacks the new one, since it would refuse the new values.
+pub(crate) async fn select_derivation_key(api: &Api) -> ApiResult<&str> {
+    let master_key = api.authenticator.get_master_key()?;
+    let Some(previous_key) = api.config.previous_master_key.as_deref() else {
+        return Ok(master_key);
+    };
+    let [own, previous] =
+        [master_key, previous_key].map(|key| Fingerprints::new(&[key.to_owned()]));
+    let replies = api.call_node(|node| async move {
+        let view = node.consensus().get_view();
+        let call = |address| node.endpoint().call(address, &GetFingerprints {}, CALL_TIMEOUT);
+        let peers = view.members.iter().filter(|(id, _)| **id != view.node_id);
+        join_all(peers.map(|(_, member)| call(&member.address))).await
+    });
+    let lacks_new_key =
+        |it: &Fingerprints| !it.accepts_key_of(&own) && it.accepts_key_of(&previous);
+    Ok(if replies.await.iter().flatten().any(lacks_new_key) { previous_key } else { master_key })
 }
 
 async fn compare_periodically(

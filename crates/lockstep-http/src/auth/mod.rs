@@ -23,6 +23,7 @@ pub(crate) use self::action::{Action, grants_index_action, is_valid_action_patte
 use self::keyring::Keyring;
 pub(crate) use self::keyring::derive_key_value;
 use self::master_keys::Agreement;
+pub(crate) use self::master_keys::select_derivation_key;
 pub(crate) use self::redaction::{redact_error, redact_tasks};
 use self::tenant_token::TenantToken;
 use crate::HttpConfig;

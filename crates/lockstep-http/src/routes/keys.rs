@@ -14,7 +14,10 @@ use uuid::Uuid;
 
 use super::tasks::{read_after_barrier, respond_after_barrier};
 use crate::Api;
-use crate::auth::{Access, Action, derive_key_value, grants_index_action, is_valid_action_pattern};
+use crate::auth::{
+    Access, Action, derive_key_value, grants_index_action, is_valid_action_pattern,
+    select_derivation_key,
+};
 use crate::config::MAX_KEY_BODY_BYTES;
 use crate::parameters::{Pagination, validate_index_uid};
 use crate::request::Request;
@@ -121,7 +124,7 @@ async fn commit_change(
     access: &Access,
     change: ApiKeyChange,
 ) -> ApiResult<Option<KeyObject>> {
-    let master_key = api.authenticator.get_master_key()?;
+    let master_key = select_derivation_key(api).await?;
     let sender_uid = access.credential.get_key_uid().map(str::to_owned);
     let key =
         api.call_node(|node| async move { node.update_api_key(change, sender_uid).await }).await?;
@@ -161,7 +164,7 @@ async fn resolve_key_uid(api: &Api, uid_or_value: &str) -> ApiResult<String> {
 }
 
 pub(super) async fn list_keys(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
-    let master_key = api.authenticator.get_master_key()?;
+    let master_key = select_derivation_key(api).await?;
     let pagination = Pagination::parse(&request.query, InvalidApiKeyOffset, InvalidApiKeyLimit)?;
     ensure_default_keys(api, access).await?;
     respond_after_barrier(api, || {
@@ -173,7 +176,7 @@ pub(super) async fn list_keys(api: &Api, request: &mut Request, access: &Access)
 }
 
 pub(super) async fn get_key(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
-    let master_key = api.authenticator.get_master_key()?;
+    let master_key = select_derivation_key(api).await?;
     let uid_or_value = &request.resource_id;
     respond_after_barrier(api, || Ok(render_key(master_key, &find_key(api, uid_or_value)?))).await
 }

@@ -293,3 +293,17 @@ fn a_last_stop_word_is_ignored_without_prefix_search() {
     let engine = TestEngine::with_index(settings, json!([{"id": 1, "name": "hose 3/8 in"}]));
     assert_eq!(engine.search_ids(json!({"q": "hose 3/8 in", "matchingStrategy": "all"})), [1]);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a visible number is not found")]
+fn an_excluded_attribute_hides_no_number_beside_it() {
+    let documents = json!([{"id": 1, "offers": [{"sku": 4711, "cost": 5}]}]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    let mut request = lockstep_search::SearchRequest::from_json(br#"{"q": "4711"}"#).unwrap();
+    let mut restrictions = lockstep_search::Restrictions::default();
+    restrictions.exclude_attributes(["offers.cost".to_owned()].into());
+    request.apply_restrictions(restrictions).unwrap();
+    let response = engine.run_parsed_search(&request).unwrap();
+    assert_eq!(response["estimatedTotalHits"], 1, "a visible number is not found");
+}

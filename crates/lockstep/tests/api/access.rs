@@ -120,8 +120,9 @@ async fn keys_and_tokens_work_until_the_previous_master_key_is_removed() -> Resu
         cluster.add_arguments(node, &arguments);
         cluster.restart_node(node)?;
         cluster.wait_until_fresh(&cluster.list_nodes()).await?;
+        let created_key = create_key(&cluster.get_client(node), &["search"], &["*"]).await?;
         for client in cluster.list_clients() {
-            for credential in list_credentials(&old_key) {
+            for credential in [&old_key, &created_key].into_iter().flat_map(list_credentials) {
                 replace_credential(&client, Some(&credential))?.get_json(SEARCH_PATH).await?;
             }
         }
