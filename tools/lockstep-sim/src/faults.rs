@@ -289,10 +289,6 @@ impl FaultInjector {
                     INDEX_DIRECTORY,
                 ];
                 let directory = random.choose_item(&directories);
-                // A flipped bit can make redb discard its last commit.
-                if directory == RAFT_DIRECTORY {
-                    self.admit_rollback(base_config, index)?;
-                }
                 // redb may abort the process, here the simulator, if a file changes under it.
                 if directories[..2].contains(&directory) || random.sample_bool(0.5) {
                     host.stop_process(*now, outage, random);

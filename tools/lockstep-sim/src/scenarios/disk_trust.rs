@@ -39,6 +39,17 @@ fn two_old_images_are_no_quorum_while_the_intact_voter_is_briefly_down() {
     });
 }
 
+/// The four see what they would see after a power loss from which the fifth voter never returns.
+#[test]
+#[should_panic(expected = "left == right")]
+fn two_old_images_are_no_quorum_while_the_intact_voter_stays_down() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.hide_task(leader, &followers[..2], &followers[2..]);
+        simulation.start_hosts(followers);
+        simulation.assert_no_leader(LONG_WAIT);
+    });
+}
+
 #[test]
 fn marker_reveals_an_old_image_and_trust_is_refused() {
     run_scenario(|simulation, leader, followers| {

@@ -121,8 +121,8 @@ pub struct StoreKind {
     pub format: Format,
     /// Converts the records of format version 1.
     pub migrate_records: fn(&Records) -> Result<Records, StoreError>,
-    /// With one phase, a commit takes one fsync instead of two, and redb takes a corrupt last commit
-    /// for an interrupted one and drops it.
+    /// With one phase, redb takes a corrupt last commit for an interrupted one and drops it, so an
+    /// empty commit follows each. With two, a flipped bit in the header can still select the previous one.
     pub uses_two_phase_commit: bool,
 }
 
@@ -186,7 +186,13 @@ impl RecordFile {
         }
         let changes = changes.iter().map(|change| (&change.key[..], change.value.as_deref()));
         let kind = self.kind;
-        self.use_database(|database| write_changes(kind, database, changes))
+        self.use_database(|database| {
+            write_changes(kind, database, changes)?;
+            if !kind.uses_two_phase_commit {
+                database.begin_write().map_err(classify_error)?.commit().map_err(classify_error)?;
+            }
+            Ok(())
+        })
     }
 
     /// Atomically and durably replaces the file with one that holds only `records`.

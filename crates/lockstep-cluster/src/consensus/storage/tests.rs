@@ -116,9 +116,24 @@ async fn losing_the_task_store_after_a_purge_changes_the_node_id() {
 
 #[test]
 fn flipped_bit_is_detected_or_changes_no_record() {
+    assert_flips_are_detected(STATE_FILE, (0..320).step_by(3).map(|offset| (offset, offset % 8)));
+}
+
+/// Byte 9 of the header selects one of the two commits, whose records follow it.
+#[test]
+fn flipped_bit_never_drops_the_last_commit_of_the_log() {
+    let selector_bits = (0..8).map(|bit| (9, bit));
+    assert_flips_are_detected(LOG_FILE, selector_bits.chain((0..320).map(|i| (i, i % 8))));
+}
+
+/// Flips each of `header_flips`, an offset and a bit, and a sample of the bits in the pages.
+fn assert_flips_are_detected(
+    kind: StoreKind,
+    header_flips: impl Iterator<Item = (usize, usize)> + Clone,
+) {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("records.redb");
-    let open_file = || RecordFile::new(STATE_FILE, Arc::new(SystemDisk), path.clone(), 1 << 20);
+    let open_file = || RecordFile::new(kind, Arc::new(SystemDisk), path.clone(), 1 << 20);
     let mut file = open_file();
     file.read_records().unwrap();
     for key in 0..40u8 {
@@ -131,9 +146,9 @@ fn flipped_bit_is_detected_or_changes_no_record() {
     for image in [crashed_image, fs::read(&path).unwrap()] {
         let used_offsets = (512..image.len()).step_by(997).filter(|offset| image[*offset] != 0);
         let mut detection_count = 0;
-        for offset in (0..320).step_by(3).chain(used_offsets) {
+        for (offset, bit) in header_flips.clone().chain(used_offsets.map(|i| (i, i % 8))) {
             let mut corrupt_image = image.clone();
-            corrupt_image[offset] ^= 1 << (offset % 8);
+            corrupt_image[offset] ^= 1 << bit;
             fs::write(&path, corrupt_image).unwrap();
             match open_file().read_records() {
                 Ok(records) => assert!(records == expected, "undetected flip at offset {offset}"),
