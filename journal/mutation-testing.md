@@ -61,7 +61,7 @@ seen to fail it.
 | --- | --- |
 | One report finishes a batch; the description of a blocked batch | New scenario |
 | The wait of a key change for the lease holders | New scenario |
-| A voter is removed while the others lack a payload | New scenario. The bound on the tasks whose payloads count has no test |
+| A voter is removed while the others lack a payload | New scenario, and a unit test of the bound on the tasks whose payloads count |
 | The payload scrub and the background repair do nothing | New scenario |
 | The period of the passes and of the digest | New scenario |
 | A checkpoint's error and counter; the peers of an exchange | New tests, not run against these mutants |
@@ -72,4 +72,4 @@ seen to fail it.
 | `has_recent_request` is always true; large merges are not deferred; a renewal is installed after a release; a disputed sample restores a replica | New scenarios |
 | The named holders of a reply; the bound of one payload deletion | Unit tests of `select_holders` and `select_deletions`. Their callers' arguments have no test |
 | `prepare_installation` is not called | Its scenario passed, because a lease reply already required the missing batches. It now cuts the leader's link before that reply |
-| The comparison of a renewal's session nonce | **No test yet** |
+| The comparison of a renewal's session nonce | New scenario |

@@ -107,6 +107,7 @@ struct EngineState {
     read_fault: Option<ReadFault>,
     index_fault: Option<IndexFault>,
     panic_count: u64,
+    load_count: u64,
     preparation_fault: Option<PreparationFault>,
     /// Makes every batch fail with a local error.
     is_stalled: bool,
@@ -169,6 +170,12 @@ impl ModelEngine {
 
     pub fn has_index_fault(&self, fault: IndexFault) -> bool {
         self.state.lock().index_fault == Some(fault)
+    }
+
+    /// Returns how often the committed checkpoint was loaded.
+    #[cfg(test)]
+    pub fn get_load_count(&self) -> u64 {
+        self.state.lock().load_count
     }
 
     #[cfg(test)]
@@ -256,6 +263,7 @@ impl ModelEngine {
 impl IndexEngine for ModelEngine {
     fn load_committed_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
         self.unload_state();
+        self.state.lock().load_count += 1;
         if self.has_index_fault(IndexFault::NewerFormat) {
             return Err(EngineError::Unsupported("the checkpoint has a newer format".into()));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use lockstep_runtime::{Lane, Request};
-use lockstep_tasks::PayloadStatus;
+use lockstep_tasks::{PayloadStatus, TaskState};
 use lockstep_types::{NodeId, PayloadId, PayloadRef, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -33,6 +33,20 @@ impl Request for RetainedStateCheck {
     type Response = bool;
     const SERVICE: &'static str = "replica.check_retained_state";
     const LANE: Lane = Lane::Control;
+}
+
+/// Returns the retained payloads that may have been registered before the entry at `log_index`.
+fn list_required_payloads(state: &TaskState, log_index: u64) -> Vec<PayloadId> {
+    // A batch that starts after the entry and is not full takes every earlier task.
+    let covering_batch =
+        (get_retention_floor(state)..).map_while(|uid| state.get_replay_batch(uid)).find(|batch| {
+            batch.log_index > log_index
+                && batch.last_task_uid - batch.first_task_uid + 1
+                    < lockstep_tasks::MAX_BATCH_TASK_COUNT
+        });
+    let last_task_uid = covering_batch.map_or(TaskUid::MAX, |batch| batch.last_task_uid);
+    let tasks = state.get_replay_tasks_from(0).take_while(|task| task.uid <= last_task_uid);
+    tasks.filter_map(|task| Some(task.payload?.id)).collect()
 }
 
 pub(crate) struct PayloadKeeper {
@@ -77,16 +91,7 @@ impl PayloadKeeper {
             let retention_floor = get_retention_floor(state);
             let has_checkpoint =
                 self.state.get_progress().count_checkpoint_batches() >= retention_floor;
-            // A batch that starts after the entry and is not full takes every earlier task.
-            let covering_batch =
-                (retention_floor..).map_while(|uid| state.get_replay_batch(uid)).find(|batch| {
-                    batch.log_index > log_index
-                        && batch.last_task_uid - batch.first_task_uid + 1
-                            < lockstep_tasks::MAX_BATCH_TASK_COUNT
-                });
-            let last_task_uid = covering_batch.map_or(TaskUid::MAX, |batch| batch.last_task_uid);
-            let tasks = state.get_replay_tasks_from(0).take_while(|task| task.uid <= last_task_uid);
-            has_checkpoint.then(|| tasks.filter_map(|task| Some(task.payload?.id)).collect())
+            has_checkpoint.then(|| list_required_payloads(state, log_index))
         });
         payload_ids
             .is_some_and(|ids| ids.into_iter().all(|id| self.context.payloads.contains_payload(id)))
@@ -182,5 +187,46 @@ impl PayloadKeeper {
             .inspect_err(|error| tracing::warn!(%error, "cannot delete unreferenced payloads"))
             .is_ok()
             && has_remainder
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_tasks::{
+        Command, IdempotencyKey, LogPosition, MAX_BATCH_TASK_COUNT, RegisterTask, TaskOperation,
+    };
+    use lockstep_types::IndexOperation;
+
+    use super::*;
+
+    #[test]
+    fn voter_needs_the_payloads_through_the_first_later_batch_that_is_not_full() {
+        let (mut state, mut index) = (TaskState::default(), 0);
+        let mut apply_command = |command| {
+            index += 1;
+            state.apply(LogPosition { term: 1, index }, command);
+            index
+        };
+        let mut batch_indexes = Vec::new();
+        let full = MAX_BATCH_TASK_COUNT;
+        for sequences in [0..2, 2..full + 5, 0..0, full + 5..full + 6] {
+            for sequence in sequences {
+                let key = u128::from(sequence).to_le_bytes();
+                let key = IdempotencyKey { key, request_hash: key, is_generated: true };
+                let operation = IndexOperation::DeleteAllDocuments { index_uid: "parts".into() };
+                let id = PayloadId { term: 1, sequence };
+                apply_command(Command::RegisterTask(Box::new(RegisterTask {
+                    payload: Some(PayloadRef { id, size_bytes: 1, hash: Default::default() }),
+                    ..RegisterTask::new(TaskOperation::Index(operation), key)
+                })));
+            }
+            let command = Command::StartBatch { timestamp: 0, engine_version: 2 };
+            batch_indexes.push(apply_command(command));
+        }
+        let count_payloads = |log_index| list_required_payloads(&state, log_index).len() as u64;
+        assert_eq!(count_payloads(batch_indexes[0] - 1), 2);
+        assert_eq!(count_payloads(batch_indexes[0]), full + 5);
+        assert_eq!(count_payloads(batch_indexes[1] - 1), full + 5, "the second batch is full");
+        assert_eq!(count_payloads(batch_indexes[3]), full + 6);
     }
 }

@@ -251,6 +251,24 @@ fn unconfirmed_results_reach_the_leader_and_their_tie_is_resolved() {
     });
 }
 
+/// Several renewals of the tied session are in transit, and each asks it to recompute.
+#[test]
+fn renewal_of_an_ended_session_does_not_end_the_next_one() {
+    run_cluster(3, |simulation, leader, followers| {
+        let wrong_content = compute_hash(&[]);
+        simulation.checker.lock().injected_contents.insert(wrong_content);
+        let engine = simulation.get_process(followers[0]).engine.clone();
+        engine.inject_divergence(wrong_content);
+        simulation.get_process(followers[1]).engine.set_batches_stalled(true);
+        let delay = std::time::Duration::from_millis(450);
+        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+        let load_count = engine.get_load_count();
+        simulation.time_completion(leader);
+        simulation.run_for_millis(2000);
+        assert_eq!(engine.get_load_count(), load_count + 1);
+    });
+}
+
 #[test]
 fn confirmation_passes_over_stalled_peers() {
     run_scenario(|simulation, leader, followers| {
