@@ -1,6 +1,8 @@
 //! The transfers that a leader starts by itself: at shutdown, on a failing disk, and when its
 //! network would otherwise block or delay every write.
 
+use std::time::Duration;
+
 use lockstep_types::NodeId;
 use tokio::time::{Instant, sleep};
 
@@ -13,6 +15,9 @@ const MIN_SPEEDUP: u32 = 3;
 /// With this many queued writes, the leader's round trips measure its load. A successor would get the
 /// same load, and would have to store and prepare those writes again.
 const OVERLOAD_WRITE_COUNT: usize = 64;
+/// After a failed transfer has cost an election, the delay of the next one that a working leader starts.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(30);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Cause {
@@ -76,6 +81,7 @@ pub(super) async fn resign_leadership(node: &NodeContext) {
 /// Hands over leadership whenever this node is unfit to lead. Never returns.
 pub(super) async fn run_leader_watchdog(node: &NodeContext) {
     let mut last_finding = None;
+    let (mut retry_at, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
     loop {
         sleep(node.config.maintenance_interval).await;
         let view = node.consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
@@ -84,10 +90,15 @@ pub(super) async fn run_leader_watchdog(node: &NodeContext) {
         earlier.inspect(|earlier| finding.add_earlier_checks(earlier));
         let (required_count, description) = finding.cause.get_properties();
         let successor_id = finding.successor_ids.first().copied();
-        if finding.check_count < required_count {
+        let is_optional = matches!(finding.cause, Cause::FewerLinks | Cause::Distance);
+        if finding.check_count < required_count || (is_optional && Instant::now() < retry_at) {
             last_finding = Some(finding);
         } else if node.consensus.transfer_leadership(view.term, successor_id).await {
             tracing::warn!("handed over leadership, because {description}");
+            retry_delay = MIN_RETRY_DELAY;
+        } else if is_optional && !node.consensus.get_view().is_active_leader(view.term) {
+            retry_at = Instant::now() + retry_delay;
+            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
         }
     }
 }

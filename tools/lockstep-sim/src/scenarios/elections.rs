@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{list_links, run_scenario};
+use super::{HOST_COUNT, list_links, run_scenario};
 use crate::simulation::Simulation;
 
 const LEADER_LEASE: Duration = Duration::from_millis(250);
@@ -67,5 +67,22 @@ fn voters_on_slow_links_elect_a_leader() {
         simulation.kill_process(leader);
         let (duration, _) = time_election(simulation, followers);
         assert!(duration < Duration::from_secs(20), "the election took {duration:?}");
+    });
+}
+
+/// The only voter with a link to every member syncs its vote too late to win an election.
+#[test]
+fn failed_handover_is_not_repeated_at_once() {
+    run_scenario(|simulation, _, followers| {
+        let (isolated, slow) = (followers[0], followers[1]);
+        let links = list_links(isolated).filter(|link| link.0 != slow && link.1 != slow);
+        simulation.router.lock().blocked_links.extend(links);
+        *simulation.get_process(slow).executor.max_job_millis.lock() = 20_000;
+        let mut terms = std::collections::BTreeSet::new();
+        simulation.run_steps(Duration::from_secs(60), |simulation| {
+            let views = (0..HOST_COUNT).map(|i| simulation.get_node(i).consensus().get_view());
+            terms.extend(views.filter_map(|view| view.get_leading_term()));
+        });
+        assert!(terms.len() <= 7, "three healthy voters have led {} terms", terms.len());
     });
 }
