@@ -21,6 +21,15 @@ struct DescribeNode {
     sender_name: String,
     sender_address: String,
     is_sender_leader: bool,
+    #[serde(default)]
+    sender_record: Option<AddressRecord>,
+}
+
+/// The address that a node's log records for its own id, and the end of that log.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AddressRecord {
+    pub address: String,
+    last_log_id: Option<LogId>,
 }
 
 impl Request for DescribeNode {
@@ -46,6 +55,8 @@ pub(crate) struct NodeDescription {
     pub(super) applied_log_id: Option<LogId>,
     /// The first log entry, until it is purged.
     pub(super) founding_membership: Option<Membership>,
+    #[serde(default)]
+    address_record: Option<AddressRecord>,
 }
 
 /// What this node has learned from the requests that it has answered.
@@ -74,8 +85,28 @@ impl Discovery {
         discovery
     }
 
+    pub fn build_address_record(&self) -> Option<AddressRecord> {
+        let address = self.context.views.get_recorded_address(self.context.get_view().node_id)?;
+        Some(AddressRecord { address, last_log_id: self.context.stores.get_last_log_id() })
+    }
+
+    /// Whether the log of `record` lacks a move of `node_id` that this node's log holds. It is then
+    /// the copy that the move left behind, which the marker on its host still verifies.
+    pub fn predates_move(&self, node_id: NodeId, record: &AddressRecord) -> bool {
+        let address = self.context.views.get_recorded_address(node_id);
+        address.is_some_and(|address| address != record.address)
+            && record.last_log_id < self.context.stores.get_last_log_id()
+    }
+
+    fn learn_address(&self, node_id: NodeId, address: &str, record: Option<&AddressRecord>) {
+        if !record.is_some_and(|record| self.predates_move(node_id, record)) {
+            self.context.views.learn_address(node_id, address);
+        }
+    }
+
     fn describe_self(&self, request: DescribeNode) -> NodeDescription {
-        self.context.views.learn_address(request.sender_id, &request.sender_address);
+        let sender_record = request.sender_record.as_ref();
+        self.learn_address(request.sender_id, &request.sender_address, sender_record);
         let mut discovery = self.state.lock();
         let cluster_id = self.context.endpoint.get_cluster_id();
         if cluster_id.is_none() && request.sender_name == self.context.config.get_founder_name() {
@@ -98,6 +129,7 @@ impl Discovery {
             applied_log_id: self.context.stores.get_applied_log_id(),
             last_log_id: self.context.stores.get_last_log_id(),
             founding_membership: self.context.stores.find_logged_membership(0..1).map(|(_, m)| m),
+            address_record: self.build_address_record(),
         }
     }
 
@@ -112,9 +144,10 @@ impl Discovery {
             sender_name: self.context.config.name.clone(),
             sender_address: self.context.config.get_own_address().to_owned(),
             is_sender_leader: view.get_leading_term().is_some(),
+            sender_record: self.build_address_record(),
         };
         let peer = self.context.endpoint.call(address, &request, timeout).await?;
-        self.context.views.learn_address(peer.view.node_id, &peer.member.address);
+        self.learn_address(peer.view.node_id, &peer.member.address, peer.address_record.as_ref());
         Ok(peer)
     }
 

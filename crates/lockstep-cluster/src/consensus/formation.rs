@@ -93,7 +93,9 @@ fn build_founding_membership(context: &Context, replies: &Replies) -> Result<Mem
             return Err(build_blocker(&format!("its name is `{}`", peer.member.name)));
         } else if peer.has_earlier_data {
             return Err(build_blocker("its data directory is not empty"));
-        } else if founding_peers.is_some() && *founding_peers != own_member.founding_peers {
+        } else if founding_peers.is_none() {
+            return Err(build_blocker("it uses `--join`"));
+        } else if *founding_peers != own_member.founding_peers {
             return Err(build_blocker("its `--peers` lists different names"));
         }
         members.insert(peer.view.node_id, peer.member.clone());

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::context::Context;
-use super::discovery::{Discovery, NodeDescription};
+use super::discovery::{AddressRecord, Discovery, NodeDescription};
 use super::monitor::QuorumMonitor;
 use super::quorum::Round;
 use super::storage::{Raft, StartError, Stores, find_forked_history};
@@ -137,7 +137,7 @@ impl Consensus {
         self.context.views.watch_view()
     }
 
-    /// Whether the log holds exactly `member` as the record of `node_id`.
+    /// Whether the log's record of `node_id` has the flags of `member`.
     pub(crate) fn is_recorded(&self, node_id: NodeId, member: &Member) -> bool {
         self.context.views.is_recorded(node_id, member)
     }
@@ -369,6 +369,15 @@ impl Consensus {
         self.describe_peer(address).await.is_ok_and(|peer| peer.view.node_id == node_id)
     }
 
+    pub(crate) fn build_address_record(&self) -> Option<AddressRecord> {
+        self.components.discovery.build_address_record()
+    }
+
+    /// Whether the log of `record` lacks a move of `node_id` that this node's log holds.
+    pub(crate) fn predates_move(&self, node_id: NodeId, record: &AddressRecord) -> bool {
+        self.components.discovery.predates_move(node_id, record)
+    }
+
     pub(crate) async fn describe_peer(&self, address: &str) -> Result<NodeDescription, CallError> {
         let timeout = self.context.config.raft.election_timeout;
         self.components.discovery.describe_peer(address, timeout).await
@@ -417,6 +426,15 @@ impl Consensus {
     /// Makes this node rejoin under a new id, unless it has already stopped using `node_id`.
     pub(crate) fn retire_id(&self, node_id: NodeId) {
         self.context.retired_id.send_replace(Some(node_id));
+    }
+
+    /// Whether another running node has taken over this node's membership.
+    pub(crate) fn is_superseded(&self) -> bool {
+        self.context.stores.log.read_log(|log| log.header.is_superseded)
+    }
+
+    pub(crate) async fn record_supersession(&self) {
+        self.context.stores.log.update_log(|log| log.header.is_superseded = true).await;
     }
 
     /// Stops this node from campaigning and from accepting leadership.

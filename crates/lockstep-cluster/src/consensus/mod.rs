@@ -22,6 +22,7 @@ mod types;
 mod view;
 mod view_publisher;
 
+pub(crate) use discovery::AddressRecord;
 pub use handle::{Applied, Consensus, ConsensusError};
 pub(crate) use leadership::MembershipChange;
 pub use monitor::QuorumStatus;

@@ -1,5 +1,7 @@
 //! Explains why the cluster has no leader.
 
+use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -11,6 +13,9 @@ use tokio::time::sleep;
 use super::context::Context;
 use super::discovery::{Discovery, NodeDescription};
 use super::{ClusterView, Member};
+
+/// The nodes of this cluster that have answered, by the address that was dialed.
+type Peers = BTreeMap<String, NodeDescription>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -62,20 +67,20 @@ impl QuorumMonitor {
         }
     }
 
-    fn explain_wait(&self, view: &ClusterView, peers: &[NodeDescription]) -> Option<String> {
-        if view.leader_id.is_some() || peers.iter().any(|peer| peer.view.leader_id.is_some()) {
+    fn explain_wait(&self, view: &ClusterView, peers: &Peers) -> Option<String> {
+        if view.leader_id.is_some() || peers.values().any(|peer| peer.view.leader_id.is_some()) {
             return None;
         }
         let own_name = &self.context.config.name;
         let (mut silent, mut unverified, mut running_count) = (Vec::new(), Vec::new(), 0);
         for (id, member) in list_required_members(view) {
-            let peer = peers.iter().find(|peer| peer.view.node_id == id);
+            let peer = peers.values().find(|peer| peer.view.node_id == id);
             let is_verified = match id == view.node_id {
                 true => Some(self.context.stores.log.is_verified()),
                 false => peer.map(|peer| peer.is_verified),
             };
             let is_replaced = member.name == *own_name
-                || peers.iter().any(|peer| peer.member.name == member.name);
+                || peers.values().any(|peer| peer.member.name == member.name);
             running_count += usize::from(is_verified.is_some());
             match is_verified {
                 Some(false) => unverified.push(&member.name),
@@ -83,6 +88,7 @@ impl QuorumMonitor {
                 _ => {}
             }
         }
+        silent.extend(list_silent_listed_peers(&self.context, view, peers));
         let voter_count = view.voter_sets.iter().map(|voters| voters.len()).max()?;
         let has_majority = running_count > voter_count / 2;
         let (silent_names, unverified_names) = (format_names(&silent), format_names(&unverified));
@@ -105,18 +111,47 @@ fn format_names(names: &[&String]) -> String {
     names.join(", ")
 }
 
+fn has_one_voter(view: &ClusterView) -> bool {
+    view.voter_sets.iter().flatten().count() == 1
+}
+
 /// Returns the voters. The only voter of a cluster also needs the learners that ask to vote: its
 /// disk may predate their promotion, which no other voter could reveal.
 fn list_required_members(view: &ClusterView) -> impl Iterator<Item = (u64, &Member)> {
-    let has_one_voter = view.voter_sets.iter().flatten().count() == 1;
+    let has_one_voter = has_one_voter(view);
     let members = view.members.iter().map(|(id, member)| (*id, member));
     members.filter(move |(id, member)| view.is_voter(*id) || (has_one_voter && member.is_voting))
 }
 
-async fn probe_peers(discovery: &Discovery) -> Vec<NodeDescription> {
+/// For an unverified only voter, returns the names in `--peers` and the addresses in `--join` that
+/// have not answered. A cluster grows only once those flags list other nodes (I10), so they are the
+/// only trace of a growth that the log predates.
+fn list_silent_listed_peers<'a>(
+    context: &'a Context,
+    view: &ClusterView,
+    peers: &Peers,
+) -> Vec<&'a String> {
+    let Context { config, stores, .. } = context;
+    // After `restore` or `cluster recover`, the node first starts without a marker and without peers.
+    let candidate_id = stores.log.read_log(|log| log.header.vote.map(|v| v.leader_id.voted_for));
+    let is_first_start = view.members.len() == 1 && candidate_id != Some(view.node_id);
+    if !has_one_voter(view) || stores.log.is_verified() || is_first_start {
+        return Vec::new();
+    }
+    let listed = config.peers.iter().chain(config.join_addresses.iter().map(|a| (a, a)));
+    let is_silent = |(name, address): &(&String, &String)| {
+        *address != config.get_own_address()
+            && !peers.contains_key(*address)
+            && peers.values().all(|peer| peer.member.name != **name)
+    };
+    listed.filter(is_silent).map(|(name, _)| name).collect()
+}
+
+async fn probe_peers(discovery: &Discovery) -> Peers {
     let replies = discovery.describe_peers(discovery.list_known_addresses());
-    let peers = replies.filter_map(|(_, reply)| std::future::ready(reply.ok()));
-    peers.filter(|peer| std::future::ready(peer.cluster_id.is_some())).collect().await
+    let peers =
+        replies.filter_map(|(address, reply)| ready(reply.ok().map(|peer| (address, peer))));
+    peers.filter(|(_, peer)| ready(peer.cluster_id.is_some())).collect().await
 }
 
 /// Whether the peers let an unverified node campaign. The quorum rule applies to the voters that the
@@ -125,9 +160,17 @@ pub(super) async fn may_campaign_unverified(context: &Context, discovery: &Disco
     let peers = probe_peers(discovery).await;
     let view = context.get_view();
     let is_missing = |(id, member): (u64, &Member)| {
-        !view.is_voter(id) && peers.iter().all(|peer| peer.member.name != member.name)
+        !view.is_voter(id) && peers.values().all(|peer| peer.member.name != member.name)
     };
     let last_log_id = context.stores.get_last_log_id();
-    peers.iter().all(|peer| peer.applied_log_id <= last_log_id)
+    // A restarted voter may not know yet which of its entries are committed.
+    let is_ahead = |peer: &NodeDescription| {
+        peer.applied_log_id > last_log_id
+            || (has_one_voter(&view)
+                && peer.view.is_voter(peer.view.node_id)
+                && peer.last_log_id > last_log_id)
+    };
+    !peers.values().any(is_ahead)
+        && list_silent_listed_peers(context, &view, &peers).is_empty()
         && !list_required_members(&view).any(is_missing)
 }

@@ -22,6 +22,10 @@ pub struct Member {
     pub founding_peers: Option<BTreeSet<String>>,
     /// The newest cluster version that the member supports.
     pub engine_version: u32,
+    /// The leader's applied index when it added this name to the cluster, or 0 for a founder. A
+    /// replacement inherits it. An id that has applied no later entry was removed, not replaced.
+    #[serde(default)]
+    pub added_after_index: u64,
 }
 
 impl Member {
@@ -33,6 +37,7 @@ impl Member {
             is_voting: config.is_voting,
             founding_peers: may_found.then(|| config.peers.keys().cloned().collect()),
             engine_version: config.max_cluster_version,
+            added_after_index: 0,
         }
     }
 }

@@ -9,8 +9,8 @@ use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::voters::{VoterChanges, find_growth_blocker};
-use crate::consensus::{ConsensusError, Member, MembershipChange};
+use super::voters::{VoterChanges, find_role_blocker};
+use crate::consensus::{AddressRecord, ClusterView, ConsensusError, Member, MembershipChange};
 use crate::node_context::NodeContext;
 
 #[derive(Serialize, Deserialize)]
@@ -19,6 +19,11 @@ struct RequestAdmission {
     member: Member,
     /// Whether `node_id` has been a member before.
     was_admitted: bool,
+    /// Absent from the requests of a release that lacks [`Admission::Superseded`].
+    #[serde(default)]
+    applied_index: Option<u64>,
+    #[serde(default)]
+    address_record: Option<AddressRecord>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -26,6 +31,8 @@ enum Admission {
     Admitted,
     /// Another id has replaced this one, so the node runs on an old disk.
     Replaced,
+    /// The same, and its successor is running. A new id would evict that node at its next restart.
+    Superseded,
     Refused(String),
 }
 
@@ -58,13 +65,22 @@ impl Admissions {
         loop {
             let view = self.node.consensus.get_view();
             self.node.consensus.record_admission().await;
-            if self.node.consensus.is_id_retired() {
+            if self.node.consensus.is_superseded() {
+                if self.node.consensus.is_admitted() {
+                    self.node.consensus.retire_id(view.node_id);
+                }
+                self.node.consensus.set_membership_blocker(Some(format!(
+                    "a member named `{}` is already running on another host, which has taken over \
+                     from this one; to take its place, start this node with an empty data directory",
+                    member.name
+                )));
+            } else if self.node.consensus.is_id_retired() {
                 self.node.consensus.retire_id(view.node_id);
             } else if self.node.consensus.is_recorded(view.node_id, &member)
                 && view.leader_id.is_some()
             {
-                let is_waiting = member.is_voting && !view.is_voter(view.node_id);
-                let blocker = is_waiting.then(|| find_growth_blocker(&view, view.node_id));
+                let is_waiting = member.is_voting != view.is_voter(view.node_id);
+                let blocker = is_waiting.then(|| find_role_blocker(&view, view.node_id));
                 self.node.consensus.set_membership_blocker(blocker.flatten());
             } else if self.node.endpoint.get_cluster_id().is_some() {
                 self.request_admission(view.node_id, member.clone()).await;
@@ -74,13 +90,19 @@ impl Admissions {
     }
 
     async fn request_admission(&self, node_id: NodeId, member: Member) {
-        let request =
-            RequestAdmission { node_id, member, was_admitted: self.node.consensus.is_admitted() };
         let Some(address) = self.node.consensus.find_leader_address().await else { return };
+        let request = RequestAdmission {
+            node_id,
+            member,
+            was_admitted: self.node.consensus.is_admitted(),
+            applied_index: Some(self.node.consensus.get_applied().index),
+            address_record: self.node.consensus.build_address_record(),
+        };
         match self.node.endpoint.call(&address, &request, self.node.config.raft.call_timeout).await
         {
             Ok(Ok(Admission::Admitted)) => self.node.consensus.set_membership_blocker(None),
             Ok(Ok(Admission::Replaced)) => self.node.consensus.retire_id(node_id),
+            Ok(Ok(Admission::Superseded)) => self.node.consensus.record_supersession().await,
             Ok(Ok(Admission::Refused(cause))) => {
                 self.node.consensus.set_membership_blocker(Some(cause))
             }
@@ -90,24 +112,33 @@ impl Admissions {
     }
 
     async fn admit_member(&self, request: RequestAdmission) -> Result<Admission, ConsensusError> {
-        let RequestAdmission { node_id, member, was_admitted } = request;
+        let RequestAdmission { node_id, member, was_admitted, applied_index, address_record } =
+            request;
         let lock = timeout(self.node.config.raft.call_timeout, self.voters.change_lock.lock());
         let _guard = lock.await.map_err(|_| ConsensusError::NotLeader)?;
         let term = self.node.consensus.get_view().term;
-        self.node.consensus.confirm_leadership(term).await?;
+        let confirmed_index = self.node.consensus.confirm_leadership(term).await?;
         let view = self.node.consensus.get_view();
         let Member { name, address, .. } = &member;
         let mut previous_ids = view.find_member_ids(name);
+        let added_after_index = previous_ids.first().map(|id| view.members[id].added_after_index);
         let is_member = previous_ids.remove(&node_id);
+        let is_removed = added_after_index
+            .is_none_or(|added| added > 0 && applied_index.is_some_and(|applied| applied <= added));
         if self.node.consensus.is_recorded(node_id, &member) {
             return Ok(Admission::Admitted);
-        } else if !is_member && was_admitted && !previous_ids.is_empty() {
-            return Ok(Admission::Replaced);
-        } else if !is_member && was_admitted {
+        } else if !is_member && was_admitted && is_removed {
             return Ok(Admission::Refused(format!(
                 "`{name}` was removed from the cluster; to add it again, start it with an empty \
                  data directory and `--join`"
             )));
+        }
+        let is_left_behind = view.members.get(&node_id).is_some_and(|m| m.address != *address)
+            && address_record.is_some_and(|r| self.node.consensus.predates_move(node_id, &r));
+        if is_left_behind || (!is_member && was_admitted) {
+            let is_superseded = applied_index.is_some()
+                && self.find_running_namesake(&view, &member).await.is_some();
+            return Ok(if is_superseded { Admission::Superseded } else { Admission::Replaced });
         }
         let cluster_version = self.node.read_state(TaskState::cluster_version);
         if member.engine_version < cluster_version {
@@ -133,19 +164,16 @@ impl Admissions {
                 "the leader cannot reach `{name}` at {address}, its own entry in `--peers`"
             )));
         }
-        for id in view.find_member_ids(name) {
-            let known_address = &view.members[&id].address;
-            if known_address != address
-                && self.node.consensus.is_running_at(id, known_address).await
-            {
-                return Ok(Admission::Refused(format!(
-                    "a member named `{name}` is already running at {known_address}"
-                )));
-            }
+        if let Some(known_address) = self.find_running_namesake(&view, &member).await {
+            return Ok(Admission::Refused(format!(
+                "a member named `{name}` is already running at {known_address}"
+            )));
         }
         let previous_learners: BTreeSet<_> =
             previous_ids.into_iter().filter(|id| !view.is_voter(*id)).collect();
         tracing::info!(name, address, node_id, "recording a member");
+        let added_after_index = added_after_index.unwrap_or(confirmed_index);
+        let member = Member { added_after_index, ..member };
         self.node
             .consensus
             .change_membership(term, MembershipChange::SetMember(node_id, member))
@@ -155,6 +183,21 @@ impl Admissions {
             self.node.consensus.change_membership(term, change).await?;
         }
         Ok(Admission::Admitted)
+    }
+
+    /// Returns the address of another process that runs as a member with the name of `member`.
+    async fn find_running_namesake(&self, view: &ClusterView, member: &Member) -> Option<String> {
+        for id in view.find_member_ids(&member.name) {
+            let address = &view.members[&id].address;
+            if *address != member.address
+                && let Ok(peer) = self.node.consensus.describe_peer(address).await
+                && peer.view.node_id == id
+                && peer.member.address != member.address
+            {
+                return Some(address.clone());
+            }
+        }
+        None
     }
 
     /// While this node leads, tells unresponsive members its address, and removes each learner whose

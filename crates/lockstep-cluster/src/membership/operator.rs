@@ -6,7 +6,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use super::voters::VoterChanges;
+use super::voters::{VoterChanges, find_shrink_blocker};
 use crate::consensus::MembershipChange;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
@@ -39,6 +39,10 @@ impl LeaderRequest for RemoveMember {
         let (remaining_voters, learners) = (voters - &ids, &ids - voters);
         if remaining_voters.is_empty() {
             let message = format!("`{}` is the only voter, so it cannot be removed.", self.name);
+            return Err(AttemptError::from_bad_request(message));
+        }
+        if let Some(blocker) = find_shrink_blocker(&view, &remaining_voters) {
+            let message = format!("`{}` cannot be removed yet: {blocker}.", self.name);
             return Err(AttemptError::from_bad_request(message));
         }
         if remaining_voters != *voters {

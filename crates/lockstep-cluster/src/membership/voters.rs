@@ -40,7 +40,7 @@ fn compute_requested_voters(view: &ClusterView, node_id: NodeId) -> BTreeSet<Nod
 
 /// Explains why I10 forbids promoting `learner_id`: a set of wiped voters that is smaller than a
 /// majority could found a second cluster.
-pub(super) fn find_growth_blocker(view: &ClusterView, learner_id: NodeId) -> Option<String> {
+fn find_growth_blocker(view: &ClusterView, learner_id: NodeId) -> Option<String> {
     let voters = compute_requested_voters(view, learner_id);
     if voters.len() <= collect_voters(view).len() {
         return None;
@@ -62,6 +62,42 @@ pub(super) fn find_growth_blocker(view: &ClusterView, learner_id: NodeId) -> Opt
             unsafe_names.join(", ")
         )
     })
+}
+
+/// Explains why I10 forbids shrinking the voter set to `voters`: the other voters would become a
+/// majority without the founders. One member with `--join` keeps all that list it from founding.
+pub(super) fn find_shrink_blocker(view: &ClusterView, voters: &BTreeSet<NodeId>) -> Option<String> {
+    let can_found_second_cluster = |peers: &BTreeSet<String>, voters: &BTreeSet<NodeId>| {
+        let unlisted = voters.iter().filter(|id| !peers.contains(&view.members[id].name));
+        let mut listed = view.members.values().filter(|member| peers.contains(&member.name));
+        unlisted.count() > voters.len() / 2 && listed.all(|member| member.founding_peers.is_some())
+    };
+    let current_voters = collect_voters(view);
+    let remaining_members =
+        view.members.iter().filter(|(id, member)| voters.contains(id) || !member.is_voting);
+    let unsafe_names: BTreeSet<_> = remaining_members
+        .filter(|(_, member)| {
+            member.founding_peers.as_ref().is_some_and(|peers| {
+                can_found_second_cluster(peers, voters)
+                    && !can_found_second_cluster(peers, &current_voters)
+            })
+        })
+        .map(|(_, member)| format!("`{}`", member.name))
+        .collect();
+    (!unsafe_names.is_empty()).then(|| {
+        format!(
+            "the change to {} voters is refused, because {} could then found a second cluster \
+             after losing a disk; first restart one of them with `--join`",
+            voters.len(),
+            Vec::from_iter(unsafe_names).join(", ")
+        )
+    })
+}
+
+/// Explains why I10 forbids giving `node_id` the role that it asks for.
+pub(super) fn find_role_blocker(view: &ClusterView, node_id: NodeId) -> Option<String> {
+    find_growth_blocker(view, node_id)
+        .or_else(|| find_shrink_blocker(view, &compute_requested_voters(view, node_id)))
 }
 
 pub(super) struct VoterChanges {
@@ -99,13 +135,15 @@ impl VoterChanges {
         let current_voters = collect_voters(&view);
         let mut members = self.node.consensus.list_responsive_members();
         members.retain(|_, log_index| *log_index >= Some(caught_up_index));
-        for id in members.into_keys().chain([view.node_id]) {
+        let mut ids = Vec::from_iter(members.into_keys().chain([view.node_id]));
+        // A demotion may lack its majority until a learner has replaced a lost voter.
+        ids.sort_by_key(|id| view.is_voter(*id));
+        for id in ids {
             let voters = compute_requested_voters(&view, id);
             if voters == current_voters || voters.is_empty() {
                 continue;
             }
-            let is_growth = voters.len() > current_voters.len();
-            if (is_growth && find_growth_blocker(&view, id).is_some())
+            if find_role_blocker(&view, id).is_some()
                 || (!view.is_voter(id) && !self.is_ready_to_vote(&view, id, caught_up_index).await)
             {
                 continue;

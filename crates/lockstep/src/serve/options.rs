@@ -28,6 +28,7 @@ enum StaleReads {
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("other_nodes").args(["peers", "join"]).multiple(true))]
 pub struct ServeOptions {
     /// Name of this node, unique in the cluster
     #[arg(long, default_value = "n1", value_parser = parse_name)]
@@ -52,8 +53,8 @@ pub struct ServeOptions {
     /// Peer addresses of a running cluster to join
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     join: Vec<String>,
-    /// Join as a read replica that never votes
-    #[arg(long, requires_if("true", "join"))]
+    /// Be a read replica that never votes
+    #[arg(long, requires_if("true", "other_nodes"))]
     non_voting: bool,
     /// What a search gets when no node with a read lease is reachable
     #[arg(long, value_name = "POLICY", default_value = "serve")]

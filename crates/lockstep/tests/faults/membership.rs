@@ -1,8 +1,8 @@
 //! I9 and I10: growth, replacement, read replicas, leadership transfer and rolling restarts.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lockstep_verify::history::{Availability, Failure};
-use lockstep_verify::{Cluster, Workload, WorkloadOptions};
+use lockstep_verify::{Cluster, Workload, WorkloadOptions, wait_until};
 
 use crate::create_options;
 use crate::lost_disks::wait_for_status_field;
@@ -91,6 +91,21 @@ async fn non_voting_replicas_serve_reads_and_never_lead() -> Result<()> {
     cluster.retire_node(replica);
     cluster.wait_until_all_vote().await?;
     cluster.verify_workload(workload).await.map(drop)
+}
+
+#[tokio::test]
+async fn founder_becomes_a_read_replica_by_one_flag() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    cluster.terminate_node(2).await?;
+    cluster.add_arguments(2, &["--non-voting"]);
+    cluster.start_node(2)?;
+    cluster.wait_until_fresh(&[2]).await?;
+    wait_until("the founder is a learner", async || {
+        let role = wait_for_status_field(&cluster, 2, "/role").await?;
+        ensure!(role == "learner", "its role is {role}");
+        Ok(())
+    })
+    .await
 }
 
 #[tokio::test]

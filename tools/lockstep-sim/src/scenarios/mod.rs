@@ -6,6 +6,7 @@ mod disk_trust;
 mod elections;
 mod fail_task;
 mod host_operations;
+mod identity;
 mod index_faults;
 mod latency;
 mod membership;

@@ -43,6 +43,9 @@ pub struct LogHeader {
     pub purged: Option<LogId>,
     /// The term and the index of the first known entry of each recent term among the purged entries.
     pub purged_term_starts: Vec<(u64, u64)>,
+    /// Whether another running node has taken over this node's membership. It then never rejoins.
+    #[serde(default)]
+    pub is_superseded: bool,
 }
 
 impl LogHeader {

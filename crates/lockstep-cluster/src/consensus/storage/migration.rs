@@ -83,7 +83,17 @@ fn convert_log_id((term, index): LogIdV1) -> LogId {
 fn convert_membership(membership: MembershipV1) -> Result<Membership, StoreError> {
     let members = membership.members.into_iter().map(|(id, member)| {
         let MemberV1 { name, address, is_voting, founding_peers, engine_version } = member;
-        (id, Member { name, address, is_voting, founding_peers, engine_version })
+        (
+            id,
+            Member {
+                name,
+                address,
+                is_voting,
+                founding_peers,
+                engine_version,
+                added_after_index: 0,
+            },
+        )
     });
     Membership::new(membership.voter_sets, BTreeMap::from_iter(members))
         .map_err(StoreError::from_decode_error)
