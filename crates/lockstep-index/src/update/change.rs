@@ -15,14 +15,16 @@ use serde_json::Value;
 
 use super::editor::create_case_error;
 use super::error::TaskError;
+use super::filter_floors::list_filter_paths;
 use super::indexes::create_primary_key_conflict;
 use super::keyed_payload::{IdList, KeyedPayload};
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
-use crate::filter::{Filter, check_deletion_filter};
+use crate::filter::{Filter, check_deletion_filter, parse_deletion_filter};
 use crate::payload::{DocumentPayload, RecordConverter, parse_json_payload};
 use crate::storage::FileStore;
 use crate::versioning::{
-    ParsedVersion, TaskTime, VersionKind, WriteVersion, create_time_token, parse_version,
+    ParsedVersion, SelectionKind, TaskTime, VersionKind, WriteVersion, create_time_token,
+    hash_feed, parse_version,
 };
 use crate::{IndexView, infer_primary_key, iterate_fields, requires_distinct_ids};
 
@@ -138,6 +140,13 @@ impl DocumentChange {
         }
     }
 
+    /// Returns `None` unless the task is a filtered `PUT` feed.
+    pub(super) fn compute_feed_hash(&self) -> Option<u64> {
+        let filter = self.get_full_feed()?.filter.as_deref()?;
+        let token = self.time_token?;
+        (self.get_upload()?.method == WriteMethod::Update).then(|| hash_feed(filter, token))
+    }
+
     fn get_full_feed(&self) -> Option<&FullFeed> {
         self.get_upload()?.full_feed.as_ref()
     }
@@ -188,9 +197,23 @@ impl DocumentChange {
         self.version.map(|(kind, version)| (kind, version, version)).or_else(row_range)
     }
 
-    /// The lowest version of a row that a floor can reject, if there is such a row.
-    pub(super) fn get_oldest_version(&self) -> Option<WriteVersion> {
-        self.get_upload().and(self.get_version_range()).map(|(_, oldest, _)| oldest)
+    /// The lowest version of a write that the floor of a filter can affect, if there is such a write.
+    pub(super) fn get_oldest_version(&self, index: &IndexView) -> Option<WriteVersion> {
+        let oldest = self.get_version_range().map(|(_, oldest, _)| oldest);
+        match (self.get_upload(), index.metadata.versions.keeps_history()) {
+            (None, false) => None,
+            (Some(upload), true) if self.version.is_none() && upload.payload.has_empty_versions => {
+                Some(WriteVersion::LOWEST)
+            }
+            _ => oldest,
+        }
+    }
+
+    /// Returns the paths that the filter reads, if it also applies to the writes that arrive later.
+    pub(super) fn list_filter_paths(&self, index: &IndexView) -> Option<Vec<String>> {
+        let has_floor = self.version.is_some() || self.stores_task_time(index);
+        let json = self.filter.as_ref().filter(|_| index.metadata.versions.keeps_history())?;
+        has_floor.then(|| parse_deletion_filter(json).ok().map(|it| list_filter_paths(&it)))?
     }
 
     /// Whether the stamps that the task writes to `index` contain its time.
@@ -274,11 +297,30 @@ impl DocumentChange {
             check_deleted_fraction(feed, summary.counts.removed as u64, selected_count)?;
             let task_version = stores_task_time.then(|| WriteVersion::from_timestamp(enqueued_at));
             if let Some(version) = self.get_fixed_version().or(task_version) {
-                metadata.versions.raise_feed_floor(feed.filter.as_deref(), version, enqueued_at);
+                if metadata.versions.keeps_history() {
+                    let kind = match self.get_upload().map(|upload| upload.method) {
+                        Some(WriteMethod::Replace) => SelectionKind::ReplaceFeed,
+                        _ => SelectionKind::UpdateFeed,
+                    };
+                    let task = (version, self.compute_feed_hash().unwrap_or(0));
+                    metadata.versions.record_selection(feed.filter.clone(), kind, task);
+                } else {
+                    metadata.versions.raise_feed_floor(
+                        feed.filter.as_deref(),
+                        version,
+                        enqueued_at,
+                    );
+                }
             }
+        } else if let (Some(filter), Some((_, version))) = (&self.filter, self.version)
+            && metadata.versions.keeps_history()
+        {
+            let filter = Some(filter.to_string());
+            metadata.versions.record_selection(filter, SelectionKind::Deletion, (version, 0));
         }
         if self.version_attribute.is_some() {
-            let new_floors = summary.floors.iter().map(|(id, floor)| (id.as_str(), *floor));
+            let new_floors = (summary.floors.iter())
+                .map(|(id, floor, condition)| (id.as_str(), *floor, condition.as_deref()));
             let time_token = self.time_token.filter(|_| stores_task_time);
             metadata.versions.record_floors(
                 (files, floors),

@@ -6,6 +6,8 @@ use croaring::Bitmap;
 
 use super::change::DocumentChange;
 use super::detached_filter::build_filter_segment;
+use super::late_selection::correct_selection;
+use super::resolve::Resolver;
 use crate::filter::Filter;
 use crate::parallel::map_in_parallel;
 use crate::segment::ReadBuffers;
@@ -44,11 +46,11 @@ pub(super) struct Conflicts {
 
 impl Conflicts {
     pub fn find(
-        files: &FileStore,
-        (change, filter): (&DocumentChange, Option<&Filter>),
+        resolver: Resolver,
+        filter: Option<&Filter>,
         (base, base_selection): (&IndexView, &[Bitmap]),
-        index: &IndexView,
     ) -> io::Result<Self> {
+        let Resolver { files, index, change, .. } = resolver;
         let (mut old_changed, mut new_changed) = (list_live(base), list_live(index));
         let mut selection = vec![Bitmap::new(); index.segments.len()];
         for (new_index, current) in index.segments.iter().enumerate() {
@@ -83,7 +85,11 @@ impl Conflicts {
             });
         }
         let new_selected = match filter {
-            Some(filter) => evaluate_filter(files, index, filter, &new_changed)?,
+            Some(filter) => {
+                let mut selected = evaluate_filter(files, index, filter, &new_changed)?;
+                correct_selection(resolver, filter, &new_changed, &mut selected)?;
+                selected
+            }
             None => new_changed,
         };
         selection.iter_mut().zip(&new_selected).for_each(|(all, new)| all.or_inplace(new));
@@ -98,12 +104,12 @@ impl Conflicts {
     }
 }
 
-fn list_live(index: &IndexView) -> Vec<Bitmap> {
+pub(super) fn list_live(index: &IndexView) -> Vec<Bitmap> {
     index.segments.iter().map(|segment| segment.live().clone()).collect()
 }
 
 /// Calls `map` in parallel on chunks of the ordinals of each segment.
-fn map_chunks<T: Send>(
+pub(super) fn map_chunks<T: Send>(
     ordinals: &[Bitmap],
     map: impl Fn(usize, &[u32]) -> io::Result<T> + Send + Sync,
 ) -> io::Result<Vec<T>> {

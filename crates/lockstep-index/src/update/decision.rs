@@ -1,12 +1,17 @@
 //! What the writes to one id do to its document. Nothing here depends on segments.
 
+use std::cell::LazyCell;
+
 use lockstep_types::{ApiError, ErrorCode};
 use smallvec::SmallVec;
 
-use super::editor::DocumentEditor;
+use super::editor::{DocumentEditor, FieldChange};
+use super::filter_floors::{FilterFloors, PendingState};
+use super::past_state::PastState;
+use super::version_order::{VersionedDocument, create_order_error};
 use crate::limits::MAX_DOCUMENT_BYTES;
 use crate::schema::Schema;
-use crate::versioning::{Stamp, VersionRules, WriteVersion};
+use crate::versioning::{FloorCondition, History, Stamp, VersionRules, WriteVersion};
 use crate::{
     Normalizer, RawField, apply_patch, extract_document_id, get_top_level_name, is_path_within,
     iterate_fields, push_field, visit_changed_fields,
@@ -23,6 +28,10 @@ pub(super) enum Action<'a> {
 pub(super) struct Write<'a> {
     pub action: Action<'a>,
     pub version: Option<WriteVersion>,
+    /// The paths that the filter of a deletion reads, if later arrivals are subject to that filter.
+    pub filter_paths: Option<&'a [String]>,
+    /// The hash of the filtered `PUT` feed that has the row, under the same condition.
+    pub feed_hash: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +67,11 @@ pub(super) struct WriteResult {
     pub is_applied: bool,
     /// Whether a version made a write skip in whole or in part.
     pub is_outdated: bool,
+    /// The condition of the floor of a tombstone.
+    pub floor_condition: Option<FloorCondition>,
+    /// If there are any, the result is void, and the writes must be resolved again once these
+    /// states are evaluated.
+    pub pending_states: Vec<PendingState>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +81,7 @@ pub(super) struct WriteRules<'a> {
     /// `false` promises that no stored document has a top-level key with a dot.
     pub has_dotted_keys: bool,
     pub versions: Option<VersionRules<'a>>,
+    pub filter_floors: &'a FilterFloors,
 }
 
 impl WriteRules<'_> {
@@ -79,6 +94,7 @@ impl WriteRules<'_> {
         result: &mut WriteResult,
     ) -> Result<Decision, ApiError> {
         result.stamp.clear();
+        result.floor_condition = None;
         (result.is_applied, result.is_outdated, result.is_verbatim) = (true, false, false);
         match (stored, writes, &self.versions) {
             (_, [Write { action: Action::Delete, .. }], None) => {
@@ -93,7 +109,7 @@ impl WriteRules<'_> {
         }
         let old_stamp = match (&self.versions, stored) {
             (Some(rules), Some(stored)) => rules.decode_stamp(stored.json, stored.stamp),
-            (Some(rules), None) => Stamp::from_replacement(rules.get_absent_floor(id)),
+            (Some(rules), None) => rules.get_absent_stamp(id),
             (None, _) => Stamp::from_replacement(WriteVersion::LOWEST),
         };
         result.newest_version = old_stamp.get_newest_version();
@@ -104,7 +120,29 @@ impl WriteRules<'_> {
                     (document, Stamp::from_replacement(version))
                 }
                 Some((Action::Update(document), version)) => {
-                    (document, Stamp::from_fields(old_stamp.floor, std::iter::once(version)))
+                    let stamp = Stamp::from_fields(old_stamp.floor, std::iter::once(version));
+                    (document, stamp.with_history(old_stamp.history.clone()))
+                }
+                None if self.keeps_history() => {
+                    let stamp = self.insert_writes(id, stored, &old_stamp, writes, result)?;
+                    if result.document == "{}" {
+                        let History { condition, .. } = stamp.history;
+                        let is_same = stored.is_none()
+                            && (stamp.floor, &condition)
+                                == (old_stamp.floor, &old_stamp.history.condition);
+                        result.floor_condition = condition;
+                        return Ok(if is_same {
+                            Decision::Skip
+                        } else {
+                            create_tombstone(stamp.floor)
+                        });
+                    }
+                    match writes {
+                        [Write { action: Action::Replace(row), .. }] if *row == result.document => {
+                            (*row, stamp)
+                        }
+                        _ => ("", stamp),
+                    }
                 }
                 None => match self.merge_writes(id, stored, &old_stamp, writes, result)? {
                     Some(stamp) => ("", stamp),
@@ -160,7 +198,11 @@ impl WriteRules<'_> {
         self.schema.changes_text(self.primary_key, &field.name(), old_value, field.value)
     }
 
-    fn select_version(&self, write: &Write, newest: WriteVersion) -> WriteVersion {
+    fn keeps_history(&self) -> bool {
+        self.versions.is_some_and(|rules| rules.state.keeps_history())
+    }
+
+    pub fn select_version(&self, write: &Write, newest: WriteVersion) -> WriteVersion {
         let assign_version = || self.versions.map_or(newest, |rules| rules.assign_version(newest));
         write.version.unwrap_or_else(assign_version)
     }
@@ -175,7 +217,64 @@ impl WriteRules<'_> {
         let [write] = writes else { return None };
         let version = self.select_version(write, newest);
         let keeps_fields = is_stored && matches!(write.action, Action::Update(_));
-        (version >= newest && !keeps_fields).then_some((write.action, version))
+        let dropped_version = self.versions.map(|rules| rules.state.get_dropped_version());
+        let precedes_filter = write.version.is_some()
+            && !matches!(write.action, Action::Delete)
+            && version < self.filter_floors.newest_version.max(dropped_version.unwrap_or_default());
+        let has_filter = write.filter_paths.is_some() || write.feed_hash.is_some();
+        (version >= newest && !keeps_fields && !precedes_filter && !has_filter)
+            .then_some((write.action, version))
+    }
+
+    /// Returns the state at `version` of the fields of `stored` that overlap `paths`, unless they
+    /// have their current values there.
+    pub fn find_past_state(
+        &self,
+        stored: StoredDocument,
+        paths: &[String],
+        version: WriteVersion,
+    ) -> Option<PastState> {
+        let stamp = self.versions?.decode_stamp(stored.json, stored.stamp);
+        let document = VersionedDocument::new(self, "", stored.json, &stamp);
+        let timeline = document.get_timeline();
+        let is_changed = timeline.is_written_after(paths, version)
+            || timeline.iterate_write_versions().all(|written| written > version);
+        is_changed.then(|| timeline.compute_state(paths, version))
+    }
+
+    /// Like `merge_writes`, for an index that keeps histories. An absent document is `{}`.
+    fn insert_writes(
+        &self,
+        id: &str,
+        stored: Option<StoredDocument>,
+        old_stamp: &Stamp,
+        writes: &[Write],
+        result: &mut WriteResult,
+    ) -> Result<Stamp, ApiError> {
+        let json = stored.map_or("{}", |stored| stored.json);
+        let mut document = VersionedDocument::new(self, id, json, old_stamp);
+        if let [Write { version: Some(version), filter_paths: Some(paths), .. }] = *writes
+            && version >= old_stamp.floor
+            && document.get_timeline().compute_state(paths, version) == PastState::Unknown
+        {
+            // Names no document, because the first one depends on the layout of the segments.
+            return Err(create_order_error(format!(
+                "newer writes have changed `{}` in a document, and the index no longer has the \
+                 value that the filter would read at this `version`",
+                paths.join("`, `")
+            )));
+        }
+        result.is_applied = false;
+        writes.iter().try_for_each(|write| document.apply_write(write, result))?;
+        self.write_document(id, &document.editor, &mut result.document)?;
+        let may_be_deleted = document.precedes_dropped_filter && result.document != "{}";
+        let stamp = document.create_stamp();
+        if may_be_deleted && (result.document != json || stamp != *old_stamp) {
+            return Err(create_order_error(format!(
+                "the write to document `{id}` is older than a filter that the index no longer keeps"
+            )));
+        }
+        Ok(stamp)
     }
 
     /// Writes the combination of `stored` and `writes` to `result.document`, and returns its stamp.
@@ -210,14 +309,10 @@ impl WriteRules<'_> {
                     (true, false)
                 }
                 (Action::Replace(document), Some(editor)) => {
-                    let mut is_outdated = false;
-                    editor.replace_fields(document, version, |key| {
-                        is_outdated |= self.is_content(key)
-                    });
-                    (editor.iterate_versions().any(|stored| stored == version), is_outdated)
+                    self.merge_replacement(editor, document, version)
                 }
                 (Action::Update(update), Some(editor)) => {
-                    self.merge_update(editor, update, version)?
+                    self.merge_update(editor, update, version, |_| {})?
                 }
             };
             if !matches!(write.action, Action::Update(_)) {
@@ -228,29 +323,54 @@ impl WriteRules<'_> {
             result.is_outdated |= is_outdated || !is_applied;
         }
         let Some(editor) = editor.filter(|_| is_changed) else { return Ok(None) };
-        result.document.clear();
-        editor.write_json(&mut result.document);
-        check_size(id, &result.document)?;
-        if editor.has_nested_changes || self.primary_key.contains('.') {
-            self.check_merged_document(id, &result.document)?;
-        }
+        self.write_document(id, &editor, &mut result.document)?;
         Ok(Some(Stamp::from_fields(floor, editor.iterate_versions())))
     }
 
+    fn write_document(
+        &self,
+        id: &str,
+        editor: &DocumentEditor,
+        output: &mut String,
+    ) -> Result<(), ApiError> {
+        output.clear();
+        editor.write_json(output);
+        check_size(id, output)?;
+        let is_absent = self.keeps_history() && output == "{}";
+        if !is_absent && (editor.has_nested_changes || self.primary_key.contains('.')) {
+            self.check_merged_document(id, output)?;
+        }
+        Ok(())
+    }
+
     /// Returns whether some field was applied, and whether some content was not.
-    fn merge_update<'a>(
+    pub fn merge_replacement<'a>(
+        &self,
+        editor: &mut DocumentEditor<'a>,
+        document: &'a str,
+        version: WriteVersion,
+    ) -> (bool, bool) {
+        let mut is_outdated = false;
+        editor.replace_fields(document, version, |key| is_outdated |= self.is_content(key));
+        (editor.iterate_versions().any(|stored| stored == version), is_outdated)
+    }
+
+    /// Returns whether some field was applied, and whether some content was not.
+    pub fn merge_update<'a>(
         &self,
         editor: &mut DocumentEditor<'a>,
         update: &'a str,
         version: WriteVersion,
+        mut on_change: impl FnMut(FieldChange<'a, '_>),
     ) -> Result<(bool, bool), ApiError> {
         let (mut is_applied, mut is_outdated) = (false, false);
         // A dotted key changes the object that the same update may set.
         let fields = SmallVec::<[RawField; 8]>::from_iter(iterate_fields(update));
+        let keys = LazyCell::new(|| foldhash::HashSet::from_iter(fields.iter().map(|it| it.key)));
         for is_dotted in [false, true] {
             for &field in fields.iter().filter(|field| field.key.contains('.') == is_dotted) {
-                editor.check_key_case(field.key, update)?;
-                if editor.set_field(field, version)? {
+                editor.check_key_case(field.key, |key| keys.contains(key))?;
+                if editor.set_field(field, version, &mut on_change)? {
                     is_applied = true;
                 } else {
                     is_outdated |= self.is_content(field.key);
@@ -261,7 +381,7 @@ impl WriteRules<'_> {
     }
 
     /// Whether `key` holds neither the id nor the version, which every write has.
-    fn is_content(&self, key: &str) -> bool {
+    pub fn is_content(&self, key: &str) -> bool {
         let attribute = self.versions.map_or("", |rules| rules.attribute);
         !is_path_within(self.primary_key, key) && !is_path_within(attribute, key)
     }

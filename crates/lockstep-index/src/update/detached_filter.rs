@@ -1,11 +1,18 @@
 //! Evaluates filters on a few documents by themselves. Binding a filter to their segments could
 //! scan whole dictionaries, and new documents have no segment yet.
 
+use std::collections::HashSet;
 use std::io;
 
+use croaring::Bitmap;
+
+use crate::filter::Filter;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
-use crate::{IndexView, SegmentView, Settings};
+use crate::{
+    FilterFeatures, FilterableFeatures, FilterableRule, IndexView, RawField, SegmentView, Settings,
+    get_top_level_name, push_field,
+};
 
 struct ListSource<'a>(&'a [String]);
 
@@ -30,11 +37,47 @@ pub(super) fn build_filter_segment(
     index: &IndexView,
     documents: &[String],
 ) -> io::Result<SegmentView> {
+    let primary_key = index.primary_key().unwrap_or_default();
+    let rules = index.settings().filterable_attributes.clone();
+    build_segment(files, index, (primary_key, rules), documents)
+}
+
+/// Returns the positions in `states` that match each of `filters`, whichever attributes of `index`
+/// are filterable. The filters read only `paths`, and a state has only the fields that overlap them.
+pub(super) fn match_states(
+    files: &FileStore,
+    index: &IndexView,
+    (filters, paths): (&[Filter], &[String]),
+    states: &[String],
+) -> io::Result<Vec<Bitmap>> {
+    // A segment needs ids, and no filter may read them.
+    let names = HashSet::<_>::from_iter(paths.iter().map(|path| get_top_level_name(path)));
+    let key = (0u32..).map(|number| number.to_string()).find(|key| !names.contains(&**key));
+    let key = key.expect("the paths are finite");
+    let add_id = |(position, state): (usize, &String)| {
+        let mut document = state.clone();
+        push_field(&mut document, RawField { key: &key, value: &position.to_string() });
+        document
+    };
+    let documents = Vec::from_iter(states.iter().enumerate().map(add_id));
+    let filter = FilterFeatures { equality: true, comparison: true };
+    let features = FilterableFeatures { facet_search: false, filter };
+    let rule = FilterableRule::Patterns { attribute_patterns: paths.to_vec(), features };
+    let segment = build_segment(files, index, (&key, vec![rule]), &documents)?;
+    Ok(filters.iter().map(|filter| filter.bind_segment(&segment).evaluate()).collect())
+}
+
+fn build_segment(
+    files: &FileStore,
+    index: &IndexView,
+    (primary_key, filterable_attributes): (&str, Vec<FilterableRule>),
+    documents: &[String],
+) -> io::Result<SegmentView> {
     let schema = index.schema.with_settings(Settings {
         searchable_attributes: Vec::new(),
-        filterable_attributes: index.settings().filterable_attributes.clone(),
+        filterable_attributes,
         ..Settings::default()
     });
-    SegmentBuilder { schema: &schema, ..SegmentBuilder::new(files, index) }
+    SegmentBuilder { schema: &schema, primary_key, ..SegmentBuilder::new(files, index) }
         .build_segment(&ListSource(documents))
 }

@@ -1,11 +1,12 @@
 //! A document under modification, whose top-level fields have versions.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use indexmap::IndexMap;
 use lockstep_types::{ApiError, ErrorCode};
 
-use crate::versioning::WriteVersion;
+use crate::versioning::{MAX_PAST_VALUE_BYTES, PastValue, WriteVersion};
 use crate::{RawField, iterate_fields, iterate_parent_paths};
 
 /// By escaped key.
@@ -18,13 +19,55 @@ enum Node<'a> {
     Removed,
 }
 
-struct Field<'a> {
+pub(super) struct Field<'a> {
     node: Node<'a>,
     /// Unused below the top level.
-    version: WriteVersion,
+    pub version: WriteVersion,
+}
+
+/// One member of an update, before it is applied.
+pub(super) struct FieldChange<'a, 'b> {
+    pub field: RawField<'a>,
+    pub version: WriteVersion,
+    /// The top-level field that the member replaces or leads into, with its key.
+    pub stored: Option<(&'a str, &'b Field<'a>)>,
+    pub is_outdated: bool,
+    /// Whether the member replaces top-level dotted keys.
+    pub has_shadowed_keys: bool,
 }
 
 impl<'a> Field<'a> {
+    fn read_value(&self) -> Cow<'a, str> {
+        match &self.node {
+            Node::Json(json) => Cow::Borrowed(json),
+            Node::Removed => Cow::Borrowed("null"),
+            Node::Object(fields) => {
+                let mut json = String::new();
+                write_fields(fields, &mut json);
+                Cow::Owned(json)
+            }
+        }
+    }
+
+    /// Takes bounded time, whatever the size of the value.
+    pub fn copy_value(&self) -> PastValue {
+        match self.subtract_length(MAX_PAST_VALUE_BYTES) {
+            Some(_) => PastValue::from_json(&self.read_value()),
+            None => PastValue::Unknown,
+        }
+    }
+
+    /// Subtracts a lower bound of the length of the value from `limit`.
+    fn subtract_length(&self, limit: usize) -> Option<usize> {
+        match &self.node {
+            Node::Json(json) => limit.checked_sub(json.len()),
+            Node::Removed => Some(limit),
+            Node::Object(fields) => fields.iter().try_fold(limit, |limit, (key, field)| {
+                field.subtract_length(limit.checked_sub(key.len())?)
+            }),
+        }
+    }
+
     fn new(json: &'a str, version: WriteVersion) -> Self {
         Self { node: Node::Json(json), version }
     }
@@ -112,7 +155,7 @@ fn write_fields(fields: &Fields, output: &mut String) {
 
 pub(super) struct DocumentEditor<'a> {
     fields: Fields<'a>,
-    has_dotted_keys: bool,
+    pub has_dotted_keys: bool,
     /// Whether an update has entered an object, which can take the document past a limit.
     pub has_nested_changes: bool,
     /// The keys by their lower-case form, once an update has added one.
@@ -128,6 +171,45 @@ impl<'a> DocumentEditor<'a> {
 
     pub fn iterate_versions(&self) -> impl Iterator<Item = WriteVersion> {
         self.fields.values().filter(|field| field.is_present()).map(|field| field.version)
+    }
+
+    pub fn iterate_keys(&self) -> impl Iterator<Item = (&'a str, WriteVersion)> {
+        let fields = self.fields.iter().filter(|(_, field)| field.is_present());
+        fields.map(|(key, field)| (*key, field.version))
+    }
+
+    /// Includes the dotted keys that an update has removed.
+    pub fn get_field_count(&self) -> usize {
+        self.fields.len()
+    }
+
+    pub fn get_version(&self, key: &str) -> Option<WriteVersion> {
+        self.fields.get(key).filter(|field| field.is_present()).map(|field| field.version)
+    }
+
+    pub fn set_version(&mut self, key: &str, version: WriteVersion) {
+        self.fields.get_mut(key).into_iter().for_each(|field| field.version = version);
+    }
+
+    /// `key` must be present.
+    pub fn read_value(&self, key: &str) -> Cow<'a, str> {
+        self.fields[key].read_value()
+    }
+
+    /// Removes and returns the top-level dotted keys above `version` that satisfy `predicate`.
+    pub fn extract_dotted_keys(
+        &mut self,
+        version: WriteVersion,
+        predicate: impl Fn(&str) -> bool,
+    ) -> Vec<(WriteVersion, RawField<'a>)> {
+        let extract_field = |(&key, field): (&&'a str, &mut Field<'a>)| {
+            let Node::Json(value) = field.node else { return None };
+            (field.version > version && key.contains('.') && predicate(key)).then(|| {
+                field.node = Node::Removed;
+                (std::mem::take(&mut field.version), RawField { key, value })
+            })
+        };
+        self.fields.iter_mut().filter_map(extract_field).collect()
     }
 
     pub fn write_json(&self, output: &mut String) {
@@ -153,15 +235,19 @@ impl<'a> DocumentEditor<'a> {
         for (key, field) in newer.fields {
             on_kept(key);
             let is_merged = matches!(field.node, Node::Json(value)
-                if self.set_field(RawField { key, value }, field.version).is_ok());
+                if self.set_field(RawField { key, value }, field.version, |_| {}).is_ok());
             if !is_merged {
                 self.fields.insert(key, field);
             }
         }
     }
 
-    /// Fails if `key` is new and differs only in case from a key that `update` lacks.
-    pub fn check_key_case(&mut self, key: &str, update: &str) -> Result<(), ApiError> {
+    /// Fails if `key` is new and differs only in case from a key that is not `is_in_update`.
+    pub fn check_key_case(
+        &mut self,
+        key: &str,
+        is_in_update: impl FnOnce(&str) -> bool,
+    ) -> Result<(), ApiError> {
         if self.fields.contains_key(key) {
             return Ok(());
         }
@@ -169,9 +255,7 @@ impl<'a> DocumentEditor<'a> {
             self.fields.keys().map(|key| (key.to_lowercase(), *key)).collect()
         });
         match keys.get(&key.to_lowercase()) {
-            Some(stored) if iterate_fields(update).all(|field| field.key != *stored) => {
-                Err(create_case_error(key, stored))
-            }
+            Some(stored) if !is_in_update(stored) => Err(create_case_error(key, stored)),
             _ => Ok(()),
         }
     }
@@ -181,6 +265,7 @@ impl<'a> DocumentEditor<'a> {
         &mut self,
         RawField { key, value }: RawField<'a>,
         version: WriteVersion,
+        on_change: impl FnOnce(FieldChange<'a, '_>),
     ) -> Result<bool, ApiError> {
         let location = locate_field(&self.fields, key)?;
         let mut shadowed = Vec::new();
@@ -188,7 +273,16 @@ impl<'a> DocumentEditor<'a> {
             self.find_dotted_keys(&mut key.to_owned(), value, &mut shadowed);
         }
         let mut changed = location.iter().map(|(index, _)| index).chain(&shadowed);
-        if changed.any(|&index| self.fields[index].version > version) {
+        let is_outdated = changed.any(|&index| self.fields[index].version > version);
+        let stored = location.and_then(|(index, _)| self.fields.get_index(index));
+        on_change(FieldChange {
+            field: RawField { key, value },
+            version,
+            stored: stored.map(|(key, field)| (*key, field)),
+            is_outdated,
+            has_shadowed_keys: shadowed.iter().any(|&index| self.fields[index].is_present()),
+        });
+        if is_outdated {
             return Ok(false);
         }
         shadowed.into_iter().for_each(|index| self.fields[index].node = Node::Removed);

@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
 use crate::payload::{DocumentPayload, RecordConverter, parse_json_payload};
 use crate::segment::hash_document_id;
-use crate::versioning::{VersionKind, WriteVersion, read_version};
+use crate::versioning::{VersionKind, WriteVersion, has_empty_version, read_version};
 use crate::{
     escape_document_id, extract_document_id, parse_document_id, read_row_id, unescape_string,
 };
@@ -40,6 +40,8 @@ pub(super) struct KeyedPayload {
     pub repeated_positions: HashMap<u32, Vec<u32>>,
     pub versions: Option<VersionRange>,
     pub has_unversioned_documents: bool,
+    /// Whether one of those has `null` or `""` in the attribute.
+    pub has_empty_versions: bool,
 }
 
 /// What one pass over some documents finds.
@@ -49,6 +51,7 @@ struct ChunkKeys {
     /// The range of the numbers and that of the times.
     versions: [Option<VersionRange>; 2],
     has_unversioned_documents: bool,
+    has_empty_versions: bool,
 }
 
 fn extend_range(range: &mut Option<VersionRange>, other: VersionRange) {
@@ -80,7 +83,11 @@ impl KeyedPayload {
                         newest_position: position,
                     },
                 ),
-                None => keys.has_unversioned_documents = true,
+                None => {
+                    keys.has_unversioned_documents = true;
+                    keys.has_empty_versions |=
+                        version_attribute.is_some_and(|name| has_empty_version(document, name));
+                }
             }
             Ok(())
         })?;
@@ -102,6 +109,7 @@ impl KeyedPayload {
             repeated_positions: HashMap::default(),
             versions: versions[0].or(versions[1]),
             has_unversioned_documents: chunks.iter().any(|keys| keys.has_unversioned_documents),
+            has_empty_versions: chunks.iter().any(|keys| keys.has_empty_versions),
         };
         payload.group_repeated_ids()?;
         Ok(payload)

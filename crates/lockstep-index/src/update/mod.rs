@@ -10,14 +10,18 @@ mod decision;
 mod detached_filter;
 mod editor;
 mod error;
+mod filter_floors;
 mod indexes;
 mod keyed_payload;
+mod late_selection;
+mod past_state;
 mod preparation;
 mod rebase;
 mod reindex;
 mod resolution;
 mod resolve;
 mod summary;
+mod version_order;
 mod version_transfer;
 mod write;
 
@@ -122,7 +126,7 @@ impl<'a> TaskApplier<'a> {
                     index.segments.clear();
                     index.metadata.totals = Default::default();
                     if index.metadata.versions.has_stamps() {
-                        index.metadata.versions.restart(&mut index.floors, None);
+                        index.metadata.versions.clear_documents(&mut index.floors);
                     }
                     Ok(counts)
                 });
@@ -194,6 +198,7 @@ impl<'a> TaskApplier<'a> {
             indexes::create_index(self.version, self.task, uid, None)?;
         }
         let mut index = IndexView::clone(self.version.get_index(uid)?);
+        index.metadata.versions.select_rules(self.version.engine_version);
         // Meilisearch names the index in every error except those of document writes.
         let is_write = matches!(self.task.operation, Some(IndexOperation::WriteDocuments { .. }));
         let result = split_error(change(&mut index))?

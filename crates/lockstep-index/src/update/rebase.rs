@@ -15,7 +15,7 @@ use super::change::DocumentChange;
 use super::conflicts::{Conflicts, estimate_changes};
 use super::error::TaskError;
 use super::resolution::{NewDocument, Resolution};
-use super::resolve::{ResolveError, Resolver};
+use super::resolve::{ChangeFilters, ResolveError, Resolver};
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use super::write::{
     ChangeSource, apply_change, count_selected, locate_error, select_documents, write_resolution,
@@ -43,6 +43,7 @@ enum PreparedOutcome {
 
 pub(crate) struct PreparedChange {
     change: Arc<DocumentChange>,
+    filters: Arc<ChangeFilters>,
     pub(super) input_bytes: u64,
     task_time: TaskTime,
     /// The index that the change ran against, after `begin_change`.
@@ -61,8 +62,9 @@ impl PreparedChange {
     ) -> io::Result<Option<Self>> {
         let Some((base, filter)) = begin_preparation(&change, index) else { return Ok(None) };
         let Some(task_time) = change.select_task_time(&base, None) else { return Ok(None) };
-        let selection = select_documents(&base, &change, filter.as_ref());
-        let resolver = Resolver::new(files, &base, &change, task_time);
+        let filters = Arc::new(ChangeFilters::new(&base, &change));
+        let resolver = Resolver::new(files, &base, (&change, &filters), task_time);
+        let selection = select_documents(resolver, filter.as_ref())?;
         let outcome = match resolver.resolve_documents(&change.list_rows(), &selection) {
             Err(ResolveError::Local(error)) => return Err(error),
             Err(ResolveError::Rejected(None, _)) => return Ok(None),
@@ -81,7 +83,7 @@ impl PreparedChange {
                 }
             },
         };
-        Ok(Some(Self { change, input_bytes, task_time, base, selection, outcome }))
+        Ok(Some(Self { change, filters, input_bytes, task_time, base, selection, outcome }))
     }
 
     /// Whether `new` gets past the checks of the whole index.
@@ -100,7 +102,7 @@ impl PreparedChange {
         let max_change_count =
             MIN_REBASED_CHANGE_COUNT.max((self.input_bytes / INPUT_BYTES_PER_CHANGE) as usize);
         let has_same_rules = |(index, _): (IndexView, _)| {
-            let oldest = change.get_oldest_version();
+            let oldest = change.get_oldest_version(base);
             base.metadata.versions.has_same_rules(&index.metadata.versions, oldest)
         };
         (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
@@ -136,6 +138,7 @@ impl PreparedChange {
         let (segments, summary) = self.rebase_onto(files, (result, summary), &base, &conflicts)?;
         Ok(Some(Self {
             change: self.change.clone(),
+            filters: self.filters.clone(),
             outcome: PreparedOutcome::Written {
                 result: Box::new(IndexView { segments, ..base.clone() }),
                 summary: Box::new(summary),
@@ -223,7 +226,11 @@ impl PreparedChange {
         filter: Option<&Filter>,
         index: &IndexView,
     ) -> io::Result<Conflicts> {
-        Conflicts::find(files, (&self.change, filter), (&self.base, &self.selection), index)
+        Conflicts::find(self.create_resolver(files, index), filter, (&self.base, &self.selection))
+    }
+
+    fn create_resolver<'a>(&'a self, files: &'a FileStore, index: &'a IndexView) -> Resolver<'a> {
+        Resolver::new(files, index, (&self.change, &self.filters), self.task_time)
     }
 
     fn resolve_documents(
@@ -233,8 +240,7 @@ impl PreparedChange {
         rows: &[u32],
         selection: &[Bitmap],
     ) -> Result<Resolution, TaskError> {
-        let resolver = Resolver::new(files, index, &self.change, self.task_time);
-        resolver
+        self.create_resolver(files, index)
             .resolve_documents(rows, selection)
             .map_err(|error| locate_error(&self.change, error))
     }
@@ -253,7 +259,7 @@ impl PreparedChange {
         let reverted =
             self.resolve_documents(files, base, &conflicts.rows, &conflicts.old_selected)?;
         let mut reverted_ordinals = self.locate_conflicts(result, conflicts);
-        let resolver = Resolver::new(files, index, &self.change, self.task_time);
+        let resolver = self.create_resolver(files, index);
         repeated.rewrites.retain(|document| {
             !self.keep_prepared_rewrite(resolver, document, result, &mut reverted_ordinals)
         });

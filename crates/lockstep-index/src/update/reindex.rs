@@ -14,9 +14,9 @@ use crate::schema::Schema;
 use crate::segment::{DocumentSource, LiveSet, MergeSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::versioning::{VersionKind, read_version};
-use crate::{IndexView, SegmentView, SettingsPatch, iterate_fields};
+use crate::{IndexView, SegmentView, SettingsPatch, is_path_within, iterate_fields};
 
-/// A new `versionAttribute` takes its kind from this many of the oldest documents.
+/// Before cluster version 3, a new `versionAttribute` takes its kind from this many of the oldest documents.
 const VERSION_SAMPLE_COUNT: usize = 1000;
 
 /// A new segment counts as one changed document for this many of its bytes.
@@ -113,10 +113,17 @@ pub(super) fn update_settings(
     let rebuilds_text = !schema.has_same_text(&index.schema);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
     let prepared = prepared.map(|it| &it.result).filter(|it| has_sections_for(it, index, &schema));
-    let version_attribute = &schema.settings.version_attribute;
-    if *version_attribute != index.settings().version_attribute {
-        let kind = version_attribute.as_deref().and_then(|name| find_version_kind(index, name));
-        index.metadata.versions.restart(&mut index.floors, kind);
+    if rebuilds_columns {
+        index.metadata.versions.invalidate_past_values();
+    }
+    if schema.settings.version_attribute != index.settings().version_attribute {
+        let old_index = index.clone();
+        let [old, new] =
+            [old_index.settings(), &schema.settings].map(|it| it.version_attribute.as_deref());
+        index.metadata.versions.change_attribute(&mut index.floors, (old, new), |reads_all| {
+            let max_count = if reads_all { usize::MAX } else { VERSION_SAMPLE_COUNT };
+            find_version_kind(&old_index, new?, max_count)
+        });
     }
     index.schema = schema;
     if !rebuilds_text && !rebuilds_columns {
@@ -155,15 +162,16 @@ pub(super) fn update_settings(
     Ok(true)
 }
 
-/// Returns the kind of the first valid version among the oldest documents.
-fn find_version_kind(index: &IndexView, attribute: &str) -> Option<VersionKind> {
+/// Returns the kind of the first valid version among the `max_count` oldest documents.
+fn find_version_kind(index: &IndexView, attribute: &str, max_count: usize) -> Option<VersionKind> {
+    index.field_distribution().keys().find(|name| is_path_within(attribute, name))?;
     let runs = index.segments.iter().map(|segment| {
         segment.live().iter().map(move |ordinal| (segment.get_sequence(ordinal), segment, ordinal))
     });
     let documents =
         itertools::kmerge_by(runs, |left: &(u64, _, _), right: &(u64, _, _)| left.0 < right.0);
     let buffer = &mut Vec::new();
-    documents.take(VERSION_SAMPLE_COUNT).find_map(|(_, segment, ordinal)| {
+    documents.take(max_count).find_map(|(_, segment, ordinal)| {
         Some(read_version(segment.read_document(ordinal, buffer), attribute).ok()??.0)
     })
 }

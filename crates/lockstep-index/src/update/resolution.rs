@@ -128,10 +128,11 @@ impl Resolution {
         match (decision, target.stored) {
             (Decision::Skip, _) => {}
             (Decision::Tombstone(floor), stored) => {
-                self.summary.floors.extend(floor.map(|floor| (target.id.into(), floor)));
+                let condition = result.floor_condition.clone().map(Box::new);
+                self.summary.floors.extend(floor.map(|floor| (target.id.into(), floor, condition)));
                 if let Some((address, stored)) = stored {
                     counts.deleted += 1;
-                    counts.removed += 1;
+                    counts.removed += i64::from(is_deletion);
                     let sequence = self.delete_document(index, address, stored, target.id_hash);
                     self.summary.totals.count_sequence(target.id_hash, sequence, -1);
                 }

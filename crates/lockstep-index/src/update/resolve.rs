@@ -8,13 +8,15 @@ use lockstep_types::{ApiError, ErrorCode, WriteMethod};
 use super::change::{DocumentChange, Rows, Upload};
 use super::decision::{Action, Decision, StoredDocument, Write, WriteResult, WriteRules};
 use super::detached_filter::build_filter_segment;
+use super::filter_floors::{FilterFloors, PendingState};
+use super::past_state::PastState;
 use super::resolution::{NewDocument, Resolution, Target};
 use crate::filter::{Filter, parse_deletion_filter};
 use crate::parallel::map_in_parallel;
 use crate::payload::RecordConverter;
 use crate::segment::{ReadBuffers, hash_document_id};
 use crate::storage::FileStore;
-use crate::versioning::{TaskTime, VersionRules, WriteVersion, read_version};
+use crate::versioning::{TaskTime, VersionRules, WriteVersion, has_empty_version, read_version};
 use crate::{DocumentAddress, IndexView, extract_document_id};
 
 /// Documents whose lookups overlap their cache misses.
@@ -30,12 +32,27 @@ pub(super) enum ResolveError {
     Local(io::Error),
 }
 
+/// The filters that concern a change. They are valid for every index with the same version rules.
+pub(super) struct ChangeFilters {
+    floors: FilterFloors,
+    /// The result of [`DocumentChange::list_filter_paths`].
+    paths: Option<Vec<String>>,
+}
+
+impl ChangeFilters {
+    pub fn new(index: &IndexView, change: &DocumentChange) -> Self {
+        let floors = FilterFloors::new(index, change.get_oldest_version(index));
+        Self { floors, paths: change.list_filter_paths(index) }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Resolver<'a> {
     pub files: &'a FileStore,
     pub index: &'a IndexView,
     pub change: &'a DocumentChange,
     rules: WriteRules<'a>,
+    filter_paths: Option<&'a [String]>,
 }
 
 impl<'a> Resolver<'a> {
@@ -43,7 +60,7 @@ impl<'a> Resolver<'a> {
     pub fn new(
         files: &'a FileStore,
         index: &'a IndexView,
-        change: &'a DocumentChange,
+        (change, filters): (&'a DocumentChange, &'a ChangeFilters),
         task_time: TaskTime,
     ) -> Self {
         let (state, floors) = (&index.metadata.versions, &index.floors);
@@ -58,8 +75,9 @@ impl<'a> Resolver<'a> {
                 floors,
                 task_time,
             }),
+            filter_floors: &filters.floors,
         };
-        Self { files, index, change, rules }
+        Self { files, index, change, rules, filter_paths: filters.paths.as_deref() }
     }
 
     /// Resolves `rows`, and deletes the documents of `selection` that none of them names.
@@ -72,9 +90,9 @@ impl<'a> Resolver<'a> {
             self.index.metadata.totals.document_bytes / self.index.document_count().max(1);
         let chunk_length = (CHUNK_BYTES / mean_bytes.max(1)).clamp(1, MAX_CHUNK_LENGTH) as usize;
         let mut resolution = Resolution::new(self.index);
-        for chunk in
-            map_in_parallel(rows.chunks(chunk_length).collect(), |rows| self.resolve_rows(rows))?
-        {
+        for chunk in map_in_parallel(rows.chunks(chunk_length).collect(), |rows| {
+            self.resolve_chunk(|pending_states| self.resolve_rows(rows, pending_states))
+        })? {
             resolution.append(chunk);
         }
         let missing = selection.iter().zip(&resolution.segments);
@@ -85,7 +103,7 @@ impl<'a> Resolver<'a> {
             ordinals.chunks(chunk_length).map(move |ordinals| (segment_index, ordinals))
         });
         for chunk in map_in_parallel(chunks.collect(), |(index, ordinals)| {
-            self.resolve_deletions(index, ordinals)
+            self.resolve_chunk(|states| self.resolve_deletions(index, ordinals, states))
         })? {
             resolution.append(chunk);
         }
@@ -93,7 +111,45 @@ impl<'a> Resolver<'a> {
         Ok(resolution)
     }
 
-    fn resolve_rows(&self, rows: &[u32]) -> Result<Resolution, ResolveError> {
+    /// Repeats `resolve` until it lists no state that the filters of newer tasks have yet to read.
+    fn resolve_chunk(
+        &self,
+        resolve: impl Fn(&mut Vec<PendingState>) -> Result<Resolution, ResolveError>,
+    ) -> Result<Resolution, ResolveError> {
+        loop {
+            let mut pending_states = Vec::new();
+            let result = resolve(&mut pending_states);
+            if pending_states.is_empty() {
+                return result;
+            }
+            (self.rules.filter_floors.evaluate_states(self.files, self.index, pending_states))
+                .map_err(ResolveError::Local)?;
+        }
+    }
+
+    /// Returns the state that the filter of the change reads in a stored document, unless that is
+    /// its current state.
+    pub fn find_past_state(
+        &self,
+        segment_index: usize,
+        ordinal: u32,
+        json: &mut String,
+    ) -> Option<PastState> {
+        let (segment, version) =
+            (&self.index.segments[segment_index], self.change.get_fixed_version()?);
+        let stamp = segment.get_versions(ordinal);
+        if !self.rules.versions?.spans_version(stamp, version) {
+            return None;
+        }
+        segment.load_document(ordinal, json);
+        self.rules.find_past_state(StoredDocument { json, stamp }, self.filter_paths?, version)
+    }
+
+    fn resolve_rows(
+        &self,
+        rows: &[u32],
+        pending_states: &mut Vec<PendingState>,
+    ) -> Result<Resolution, ResolveError> {
         let Self { index, change, .. } = *self;
         let (mut resolution, result) = (Resolution::new(index), &mut WriteResult::default());
         let ReadBuffers { converter, stored, .. } = &mut ReadBuffers::default();
@@ -118,11 +174,13 @@ impl<'a> Resolver<'a> {
                     _ => {}
                 }
                 let stored = address.map(|address| (address, self.attach_stamp(address, stored)));
-                let decision = self.resolve_row(
-                    (row, id, document),
-                    stored.map(|(_, stored)| stored),
-                    result,
-                )?;
+                let decision =
+                    self.resolve_row((row, id, document), stored.map(|(_, stored)| stored), result);
+                if !result.pending_states.is_empty() {
+                    pending_states.append(&mut result.pending_states);
+                    continue;
+                }
+                let decision = decision?;
                 let target = Target { row: Some(row), id, id_hash, stored };
                 if stored.is_none()
                     && decision == Decision::Rewrite
@@ -170,7 +228,19 @@ impl<'a> Resolver<'a> {
             WriteMethod::Replace => Action::Replace(document),
             WriteMethod::Update => Action::Update(document),
         };
-        Write { action, version: self.change.get_fixed_version().or_else(read_row_version) }
+        let version = self.change.get_fixed_version().or_else(read_row_version);
+        let lowest = || self.is_version_empty(upload, document).then_some(WriteVersion::LOWEST);
+        let feed_hash = self.filter_paths.and_then(|_| self.change.compute_feed_hash());
+        Write { action, version: version.or_else(lowest), filter_paths: None, feed_hash }
+    }
+
+    /// Whether the row `document` has a version of unknown age, which counts as the lowest.
+    fn is_version_empty(&self, upload: &Upload, document: &str) -> bool {
+        upload.payload.has_empty_versions
+            && self.change.get_fixed_version().is_none()
+            && self.rules.versions.is_some_and(|rules| {
+                rules.state.keeps_history() && has_empty_version(document, rules.attribute)
+            })
     }
 
     fn resolve_row(
@@ -182,6 +252,7 @@ impl<'a> Resolver<'a> {
         let Some(upload) = self.change.get_upload() else {
             return self.resolve_deletion(id, stored, result);
         };
+        let mut is_version_empty = self.is_version_empty(upload, document);
         let decision = match upload.payload.repeated_positions.get(&row) {
             None => {
                 self.rules.resolve_write(id, stored, &[self.create_write(upload, document)], result)
@@ -191,6 +262,7 @@ impl<'a> Resolver<'a> {
                 let read_document =
                     |&position| upload.payload.read_document(position, converter).to_owned();
                 let documents = Vec::from_iter(positions.iter().map(read_document));
+                is_version_empty = documents.iter().any(|it| self.is_version_empty(upload, it));
                 let mut writes = Vec::from_iter(
                     documents.iter().map(|document| self.create_write(upload, document)),
                 );
@@ -201,6 +273,16 @@ impl<'a> Resolver<'a> {
                 self.rules.resolve_write(id, stored, &writes, result)
             }
         };
+        if is_version_empty && result.is_outdated {
+            let message = format!(
+                "Document `{id}` has an empty `{}`, so its order among the other writes to that id \
+                 is unknown. Fill in the version, pass the `version` parameter, or omit the \
+                 attribute to overwrite any version.",
+                self.rules.versions.map_or("", |rules| rules.attribute)
+            );
+            let error = ApiError::new(ErrorCode::InvalidDocumentVersion, message);
+            return Err(ResolveError::Rejected(Some(row), error));
+        }
         decision.map_err(|error| ResolveError::Rejected(Some(row), error))
     }
 
@@ -210,7 +292,8 @@ impl<'a> Resolver<'a> {
         stored: Option<StoredDocument>,
         result: &mut WriteResult,
     ) -> Result<Decision, ResolveError> {
-        let write = Write { action: Action::Delete, version: self.change.get_fixed_version() };
+        let (version, filter_paths) = (self.change.get_fixed_version(), self.filter_paths);
+        let write = Write { action: Action::Delete, version, filter_paths, feed_hash: None };
         self.rules
             .resolve_write(id, stored, &[write], result)
             .map_err(|error| ResolveError::Rejected(None, error))
@@ -225,6 +308,7 @@ impl<'a> Resolver<'a> {
         &self,
         segment_index: usize,
         ordinals: &[u32],
+        pending_states: &mut Vec<PendingState>,
     ) -> Result<Resolution, ResolveError> {
         let (mut resolution, result, json) =
             (Resolution::new(self.index), &mut WriteResult::default(), &mut String::new());
@@ -233,7 +317,12 @@ impl<'a> Resolver<'a> {
             let (address, id) =
                 (DocumentAddress { segment_index, ordinal }, self.get_stored_id(json));
             let stored = self.attach_stamp(address, json);
-            let decision = self.resolve_deletion(id, Some(stored), result)?;
+            let decision = self.resolve_deletion(id, Some(stored), result);
+            if !result.pending_states.is_empty() {
+                pending_states.append(&mut result.pending_states);
+                continue;
+            }
+            let decision = decision?;
             let target = Target {
                 row: None,
                 id,
@@ -245,12 +334,11 @@ impl<'a> Resolver<'a> {
         Ok(resolution)
     }
 
-    /// The highest floor of a filtered feed that is above some row.
+    /// The highest floor of a filtered feed that is above some row, in an index without histories.
     fn find_highest_filtered_floor(&self) -> WriteVersion {
-        let floors =
-            self.index.metadata.versions.iterate_feed_floors(self.change.get_oldest_version());
-        floors
-            .filter(|floor| floor.filter.is_some())
+        let state = &self.index.metadata.versions;
+        (state.iterate_feed_floors(self.change.get_oldest_version(self.index)))
+            .filter(|floor| floor.filter.is_some() && !state.keeps_history())
             .map(|floor| floor.version)
             .max()
             .unwrap_or_default()
@@ -269,8 +357,11 @@ impl<'a> Resolver<'a> {
             Vec::from_iter(insertions.iter().map(|(_, result)| result.document.clone()));
         let segment = build_filter_segment(self.files, self.index, &documents)?;
         let converter = &mut RecordConverter::default();
-        for floor in
-            self.index.metadata.versions.iterate_feed_floors(self.change.get_oldest_version())
+        for floor in self
+            .index
+            .metadata
+            .versions
+            .iterate_feed_floors(self.change.get_oldest_version(self.index))
         {
             let filter = floor
                 .filter

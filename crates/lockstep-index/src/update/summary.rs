@@ -6,7 +6,7 @@ use lockstep_types::{ApiError, ErrorCode};
 
 use crate::limits::MAX_FIELD_COUNT;
 use crate::totals::TotalsDelta;
-use crate::versioning::WriteVersion;
+use crate::versioning::{FloorCondition, WriteVersion};
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct DocumentCounts {
@@ -22,7 +22,7 @@ pub(super) struct ChangeSummary {
     pub totals: TotalsDelta,
     pub counts: DocumentCounts,
     /// The new floors of absent ids.
-    pub floors: Vec<(CompactString, WriteVersion)>,
+    pub floors: Vec<(CompactString, WriteVersion, Option<Box<FloorCondition>>)>,
 }
 
 impl ChangeSummary {
@@ -41,7 +41,8 @@ impl ChangeSummary {
     pub fn remove_summary(&mut self, other: &Self) {
         self.add_sums(other, -1);
         let mut removed = other.floors.iter().peekable();
-        self.floors.retain(|(id, _)| removed.next_if(|(removed_id, _)| removed_id == id).is_none());
+        self.floors
+            .retain(|(id, ..)| removed.next_if(|(removed_id, ..)| removed_id == id).is_none());
     }
 
     fn add_sums(&mut self, Self { totals, counts, .. }: &Self, sign: i64) {

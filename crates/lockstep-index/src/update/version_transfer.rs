@@ -11,8 +11,11 @@ use crate::merge::PATCH_GARBAGE_WEIGHT;
 use crate::segment::{Patch, SegmentBuilder, hash_document_id};
 use crate::storage::FileStore;
 use crate::totals::TotalsDelta;
-use crate::versioning::{FloorEntry, IndexVersions, Stamp, TaskTime, VersionRules, decode_floor};
-use crate::{IndexView, extract_document_id};
+use crate::versioning::{
+    FloorCondition, FloorEntry, History, IndexVersions, Stamp, TaskTime, VersionRules,
+    decode_floor, decode_floor_condition,
+};
+use crate::{IndexView, Normalizer, extract_document_id, iterate_fields};
 
 /// Keeps the applier's time for one payload near that of a small write.
 const ENTRIES_PER_PAYLOAD: usize = 4096;
@@ -25,6 +28,11 @@ struct VersionPayload {
     index: Option<IndexVersions>,
     floors: BTreeMap<String, FloorEntry>,
     stamps: BTreeMap<String, Stamp>,
+    /// The conditions of `floors` and the histories of `stamps`, since cluster version 3.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    conditions: BTreeMap<String, FloorCondition>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    histories: BTreeMap<String, History>,
 }
 
 fn create_rules(index: &IndexView) -> Option<VersionRules<'_>> {
@@ -60,8 +68,15 @@ impl IndexView {
                 let floors = BTreeMap::from_iter(floors.map(|(id, floor)| (id.to_owned(), floor)));
                 let stamps = stamps.by_ref().take(ENTRIES_PER_PAYLOAD - floors.len());
                 let stamps = BTreeMap::from_iter(stamps);
+                let conditions = floors.keys().filter_map(|id| {
+                    Some((id.clone(), decode_floor_condition(self.floors.get(id)?)?))
+                });
+                let histories = stamps.iter().filter(|_| rules.state.keeps_history());
+                let histories = histories.map(|(id, stamp)| (id.clone(), stamp.history.clone()));
                 (floors.len() + stamps.len() > 0).then_some(VersionPayload {
                     index: None,
+                    conditions: conditions.collect(),
+                    histories: histories.collect(),
                     floors,
                     stamps,
                 })
@@ -90,10 +105,24 @@ pub(super) fn restore_versions(
     if create_rules(index).is_none() {
         return Err(create_error("the index has no `versionAttribute`".into()).into());
     }
+    if !index.metadata.versions.keeps_history()
+        && payload.conditions.len() + payload.histories.len() > 0
+    {
+        return Err(create_error("they need cluster version 3".into()).into());
+    }
+    let is_canonical = |(key, value)| {
+        let json = format!(r#"{{"{key}":{value}}}"#);
+        Normalizer::default().normalize(&json).is_ok_and(|normalized| *normalized == json)
+            && iterate_fields(&json).map(|field| (field.key, field.value)).eq([(key, value)])
+    };
+    if !payload.histories.values().flat_map(History::iterate_fields).all(is_canonical) {
+        return Err(create_error("a history has a value that is not canonical JSON".into()).into());
+    }
     if let Some(versions) = payload.index {
         index.metadata.versions.import_index_versions(versions);
     }
-    let floors = payload.floors.iter().map(|(id, floor)| (id.as_str(), *floor));
+    let floors =
+        payload.floors.iter().map(|(id, floor)| (id.as_str(), *floor, payload.conditions.get(id)));
     index.metadata.versions.insert_floors(files, &mut index.floors, floors)?;
 
     let original = index.clone();
@@ -106,7 +135,11 @@ pub(super) fn restore_versions(
             create_error(format!("document `{id:.100}` is missing or has an invalid stamp"))
         })?;
         let (segment, mut bytes) = (&original.segments[address.segment_index], Vec::new());
-        rules.encode_stamp(&document, stamp, &mut bytes);
+        let history = payload.histories.get(id).cloned().unwrap_or_else(|| {
+            let unknown_below = rules.state.keeps_history().then(|| stamp.get_newest_version());
+            History { unknown_below: unknown_below.unwrap_or_default(), ..History::default() }
+        });
+        rules.encode_stamp(&document, &stamp.clone().with_history(history), &mut bytes);
         totals.count_stamp(hash_document_id(id), segment.get_versions(address.ordinal), -1);
         totals.count_stamp(hash_document_id(id), &bytes, 1);
         let json = segment.patches.find_patch(address.ordinal).unwrap_or("{}");

@@ -6,9 +6,11 @@ use croaring::Bitmap;
 use lockstep_types::TimestampMicros;
 
 use super::change::DocumentChange;
+use super::conflicts::list_live;
 use super::error::TaskError;
+use super::late_selection::correct_selection;
 use super::resolution::{NewDocument, Resolution, SegmentChanges};
-use super::resolve::{ResolveError, Resolver};
+use super::resolve::{ChangeFilters, ResolveError, Resolver};
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use crate::filter::Filter;
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
@@ -29,9 +31,10 @@ pub(super) fn apply_change(
 ) -> Result<DocumentCounts, TaskError> {
     let filter = change.begin_change(index)?;
     change.check_version_lead(enqueued_at)?;
-    let selection = select_documents(index, change, filter.as_ref());
     let task_time = change.select_task_time(index, Some(enqueued_at)).expect("the time is known");
-    let resolver = Resolver::new(files, index, change, task_time);
+    let filters = ChangeFilters::new(index, change);
+    let resolver = Resolver::new(files, index, (change, &filters), task_time);
+    let selection = select_documents(resolver, filter.as_ref())?;
     let resolution = resolver
         .resolve_documents(&change.list_rows(), &selection)
         .map_err(|error| locate_error(change, error))?;
@@ -54,17 +57,19 @@ pub(super) fn locate_error(change: &DocumentChange, error: ResolveError) -> Task
 
 /// Returns the selected live documents of each segment, or no sets if `change` has no selection.
 pub(super) fn select_documents(
-    index: &IndexView,
-    change: &DocumentChange,
+    resolver: Resolver,
     filter: Option<&Filter>,
-) -> Vec<Bitmap> {
-    match filter {
-        Some(filter) => filter.evaluate(index),
-        None if change.has_selection() => {
-            index.segments.iter().map(|segment| segment.live().clone()).collect()
+) -> io::Result<Vec<Bitmap>> {
+    let Resolver { index, change, .. } = resolver;
+    Ok(match filter {
+        Some(filter) => {
+            let mut selection = filter.evaluate(index);
+            correct_selection(resolver, filter, &list_live(index), &mut selection)?;
+            selection
         }
+        None if change.has_selection() => list_live(index),
         None => Vec::new(),
-    }
+    })
 }
 
 pub(super) fn count_selected(selection: &[Bitmap]) -> u64 {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use super::WriteVersion;
+use super::{History, WriteVersion};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
@@ -12,12 +12,15 @@ pub(crate) struct Stamp {
     /// The versions of the top-level fields in document order, run-length encoded. The last run
     /// has the length 0 and covers all remaining fields.
     runs: SmallVec<[(WriteVersion, u32); 4]>,
+    /// Empty before cluster version 3. It is encoded separately, after the other fields.
+    #[serde(skip)]
+    pub history: History,
 }
 
 impl Stamp {
     /// The stamp after a replacement at `version`.
     pub fn from_replacement(version: WriteVersion) -> Self {
-        Self { floor: version, runs: smallvec![(version, 0)] }
+        Self { floor: version, runs: smallvec![(version, 0)], history: History::default() }
     }
 
     pub fn from_fields(floor: WriteVersion, versions: impl Iterator<Item = WriteVersion>) -> Self {
@@ -31,7 +34,17 @@ impl Stamp {
         if let Some((_, length)) = runs.last_mut() {
             *length = 0;
         }
-        Self { floor, runs }
+        Self { floor, runs, history: History::default() }
+    }
+
+    pub fn with_history(self, mut history: History) -> Self {
+        if history.unknown_below <= self.floor {
+            history.unknown_below = WriteVersion::LOWEST;
+        }
+        if self.get_newest_version() == self.floor {
+            history = History { condition: history.condition, ..History::default() };
+        }
+        Self { history, ..self }
     }
 
     /// Iterates over the versions of the fields. The iterator does not end.
@@ -53,9 +66,11 @@ impl Stamp {
     pub(super) fn map_versions(mut self, map: impl Fn(WriteVersion) -> WriteVersion) -> Self {
         self.floor = map(self.floor);
         self.runs.iter_mut().for_each(|run| run.0 = map(run.0));
+        let mut history = std::mem::take(&mut self.history);
+        history.map_versions(map);
         if self.runs.iter().all(|run| run.0 == self.floor) {
-            return Self::from_replacement(self.floor);
+            self = Self::from_replacement(self.floor);
         }
-        self
+        self.with_history(history)
     }
 }

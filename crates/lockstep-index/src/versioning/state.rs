@@ -6,27 +6,30 @@ use lockstep_types::{ApiError, Digest, ErrorCode, TimestampMicros};
 use serde::{Deserialize, Serialize};
 use twox_hash::{XxHash3_64, XxHash3_128};
 
-use super::{Stamp, VersionKind, WriteVersion, read_version};
+use super::{
+    FeedFloor, FloorCondition, History, SelectionKind, Stamp, VersionKind, WriteVersion,
+    is_default, read_version,
+};
 use crate::segment::FloorTable;
 use crate::storage::FileStore;
 
 const MICROS_PER_DAY: u64 = 86_400_000_000;
 
-/// The floor of an absent id expires at the end of the day that is this long after its task.
+/// From this cluster version on, documents keep a [`History`] and floors do not expire.
+const HISTORY_CLUSTER_VERSION: u32 = 3;
+
+/// Before [`HISTORY_CLUSTER_VERSION`], the floor of an absent id expires at the end of the day that
+/// is this long after its task.
 const FLOOR_LIFETIME_DAYS: u64 = 30;
 
 /// Beyond this many distinct filters of full feeds, the floor that expires first is dropped.
 const MAX_FEED_FLOOR_COUNT: usize = 4096;
 
-/// The floor that a full feed sets for the absent ids that match its filter.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FeedFloor {
-    pub filter: Option<String>,
-    pub version: WriteVersion,
-    expiry_day: u64,
-}
+/// The same limit for the total length of the filters. Only those of deletions can reach it.
+const MAX_FEED_FILTER_BYTES: usize = 4 << 20;
 
 /// A value in the `FloorTable`. Its key is an absent id, or a control character and a time token.
+/// A [`FloorCondition`] may follow it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FloorEntry {
     version: WriteVersion,
@@ -40,6 +43,8 @@ pub(crate) struct IndexVersions {
     kind: Option<VersionKind>,
     min_version: WriteVersion,
     feed_floors: Vec<FeedFloor>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    dropped_version: WriteVersion,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,12 +61,75 @@ pub(crate) struct VersionState {
     next_expiry_day: Option<u64>,
     /// The wrapping sum of the hashes of all entries that were written to the floor table.
     floor_hash_sum: u128,
+    /// Whether the last task on the index had at least [`HISTORY_CLUSTER_VERSION`].
+    #[serde(default)]
+    keeps_history: bool,
+    /// Counts the changes of the fields whose past values are recorded.
+    #[serde(default)]
+    column_generation: u64,
+    /// The newest version of a filter that was dropped from `feed_floors`.
+    #[serde(default)]
+    dropped_version: WriteVersion,
+    /// While `versionAttribute` is not set, the one that this state belongs to.
+    #[serde(default)]
+    suspended_attribute: Option<String>,
 }
 
 impl VersionState {
+    /// Selects the rules of a batch with `engine_version`.
+    pub fn select_rules(&mut self, engine_version: u32) {
+        self.keeps_history = engine_version >= HISTORY_CLUSTER_VERSION;
+    }
+
+    pub fn keeps_history(&self) -> bool {
+        self.keeps_history && self.has_stamps()
+    }
+
+    pub fn get_dropped_version(&self) -> WriteVersion {
+        self.dropped_version
+    }
+
+    /// Makes the recorded past values unknown, because other fields have columns from now on.
+    pub fn invalidate_past_values(&mut self) {
+        self.column_generation += u64::from(self.keeps_history());
+    }
+
+    /// Follows a change of `versionAttribute` from `old` to `new`. Versions outlast the removal of
+    /// the setting, until it names another attribute. `find_kind` reads the kind in the documents,
+    /// and its argument is whether it must read all of them.
+    pub fn change_attribute(
+        &mut self,
+        floors: &mut FloorTable,
+        (old, new): (Option<&str>, Option<&str>),
+        find_kind: impl FnOnce(bool) -> Option<VersionKind>,
+    ) {
+        let is_resumed = self.suspended_attribute.take().is_some_and(|name| new == Some(&name));
+        if self.keeps_history && new.is_none() {
+            self.suspended_attribute = old.map(str::to_owned);
+        } else if !is_resumed || self.kind.is_none() {
+            match find_kind(self.keeps_history) {
+                kind @ (None | Some(VersionKind::Time)) if is_resumed => self.kind = kind,
+                kind => self.restart(floors, kind),
+            }
+        }
+    }
+
+    /// Follows the deletion of all documents. Their versions end with them, so that the same rows
+    /// can be loaded again. The ids that were deleted earlier keep their floors.
+    pub fn clear_documents(&mut self, floors: &mut FloorTable) {
+        if !self.keeps_history {
+            return self.restart(floors, None);
+        }
+        self.generation += 1;
+        self.feed_floors.clear();
+        (self.min_version, self.dropped_version) = Default::default();
+        self.kind.take_if(|_| floors.iterate_entries().next().is_none());
+    }
+
     /// Makes every document start from the value of its attribute, and drops all floors.
     pub fn restart(&mut self, floors: &mut FloorTable, kind: Option<VersionKind>) {
-        *self = Self { generation: self.generation + 1, kind, ..Self::default() };
+        let (generation, keeps_history) = (self.generation + 1, self.keeps_history);
+        *self = Self { generation, kind, keeps_history, ..Self::default() };
         *floors = FloorTable::default();
     }
 
@@ -112,9 +180,13 @@ impl VersionState {
     /// Whether a task whose oldest row has `version` resolves alike under both states.
     pub fn has_same_rules(&self, other: &Self, version: Option<WriteVersion>) -> bool {
         let [left, right] = [self, other].map(|state| {
-            let floors =
-                state.iterate_feed_floors(version).map(|floor| (&floor.filter, floor.version));
-            (state.generation, state.uses_times(), state.min_version, Vec::from_iter(floors))
+            let floors = state.iterate_feed_floors(version).map(|it| {
+                (&it.filter, it.kind, Vec::from_iter(it.iterate_versions()), it.dropped_version)
+            });
+            (
+                (state.generation, state.uses_times(), state.min_version, Vec::from_iter(floors)),
+                (state.keeps_history(), state.column_generation, state.dropped_version),
+            )
         });
         left == right
     }
@@ -132,7 +204,36 @@ impl VersionState {
             self.feed_floors.remove(0);
         }
         let filter = filter.map(str::to_owned);
-        self.feed_floors.push(FeedFloor { filter, version, expiry_day: compute_expiry_day(time) });
+        let expiry_day = compute_expiry_day(time);
+        self.feed_floors.push(FeedFloor { filter, version, expiry_day, ..FeedFloor::default() });
+    }
+
+    /// Records that a task has deleted the documents that matched `filter` at `version`.
+    pub fn record_selection(
+        &mut self,
+        filter: Option<String>,
+        kind: SelectionKind,
+        (version, feed_hash): (WriteVersion, u64),
+    ) {
+        let kind = if filter.is_some() { kind } else { SelectionKind::default() };
+        let mut floor = FeedFloor { filter, version, kind, feed_hash, ..FeedFloor::default() };
+        let is_same = |old: &FeedFloor| old.filter == floor.filter && old.kind == kind;
+        match self.feed_floors.iter().position(is_same).map(|it| self.feed_floors.remove(it)) {
+            Some(old) if floor.filter.is_none() => floor.version = version.max(old.version),
+            Some(old) => floor.add_versions(&old),
+            None => {}
+        }
+        self.feed_floors.push(floor);
+        let get_length = |floor: &FeedFloor| floor.filter.as_ref().map(String::len);
+        let mut count = self.feed_floors.len();
+        let mut bytes: usize = self.feed_floors.iter().filter_map(get_length).sum();
+        self.feed_floors.retain(|floor| {
+            let is_full = count > MAX_FEED_FLOOR_COUNT || bytes > MAX_FEED_FILTER_BYTES;
+            let Some(length) = get_length(floor).filter(|_| is_full) else { return true };
+            (count, bytes) = (count - 1, bytes - length);
+            self.dropped_version = self.dropped_version.max(floor.version);
+            false
+        });
     }
 
     /// Stores the floors of distinct absent ids, and the time of `time_token`, for a task that was
@@ -140,7 +241,7 @@ impl VersionState {
     pub fn record_floors<'a>(
         &mut self,
         (files, table): (&FileStore, &mut FloorTable),
-        floors: impl Iterator<Item = (&'a str, WriteVersion)>,
+        floors: impl Iterator<Item = (&'a str, WriteVersion, Option<&'a FloorCondition>)>,
         time_token: Option<u64>,
         time: TimestampMicros,
     ) -> io::Result<()> {
@@ -148,12 +249,15 @@ impl VersionState {
             (WriteVersion::from_timestamp(time), compute_expiry_day(time));
         let token_key = time_token.map(format_token_key);
         let token_entry = FloorEntry { version: task_version, expiry_day: None };
-        let token_entry = token_key.as_deref().map(|key| (key, token_entry));
-        let floors = floors.map(|(id, floor)| {
+        let token_entry = token_key.as_deref().map(|key| (key, token_entry, None));
+        let floors = floors.map(|(id, floor, condition)| {
             let version = floor.resolve_token(|_| task_version);
-            (id, FloorEntry { version, expiry_day: Some(expiry_day) })
+            (id, FloorEntry { version, expiry_day: Some(expiry_day) }, condition)
         });
         self.insert_floors(files, table, floors.chain(token_entry))?;
+        if self.keeps_history {
+            return Ok(());
+        }
         self.drop_expired_floors(files, table, time / MICROS_PER_DAY)
     }
 
@@ -162,12 +266,15 @@ impl VersionState {
         &mut self,
         files: &FileStore,
         table: &mut FloorTable,
-        floors: impl Iterator<Item = (&'a str, FloorEntry)>,
+        floors: impl Iterator<Item = (&'a str, FloorEntry, Option<&'a FloorCondition>)>,
     ) -> io::Result<()> {
         let (mut values, mut entries) = (Vec::new(), Vec::new());
-        for (key, entry) in floors {
+        for (key, entry, condition) in floors {
             let start = values.len();
             postcard::to_io(&entry, &mut values).expect("writing to a Vec cannot fail");
+            if let Some(condition) = condition {
+                postcard::to_io(condition, &mut values).expect("writing to a Vec cannot fail");
+            }
             entries.push((key, start..values.len()));
             self.next_expiry_day = self.next_expiry_day.into_iter().chain(entry.expiry_day).min();
         }
@@ -181,8 +288,8 @@ impl VersionState {
     }
 
     pub(crate) fn export_index_versions(&self) -> IndexVersions {
-        let Self { kind, min_version, feed_floors, .. } = self.clone();
-        IndexVersions { kind, min_version, feed_floors }
+        let Self { kind, min_version, feed_floors, dropped_version, .. } = self.clone();
+        IndexVersions { kind, min_version, feed_floors, dropped_version }
     }
 
     pub(crate) fn import_index_versions(&mut self, versions: IndexVersions) {
@@ -190,7 +297,15 @@ impl VersionState {
             kind: self.kind,
             min_version: self.min_version,
             feed_floors: self.feed_floors,
+            dropped_version: self.dropped_version,
         } = versions;
+        if !self.keeps_history {
+            self.dropped_version = WriteVersion::LOWEST;
+            for floor in &mut self.feed_floors {
+                let FeedFloor { filter, version, expiry_day, .. } = std::mem::take(floor);
+                *floor = FeedFloor { filter, version, expiry_day, ..FeedFloor::default() };
+            }
+        }
     }
 
     /// Reads the table at most once a day.
@@ -221,7 +336,13 @@ impl VersionState {
     pub fn encode_for_digest(&self) -> Vec<u8> {
         let summary =
             (self.generation, self.kind, self.min_version, &self.feed_floors, self.floor_hash_sum);
-        postcard::to_stdvec(&summary).expect("the summary has a known length")
+        let mut bytes = postcard::to_stdvec(&summary).expect("the summary has a known length");
+        let extension =
+            (self.column_generation, self.dropped_version, self.suspended_attribute.as_deref());
+        if !is_default(&extension) {
+            postcard::to_io(&extension, &mut bytes).expect("writing to a Vec cannot fail");
+        }
+        bytes
     }
 }
 
@@ -231,6 +352,11 @@ fn compute_expiry_day(time: TimestampMicros) -> u64 {
 
 pub(crate) fn decode_floor(value: &[u8]) -> FloorEntry {
     postcard::from_bytes(value).expect("a verified floor is well formed")
+}
+
+pub(crate) fn decode_floor_condition(value: &[u8]) -> Option<FloorCondition> {
+    let (_, rest) = postcard::take_from_bytes::<FloorEntry>(value).ok()?;
+    (!rest.is_empty()).then(|| postcard::from_bytes(rest).expect("a verified floor is well formed"))
 }
 
 /// No id has a control character.
@@ -273,11 +399,17 @@ impl VersionRules<'_> {
         version
     }
 
-    /// The floor of an id without a document. It omits the floors of filtered feeds.
-    pub fn get_absent_floor(&self, id: &str) -> WriteVersion {
+    /// The stamp of an id without a document. It omits the floors of filtered feeds.
+    pub fn get_absent_stamp(&self, id: &str) -> Stamp {
         let feed_floor = self.state.feed_floors.iter().find(|floor| floor.filter.is_none());
-        self.get_table_version(id)
-            .max(feed_floor.map_or(WriteVersion::LOWEST, |floor| floor.version))
+        let feed_floor = feed_floor.map_or(WriteVersion::LOWEST, |floor| floor.version);
+        let value = self.floors.get(id).filter(|value| decode_floor(value).version >= feed_floor);
+        let Some(value) = value else { return Stamp::from_replacement(feed_floor) };
+        let mut stamp = Stamp::from_replacement(decode_floor(value).version);
+        let Some(mut condition) = decode_floor_condition(value) else { return stamp };
+        condition.newest_removed = condition.newest_removed.max(feed_floor);
+        stamp.history.condition = Some(condition);
+        self.resolve_versions(stamp)
     }
 
     fn get_table_version(&self, key: &str) -> WriteVersion {
@@ -294,24 +426,60 @@ impl VersionRules<'_> {
 
     /// Returns the stamp of a stored document, without time tokens.
     pub fn decode_stamp(&self, document: &str, bytes: &[u8]) -> Stamp {
-        match postcard::take_from_bytes::<u64>(bytes) {
-            Ok((generation, bytes)) if generation == self.state.generation => {
-                let stamp: Stamp =
-                    postcard::from_bytes(bytes).expect("a verified stamp is well formed");
-                let find_time = |token| self.get_table_version(&format_token_key(token));
-                stamp.map_versions(|version| {
-                    version.resolve_token(find_time).max(self.state.min_version)
-                })
-            }
-            _ => self.derive_stamp(document),
+        let Some((stamp, rest)) = self.split_stamp(bytes) else {
+            return self.derive_stamp(document);
+        };
+        if !self.state.keeps_history {
+            return self.resolve_versions(stamp);
         }
+        let (column_generation, history): (Option<u64>, History) = match rest {
+            [] => Default::default(),
+            _ => postcard::from_bytes(rest).expect("a verified stamp is well formed"),
+        };
+        let mut stamp = self.resolve_versions(Stamp::with_history(stamp, history));
+        if column_generation != Some(self.state.column_generation) {
+            let history = History {
+                unknown_below: stamp.get_newest_version(),
+                values: Default::default(),
+                ..std::mem::take(&mut stamp.history)
+            };
+            stamp = stamp.with_history(history);
+        }
+        stamp
+    }
+
+    /// Whether the stamp in `bytes` has fields above `version` and no floor above it.
+    pub fn spans_version(&self, bytes: &[u8], version: WriteVersion) -> bool {
+        let stamp = self.split_stamp(bytes).map(|(stamp, _)| self.resolve_versions(stamp));
+        stamp.is_some_and(|stamp| (stamp.floor..stamp.get_newest_version()).contains(&version))
+    }
+
+    /// Returns a stamp of the current generation, and the encoding of its history.
+    fn split_stamp<'b>(&self, bytes: &'b [u8]) -> Option<(Stamp, &'b [u8])> {
+        let (generation, bytes) = postcard::take_from_bytes::<u64>(bytes).ok()?;
+        (generation == self.state.generation)
+            .then(|| postcard::take_from_bytes(bytes).expect("a verified stamp is well formed"))
+    }
+
+    /// Replaces time tokens, and raises every version to `min_version`.
+    fn resolve_versions(&self, stamp: Stamp) -> Stamp {
+        let find_time = |token| self.get_table_version(&format_token_key(token));
+        let min_version = self.state.min_version;
+        let mut stamp = stamp.map_versions(|it| it.resolve_token(find_time).max(min_version));
+        stamp.history.condition.take_if(|_| stamp.floor == min_version);
+        stamp
     }
 
     /// Appends nothing if `stamp` follows from `document`.
     pub fn encode_stamp(&self, document: &str, stamp: &Stamp, output: &mut Vec<u8>) {
         if *stamp != Stamp::from_replacement(stamp.floor) || *stamp != self.derive_stamp(document) {
-            postcard::to_io(&(self.state.generation, stamp), output)
+            postcard::to_io(&(self.state.generation, stamp), &mut *output)
                 .expect("writing to a Vec cannot fail");
+            let has_history = stamp.get_newest_version() > stamp.floor || !stamp.history.is_empty();
+            if self.state.keeps_history && has_history {
+                postcard::to_io(&(Some(self.state.column_generation), &stamp.history), output)
+                    .expect("writing to a Vec cannot fail");
+            }
         }
     }
 }

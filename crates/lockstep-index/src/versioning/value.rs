@@ -99,6 +99,11 @@ pub(crate) fn read_version(
     }
 }
 
+/// Whether a canonical document has `attribute`, with `null` or `""` as its value.
+pub(crate) fn has_empty_version(document: &str, attribute: &str) -> bool {
+    matches!(find_nested_value(document, attribute), Some("null" | "\"\""))
+}
+
 /// Scales a decimal number by `10^FRACTION_DIGITS` and truncates it.
 fn parse_fixed_point(text: &str) -> Option<i128> {
     if !is_json_number(text) && (text.is_empty() || !text.bytes().all(|byte| byte.is_ascii_digit()))

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use lockstep_index::analysis::Namespace;
 use lockstep_index::filter::evaluate_deletion_filter;
 use lockstep_index::{EngineOptions, IndexView, MergePolicy, SegmentView};
-use lockstep_types::{Digest, IndexEngine, TaskOutcome};
+use lockstep_types::{Digest, ENGINE_VERSION, IndexEngine, TaskOutcome};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -99,9 +99,15 @@ fn assert_index_equals_model(index: &IndexView, model: &ModelIndex) {
     }
 }
 
-/// Applies each task by itself, with no merge, preparation or restart.
-fn compute_expectations(tasks: &[Task]) -> Vec<Expectation> {
-    let (reference, mut model) = (TestEngine::new(), Model::default());
+/// Applies each task by itself, with no merge, preparation or restart. The model orders versions as
+/// cluster version 2 does. With later rules, which `version_order` checks, it adopts the documents.
+fn compute_expectations(
+    tasks: &[Task],
+    mode: VersionMode,
+    engine_version: u32,
+) -> Vec<Expectation> {
+    let (mut reference, mut model) = (TestEngine::new(), Model::default());
+    reference.engine_version = engine_version;
     let apply_task = |task: &Task| {
         let enqueued_at = compute_enqueued_at(reference.get_applied_count() as u64);
         let outcome = reference.apply_task(task.clone());
@@ -109,13 +115,15 @@ fn compute_expectations(tasks: &[Task]) -> Vec<Expectation> {
         let count = details["indexedDocuments"].as_u64().or(details["deletedDocuments"].as_u64());
         let result =
             outcome.error.as_ref().map_or(Ok(count.unwrap_or(0) as usize), |error| Err(error.code));
-        assert_eq!(
-            result,
-            model.apply_task(task, enqueued_at),
-            "{:?} {}",
-            task.operation,
-            task.payload.trim()
-        );
+        let expected = model.apply_task(task, enqueued_at);
+        if mode == VersionMode::None || engine_version == 2 {
+            assert_eq!(result, expected, "{:?} {}", task.operation, task.payload.trim());
+        } else {
+            for (uid, index) in reference.engine.get_version().unwrap().indexes.iter() {
+                let documents = list_documents(index).into_iter().map(|it| it.parse().unwrap());
+                model.indexes.get_mut(uid).unwrap().documents = documents.collect();
+            }
+        }
         Expectation {
             model: model.clone(),
             outcome,
@@ -163,13 +171,13 @@ fn assert_state(engine: &TestEngine, expectations: &[Expectation]) {
     assert_eq!(position.digest, expected.digest);
 }
 
-fn run_seed(seed: u64) {
+fn run_seed(seed: u64, engine_version: u32) {
     println!("seed {seed}");
     let random = &mut StdRng::seed_from_u64(seed);
     let mode = [VersionMode::None, VersionMode::Numbers, VersionMode::Times][seed as usize % 3];
     let mut generator = TaskGenerator { random, mode, task_uid: 0 };
     let tasks = Vec::from_iter((0..TASK_COUNT).map(|_| generator.generate_task()));
-    let expectations = compute_expectations(&tasks);
+    let expectations = compute_expectations(&tasks, mode, engine_version);
     let mut engine = TestEngine::with_options(EngineOptions {
         indexing_thread_count: random.random_range(1..4),
         merges_in_background: seed.is_multiple_of(4),
@@ -187,6 +195,7 @@ fn run_seed(seed: u64) {
         },
         ..EngineOptions::default()
     });
+    engine.engine_version = engine_version;
     while engine.get_applied_count() < TASK_COUNT {
         apply_random_batch(&engine, &tasks, &expectations, random);
         match random.random_range(0..40) {
@@ -215,9 +224,18 @@ fn run_seed(seed: u64) {
 }
 
 /// `LOCKSTEP_TEST_SEED_COUNT` selects a longer run.
-#[test]
-fn state_depends_only_on_the_task_sequence() {
+fn run_seeds(engine_version: u32) {
     let seed_count =
         std::env::var("LOCKSTEP_TEST_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
-    (0..seed_count).for_each(run_seed);
+    (0..seed_count).for_each(|seed| run_seed(seed, engine_version));
+}
+
+#[test]
+fn state_depends_only_on_the_task_sequence() {
+    run_seeds(ENGINE_VERSION);
+}
+
+#[test]
+fn batches_of_cluster_version_2_keep_their_rules() {
+    run_seeds(2);
 }

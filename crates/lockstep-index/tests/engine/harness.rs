@@ -73,6 +73,8 @@ pub struct TestEngine {
     options: EngineOptions,
     /// Added to the time of each task.
     pub clock_offset: TimestampMicros,
+    /// That of each batch.
+    pub engine_version: u32,
 }
 
 impl TestEngine {
@@ -89,18 +91,19 @@ impl TestEngine {
         let directory = tempfile::tempdir().unwrap();
         let engine = Engine::open(directory.path(), options.clone()).unwrap();
         assert_eq!(engine.load_committed_state().unwrap(), None);
-        Self { engine, directory, options, clock_offset: 0 }
+        Self { engine, directory, options, clock_offset: 0, engine_version: ENGINE_VERSION }
     }
 
     /// Opens the directory again without loading its state.
     pub fn reopen(self) -> Self {
-        let Self { engine, directory, options, clock_offset } = self;
+        let Self { engine, directory, options, clock_offset, engine_version } = self;
         drop(engine);
         Self {
             engine: Engine::open(directory.path(), options.clone()).unwrap(),
             directory,
             options,
             clock_offset,
+            engine_version,
         }
     }
 
@@ -132,7 +135,7 @@ impl TestEngine {
             operation: Some(task.operation.clone()),
             payload: Some(task.create_payload()),
         });
-        BatchInput { uid: first_uid, engine_version: ENGINE_VERSION, tasks: inputs.collect() }
+        BatchInput { uid: first_uid, engine_version: self.engine_version, tasks: inputs.collect() }
     }
 
     pub fn apply_task(&self, task: Task) -> TaskOutcome {

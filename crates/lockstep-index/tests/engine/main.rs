@@ -2,6 +2,7 @@
 
 mod bulk;
 mod equivalence;
+mod floors;
 mod generator;
 mod harness;
 mod ingestion;
@@ -12,5 +13,6 @@ mod operations;
 mod recovery;
 mod settings;
 mod supplier_files;
+mod version_order;
 mod versions;
 mod writes;

@@ -1,6 +1,5 @@
 //! `versionAttribute` and full feeds: the catalog is that of the writes in version order.
 
-use itertools::Itertools;
 use lockstep_types::{ErrorCode, FullFeed, IndexEngine, IndexOperation, TaskOutcome};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -8,19 +7,28 @@ use serde_json::{Value, json};
 use crate::harness::{INDEX_UID, Task, TestEngine, list_documents};
 
 const MINUTE_MICROS: u64 = 60_000_000;
-const DAY_MICROS: u64 = 1440 * MINUTE_MICROS;
+pub const DAY_MICROS: u64 = 1440 * MINUTE_MICROS;
 
 impl Task {
-    fn with_version(mut self, value: impl ToString) -> Self {
+    pub fn delete_by_filter(filter: &str) -> Self {
+        let index_uid = INDEX_UID.to_owned();
+        Self::new(
+            IndexOperation::DeleteDocumentsByFilter { index_uid, version: None },
+            json!(filter),
+        )
+    }
+
+    pub fn with_version(mut self, value: impl ToString) -> Self {
         if let IndexOperation::WriteDocuments { version, .. }
-        | IndexOperation::DeleteDocumentsById { version, .. } = &mut self.operation
+        | IndexOperation::DeleteDocumentsById { version, .. }
+        | IndexOperation::DeleteDocumentsByFilter { version, .. } = &mut self.operation
         {
             *version = Some(value.to_string());
         }
         self
     }
 
-    fn into_full_feed(mut self, filter: Option<&str>, max_deleted_millionths: u32) -> Self {
+    pub fn into_full_feed(mut self, filter: Option<&str>, max_deleted_millionths: u32) -> Self {
         if let IndexOperation::WriteDocuments { full_feed, .. } = &mut self.operation {
             *full_feed =
                 Some(FullFeed { filter: filter.map(str::to_owned), max_deleted_millionths });
@@ -29,14 +37,14 @@ impl Task {
     }
 }
 
-fn create_engine() -> TestEngine {
+pub fn create_engine() -> TestEngine {
     let engine = TestEngine::new();
     let settings = json!({ "versionAttribute": "v", "filterableAttributes": ["supplier"] });
     engine.apply_task(Task::update_settings(settings));
     engine
 }
 
-fn list_values(engine: &TestEngine) -> Value {
+pub fn list_values(engine: &TestEngine) -> Value {
     list_documents(&engine.get_index()).iter().map(|json| json.parse::<Value>().unwrap()).collect()
 }
 
@@ -45,7 +53,7 @@ fn get_details(outcome: TaskOutcome) -> Value {
     outcome.details_json.unwrap().parse().unwrap()
 }
 
-fn get_error_code(outcome: TaskOutcome) -> Option<ErrorCode> {
+pub fn get_error_code(outcome: TaskOutcome) -> Option<ErrorCode> {
     outcome.error.map(|error| error.code)
 }
 
@@ -68,37 +76,6 @@ fn generate_write(random: &mut StdRng, version: usize) -> Task {
         4 => Task::delete_documents(json!(ids)),
         5 => Task::update_documents(rows).into_full_feed(None, 1_000_000),
         _ => Task::replace_documents(rows).into_full_feed(None, 1_000_000),
-    }
-}
-
-#[test]
-fn every_delivery_order_gives_the_catalog_of_version_order() {
-    let (versioned, reference) = (create_engine(), TestEngine::new());
-    reference.apply_task(Task::replace_documents("[]"));
-    let compute_catalog = |engine: &TestEngine, tasks: Vec<Task>| {
-        engine.apply_task(Task::new(
-            IndexOperation::DeleteAllDocuments { index_uid: INDEX_UID.into() },
-            "",
-        ));
-        tasks.into_iter().for_each(|task| assert_eq!(engine.apply_task(task).error, None));
-        let documents = list_values(engine).as_array().unwrap().clone();
-        Value::from_iter(
-            documents.into_iter().map(|document| (document["id"].to_string(), document)),
-        )
-    };
-    let random = &mut StdRng::seed_from_u64(1);
-    for count in [2, 3, 3, 4].repeat(60) {
-        let writes = Vec::from_iter((0..count).map(|version| generate_write(random, version)));
-        let expected = compute_catalog(&reference, writes.clone());
-        for mut order in (0..count).permutations(count) {
-            order.push(random.random_range(0..count));
-            let tasks = order.iter().map(|&version| writes[version].clone().with_version(version));
-            assert_eq!(
-                compute_catalog(&versioned, tasks.collect()),
-                expected,
-                "{order:?} {writes:#?}"
-            );
-        }
     }
 }
 
@@ -176,7 +153,10 @@ fn a_full_feed_is_guarded_and_its_deletions_can_return() {
         IndexOperation::DeleteAllDocuments { index_uid: INDEX_UID.into() },
         "",
     ));
-    assert_eq!(get_details(apply_feed(110, 2))["indexedDocuments"], 110);
+    // Only the id that the feed of version 3 deleted keeps a floor.
+    let expected =
+        json!({ "indexedDocuments": 109, "deletedDocuments": 0, "outdatedDocuments": 1 });
+    assert_eq!(get_details(apply_feed(110, 2)), expected);
 }
 
 #[test]
@@ -203,9 +183,10 @@ fn the_unchanged_rows_of_a_newer_feed_write_nothing() {
 }
 
 #[test]
-fn the_floors_of_absent_ids_are_in_the_digest_and_expire() {
+fn the_floors_of_absent_ids_are_in_the_digest_and_expire_in_cluster_version_2() {
     let [mut engine, other] = [5, 6].map(|version| {
-        let engine = create_engine();
+        let mut engine = create_engine();
+        engine.engine_version = 2;
         engine.apply_task(Task::delete_documents("[1]").with_version(version));
         engine
     });
@@ -288,7 +269,7 @@ fn writes_conflict_on_an_id_unless_their_versions_differ() {
 }
 
 /// Repeats the steps of `lockstep restore-index`.
-fn copy_index(original: &TestEngine) -> TestEngine {
+pub fn copy_index(original: &TestEngine) -> TestEngine {
     let copy = TestEngine::new();
     copy.apply_task(Task::update_settings(json!({ "filterableAttributes": ["supplier"] })));
     copy.apply_task(Task::replace_documents(list_values(original)));
@@ -340,9 +321,17 @@ fn restored_versions_span_several_payloads_and_invalid_ones_fail_their_task() {
 
     let version = json!({ "value": 1, "step": 0, "time_token": 0 });
     let create_payload = |id: &str, runs| json!({ "floors": {}, "stamps": { id: { "floor": version, "runs": runs } } });
-    for payload in
-        [json!([]), create_payload("0", json!([[version, 0]])), create_payload("5000", json!([]))]
-    {
+    let mut invalid_history = create_payload("5000", json!([[version, 0]]));
+    let interval = json!({ "first": version, "last": version, "value": { "Json": "{" } });
+    invalid_history["histories"]["5000"] = json!({
+        "unknown_below": version, "values": { "price": [interval] }, "dotted_writes": {}, "feeds": [],
+    });
+    for payload in [
+        json!([]),
+        create_payload("0", json!([[version, 0]])),
+        create_payload("5000", json!([])),
+        invalid_history,
+    ] {
         let task =
             Task::new(IndexOperation::RestoreVersions { index_uid: INDEX_UID.into() }, payload);
         assert_eq!(get_error_code(copy.apply_task(task)), Some(ErrorCode::InvalidDocumentVersion));

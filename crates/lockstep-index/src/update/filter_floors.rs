@@ -1,0 +1,96 @@
+//! The filters of the feeds and deletions that are newer than a task, and the document states that
+//! match them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use parking_lot::RwLock;
+
+use super::detached_filter::match_states;
+use crate::IndexView;
+use crate::filter::{Filter, parse_deletion_filter};
+use crate::storage::FileStore;
+use crate::versioning::{FeedFloor, WriteVersion};
+
+/// Returns the distinct paths that `filter` reads, ascending.
+pub(super) fn list_filter_paths(filter: &Filter) -> Vec<String> {
+    let mut paths = std::collections::BTreeSet::new();
+    let _ = filter.visit_paths(|path, _| {
+        paths.insert(path.to_owned());
+        Ok(())
+    });
+    paths.into_iter().collect()
+}
+
+/// The filters that read the same paths.
+#[derive(Default)]
+pub(super) struct FilterGroup {
+    pub paths: Vec<String>,
+    pub floors: Vec<FeedFloor>,
+    pub newest_version: WriteVersion,
+    /// In the order of `floors`.
+    filters: Vec<Filter>,
+    /// The indexes in `floors` whose filters match each evaluated state.
+    matches: RwLock<HashMap<String, Arc<[usize]>>>,
+}
+
+impl FilterGroup {
+    /// Returns `None` until [`FilterFloors::evaluate_states`] has received `state`.
+    pub fn get_matches(&self, state: &str) -> Option<Arc<[usize]>> {
+        self.matches.read().get(state).cloned()
+    }
+}
+
+/// The index of a group, and the JSON of the fields of a document that its filters read.
+pub(super) type PendingState = (usize, String);
+
+/// Filters run on segments, so states are evaluated in batches: a resolution lists those that it
+/// lacks, and is repeated.
+#[derive(Default)]
+pub(super) struct FilterFloors {
+    pub groups: Vec<FilterGroup>,
+    pub newest_version: WriteVersion,
+}
+
+impl FilterFloors {
+    /// Collects the floors of `index` that can affect a task whose oldest write has `version`.
+    pub fn new(index: &IndexView, version: Option<WriteVersion>) -> Self {
+        let (state, mut groups) = (&index.metadata.versions, BTreeMap::<_, FilterGroup>::new());
+        for floor in state.iterate_feed_floors(version).filter(|_| state.keeps_history()) {
+            let filter = floor.read_filter().and_then(|json| parse_deletion_filter(&json).ok());
+            let Some(filter) = filter else { continue };
+            let group = groups.entry(list_filter_paths(&filter)).or_default();
+            group.newest_version = group.newest_version.max(floor.version);
+            group.floors.push(floor.clone());
+            group.filters.push(filter);
+        }
+        let groups =
+            Vec::from_iter(groups.into_iter().map(|(paths, group)| FilterGroup { paths, ..group }));
+        let newest_version = groups.iter().map(|group| group.newest_version).max();
+        Self { groups, newest_version: newest_version.unwrap_or_default() }
+    }
+
+    pub fn evaluate_states(
+        &self,
+        files: &FileStore,
+        index: &IndexView,
+        states: Vec<PendingState>,
+    ) -> io::Result<()> {
+        for (group_index, states) in states.into_iter().unique().into_group_map() {
+            let group = &self.groups[group_index];
+            let mut matches = vec![Vec::new(); states.len()];
+            let positions = match_states(files, index, (&group.filters, &group.paths), &states)?;
+            for (floor_index, positions) in positions.iter().enumerate() {
+                positions.iter().for_each(|position| matches[position as usize].push(floor_index));
+            }
+            group
+                .matches
+                .write()
+                .extend(states.into_iter().zip(matches.into_iter().map(Arc::from)));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! The state of a document at an earlier version, as far as a filter reads it.
+
+use std::collections::BTreeMap;
+
+use super::editor::DocumentEditor;
+use crate::versioning::{DottedWrites, History, MatchedValue, PastValue, WriteVersion};
+use crate::{RawField, Settings, get_top_level_name, is_path_within, push_field, unescape_string};
+
+/// By the escaped key of the object.
+pub(super) type DottedWriteMap<'a> = BTreeMap<&'a str, DottedWrites<&'a str>>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum PastState {
+    /// The document has no field that is this old, so a deletion removes nothing.
+    Empty,
+    Unknown,
+    /// The top-level fields that overlap the filter's paths.
+    Json(String),
+}
+
+/// Whether a write of the escaped `key` can change the value at `path`.
+pub(super) fn overlaps_path(key: &str, path: &str) -> bool {
+    let key = unescape_string(key);
+    is_path_within(path, &key) || is_path_within(&key, path)
+}
+
+/// Whether the history records the values of the escaped `key`.
+pub(super) fn has_recorded_values(settings: &Settings, key: &str) -> bool {
+    settings.may_have_columns(get_top_level_name(&unescape_string(key)))
+}
+
+/// Hashes the members of `object` that overlap `path`. Returns `None` if there is none.
+pub(super) fn hash_path_value(object: &str, path: &str) -> Option<u64> {
+    let fields = crate::iterate_fields(object).filter(|field| overlaps_path(field.key, path));
+    let hash_field = |RawField { key, value }| {
+        let seed = twox_hash::XxHash3_64::oneshot(key.as_bytes());
+        twox_hash::XxHash3_64::oneshot_with_seed(seed, value.as_bytes())
+    };
+    fields.map(hash_field).reduce(u64::wrapping_add)
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Timeline<'a, 'b> {
+    pub settings: &'b Settings,
+    pub editor: &'b DocumentEditor<'a>,
+    pub history: &'b History,
+    pub dotted_writes: &'b DottedWriteMap<'a>,
+}
+
+impl<'a> Timeline<'a, '_> {
+    /// Iterates over the versions of the writes of which the document has a record.
+    pub fn iterate_write_versions(&self) -> impl Iterator<Item = WriteVersion> {
+        let intervals = self.history.values.values().flatten();
+        let intervals = intervals.filter(|interval| interval.value != PastValue::Absent);
+        let dotted = self.dotted_writes.values().flat_map(|object| {
+            object.writes.values().map(|(version, _)| *version).chain([object.base])
+        });
+        (self.editor.iterate_versions())
+            .chain(intervals.flat_map(|interval| [interval.first, interval.last]))
+            .chain(dotted)
+    }
+
+    /// Iterates over the keys that overlap `paths`, each with the version since which its current
+    /// value at those paths holds.
+    fn iterate_keys(&self, paths: &[String]) -> impl Iterator<Item = (&'a str, WriteVersion)> {
+        let is_read = |key: &str| paths.iter().any(|path| overlaps_path(key, path));
+        let keys = self.editor.iterate_keys().filter(move |(key, _)| is_read(key));
+        keys.map(move |(key, version)| {
+            let Some(object) = self.dotted_writes.get(key) else { return (key, version) };
+            let writes = object.writes.iter().filter(|(key, _)| is_read(key));
+            (key, writes.map(|(_, write)| write.0).fold(object.base.max(object.dropped), Ord::max))
+        })
+    }
+
+    /// Whether a write above `version` has set a field that overlaps `paths`.
+    pub fn is_written_after(&self, paths: &[String], version: WriteVersion) -> bool {
+        self.iterate_keys(paths).any(|(_, current)| current > version)
+    }
+
+    pub fn compute_state(&self, paths: &[String], version: WriteVersion) -> PastState {
+        if self.iterate_write_versions().all(|written| written > version) {
+            return PastState::Empty;
+        }
+        let mut json = "{}".to_owned();
+        for (key, current) in self.iterate_keys(paths) {
+            if current <= version {
+                push_field(&mut json, RawField { key, value: &self.editor.read_value(key) });
+                continue;
+            }
+            match self.history.find_value(key, version).0 {
+                _ if !has_recorded_values(self.settings, key) => return PastState::Unknown,
+                PastValue::Unknown => return PastState::Unknown,
+                PastValue::Absent => {}
+                PastValue::Json(value) => push_field(&mut json, RawField { key, value }),
+            }
+        }
+        PastState::Json(json)
+    }
+
+    /// Returns the states from `start` on, each with its first version, ascending.
+    pub fn list_states(
+        &self,
+        paths: &[String],
+        start: WriteVersion,
+    ) -> Vec<(WriteVersion, PastState)> {
+        let mut versions = vec![start, self.history.unknown_below];
+        versions.extend(self.iterate_write_versions().min());
+        for (key, current) in self.iterate_keys(paths) {
+            let intervals = self.history.values.get(key).into_iter().flatten();
+            versions.extend(intervals.map(|interval| interval.first).chain([current]));
+        }
+        versions.retain(|version| *version >= start);
+        versions.sort_unstable();
+        versions.dedup();
+        let states = versions.into_iter().map(|first| (first, self.compute_state(paths, first)));
+        let mut states = Vec::from_iter(states);
+        states.dedup_by(|later, earlier| later.1 == earlier.1);
+        states
+    }
+
+    /// Returns the values of `paths` at `version`, where the state must not be unknown. An absent
+    /// value has the hash 0, and holds since `floor`.
+    pub fn list_matched_values(
+        &self,
+        paths: &[String],
+        (floor, version): (WriteVersion, WriteVersion),
+    ) -> Vec<MatchedValue> {
+        let state = match self.compute_state(paths, version) {
+            PastState::Json(json) => json,
+            _ => "{}".to_owned(),
+        };
+        let create_value = |path: &String| {
+            let get_since = |(key, current)| match current <= version {
+                true => current,
+                false => self.history.find_value(key, version).1,
+            };
+            let since = self.iterate_keys(std::slice::from_ref(path)).map(get_since).min();
+            let hash = hash_path_value(&state, path).unwrap_or(0);
+            MatchedValue { path: path.clone(), hash, since: since.unwrap_or(floor).max(floor) }
+        };
+        paths.iter().map(create_value).collect()
+    }
+}

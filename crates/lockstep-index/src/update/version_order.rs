@@ -1,0 +1,476 @@
+//! Inserts writes into the history of one document at their versions.
+//!
+//! Writes of whole fields commute through the field versions. Dotted keys and filters depend on the
+//! state at their version, so a late write repeats the newer ones. If that needs a value that the
+//! history lacks, the task fails.
+
+use itertools::Itertools;
+use lockstep_types::{ApiError, ErrorCode};
+
+use super::decision::{Action, Write, WriteResult, WriteRules};
+use super::editor::{DocumentEditor, FieldChange};
+use super::filter_floors::{FilterGroup, PendingState};
+use super::past_state::{
+    DottedWriteMap, PastState, Timeline, has_recorded_values, hash_path_value, overlaps_path,
+};
+use crate::versioning::{
+    DottedWrites, FeedFloor, FloorCondition, History, PastValue, SelectionKind, Stamp, WriteVersion,
+};
+use crate::{
+    RawField, get_top_level_name, is_path_within, iterate_fields, iterate_parent_paths,
+    strip_parent_path,
+};
+
+/// Most dotted keys of one object whose writes are recorded.
+const MAX_DOTTED_WRITE_COUNT: usize = 256;
+
+/// The late rows of one id in a payload may read this many stored fields in total.
+const MAX_VISITED_FIELD_COUNT: usize = 1 << 22;
+
+type States = Vec<(WriteVersion, PastState)>;
+
+/// A document with its floor and history. It has no fields while it is absent.
+pub(super) struct VersionedDocument<'a> {
+    rules: &'a WriteRules<'a>,
+    id: &'a str,
+    pub editor: DocumentEditor<'a>,
+    floor: WriteVersion,
+    newest: WriteVersion,
+    /// Without `dotted_writes`.
+    history: History,
+    dotted_writes: DottedWriteMap<'a>,
+    visited_field_count: usize,
+    /// Whether a write was older than a filter that the index no longer keeps.
+    pub precedes_dropped_filter: bool,
+}
+
+pub(super) fn create_order_error(cause: String) -> ApiError {
+    let message = format!(
+        "The result in version order cannot be determined: {cause}. No document was changed. Send \
+         current data with a newer version."
+    );
+    ApiError::new(ErrorCode::InvalidDocumentVersion, message)
+}
+
+impl<'a> VersionedDocument<'a> {
+    pub fn new(rules: &'a WriteRules<'a>, id: &'a str, json: &'a str, stamp: &'a Stamp) -> Self {
+        let History { unknown_below, values, dotted_writes, condition, feeds } = &stamp.history;
+        let dotted_writes =
+            dotted_writes.iter().map(|(key, object)| (&**key, object.map_text(String::as_str)));
+        Self {
+            rules,
+            id,
+            editor: DocumentEditor::new(json, stamp.iterate_versions()),
+            floor: stamp.floor,
+            newest: stamp.get_newest_version(),
+            history: History {
+                unknown_below: *unknown_below,
+                values: values.clone(),
+                condition: condition.clone(),
+                feeds: feeds.clone(),
+                ..History::default()
+            },
+            dotted_writes: dotted_writes.collect(),
+            visited_field_count: 0,
+            precedes_dropped_filter: false,
+        }
+    }
+
+    pub fn create_stamp(mut self) -> Stamp {
+        self.history.values.retain(|key, _| self.editor.get_version(key).is_some());
+        let objects = self.dotted_writes.iter();
+        let objects = objects.map(|(key, it)| (key.to_string(), it.map_text(|it| it.to_string())));
+        self.history.dotted_writes = objects.collect();
+        Stamp::from_fields(self.floor, self.editor.iterate_versions()).with_history(self.history)
+    }
+
+    pub fn get_timeline(&self) -> Timeline<'a, '_> {
+        let Self { rules, editor, history, dotted_writes, .. } = self;
+        Timeline { settings: &rules.schema.settings, editor, history, dotted_writes }
+    }
+
+    fn create_error(&self, cause: impl std::fmt::Display) -> ApiError {
+        create_order_error(format!("the write to document `{}` {cause}", self.id))
+    }
+
+    /// Applies `write`, and then the filters of newer tasks whose match it has changed.
+    pub fn apply_write(
+        &mut self,
+        write: &Write<'a>,
+        result: &mut WriteResult,
+    ) -> Result<(), ApiError> {
+        let version = self.rules.select_version(write, self.newest);
+        if version < self.floor && !self.lower_floor(write, version)? {
+            result.is_outdated = true;
+            return Ok(());
+        }
+        let groups = match write.version {
+            Some(_) if version < self.rules.filter_floors.newest_version => {
+                &self.rules.filter_floors.groups[..]
+            }
+            _ => &[],
+        };
+        if version < self.newest || !groups.is_empty() {
+            self.visited_field_count += self.editor.get_field_count();
+            if self.visited_field_count > MAX_VISITED_FIELD_COUNT {
+                return Err(self.create_error("is one of too many late rows with that id"));
+            }
+        }
+        let list_old_states = |group| self.list_affected_states(group, write.action, version);
+        let old_states = Vec::from_iter(groups.iter().map(list_old_states));
+        let (mut is_applied, mut is_outdated) = self.insert_write(write, version)?;
+        if let Some(feed_hash) = write.feed_hash {
+            self.history.record_feed(version, feed_hash);
+        }
+        self.precedes_dropped_filter |= write.version.is_some()
+            && self.rules.versions.is_some_and(|it| version < it.state.get_dropped_version());
+        if self.repeat_filters(old_states, version, &mut result.pending_states)? {
+            (is_applied, is_outdated) = (false, true);
+        }
+        result.is_applied |= is_applied;
+        result.is_outdated |= is_outdated || !is_applied;
+        Ok(())
+    }
+
+    /// Handles a write below the floor, and returns whether it applies nevertheless: if a filter has
+    /// set the floor, and the write changes the values that matched.
+    fn lower_floor(&mut self, write: &Write, version: WriteVersion) -> Result<bool, ApiError> {
+        let Some(condition) = self.history.condition.as_mut() else { return Ok(false) };
+        let mut values = condition.values.iter().filter(|value| value.since <= version);
+        let changed = values.find(|value| match write.action {
+            Action::Delete => value.hash != 0,
+            Action::Replace(row) => hash_path_value(row, &value.path).unwrap_or(0) != value.hash,
+            Action::Update(row) => {
+                hash_path_value(row, &value.path).is_some_and(|hash| hash != value.hash)
+            }
+        });
+        // Whether a late filter matched the removed fields is unknown, and they stay removed.
+        let Some(changed) = changed.filter(|_| write.filter_paths.is_none()) else {
+            condition.newest_removed = condition.newest_removed.max(version);
+            return Ok(false);
+        };
+        if version < condition.newest_removed || matches!(write.action, Action::Update(_)) {
+            let cause = format!(
+                "changes `{}`, by which a newer full feed or deletion has removed its other fields",
+                changed.path
+            );
+            return Err(self.create_error(cause));
+        }
+        let old_floor = std::mem::replace(&mut self.floor, version);
+        for intervals in self.history.values.values_mut() {
+            intervals.retain(|it| it.last > old_floor || it.value != PastValue::Absent);
+        }
+        self.newest = self.editor.iterate_versions().fold(version, Ord::max);
+        Ok(true)
+    }
+
+    /// Applies a write that is not below the floor. Returns whether some field was applied, and
+    /// whether some content was not.
+    fn insert_write(
+        &mut self,
+        write: &Write<'a>,
+        version: WriteVersion,
+    ) -> Result<(bool, bool), ApiError> {
+        let condition = write.filter_paths.map(|paths| self.create_condition(paths, version));
+        let newer_writes = self.revert_dotted_writes(write.action, version)?;
+        let (is_applied, mut is_outdated) = match write.action {
+            Action::Update(row) if self.editor.get_field_count() == 0 => {
+                self.editor = DocumentEditor::new(row, std::iter::repeat(version));
+                (true, false)
+            }
+            Action::Update(row) => {
+                let Self { rules, editor, history, dotted_writes, .. } = self;
+                rules.merge_update(editor, row, version, |change| {
+                    record_change(rules, history, dotted_writes, change)
+                })?
+            }
+            Action::Replace(row) => {
+                let outcome = self.rules.merge_replacement(&mut self.editor, row, version);
+                self.raise_floor(row, version, None);
+                outcome
+            }
+            Action::Delete => {
+                self.editor.remove_fields(version);
+                self.raise_floor("{}", version, condition.flatten());
+                (false, self.editor.get_field_count() > 0)
+            }
+        };
+        self.newest = self.newest.max(version);
+        let Self { rules, editor, history, dotted_writes, .. } = self;
+        for &(newer_version, field) in &newer_writes {
+            editor.set_field(field, newer_version, |change| {
+                record_change(rules, history, dotted_writes, change)
+            })?;
+            is_outdated |= rules.is_content(field.key)
+                && match write.action {
+                    Action::Update(row) => iterate_fields(row).any(|it| {
+                        is_path_within(it.key, field.key) || is_path_within(field.key, it.key)
+                    }),
+                    _ => true,
+                };
+        }
+        // The recorded values of these fields lack the late write.
+        for key in newer_writes.iter().flat_map(|(_, it)| [it.key, get_top_level_name(it.key)]) {
+            if let Some(current) = editor.get_version(key)
+                && has_recorded_values(&rules.schema.settings, key)
+            {
+                history.forget_values(key, current);
+            }
+        }
+        Ok((is_applied, is_outdated))
+    }
+
+    /// Returns the condition of a floor at `version` whose filter reads `paths`.
+    fn create_condition(&self, paths: &[String], version: WriteVersion) -> Option<FloorCondition> {
+        let (timeline, old) = (self.get_timeline(), self.history.condition.as_ref());
+        if version == self.floor && old.is_none() && timeline.is_written_after(paths, version) {
+            return None;
+        }
+        let mut values = timeline.list_matched_values(paths, (self.floor, version));
+        // A value may be absent only because the previous floor has removed it.
+        if let Some(old) = old.filter(|_| values.iter().any(|value| value.hash == 0)) {
+            values.splice(..0, old.values.iter().cloned());
+            values = values.into_iter().unique_by(|it| (it.path.clone(), it.hash)).collect();
+        }
+        let removed = timeline.iterate_write_versions().filter(|written| *written <= version);
+        let previous = old.map_or(self.floor, |old| old.newest_removed);
+        Some(FloorCondition { values, newest_removed: removed.fold(previous, Ord::max) })
+    }
+
+    /// Updates the history after `row` has replaced the fields that are not newer than `version`.
+    fn raise_floor(&mut self, row: &str, version: WriteVersion, condition: Option<FloorCondition>) {
+        let Self { rules, editor, history, .. } = self;
+        let is_newer = |key: &str| editor.get_version(key).is_some_and(|current| current > version);
+        let values = iterate_fields(row).filter(|field| is_newer(field.key));
+        let values = foldhash::HashMap::from_iter(values.map(|field| (field.key, field.value)));
+        for (key, current) in editor.iterate_keys().filter(|(_, current)| *current > version) {
+            let value = values.get(key).map_or(PastValue::Absent, |it| PastValue::from_json(it));
+            if history.values.contains_key(key)
+                || value != PastValue::Absent && has_recorded_values(&rules.schema.settings, key)
+            {
+                history.record_late_value(key, (version, value), current);
+            }
+        }
+        // A newer object has absorbed these dotted keys.
+        for field in iterate_fields(row).filter(|field| editor.get_version(field.key).is_none()) {
+            for key in iterate_parent_paths(field.key) {
+                if let Some(current) = editor.get_version(key) {
+                    history.forget_values(key, current);
+                }
+            }
+        }
+        history.truncate_values(version, is_newer);
+        self.dotted_writes.retain(|_, object| object.base > version);
+        (self.floor, history.condition) = (version, condition);
+    }
+
+    /// Reverts the writes of dotted keys above `version` into the objects that `action` changes,
+    /// and returns them in version order.
+    fn revert_dotted_writes(
+        &mut self,
+        action: Action,
+        version: WriteVersion,
+    ) -> Result<Vec<(WriteVersion, RawField<'a>)>, ApiError> {
+        if version >= self.newest || self.dotted_writes.is_empty() && !self.editor.has_dotted_keys {
+            return Ok(Vec::new());
+        }
+        let names = match action {
+            Action::Update(row) => Some(foldhash::HashSet::from_iter(
+                iterate_fields(row).map(|field| get_top_level_name(field.key)),
+            )),
+            _ => None,
+        };
+        let is_changed =
+            |key: &str| names.as_ref().is_none_or(|names| names.contains(get_top_level_name(key)));
+        let mut writes = self.editor.extract_dotted_keys(version, is_changed);
+        for (key, object) in &mut self.dotted_writes {
+            if object.base > version || !is_changed(key) {
+                continue;
+            }
+            if object.dropped > version {
+                let cause = format!(
+                    "is older than updates of more than {MAX_DOTTED_WRITE_COUNT} dotted keys in `{key}`"
+                );
+                return Err(create_order_error(format!("the write to `{}` {cause}", self.id)));
+            }
+            let newer = object.writes.extract_if(.., |_, write| write.0 > version);
+            writes.extend(newer.map(|(key, (version, value))| (version, RawField { key, value })));
+            let older = object.writes.values().map(|write| write.0);
+            self.editor.set_version(key, older.fold(object.base.max(object.dropped), Ord::max));
+        }
+        writes.sort_by_key(|(version, _)| *version);
+        Ok(writes)
+    }
+
+    /// Returns the states that the filters of `group` read from `version` on, unless `action`
+    /// cannot change them.
+    fn list_affected_states(
+        &self,
+        group: &FilterGroup,
+        action: Action,
+        version: WriteVersion,
+    ) -> Option<States> {
+        let timeline = self.get_timeline();
+        let is_read = |it: RawField| group.paths.iter().any(|path| overlaps_path(it.key, path));
+        let is_unaffected = matches!(action, Action::Update(row) if !iterate_fields(row).any(is_read))
+            && timeline.iterate_write_versions().any(|written| written <= version);
+        (group.newest_version > version && !is_unaffected)
+            .then(|| timeline.list_states(&group.paths, version))
+    }
+
+    /// Applies the filters above `version` that match because of a write at that version, and
+    /// returns whether there was one. `old_states` has the states before the write, by group.
+    fn repeat_filters(
+        &mut self,
+        mut old_states: Vec<Option<States>>,
+        mut version: WriteVersion,
+        pending_states: &mut Vec<PendingState>,
+    ) -> Result<bool, ApiError> {
+        let (groups, mut is_deleted) = (&self.rules.filter_floors.groups, false);
+        while self.editor.get_field_count() > 0 {
+            let find_match = |(group_index, states): (usize, &Option<States>)| {
+                self.find_first_match(group_index, states.as_ref()?, version, pending_states)
+            };
+            let matches = old_states.iter().enumerate().filter_map(find_match);
+            let Some(first) = matches.min_by_key(FilterMatch::get_sort_key) else { break };
+            if !first.is_certain {
+                return Err(self.create_error(format_args!(
+                    "is older than a full feed or deletion by `{:.100}`, and the index no longer \
+                     has the state that decides whether that task deletes the document",
+                    first.floor.filter.as_deref().unwrap_or_default()
+                )));
+            }
+            (version, is_deleted) = (first.version, true);
+            let filter_paths = Some(&groups[first.group_index].paths[..]);
+            let deletion = Write {
+                action: Action::Delete,
+                version: Some(version),
+                filter_paths,
+                feed_hash: None,
+            };
+            self.insert_write(&deletion, version)?;
+            old_states.fill(Some(Vec::new()));
+        }
+        Ok(is_deleted)
+    }
+
+    /// Finds the oldest task above `start` in a group whose filter may match a state that differs
+    /// from `old_states`.
+    fn find_first_match(
+        &self,
+        group_index: usize,
+        old_states: &States,
+        start: WriteVersion,
+        pending_states: &mut Vec<PendingState>,
+    ) -> Option<FilterMatch<'a>> {
+        let (group, timeline) =
+            (&self.rules.filter_floors.groups[group_index], self.get_timeline());
+        let new_states = timeline.list_states(&group.paths, start);
+        let firsts = old_states.iter().chain(&new_states).map(|(first, _)| *first);
+        let firsts = Vec::from_iter(firsts.sorted().dedup());
+        let mut matches = Vec::new();
+        for (position, &first) in firsts.iter().enumerate() {
+            let [old, new] = [old_states, &new_states]
+                .map(|states| states.iter().rfind(|it| it.0 <= first).map(|(_, state)| state));
+            let (floor_indexes, is_known) = match new {
+                _ if first > group.newest_version => break,
+                Some(PastState::Unknown) => ((0..group.floors.len()).collect(), false),
+                Some(PastState::Json(json)) if old != new => match group.get_matches(json) {
+                    Some(floor_indexes) => (floor_indexes, true),
+                    None => {
+                        pending_states.push((group_index, json.clone()));
+                        continue;
+                    }
+                },
+                _ => continue,
+            };
+            // A task with the version of the next state may have arrived before that write.
+            let is_in_range = |(version, _): &(WriteVersion, u64)| {
+                *version > start
+                    && *version >= first
+                    && firsts.get(position + 1).is_none_or(|next| version <= next)
+            };
+            for floor in floor_indexes.iter().map(|&index| &group.floors[index]) {
+                if floor.dropped_version > start && floor.dropped_version >= first {
+                    matches.push(FilterMatch {
+                        version: first,
+                        is_certain: false,
+                        group_index,
+                        floor,
+                    });
+                }
+                let create_match = |feed @ (version, _)| {
+                    let is_tied = timeline.iterate_write_versions().contains(&version);
+                    // Only the newest `PUT` feeds that named the document are recorded.
+                    let is_certain = match floor.kind {
+                        SelectionKind::UpdateFeed if self.history.feeds.contains(&feed) => {
+                            return None;
+                        }
+                        SelectionKind::UpdateFeed => is_known && self.newest < version,
+                        _ => is_known && !is_tied,
+                    };
+                    Some(FilterMatch { version, is_certain, group_index, floor })
+                };
+                matches.extend(floor.iterate_versions().filter(is_in_range).find_map(create_match));
+            }
+        }
+        matches.into_iter().min_by_key(FilterMatch::get_sort_key)
+    }
+}
+
+/// A task whose filter deletes a document at `version`, or may do so.
+struct FilterMatch<'a> {
+    version: WriteVersion,
+    is_certain: bool,
+    group_index: usize,
+    floor: &'a FeedFloor,
+}
+
+impl FilterMatch<'_> {
+    fn get_sort_key(&self) -> (WriteVersion, bool) {
+        (self.version, !self.is_certain)
+    }
+}
+
+/// Records the value that one member of an update replaces, or the member itself if it is outdated.
+fn record_change<'a>(
+    rules: &WriteRules,
+    history: &mut History,
+    dotted_writes: &mut DottedWriteMap<'a>,
+    change: FieldChange<'a, '_>,
+) {
+    let FieldChange { field, version, stored, is_outdated, has_shadowed_keys } = change;
+    let key = stored.map_or(field.key, |(key, _)| key);
+    if has_recorded_values(&rules.schema.settings, key) {
+        match stored {
+            _ if has_shadowed_keys && !is_outdated => history.forget_values(key, version),
+            Some((_, stored)) if is_outdated && stored.version > version => {
+                let is_whole = key == field.key;
+                let value =
+                    if is_whole { PastValue::from_json(field.value) } else { PastValue::Unknown };
+                history.record_late_value(key, (version, value), stored.version);
+            }
+            Some((_, stored)) if !is_outdated && stored.version < version => {
+                history.record_replaced_value(key, (stored.version, stored.copy_value()), version);
+            }
+            _ => {}
+        }
+    }
+    match stored {
+        _ if is_outdated => {}
+        Some((_, stored)) if key != field.key && !key.contains('.') => {
+            let object = dotted_writes.entry(key).or_insert_with(|| DottedWrites {
+                base: stored.version,
+                dropped: WriteVersion::LOWEST,
+                writes: Default::default(),
+            });
+            object.writes.retain(|other, _| strip_parent_path(other, field.key).is_none());
+            object.writes.insert(field.key, (version, field.value));
+            if object.writes.len() > MAX_DOTTED_WRITE_COUNT {
+                object.dropped = version;
+                object.writes.clear();
+            }
+        }
+        _ => drop(dotted_writes.remove(key)),
+    }
+}

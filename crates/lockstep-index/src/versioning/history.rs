@@ -1,0 +1,239 @@
+//! What a document keeps of its earlier states, so that a late write has the result of version
+//! order: the values that a late filter reads, and the dotted keys that a late object must not revert.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::WriteVersion;
+
+/// A longer value is recorded as [`PastValue::Unknown`].
+pub(crate) const MAX_PAST_VALUE_BYTES: usize = 256;
+
+/// The oldest intervals of a field beyond this count become one of [`PastValue::Unknown`].
+const MAX_INTERVAL_COUNT: usize = 3;
+
+/// Most entries of [`History::feeds`].
+const MAX_FEED_COUNT: usize = 2;
+
+/// Most fields of one document that have intervals.
+const MAX_FIELD_COUNT: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PastValue {
+    Unknown,
+    Absent,
+    Json(String),
+}
+
+impl PastValue {
+    pub fn from_json(json: &str) -> Self {
+        if json.len() <= MAX_PAST_VALUE_BYTES { Self::Json(json.to_owned()) } else { Self::Unknown }
+    }
+}
+
+/// A field has `value` from `first` until the next interval, or until its current version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ValueInterval {
+    pub first: WriteVersion,
+    /// The last write in the interval. The versions of those between the two are not recorded.
+    pub last: WriteVersion,
+    pub value: PastValue,
+}
+
+/// The updates by dotted key that a top-level object has received since it was written as a whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DottedWrites<Text: Ord> {
+    /// The version at which the object was written as a whole.
+    pub base: WriteVersion,
+    /// Updates up to this version were dropped from `writes`.
+    pub dropped: WriteVersion,
+    /// The version and the JSON value, by escaped dotted key.
+    pub writes: BTreeMap<Text, (WriteVersion, Text)>,
+}
+
+impl<Text: Ord> DottedWrites<Text> {
+    pub fn map_text<'a, Output: Ord>(
+        &'a self,
+        map: impl Fn(&'a Text) -> Output,
+    ) -> DottedWrites<Output> {
+        let writes = self.writes.iter();
+        let writes = writes.map(|(key, (version, value))| (map(key), (*version, map(value))));
+        DottedWrites { base: self.base, dropped: self.dropped, writes: writes.collect() }
+    }
+}
+
+/// The value of one path that made a document match a filter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MatchedValue {
+    pub path: String,
+    /// The hash of the top-level fields that overlap `path`.
+    pub hash: u64,
+    /// A write below this version cannot change the value.
+    pub since: WriteVersion,
+}
+
+/// Marks a floor that a filter has set. It holds only while no older write changes the match.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FloorCondition {
+    pub values: Vec<MatchedValue>,
+    /// The newest write that the floor has removed or rejected.
+    pub newest_removed: WriteVersion,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// Before its first interval a field was absent, but below this version its value is unknown.
+    pub unknown_below: WriteVersion,
+    /// The ascending intervals of the fields that have columns, by escaped key.
+    pub values: BTreeMap<String, Vec<ValueInterval>>,
+    /// By escaped key.
+    pub dotted_writes: BTreeMap<String, DottedWrites<String>>,
+    pub condition: Option<FloorCondition>,
+    /// The version and the hash of the newest filtered `PUT` feeds that named the document.
+    pub feeds: Vec<(WriteVersion, u64)>,
+}
+
+impl History {
+    pub fn record_feed(&mut self, version: WriteVersion, feed_hash: u64) {
+        if let Err(position) = self.feeds.binary_search(&(version, feed_hash)) {
+            self.feeds.insert(position, (version, feed_hash));
+            self.feeds.drain(..self.feeds.len().saturating_sub(MAX_FEED_COUNT));
+        }
+    }
+
+    /// Iterates over the recorded keys with their JSON values.
+    pub fn iterate_fields(&self) -> impl Iterator<Item = (&str, &str)> {
+        let values = self.values.iter().flat_map(|(key, intervals)| {
+            intervals.iter().filter_map(move |interval| match &interval.value {
+                PastValue::Json(json) => Some((&**key, &**json)),
+                _ => None,
+            })
+        });
+        let writes = self.dotted_writes.values().flat_map(|object| &object.writes);
+        values.chain(writes.map(|(key, (_, json))| (&**key, &**json)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Returns the value of `key` at a `version` below its current one, and a version below which
+    /// no write changes it.
+    pub fn find_value(&self, key: &str, version: WriteVersion) -> (&PastValue, WriteVersion) {
+        let mut intervals = self.values.get(key).into_iter().flatten();
+        match intervals.rfind(|interval| interval.first <= version) {
+            Some(it) => (&it.value, if it.last <= version { it.last } else { it.first }),
+            None if version < self.unknown_below => (&PastValue::Unknown, WriteVersion::LOWEST),
+            None => (&PastValue::Absent, WriteVersion::LOWEST),
+        }
+    }
+
+    /// Records that `key` had `value` from `version` until `new_version`.
+    pub fn record_replaced_value(
+        &mut self,
+        key: &str,
+        (version, value): (WriteVersion, PastValue),
+        new_version: WriteVersion,
+    ) {
+        if version < new_version {
+            self.insert_value(key, version, value, new_version);
+        }
+    }
+
+    /// Records a write of `key` that is below its `current_version`.
+    pub fn record_late_value(
+        &mut self,
+        key: &str,
+        (version, value): (WriteVersion, PastValue),
+        current_version: WriteVersion,
+    ) {
+        let first = self.values.get(key).and_then(|intervals| intervals.first());
+        // Below `unknown_below`, the version of the next write is unknown too.
+        if version >= self.unknown_below || first.is_some_and(|first| first.first <= version) {
+            self.insert_value(key, version, value, current_version);
+        }
+    }
+
+    /// Makes every value of `key` below `current_version` unknown.
+    pub fn forget_values(&mut self, key: &str, current_version: WriteVersion) {
+        if let Some(intervals) = self.get_intervals(key, current_version) {
+            let (first, last) = (WriteVersion::LOWEST, current_version);
+            *intervals = vec![ValueInterval { first, last, value: PastValue::Unknown }];
+        }
+    }
+
+    fn get_intervals(
+        &mut self,
+        key: &str,
+        current_version: WriteVersion,
+    ) -> Option<&mut Vec<ValueInterval>> {
+        if self.values.len() >= MAX_FIELD_COUNT && !self.values.contains_key(key) {
+            self.unknown_below = self.unknown_below.max(current_version);
+            return None;
+        }
+        Some(self.values.entry(key.to_owned()).or_default())
+    }
+
+    fn insert_value(
+        &mut self,
+        key: &str,
+        version: WriteVersion,
+        value: PastValue,
+        current_version: WriteVersion,
+    ) {
+        let Some(intervals) = self.get_intervals(key, current_version) else { return };
+        let position = intervals.partition_point(|interval| interval.first <= version);
+        let new = ValueInterval { first: version, last: version, value };
+        match intervals[..position].last_mut() {
+            Some(old) if old.value == new.value => old.last = old.last.max(version),
+            Some(old) if version < old.last && old.value == PastValue::Unknown => {}
+            Some(old) if version < old.last => {
+                let gap = ValueInterval { last: old.last, value: PastValue::Unknown, ..new };
+                let rest = ValueInterval { first: old.last, ..old.clone() };
+                old.last = old.first;
+                intervals.splice(position..position, [gap, rest]);
+            }
+            Some(old) if old.first == version => *old = new,
+            _ => intervals.insert(position, new),
+        }
+        if intervals.len() > MAX_INTERVAL_COUNT {
+            let first = intervals[0].first;
+            intervals.drain(..intervals.len() - MAX_INTERVAL_COUNT);
+            (intervals[0].first, intervals[0].value) = (first, PastValue::Unknown);
+        }
+    }
+
+    /// Drops the intervals that end at or below `floor`, and those of the keys that are not kept.
+    pub fn truncate_values(&mut self, floor: WriteVersion, is_kept: impl Fn(&str) -> bool) {
+        self.values.retain(|key, intervals| {
+            let position = intervals.partition_point(|interval| interval.first <= floor);
+            intervals.drain(..position.saturating_sub(1));
+            for interval in intervals.iter_mut() {
+                (interval.first, interval.last) =
+                    (interval.first.max(floor), interval.last.max(floor));
+            }
+            is_kept(key)
+        });
+    }
+
+    pub(super) fn map_versions(&mut self, map: impl Fn(WriteVersion) -> WriteVersion) {
+        let update = |version: &mut WriteVersion| *version = map(*version);
+        update(&mut self.unknown_below);
+        self.feeds.iter_mut().for_each(|(version, _)| update(version));
+        self.feeds.sort_unstable();
+        for interval in self.values.values_mut().flatten() {
+            update(&mut interval.first);
+            update(&mut interval.last);
+        }
+        for object in self.dotted_writes.values_mut() {
+            update(&mut object.base);
+            update(&mut object.dropped);
+            object.writes.values_mut().for_each(|(version, _)| update(version));
+        }
+        if let Some(condition) = &mut self.condition {
+            update(&mut condition.newest_removed);
+            condition.values.iter_mut().for_each(|value| update(&mut value.since));
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The floors of `versionAttribute`: what they cover, what they outlast, and when a task fails.
+
+use std::time::{Duration, Instant};
+
+use lockstep_types::{ErrorCode, IndexOperation};
+use serde_json::{Value, json};
+
+use crate::harness::{INDEX_UID, Task, TestEngine};
+use crate::versions::{DAY_MICROS, copy_index, create_engine, get_error_code, list_values};
+
+fn apply_tasks(engine: &TestEngine, tasks: impl IntoIterator<Item = Task>) {
+    for outcome in engine.try_apply_batch(&Vec::from_iter(tasks)).unwrap().outcomes {
+        assert_eq!(outcome.error, None);
+    }
+}
+
+fn assert_rejected(engine: &TestEngine, task: Task) {
+    let documents = list_values(engine);
+    assert_eq!(get_error_code(engine.apply_task(task)), Some(ErrorCode::InvalidDocumentVersion));
+    assert_eq!(list_values(engine), documents);
+}
+
+fn create_row(id: u32, supplier: &str, version: u32) -> Value {
+    json!({ "id": id, "supplier": supplier, "name": "rotor", "v": version })
+}
+
+fn replace_row(id: u32, supplier: &str, version: u32) -> Task {
+    Task::replace_documents(create_row(id, supplier, version))
+}
+
+/// A feed of the supplier `north` that has only the id 0.
+fn create_feed(version: u32) -> Task {
+    replace_row(0, "north", version).into_full_feed(Some("supplier = north"), 1_000_000)
+}
+
+#[test]
+fn a_late_filter_reads_the_values_at_its_version() {
+    for late_task in [create_feed(5), Task::delete_by_filter("supplier = north").with_version(5)] {
+        let engine = create_engine();
+        let moves = json!([
+            { "id": 1, "supplier": "north", "v": 6 },
+            { "id": 2, "supplier": "south", "v": 6 },
+        ]);
+        let rows = [replace_row(1, "south", 1), replace_row(2, "north", 1)];
+        apply_tasks(&engine, rows.into_iter().chain([Task::update_documents(moves.clone())]));
+        for engine in [copy_index(&engine), engine] {
+            apply_tasks(&engine, [late_task.clone(), late_task.clone()]);
+            let documents = list_values(&engine);
+            assert_eq!((&documents[0], &documents[1]), (&create_row(1, "north", 6), &moves[1]));
+        }
+    }
+}
+
+#[test]
+fn a_filtered_feed_covers_late_writes_that_lack_its_attribute() {
+    let update = Task::update_documents(json!({ "id": 1, "price": 75, "v": 6 }));
+    let writes = [replace_row(1, "north", 5), update];
+    for order in [&[0, 1][..], &[0, 1, 0], &[1, 0]] {
+        let engine = create_engine();
+        apply_tasks(&engine, [create_feed(10)]);
+        apply_tasks(&engine, order.iter().map(|&index| writes[index].clone()));
+        assert_eq!(list_values(&engine), json!([create_row(0, "north", 10)]), "{order:?}");
+    }
+}
+
+#[test]
+fn a_filter_covers_late_writes_after_its_attribute_stops_being_filterable() {
+    for filter in
+        ["fits.{make = Ford AND year > 2000}", "fits.make CONTAINS for", "fits.year > 2000"]
+    {
+        let engine = create_engine();
+        let create_part = |id, fits| json!({ "id": id, "fits": fits, "v": 1 });
+        let kept = create_part(2, json!([{ "make": "Audi", "year": 1990 }]));
+        let covered = create_part(1, json!([{ "make": "Ford", "year": 2015 }]));
+        apply_tasks(
+            &engine,
+            [
+                Task::update_settings(json!({ "filterableAttributes": ["fits"] })),
+                replace_row(0, "north", 10).into_full_feed(Some(filter), 0),
+                Task::update_settings(json!({ "filterableAttributes": [] })),
+                Task::replace_documents(json!([covered, kept])),
+            ],
+        );
+        assert_eq!(list_values(&engine), json!([create_row(0, "north", 10), kept]), "{filter}");
+    }
+}
+
+#[test]
+fn a_late_filter_fails_if_the_value_at_its_version_is_not_kept() {
+    let engine = create_engine();
+    apply_tasks(&engine, [replace_row(1, "north", 1)]);
+    let create_move = |version| json!({ "id": 1, "supplier": version, "v": version });
+    apply_tasks(&engine, (10..20).map(create_move).map(Task::update_documents));
+    assert_rejected(&engine, create_feed(5));
+}
+
+#[test]
+fn a_late_filter_fails_on_a_field_that_changed_in_cluster_version_2() {
+    let mut engine = create_engine();
+    let current_version = std::mem::replace(&mut engine.engine_version, 2);
+    let change = Task::update_documents(json!({ "id": 1, "supplier": "north", "v": 6 }));
+    apply_tasks(&engine, [replace_row(1, "south", 1), change]);
+    engine.engine_version = current_version;
+    assert_rejected(&engine, create_feed(5));
+    apply_tasks(&engine, [create_feed(7)]);
+    assert_eq!(list_values(&engine), json!([create_row(0, "north", 7)]));
+}
+
+#[test]
+fn a_number_in_any_document_makes_the_versions_numbers() {
+    let (engine, feed) = (TestEngine::new(), json!([create_row(1, "a", 7), create_row(2, "a", 7)]));
+    apply_tasks(
+        &engine,
+        [
+            Task::replace_documents(Value::from_iter((10..1010).map(|id| json!({ "id": id })))),
+            Task::replace_documents(&feed),
+            Task::update_settings(json!({ "versionAttribute": "v" })),
+            Task::delete_documents("[1]"),
+            Task::update_documents(json!({ "id": 2, "supplier": "b" })),
+            Task::replace_documents(&feed),
+        ],
+    );
+    assert_eq!(list_values(&engine).as_array().unwrap()[1000..], [create_row(2, "b", 7)]);
+}
+
+#[test]
+fn floors_do_not_expire() {
+    let mut engine = create_engine();
+    apply_tasks(&engine, [Task::delete_documents("[1]").with_version(5), create_feed(5)]);
+    engine.clock_offset = 1000 * DAY_MICROS;
+    let late_rows = [replace_row(1, "south", 4), replace_row(2, "north", 4)];
+    apply_tasks(&engine, [Task::replace_documents("[]")].into_iter().chain(late_rows));
+    assert_eq!(list_values(&engine), json!([create_row(0, "north", 5)]));
+}
+
+#[test]
+fn a_floor_outlasts_deleting_all_documents_and_removing_the_setting() {
+    let set_attribute = |name| Task::update_settings(json!({ "versionAttribute": name }));
+    let deletion =
+        Task::new(IndexOperation::DeleteAllDocuments { index_uid: INDEX_UID.into() }, "");
+    for tasks in [vec![deletion], vec![set_attribute(None), set_attribute(Some("v"))]] {
+        let engine = create_engine();
+        apply_tasks(
+            &engine,
+            [replace_row(2, "a", 4), Task::delete_documents("[1]").with_version(5)],
+        );
+        apply_tasks(&engine, tasks);
+        apply_tasks(&engine, [replace_row(1, "a", 4), replace_row(2, "a", 4)]);
+        assert_eq!(list_values(&engine), json!([create_row(2, "a", 4)]));
+    }
+}
+
+#[test]
+fn a_write_below_a_dropped_filter_fails_unless_it_changes_nothing() {
+    let engine = create_engine();
+    apply_tasks(&engine, [replace_row(2, "south", 4), create_feed(5)]);
+    let create_deletion = |index| Task::delete_by_filter(&format!("supplier = {index}"));
+    apply_tasks(&engine, (0..4096).map(|index| create_deletion(index).with_version(6)));
+    assert_rejected(&engine, replace_row(1, "north", 4));
+    apply_tasks(&engine, [replace_row(2, "south", 4), replace_row(1, "north", 5)]);
+    assert_eq!(engine.get_index().document_count(), 3);
+}
+
+#[test]
+fn a_row_with_an_empty_version_overwrites_no_versioned_write() {
+    for empty in [json!(""), Value::Null] {
+        let engine = create_engine();
+        let create_row = |id| json!({ "id": id, "supplier": "old", "v": empty });
+        apply_tasks(
+            &engine,
+            [replace_row(1, "new", 5), Task::delete_documents("[2]").with_version(5)],
+        );
+        assert_rejected(&engine, Task::update_documents(create_row(1)));
+        assert_rejected(&engine, Task::replace_documents(create_row(2)));
+        apply_tasks(&engine, [3, 3].map(create_row).map(Task::replace_documents));
+        assert_eq!(list_values(&engine)[1], create_row(3));
+    }
+}
+
+#[test]
+fn an_update_with_many_keys_in_both_cases_takes_linear_time() {
+    let create_fields =
+        |prefix| (0..30_000).map(move |index| (format!("{prefix}{index}"), json!(1)));
+    let create_document =
+        |fields: Vec<_>| Value::from_iter(fields.into_iter().chain([("id".into(), json!(1))]));
+    let measure_update = |prefix| {
+        let engine = TestEngine::new();
+        apply_tasks(
+            &engine,
+            [Task::replace_documents(create_document(create_fields("k").collect()))],
+        );
+        let update = create_document(create_fields(prefix).chain(create_fields("k")).collect());
+        let start = Instant::now();
+        apply_tasks(&engine, [Task::update_documents(update)]);
+        start.elapsed()
+    };
+    let (distinct_duration, variant_duration) = (measure_update("j"), measure_update("K"));
+    assert!(
+        variant_duration < distinct_duration * 10 + Duration::from_secs(3),
+        "{variant_duration:?}"
+    );
+}
+
+/// In version order the first filter deletes the part, and the update creates a document that the
+/// second filter does not match. The index keeps nothing of a deleted document to find that out.
+#[test]
+#[should_panic(expected = "the update stays deleted")]
+fn a_late_filter_restores_the_update_that_a_newer_filter_removed() {
+    let (engine, update) = (create_engine(), json!({ "id": 1, "price": 9, "v": 3 }));
+    apply_tasks(
+        &engine,
+        [
+            replace_row(1, "north", 1),
+            Task::update_documents(&update),
+            Task::delete_by_filter("supplier = north").with_version(4),
+        ],
+    );
+    let outcome = engine.apply_task(Task::delete_by_filter("supplier EXISTS").with_version(2));
+    assert!(
+        outcome.error.is_some() || list_values(&engine) == json!([update]),
+        "the update stays deleted"
+    );
+}

@@ -1,0 +1,251 @@
+//! Seeded model test of `versionAttribute`: every delivery order of versioned writes, with repeats,
+//! gives the documents that an index without the setting has after the same writes in version order.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use itertools::Itertools;
+use lockstep_types::{ErrorCode, IndexOperation, WriteMethod};
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use crate::harness::{INDEX_UID, Task, TestEngine, list_documents};
+
+const FILTERS: [&str; 7] = [
+    "supplier = 0",
+    "supplier = 1",
+    "stock = 0",
+    "supplier NOT IN [0, 9]",
+    "supplier = 0 AND stock = 1",
+    "stock NOT EXISTS",
+    "size.width = 0",
+];
+
+/// The documents by id.
+type Catalog = BTreeMap<String, Value>;
+
+/// A row that no write deletes. A negated filter fails if no document has its attribute.
+fn create_constant_row() -> Value {
+    json!({ "id": "z", "supplier": 9, "stock": 9 })
+}
+
+fn generate_row(random: &mut StdRng, id: &str, version: usize, probability: f64) -> Value {
+    let mut row = json!({ "id": id });
+    let fields = [
+        ("price", probability, json!(version)),
+        ("supplier", probability, json!(random.random_range(0..2))),
+        ("stock", probability, json!(random.random_range(0..2))),
+        ("size", probability / 2.0, json!({ "width": random.random_range(0..2), "v": version })),
+    ];
+    for (key, _, value) in fields.into_iter().filter(|field| random.random_bool(field.1)) {
+        row[key] = value;
+    }
+    if row.get("size").is_none() && random.random_bool(0.15) {
+        row["size.width"] = json!(random.random_range(0..2));
+    }
+    row
+}
+
+fn generate_write(random: &mut StdRng, version: usize) -> Task {
+    let ids = *[&["x"][..], &["y"], &["x", "y"]].choose(random).unwrap();
+    let filter = *FILTERS.choose(random).unwrap();
+    let (is_update, kind) = (random.random_bool(0.5), random.random_range(0..12));
+    let probability = if is_update { 0.35 } else { 0.8 };
+    let rows = ids.iter().map(|id| generate_row(random, id, version, probability));
+    let rows = Value::from_iter(rows.chain((kind == 3).then(create_constant_row)));
+    let upload =
+        if is_update { Task::update_documents(rows) } else { Task::replace_documents(rows) };
+    match kind {
+        0 => Task::delete_documents(json!(ids)),
+        1 | 2 => Task::delete_by_filter(filter),
+        3 => upload.into_full_feed(None, 1_000_000),
+        4 | 5 => upload.into_full_feed(Some(filter), 1_000_000),
+        _ => upload,
+    }
+}
+
+fn reset_index(engine: &TestEngine, version_attribute: Option<&str>) {
+    let settings = json!({
+        "versionAttribute": version_attribute,
+        "filterableAttributes": ["supplier", "stock", "size"],
+    });
+    let deletion = Task::new(IndexOperation::DeleteIndex { index_uid: INDEX_UID.into() }, "");
+    let upload = Task::replace_documents(create_constant_row());
+    engine.try_apply_batch(&[deletion, Task::update_settings(settings), upload]).unwrap();
+}
+
+fn read_catalog(engine: &TestEngine) -> Catalog {
+    let documents = list_documents(&engine.get_index());
+    let documents = documents.iter().map(|json| json.parse::<Value>().unwrap());
+    documents.map(|document| (document["id"].to_string(), document)).collect()
+}
+
+fn has_filter(task: &Task) -> bool {
+    match &task.operation {
+        IndexOperation::WriteDocuments { full_feed: Some(feed), .. } => feed.filter.is_some(),
+        operation => matches!(operation, IndexOperation::DeleteDocumentsByFilter { .. }),
+    }
+}
+
+/// The result of some writes in version order.
+#[derive(Default)]
+struct Expectation {
+    catalog: Catalog,
+    /// The ids that a feed or filter deletes and a `PUT` creates again before another filter. See
+    /// `floors::a_late_filter_restores_the_update_that_a_newer_filter_removed`.
+    recreated_ids: HashSet<String>,
+}
+
+impl Expectation {
+    fn compute<'a>(reference: &TestEngine, tasks: impl Iterator<Item = &'a Task>) -> Self {
+        reset_index(reference, None);
+        let (mut result, mut deleted_ids) = (Self::default(), HashSet::<String>::new());
+        for task in tasks {
+            assert_eq!(reference.apply_task(task.clone()).error, None);
+            let old = std::mem::replace(&mut result.catalog, read_catalog(reference));
+            if has_filter(task) {
+                result
+                    .recreated_ids
+                    .extend(deleted_ids.iter().filter(|id| old.contains_key(*id)).cloned());
+            }
+            if !matches!(task.operation, IndexOperation::DeleteDocumentsById { .. }) {
+                deleted_ids.extend(old.into_keys().filter(|id| !result.catalog.contains_key(id)));
+            }
+            if let IndexOperation::WriteDocuments { method: WriteMethod::Replace, .. } =
+                task.operation
+            {
+                for row in task.payload.parse::<Value>().unwrap().as_array().unwrap() {
+                    deleted_ids.remove(&row["id"].to_string());
+                    result.recreated_ids.remove(&row["id"].to_string());
+                }
+            }
+        }
+        result
+    }
+
+    /// A document of `recreated_ids` may lack fields. Every other one must be equal.
+    fn accepts_catalog(&self, actual: &Catalog) -> bool {
+        actual.keys().chain(self.catalog.keys()).all(|id| {
+            match (actual.get(id), self.catalog.get(id)) {
+                (actual, Some(expected)) if self.recreated_ids.contains(id) => {
+                    let mut fields = actual.into_iter().flat_map(|it| it.as_object().unwrap());
+                    fields.all(|(key, value)| key.starts_with("size") || expected[key] == *value)
+                }
+                (actual, expected) => actual == expected,
+            }
+        })
+    }
+}
+
+/// Versioned writes, and the results of those sequences of them that were needed so far.
+struct Scenario<'a> {
+    writes: Vec<(usize, Task)>,
+    reference: &'a TestEngine,
+    expectations: HashMap<Vec<usize>, Expectation>,
+}
+
+impl Scenario<'_> {
+    /// Applies the writes at the indexes `delivered` in version order. Arrival order breaks ties.
+    fn compute_expectation(&mut self, delivered: &[usize]) -> &Expectation {
+        let order = delivered.iter().copied().sorted_by_key(|&index| self.writes[index].0);
+        self.expectations.entry(order.dedup().collect()).or_insert_with_key(|order| {
+            Expectation::compute(self.reference, order.iter().map(|&index| &self.writes[index].1))
+        })
+    }
+
+    /// Compares the documents after each task, and returns the number of failed tasks.
+    fn check_delivery(&mut self, engine: &TestEngine, order: &[usize]) -> usize {
+        reset_index(engine, Some("v"));
+        let mut delivered = Vec::new();
+        for (step, &index) in order.iter().enumerate() {
+            let (version, task) = &self.writes[index];
+            let is_late = delivered.iter().any(|&other: &usize| self.writes[other].0 >= *version);
+            match engine.apply_task(task.clone().with_version(version)).error {
+                None => delivered.push(index),
+                Some(error) => assert!(
+                    is_late && error.code == ErrorCode::InvalidDocumentVersion,
+                    "{error}\n{}",
+                    self.format_writes(&order[..=step])
+                ),
+            }
+            let (actual, expected) = (read_catalog(engine), self.compute_expectation(&delivered));
+            assert!(
+                expected.accepts_catalog(&actual),
+                "actual   {}\nexpected {}\n{}",
+                json!(actual),
+                json!(expected.catalog),
+                self.format_writes(&delivered)
+            );
+        }
+        order.len() - delivered.len()
+    }
+
+    fn format_writes(&self, order: &[usize]) -> String {
+        let format_write = |&index: &usize| {
+            let (version, Task { operation, payload }) = &self.writes[index];
+            let kind = match operation {
+                IndexOperation::WriteDocuments { method, full_feed, .. } => {
+                    format!("{method:?} {:?}", full_feed.as_ref().map(|feed| &feed.filter))
+                }
+                _ => "Delete".to_owned(),
+            };
+            format!("version {version}: {kind} {payload}")
+        };
+        order.iter().map(format_write).join("\n")
+    }
+}
+
+/// Runs the orders that `list_orders` returns for the writes with the versions that `list_versions`
+/// returns. `LOCKSTEP_TEST_SEED_COUNT` selects a longer run.
+fn run_seeds(
+    list_versions: impl Fn(&mut StdRng) -> Vec<usize>,
+    list_orders: impl Fn(&mut StdRng, usize) -> Vec<Vec<usize>>,
+) {
+    let seed_count =
+        std::env::var("LOCKSTEP_TEST_SEED_COUNT").map_or(300, |count| count.parse().unwrap());
+    let (engine, reference) = (TestEngine::new(), &TestEngine::new());
+    let (mut task_count, mut failed_count) = (0, 0);
+    for seed in 0..seed_count {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let versions = list_versions(random).into_iter();
+        let writes = Vec::from_iter(versions.map(|it| (it, generate_write(random, it))));
+        let orders = list_orders(random, writes.len());
+        let mut scenario = Scenario { writes, reference, expectations: HashMap::new() };
+        for mut order in orders {
+            for _ in 0..2 {
+                let position = random.random_range(0..order.len());
+                order.insert(random.random_range(position..order.len()) + 1, order[position]);
+            }
+            failed_count += scenario.check_delivery(&engine, &order);
+            task_count += order.len();
+        }
+    }
+    println!("{failed_count} of {task_count} tasks failed");
+    assert!(failed_count * 100 <= task_count, "over 1% of the tasks failed");
+}
+
+fn list_all_orders(_: &mut StdRng, count: usize) -> Vec<Vec<usize>> {
+    (0..count).permutations(count).collect()
+}
+
+#[test]
+fn every_order_of_four_writes_gives_the_result_of_version_order() {
+    run_seeds(|_| (0..4).collect(), list_all_orders);
+}
+
+#[test]
+fn of_equal_versions_the_later_arrival_wins() {
+    run_seeds(|random| (0..4).map(|_| random.random_range(0..3)).collect(), list_all_orders);
+}
+
+#[test]
+fn delayed_writes_of_a_long_sequence_give_the_result_of_version_order() {
+    let list_orders = |random: &mut StdRng, count: usize| {
+        let mut create_order = |max_delay| {
+            let mut order = Vec::from_iter(0..count);
+            order.sort_by_cached_key(|index| index + random.random_range(0..max_delay));
+            order
+        };
+        [2, 3, 4, 6, 10, 100].map(&mut create_order).into()
+    };
+    run_seeds(|_| (0..10).collect(), list_orders);
+}
