@@ -1,0 +1,22 @@
+# A part that a filtered feed had deleted returned
+
+**Found by** an independent model tester of document writes.
+
+**Symptom.** The feed of `supplier = north` at version 10 lacked a part. Its `POST` at version 5 and a `PUT` of its price at version 6 arrived later, and restored it in whole or in part. The feed also stopped covering anything once `supplier` was not filterable.
+
+**Cause.** The feed's filter was tested only against a row for an absent id, and a rejected row left no floor.
+
+**Fix.** From cluster version 3, a late write is inserted into the document's history, and the newer filters run again on the states that it changed (`update/version_order.rs`), whatever is filterable by then. Versioned deletions by filter are recorded like feeds. A floor that a filter has set keeps a hash of the values that matched, so an older write that changes them lowers the floor or fails its task.
+
+The model found four mistakes in the first implementation:
+
+- It ignored the condition of a floor that had the same version as an unfiltered feed.
+- It lost the past value of a dotted key that a newer object had absorbed.
+- It took any write at a `PUT` feed's version as proof that the feed had named the document.
+- It confused two feeds with the same filter and version. A document now records the hashes of the last two filtered `PUT` feeds that named it.
+
+**Open.** Suppose that a filter at version 4 has deleted a document, and a feed or filter at version 2 arrives that deletes it too. In version order, a `PUT` at version 3 then creates a document with only its own fields, which the filter at version 4 may not match. The index leaves it deleted. The exact result needs the content of every deleted document. Failing each late filter that might have this effect would refuse the feeds of different suppliers that arrive out of order. The model accepts missing fields for exactly those ids, and `floors::a_late_filter_restores_the_update_that_a_newer_filter_removed` is expected to fail.
+
+**Tests.** `floors::a_filtered_feed_covers_late_writes_that_lack_its_attribute`, `floors::a_filter_covers_late_writes_after_its_attribute_stops_being_filterable`, and `tests/engine/version_order.rs`. All fail under the rules of cluster version 2.
+
+**Cost.** See [the late filter](bug-late-filter.md). A row that is older than a recorded filter takes a slower path, which was not measured.
