@@ -167,7 +167,9 @@ impl Node {
             quorum: self.consensus().get_quorum_status(),
             forked_history: self.consensus().get_forked_history(),
             backup_age_seconds: self.read_state(|state| state.backups().covered_until).map(
-                |time| self.runtime().clock.get_wall_time_micros().saturating_sub(time) / 1_000_000,
+                |time| {
+                    self.replica().context.clock.get_time_micros().saturating_sub(time) / 1_000_000
+                },
             ),
             payload_store: self.get_payload_store_status(),
             replica,

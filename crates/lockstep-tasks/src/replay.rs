@@ -27,6 +27,10 @@ pub struct ReplayTask {
     /// Releases before cluster version 3 leave it `false`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_failed: bool,
+    /// For a task deletion, the tasks that it deletes, as a portable Roaring bitmap. A cluster that
+    /// is restored from an archive deletes them too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted_task_uids: Option<Box<bytes::Bytes>>,
 }
 
 impl ReplayTask {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_runtime::ClusterId;
-use lockstep_tasks::{ApiKey, LogPosition, ReplayTask, Task, TaskState};
+use lockstep_tasks::{ApiKey, LogPosition, ReplayTask, Task, TaskState, TaskSummary};
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use lockstep_types::versions::BACKUP;
 use lockstep_types::{
@@ -102,6 +102,9 @@ pub struct ArchivedTask {
     pub replay: ReplayTask,
     /// `None` if the task was deleted from the history.
     pub record: Option<Task>,
+    /// Without a `record`, the response to a retry with the client's idempotency key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary: Option<TaskSummary>,
     /// The content of a small payload. A large one is a file.
     pub inline_payload: Option<Bytes>,
 }

@@ -65,7 +65,7 @@ impl RestorePlan {
                 Err(error) => return Err(error),
             };
             let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
-            state.recover_task(replay, task.record);
+            state.recover_task(replay, task.record, task.summary);
         }
         let newest_keys = catalog.read_api_keys()?;
         if let Some(ApiKeys { mut keys, .. }) =

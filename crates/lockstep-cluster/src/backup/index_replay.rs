@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use lockstep_tasks::{ReplayTask, TaskOperation, TaskState};
-use lockstep_types::{ApiError, ErrorCode, IndexOperation, IndexSwap, TaskUid};
+use lockstep_types::{ApiError, BatchUid, ErrorCode, IndexOperation, IndexSwap, TaskUid};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -47,6 +47,8 @@ pub struct ReplayRequest {
     pub renames_copy: bool,
     /// The client's last task on the copy. If `None`, only a deletion counts as another's task.
     pub last_upload_task_uid: Option<TaskUid>,
+    /// Whether the copy is incomplete. The call then only passes the tasks that need no repetition.
+    pub is_uploading: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -56,6 +58,8 @@ pub struct ReplayProgress {
     /// If `false`, the client repeats the request from `next_task_uid`.
     pub is_complete: bool,
     pub swap_task_uid: Option<TaskUid>,
+    /// The first batch that a call with `next_task_uid` needs.
+    pub next_batch_uid: BatchUid,
 }
 
 pub(super) async fn replay_index_tasks(
@@ -74,7 +78,12 @@ pub(super) async fn replay_index_tasks(
     if result.as_ref().is_err_and(|error| error.code == ErrorCode::BadRequest) {
         replay.delete_recreated_copy().await;
     }
-    result.map(|()| replay.progress)
+    result?;
+    let next_batch_uid = node.read_state(|state| {
+        let batch = state.find_replay_batch(replay.progress.next_task_uid);
+        batch.map_or_else(|| state.next_unfinished_batch_uid(), |batch| batch.uid)
+    });
+    Ok(ReplayProgress { next_batch_uid, ..replay.progress })
 }
 
 fn build_refusal(cause: impl std::fmt::Display) -> ApiError {
@@ -83,7 +92,10 @@ fn build_refusal(cause: impl std::fmt::Display) -> ApiError {
 
 fn check_task_retained(state: &TaskState, uid: TaskUid) -> Result<(), ApiError> {
     match state.retention().floor.is_some_and(|floor| floor.task_uid >= uid) {
-        true => Err(build_refusal(format_args!("the cluster no longer retains task {uid}"))),
+        true => Err(build_refusal(format_args!(
+            "the cluster no longer retains task {uid}; pause the writes to the index or raise \
+             `--retention-budget-bytes`, and retry"
+        ))),
         false => Ok(()),
     }
 }
@@ -107,6 +119,9 @@ struct IndexReplay<'a> {
 
 impl IndexReplay<'_> {
     async fn run_round(&mut self) -> Result<(), ApiError> {
+        if self.request.is_uploading {
+            return self.pass_unrelated_tasks();
+        }
         let started_at = Instant::now();
         self.replay_finished_tasks(started_at + MAX_CATCH_UP_DURATION).await?;
         let replay_duration = started_at.elapsed();
@@ -119,6 +134,34 @@ impl IndexReplay<'_> {
             self.verify_copy().await?;
         }
         Ok(())
+    }
+
+    fn pass_unrelated_tasks(&mut self) -> Result<(), ApiError> {
+        let end_uid = self.request.last_upload_task_uid.map_or(0, |uid| uid + 1);
+        loop {
+            let tasks = self.read_tasks(end_uid)?;
+            if tasks.is_empty() {
+                return Ok(());
+            }
+            for task in tasks {
+                if self.select_operation(&task)?.is_some() {
+                    return Ok(());
+                }
+                self.progress.next_task_uid = task.uid + 1;
+            }
+        }
+    }
+
+    /// Returns the operation of `task` if it names the index and is not skipped.
+    fn select_operation(&self, task: &ReplayTask) -> Result<Option<IndexOperation>, ApiError> {
+        let ReplayRequest { index_uid, skipped_task_uids, .. } = &self.request;
+        let Some(operation) = &task.operation else { return Ok(None) };
+        let names_index = operation.list_index_uids().contains(&&index_uid[..]);
+        match skipped_task_uids.contains(&task.uid) {
+            true if names_index => Ok(None),
+            true => Err(build_refusal(describe_unrelated_task(task.uid, index_uid))),
+            false => Ok(names_index.then(|| operation.clone())),
+        }
     }
 
     /// A repeated write that followed the client's deletion of the copy has created it again.
@@ -270,17 +313,10 @@ impl IndexReplay<'_> {
     }
 
     async fn replay_task(&mut self, task: ReplayTask) -> Result<(), ApiError> {
-        let ReplayRequest { index_uid, copy_uid, skipped_task_uids, .. } = &self.request;
+        let ReplayRequest { index_uid, copy_uid, .. } = &self.request;
         let original_enqueued_at = Some(task.get_effective_time());
-        let Some(mut operation) = task.operation.clone() else { return Ok(()) };
-        let uids = operation.list_index_uids();
-        let (names_index, is_skipped) =
-            (uids.contains(&&index_uid[..]), skipped_task_uids.contains(&task.uid));
-        if is_skipped && !names_index {
-            return Err(build_refusal(describe_unrelated_task(task.uid, index_uid)));
-        } else if is_skipped || !names_index {
-            return Ok(());
-        } else if uids.contains(&&copy_uid[..]) {
+        let Some(mut operation) = self.select_operation(&task)? else { return Ok(()) };
+        if operation.list_index_uids().contains(&&copy_uid[..]) {
             (self.progress.swap_task_uid, self.progress.is_complete) = (Some(task.uid), true);
             return Ok(());
         } else if self.node.read_state(|state| state.has_task_failed(&task)) {

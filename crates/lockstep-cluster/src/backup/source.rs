@@ -117,7 +117,7 @@ impl BackupSource {
     /// of every task that this node knows to be committed.
     pub async fn open_backup(&self) -> Result<BackupManifest, ApiError> {
         self.check_capacity()?;
-        let started_at = self.node.runtime.clock.get_wall_time_micros();
+        let started_at = self.node.replica.context.clock.get_time_micros();
         let is_stale = !pass_read_barrier(&self.node).await;
         if is_stale && self.node.read_state(|state| state.last_task_uid().is_none()) {
             return Err(build_unavailable_error("it has no task and reaches no leader"));
@@ -165,7 +165,7 @@ impl BackupSource {
         first_uid: BatchUid,
         api_key_revision: Option<u64>,
     ) -> Result<ArchivePage, ApiError> {
-        let started_at = self.node.runtime.clock.get_wall_time_micros();
+        let started_at = self.node.replica.context.clock.get_time_micros();
         if !pass_read_barrier(&self.node).await {
             return Err(build_unavailable_error("it reaches no leader"));
         }
@@ -324,7 +324,11 @@ fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage
             let mut replay = task.clone();
             replay.payload = replay.payload.filter(|_| replay.operation.is_some());
             payload_bytes += replay.payload.map_or(0, |payload| payload.size_bytes);
-            ArchivedTask { replay, record: state.get_task(task.uid), inline_payload: None }
+            let record = state.get_task(task.uid);
+            let key = task.client_key.as_deref().filter(|_| record.is_none());
+            let summary = key.and_then(|key| state.find_idempotent_task(key).ok()?);
+            let summary = summary.filter(|summary| summary.uid == task.uid);
+            ArchivedTask { replay, record, summary, inline_payload: None }
         }));
         task_count += tasks.len();
         let (uid, engine_version) = (batch.uid, batch.engine_version);

@@ -101,7 +101,10 @@ impl Timeline {
             let version = state.get_replay_batch(batch_uid).map(|batch| batch.engine_version);
             let version = version.or(task.engine_version).unwrap_or(state.cluster_version());
             let record = state.get_task(task.uid);
-            (ArchivedTask { replay: task.clone(), record, inline_payload: None }, version)
+            (
+                ArchivedTask { replay: task.clone(), record, summary: None, inline_payload: None },
+                version,
+            )
         });
         let unfinished_uid = state.last_finished_position().map_or(0, |last| last.task_uid + 1);
         let unfinished_tasks = state.get_replay_tasks_from(unfinished_uid.max(next_task_uid));

@@ -54,6 +54,7 @@ impl Parameters for IndexReplay {
         fields.add("skippedTaskUids", &mut request.skipped_task_uids, code);
         fields.add("swapsIndexes", &mut request.swaps_indexes, code);
         fields.add("renamesCopy", &mut request.renames_copy, code);
+        fields.add("isUploading", &mut request.is_uploading, code);
         fields.add("lastUploadTaskUid", &mut request.last_upload_task_uid, code);
     }
 }

@@ -4,12 +4,27 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use croaring::Bitmap64;
+use croaring::{Bitmap64, Portable};
 use lockstep_types::{AppliedPosition, BatchUid, TaskUid, TimestampMicros};
 
 use super::batching::start_batch;
 use super::retention::{release_batches, release_payload, retain_payload, set_voters};
-use crate::{ApiKey, ReplayBatch, ReplayTask, Task, TaskState, TaskStatus};
+use crate::{
+    ApiKey, ReplayBatch, ReplayTask, Task, TaskFilter, TaskOperation, TaskState, TaskStatus,
+    TaskSummary,
+};
+
+fn derive_summary(replay: &ReplayTask, record: Option<&Task>) -> Option<TaskSummary> {
+    let (task_type, index_uid) = match (record, &replay.operation) {
+        (Some(task), _) => (task.task_type, task.index_uid.as_deref()),
+        (None, Some(operation)) => {
+            (TaskOperation::Index(operation.clone()).task_type(), operation.index_uid())
+        }
+        (None, None) => return None,
+    };
+    let (uid, enqueued_at) = (replay.uid, replay.enqueued_at);
+    Some(TaskSummary { uid, index_uid: index_uid.map(Into::into), task_type, enqueued_at })
+}
 
 impl TaskState {
     /// The uids that disaster recoveries skipped, because lost tasks may have had them.
@@ -97,8 +112,13 @@ impl TaskState {
 
     /// Adds an archived task, which the new cluster applies again. If the state already has the
     /// task, it only learns what happened afterward: a cancelation, an operator's decision to fail
-    /// it, and the engine version of its batch.
-    pub fn recover_task(&mut self, replay: ReplayTask, record: Option<Task>) {
+    /// it, and the engine version of its batch. `summary` is needed only without a `record`.
+    pub fn recover_task(
+        &mut self,
+        replay: ReplayTask,
+        record: Option<Task>,
+        summary: Option<TaskSummary>,
+    ) {
         let canceled_by = record.as_ref().and_then(|task| task.canceled_by);
         let version = replay.engine_version.unwrap_or(0);
         self.header.cluster_version = version.max(self.header.cluster_version);
@@ -120,14 +140,17 @@ impl TaskState {
         assert_eq!(replay.uid, self.header.next_task_uid, "archived tasks have no gap");
         self.header.next_task_uid += 1;
         self.header.last_timestamp = replay.enqueued_at.max(self.header.last_timestamp);
+        if let Some(key) = &replay.client_key
+            && let Some(summary) = summary.or_else(|| derive_summary(&replay, record.as_ref()))
+        {
+            self.idempotency.insert(**key, summary);
+        }
+        if let Some(bytes) = &replay.deleted_task_uids {
+            let uids = Bitmap64::try_deserialize::<Portable>(bytes).unwrap_or_default();
+            self.tasks.remove_tasks(&uids.and(&self.tasks.find_uids(&TaskFilter::default())));
+        }
         // A task without a record was deleted from the history.
         if let Some(task) = record {
-            if let Some(key) = &replay.client_key {
-                let Task { uid, task_type, enqueued_at, .. } = task;
-                let index_uid = task.index_uid.as_deref().map(Into::into);
-                self.idempotency
-                    .insert(**key, crate::TaskSummary { uid, index_uid, task_type, enqueued_at });
-            }
             let (status, batch_uid, error) = (TaskStatus::Enqueued, None, None);
             let (started_at, finished_at) = (None, None);
             self.tasks.insert(Task { status, batch_uid, error, started_at, finished_at, ..task });

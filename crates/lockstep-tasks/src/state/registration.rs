@@ -1,5 +1,6 @@
 //! Task registration (I2, I6), including cancelation and task deletion at their log position.
 
+use croaring::{Bitmap64, Portable};
 use lockstep_types::{ApiError, TaskUid};
 use serde_json::json;
 
@@ -42,10 +43,16 @@ pub(super) fn register_task(
         state.header.first_enqueued_at = enqueued_at;
     }
     let task_type = record.operation.task_type();
+    let mut deleted_task_uids = None;
     let (operation, details_patch) = match record.operation {
         TaskOperation::Index(operation) => (Some(operation), None),
         TaskOperation::CancelTasks(filter) => (None, Some(cancel_tasks(state, &filter, uid))),
-        TaskOperation::DeleteTasks(filter) => (None, Some(delete_tasks(state, &filter))),
+        TaskOperation::DeleteTasks(filter) => {
+            let (details_patch, mut uids) = delete_tasks(state, &filter);
+            uids.run_optimize();
+            deleted_task_uids = Some(Box::new(uids.serialize::<Portable>().into()));
+            (None, Some(details_patch))
+        }
     };
     let index_uid = operation.as_ref().and_then(|operation| operation.index_uid());
     let summary = TaskSummary { uid, index_uid: index_uid.map(Into::into), task_type, enqueued_at };
@@ -80,6 +87,7 @@ pub(super) fn register_task(
             payload: record.payload,
             is_failed_by_operator: false,
             has_failed: false,
+            deleted_task_uids,
             engine_version: record.engine_version,
             original_enqueued_at: record.original_enqueued_at,
             client_key: Some(record.idempotency_key).filter(|key| !key.is_generated).map(Box::new),
@@ -104,8 +112,9 @@ fn cancel_tasks(state: &mut TaskState, filter: &TaskFilter, canceled_by: TaskUid
     json!({"matchedTasks": matched_count, "canceledTasks": canceled_count}).to_string()
 }
 
-/// Deletes the matching tasks, except those that are in no batch yet. Returns a details patch.
-fn delete_tasks(state: &mut TaskState, filter: &TaskFilter) -> String {
+/// Deletes the matching tasks, except those that are in no batch yet. Returns a details patch and
+/// the deleted uids.
+fn delete_tasks(state: &mut TaskState, filter: &TaskFilter) -> (String, Bitmap64) {
     let mut uids = state.tasks.find_uids(filter);
     let matched_count = uids.cardinality();
     uids.remove_range(state.header.next_unbatched_task_uid..);
@@ -116,7 +125,6 @@ fn delete_tasks(state: &mut TaskState, filter: &TaskFilter) -> String {
     for uid in processing_uids.iter() {
         state.tasks.update(uid, |task| task.is_deletion_pending = true);
     }
-    uids.remove_range(first_unfinished_uid..);
-    state.tasks.remove_tasks(&uids);
-    json!({"matchedTasks": matched_count, "deletedTasks": deleted_count}).to_string()
+    state.tasks.remove_tasks(&uids.andnot(&processing_uids));
+    (json!({"matchedTasks": matched_count, "deletedTasks": deleted_count}).to_string(), uids)
 }

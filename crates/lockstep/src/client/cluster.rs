@@ -1,6 +1,7 @@
 //! The `lockstep cluster` commands that administer a running cluster.
 
 use std::io::Write;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use reqwest::Method;
@@ -9,6 +10,8 @@ use serde_json::json;
 use super::recovery::{RecoveryOptions, recover_cluster};
 use super::status::write_status;
 use super::{Client, ConnectionOptions};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -53,12 +56,29 @@ pub enum ClusterCommand {
     },
 }
 
+/// Returns a client that begins with the first node that responds. A paused node accepts connections,
+/// and a command that has been sent cannot be repeated on another.
+async fn connect_to_node(connection: ConnectionOptions) -> Result<Client> {
+    let mut client = Client::new(connection)?;
+    for _ in 1..client.urls.len() {
+        let probe = client.build_request(0, Method::GET, "/health").timeout(PROBE_TIMEOUT);
+        match probe.send().await {
+            Ok(_) => break,
+            Err(_) => client.urls.rotate_left(1),
+        }
+    }
+    Ok(client)
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
     let mut output = std::io::stdout();
     match command {
         ClusterCommand::Status { json, connection } => {
-            let status = Client::new(connection)?.call_route(Method::GET, "/cluster", None).await?;
+            let status = connect_to_node(connection)
+                .await?
+                .call_route(Method::GET, "/cluster", None)
+                .await?;
             if json {
                 writeln!(output, "{status:#}")?;
             } else {
@@ -66,8 +86,10 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
             }
         }
         ClusterCommand::Verify { connection } => {
-            let report =
-                Client::new(connection)?.call_route(Method::POST, "/cluster/verify", None).await?;
+            let report = connect_to_node(connection)
+                .await?
+                .call_route(Method::POST, "/cluster/verify", None)
+                .await?;
             for member in report["members"].as_array().into_iter().flatten() {
                 let name = member["name"].as_str().unwrap_or_default();
                 match (member["error"].as_str(), member["digest"].as_str()) {
@@ -92,20 +114,23 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Remove { name, connection } => {
             let encoded_name =
                 percent_encoding::utf8_percent_encode(&name, percent_encoding::NON_ALPHANUMERIC);
-            Client::new(connection)?
+            connect_to_node(connection)
+                .await?
                 .call_route(Method::DELETE, &format!("/cluster/members/{encoded_name}"), None)
                 .await?;
             writeln!(output, "Removed {name}.")?;
         }
         ClusterCommand::TransferLeader { name, connection } => {
-            let result = Client::new(connection)?
+            let result = connect_to_node(connection)
+                .await?
                 .call_route(Method::POST, "/cluster/transfer-leader", Some(json!({"target": name})))
                 .await?;
             writeln!(output, "The leader is {}.", result["leader"].as_str().unwrap_or_default())?;
         }
         ClusterCommand::TrustDisk { connection } => {
             ensure!(connection.urls.len() == 1, "--url must name exactly one node");
-            let result = Client::new(connection)?
+            let result = connect_to_node(connection)
+                .await?
                 .call_route(Method::POST, "/cluster/trust-disk", None)
                 .await?;
             writeln!(
@@ -116,7 +141,8 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
         }
         ClusterCommand::Recover(options) => recover_cluster(*options).await?,
         ClusterCommand::FailTask { task_uid, connection } => {
-            Client::new(connection)?
+            connect_to_node(connection)
+                .await?
                 .call_route(Method::POST, "/cluster/fail-task", Some(json!({"taskUid": task_uid})))
                 .await?;
             writeln!(output, "Task {task_uid} is marked as failed.")?;

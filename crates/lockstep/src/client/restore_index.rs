@@ -2,9 +2,9 @@
 //!
 //! The index is rebuilt in a scratch directory and uploaded under a temporary uid. The cluster then
 //! replays the tasks that arrived meanwhile onto that copy, and swaps the two. A pin retains those
-//! tasks' payloads from the start.
+//! tasks' payloads. It advances up to the first of them, so that it does not retain the upload.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ use super::{Client, ConnectionOptions, ResponseError, create_progress_bar};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
-const UPLOAD_BYTES: usize = 32 << 20;
+const MAX_UPLOAD_BYTES: u64 = 32 << 20;
 const MAX_PAGE_DOCUMENT_COUNT: usize = 4096;
 
 #[derive(clap::Args)]
@@ -74,6 +74,8 @@ struct IndexRestore<'a> {
     pin_id: u64,
     /// The tasks that have built the copy.
     upload_task_uids: RefCell<Vec<TaskUid>>,
+    /// The first task that the copy may lack. `None` if later tasks are discarded.
+    next_task_uid: Cell<Option<TaskUid>>,
 }
 
 struct Options {
@@ -89,7 +91,7 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
     let options = Options {
         backup_directory: options.backup_directory,
         scratch_directory: options.scratch_dir.unwrap_or_else(std::env::temp_dir),
-        new_index_uid: options.new_index.filter(|uid| *uid != options.index),
+        new_index_uid: options.new_index,
         selection: IndexSelection {
             index_uid: options.index,
             until_task_uid: options.until_task,
@@ -103,12 +105,15 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
         copy_uid: format!("{COPY_UID_PREFIX}{pin_id:016x}"),
         pin_id,
         upload_task_uids: RefCell::default(),
+        next_task_uid: Cell::default(),
     };
-    let first_retained_uid = restore.set_pin(Some(0)).await?;
+    // A pin never moves back.
+    let pinned_batch_uid = options.selection.until_task_uid.is_none().then_some(0);
+    let first_retained_uid = restore.set_pin(pinned_batch_uid).await?;
     let renew_pin = async {
         loop {
             tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
-            drop(restore.set_pin(Some(0)).await);
+            drop(restore.set_pin(pinned_batch_uid).await);
         }
     };
     let mut is_interrupted = false;
@@ -160,15 +165,13 @@ impl IndexRestore<'_> {
         })?;
         drop(lock);
         let version = engine.get_version().context("the rebuilt index is not published")?;
+        self.next_task_uid
+            .set(selection.until_task_uid.is_none().then(|| timeline.get_next_task_uid()));
         self.upload_index(&version).await?;
 
         let target_uid = new_index_uid.as_ref().unwrap_or(index_uid);
         let swaps_indexes = new_index_uid.is_none();
-        let mut task_uid = None;
-        if selection.until_task_uid.is_none() {
-            task_uid = self.replay_later_tasks(timeline.get_next_task_uid(), swaps_indexes).await?;
-        }
-        let task = match task_uid {
+        let task = match self.replay_later_tasks().await? {
             Some(uid) => self.submitter.wait_for_task(uid).await?,
             None => {
                 let rename = !(swaps_indexes && self.has_index(index_uid).await?);
@@ -264,6 +267,10 @@ impl IndexRestore<'_> {
         let version_attribute = settings["versionAttribute"].take();
         self.upload_settings(&settings).await?;
 
+        let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
+        let budget_bytes = status["replication"]["retentionBudgetBytes"].as_u64();
+        // The pin retains one upload at a time, and is removed if it exceeds the budget.
+        let upload_bytes = MAX_UPLOAD_BYTES.min(budget_bytes.unwrap_or(u64::MAX) / 4);
         let (mut cursor, mut limit) = (None, MAX_PAGE_DOCUMENT_COUNT);
         let (mut page_json, mut payload) = (Vec::new(), Vec::new());
         loop {
@@ -287,7 +294,7 @@ impl IndexRestore<'_> {
             let page: DocumentPage = serde_json::from_slice(&page_json)?;
             for document in page.results {
                 payload.extend(document.get().bytes().chain([b'\n']));
-                if payload.len() >= UPLOAD_BYTES {
+                if payload.len() as u64 >= upload_bytes {
                     self.upload_documents(std::mem::take(&mut payload)).await?;
                 }
             }
@@ -330,6 +337,7 @@ impl IndexRestore<'_> {
     async fn run_upload_task(&self, request: &TaskRequest) -> Result<Value> {
         let task = self.submitter.run_task(request).await?;
         self.upload_task_uids.borrow_mut().extend(task["uid"].as_u64());
+        self.advance_replay(true).await?;
         Ok(task)
     }
 
@@ -345,33 +353,39 @@ impl IndexRestore<'_> {
         self.run_upload_task(&request).await.map(drop)
     }
 
-    /// Returns the uid of the swap.
-    async fn replay_later_tasks(
-        &self,
-        next_task_uid: TaskUid,
-        swaps_indexes: bool,
-    ) -> Result<Option<TaskUid>> {
-        let mut request = ReplayRequest {
-            index_uid: self.options.selection.index_uid.clone(),
-            copy_uid: self.copy_uid.clone(),
-            next_task_uid,
-            skipped_task_uids: Vec::from_iter(self.options.selection.skipped_task_uids.clone()),
-            swaps_indexes,
-            renames_copy: false,
-            last_upload_task_uid: self.upload_task_uids.borrow().last().copied(),
-        };
-        loop {
-            // If a task creates or deletes the index before the swap, the swap fails.
-            request.renames_copy = !self.has_index(&request.index_uid).await?;
-            let body = serde_json::to_value(&request)?;
-            let reply =
-                self.submitter.fetch_json(Method::POST, "/cluster/replay-index", Some(&body));
-            let progress: ReplayProgress = serde_json::from_value(reply.await?)?;
+    /// Returns the uid of the swap, if the cluster has registered it.
+    async fn replay_later_tasks(&self) -> Result<Option<TaskUid>> {
+        while let Some(progress) = self.advance_replay(false).await? {
             if progress.is_complete {
                 return Ok(progress.swap_task_uid);
             }
-            request.next_task_uid = progress.next_task_uid;
         }
+        Ok(None)
+    }
+
+    /// Runs one round of the replay, and moves the pin. Returns `None` if later tasks are discarded.
+    async fn advance_replay(&self, is_uploading: bool) -> Result<Option<ReplayProgress>> {
+        let Some(next_task_uid) = self.next_task_uid.get() else { return Ok(None) };
+        let IndexSelection { index_uid, skipped_task_uids, .. } = &self.options.selection;
+        let last_upload_task_uid = self.upload_task_uids.borrow().last().copied();
+        let body = serde_json::to_value(ReplayRequest {
+            index_uid: index_uid.clone(),
+            copy_uid: self.copy_uid.clone(),
+            next_task_uid,
+            skipped_task_uids: Vec::from_iter(skipped_task_uids.clone()),
+            swaps_indexes: self.options.new_index_uid.is_none(),
+            // If a task creates or deletes the index before the swap, the swap fails.
+            renames_copy: !is_uploading && !self.has_index(index_uid).await?,
+            last_upload_task_uid,
+            is_uploading,
+        })?;
+        let reply = self.submitter.fetch_json(Method::POST, "/cluster/replay-index", Some(&body));
+        let progress: ReplayProgress = serde_json::from_value(reply.await?)?;
+        self.next_task_uid.set(Some(progress.next_task_uid));
+        if !progress.is_complete {
+            self.set_pin(Some(progress.next_batch_uid)).await?;
+        }
+        Ok(Some(progress))
     }
 
     /// Sets or removes the pin. Returns the first task that the cluster retains.

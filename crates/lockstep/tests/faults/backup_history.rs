@@ -2,16 +2,18 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use lockstep_verify::{Cluster, Method, wait_until};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::process::Command;
 
 use crate::catalog::*;
+use crate::create_options;
 use crate::disaster_recovery::run_on_data_directory;
 use crate::undo::*;
-use crate::undo_outcomes::{read_ids, take_backup, undo_tasks};
+use crate::undo_outcomes::{pin_tasks, read_ids, take_backup, undo_tasks};
 
 /// Waits until the backup's subdirectory `name` has `min_count` records, and returns them in order.
 pub async fn wait_for_records(
@@ -115,5 +117,79 @@ async fn generations_that_follow_undos_do_not_push_out_older_ones() -> Result<()
         .run_command(&["backup", &path, "--keep-generations", "1", "--url", &client.url])
         .await?;
     assert_eq!(wait_for_records(&cluster, "generations", 1).await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn restore_repeats_task_deletions_and_keeps_the_keys_of_deleted_tasks() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    let set_price = async |price: u64| {
+        let request =
+            client.build_request(Method::PUT, DOCUMENTS_PATH).header("Idempotency-Key", price);
+        let response =
+            request.json(&json!([{"id": 0, "name": "brake pad", "price": price}])).send().await?;
+        let uid = response.json::<Value>().await?["taskUid"].as_u64();
+        client.run_task(Method::POST, DOCUMENTS_PATH, &json!([])).await.map(|_| uid.unwrap())
+    };
+    pin_tasks(&client).await?;
+    let first_uid = set_price(10).await?;
+    take_backup(&cluster, 0).await?;
+    let retried_uid = set_price(11).await?;
+    set_price(12).await?;
+    client
+        .run_task(Method::DELETE, &format!("/tasks?uids={first_uid},{retried_uid}"), &json!({}))
+        .await?;
+    let mut follower = spawn_follower(&cluster, &client.url)?;
+    wait_for_records(&cluster, "archive", 1).await?;
+    follower.kill().await?;
+
+    cluster.wipe_disk(0)?;
+    run_on_data_directory(&cluster, 0, &["restore", &path]).await?;
+    cluster.verify_convergence().await?;
+    assert_eq!(set_price(11).await?, retried_uid);
+    assert_eq!(read_prices(&client, "catalog").await?[&0], 12);
+    assert_eq!(client.get(&format!("/tasks/{first_uid}")).await?.status, 404);
+    Ok(())
+}
+
+#[tokio::test]
+async fn commands_leave_a_paused_node_for_the_next_url() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let (client, paused) = (cluster.get_client(leader), cluster.list_other_nodes(&[leader])[0]);
+    let urls = format!("{},{}", cluster.get_client(paused).url, client.url);
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    let _follower = spawn_follower(&cluster, &urls)?;
+    wait_for_archive(&cluster).await?;
+    let archive_path = wait_for_records(&cluster, "archive", 1).await?.remove(0);
+    cluster.pause_node(paused);
+    let (paused_at, initial_bytes) = (Instant::now(), archive_path.metadata()?.len());
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(1..2)).await?;
+    cluster.run_command(&["cluster", "status", "--url", &urls]).await?;
+    wait_until("the archive grows", async || {
+        ensure!(archive_path.metadata()?.len() > initial_bytes);
+        Ok(())
+    })
+    .await?;
+    assert!(paused_at.elapsed() < Duration::from_secs(90));
+    Ok(())
+}
+
+#[tokio::test]
+async fn backup_age_grows_after_a_backup_from_a_node_with_a_fast_clock() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let follower = cluster.list_other_nodes(&[leader])[0];
+    cluster
+        .get_client(leader)
+        .run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1))
+        .await?;
+    cluster.skew_clock(follower, 86_400)?;
+    take_backup(&cluster, follower).await?;
+    for node in cluster.list_nodes() {
+        wait_for_status_number(&cluster, node, "/backupAgeSeconds", |age| (1..3600).contains(&age))
+            .await?;
+    }
     Ok(())
 }

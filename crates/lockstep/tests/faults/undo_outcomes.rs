@@ -1,6 +1,7 @@
 //! `restore-index` gives every other task its original outcome, or changes nothing.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lockstep_verify::{Client, Cluster, Method, wait_until};
@@ -273,4 +274,65 @@ async fn undo_with_versions_equals_an_index_that_never_got_the_task() -> Result<
         }
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn inspection_under_the_name_of_the_index_is_refused() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    take_backup(&cluster, 0).await?;
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(1..2)).await?;
+    let command = [
+        "restore-index",
+        &path,
+        "--index=catalog",
+        "--as=catalog",
+        "--until-task=0",
+        "--url",
+        &client.url,
+    ];
+    let error = cluster.run_command(&command).await.unwrap_err();
+    assert!(error.to_string().contains("already exists"), "{error}");
+    assert_eq!(read_ids(&client).await?, [0, 1]);
+    Ok(())
+}
+
+/// Undoes the deletion of about 4 MB, with a retention budget of 400 kB.
+async fn undo_above_retention_budget(has_later_write: bool) -> Result<()> {
+    let arguments = ["--checkpoint-interval-ms", "50", "--retention-budget-bytes", "400000"];
+    let cluster =
+        Cluster::start(create_options().with_node_count(1).with_arguments(&arguments)).await?;
+    let client = cluster.get_client(0);
+    let uid = client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..20_000)).await?;
+    wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |floor| floor > uid).await?;
+    pin_tasks(&client).await?;
+    take_backup(&cluster, 0).await?;
+    let mistake_uid = client.run_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
+    if has_later_write {
+        client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    }
+    // The upload must outlast several updates of the retention floor.
+    cluster.slow_disk(0, Duration::from_millis(50))?;
+    let remove_pin = async {
+        wait_for_status_number(&cluster, 0, "/lastRegisteredTaskUid", |uid| uid > mistake_uid + 1)
+            .await?;
+        client.send_json(Method::POST, "/cluster/archive", &json!({"pinId": 1})).await
+    };
+    let skipped_uids = [mistake_uid];
+    tokio::try_join!(undo_tasks(&cluster, 0, &skipped_uids), remove_pin)?;
+    assert_eq!(read_ids(&client).await?.len(), 20_000);
+    Ok(())
+}
+
+#[tokio::test]
+async fn undo_of_an_idle_index_may_exceed_the_retention_budget() -> Result<()> {
+    undo_above_retention_budget(false).await
+}
+
+/// Known issue: the pin of the write also retains the upload, and is removed at the budget.
+#[tokio::test]
+#[should_panic(expected = "the cluster no longer retains task")]
+async fn undo_of_an_index_with_writes_may_exceed_the_retention_budget() {
+    undo_above_retention_budget(true).await.unwrap();
 }

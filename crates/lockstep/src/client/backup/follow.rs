@@ -110,10 +110,16 @@ struct Follower<'a> {
 impl Follower<'_> {
     async fn run_archive(&mut self, mut cluster: RemoteCluster<'_>) -> Result<()> {
         let mut api_key_revision = None;
+        cluster.adapt_timeout(Duration::ZERO);
         loop {
+            let started_at = Instant::now();
             match self.archive_page(&cluster, &mut api_key_revision).await {
-                Ok(true) => {}
-                Ok(false) => sleep(POLL_INTERVAL).await,
+                Ok(has_more) => {
+                    cluster.adapt_timeout(started_at.elapsed());
+                    if !has_more {
+                        sleep(POLL_INTERVAL).await;
+                    }
+                }
                 Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
                 Err(error) => return Err(error),
             }

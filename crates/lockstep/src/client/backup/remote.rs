@@ -14,27 +14,36 @@ use serde_json::Value;
 use super::RETRY_INTERVAL;
 use crate::client::Client;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct RemoteCluster<'a> {
     client: &'a Client,
     /// Selects one of the URLs.
     failure_count: usize,
+    request_timeout: Duration,
 }
 
 async fn fetch_bytes(request: RequestBuilder) -> Result<Bytes> {
-    Ok(Client::send_request(request.timeout(REQUEST_TIMEOUT)).await?.bytes().await?)
+    Ok(Client::send_request(request).await?.bytes().await?)
 }
 
 impl<'a> RemoteCluster<'a> {
     pub fn new(client: &'a Client) -> Self {
-        Self { client, failure_count: 0 }
+        Self { client, failure_count: 0, request_timeout: MAX_REQUEST_TIMEOUT }
+    }
+
+    /// Fits the timeout to work that took `duration`, so that a paused node is left soon. Each failure
+    /// doubles it again.
+    pub fn adapt_timeout(&mut self, duration: Duration) {
+        self.request_timeout = (duration * 4).clamp(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT);
     }
 
     /// Prints `error`, waits, and turns to the next URL.
     pub async fn report_failure(&mut self, error: &anyhow::Error) {
         eprintln!("Retrying: {error:#}");
         self.failure_count += 1;
+        self.request_timeout = MAX_REQUEST_TIMEOUT.min(self.request_timeout * 2);
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
 
@@ -109,6 +118,8 @@ impl<'a> RemoteCluster<'a> {
     }
 
     fn build_request(&self, method: Method, route: &str) -> RequestBuilder {
-        self.client.build_request(self.failure_count, method, &format!("/cluster/{route}"))
+        self.client
+            .build_request(self.failure_count, method, &format!("/cluster/{route}"))
+            .timeout(self.request_timeout)
     }
 }
