@@ -71,11 +71,14 @@ impl<'a> ElectionTimer<'a> {
                     RaftTypes::sleep_until(silent_since + config.election_timeout).await;
                 }
                 may_campaign = self.may_campaign().await;
-                sleep(compute_stagger(&view, leader_id, config.heartbeat_interval)).await;
+                let stagger = compute_stagger(&view, leader_id, config.heartbeat_interval);
+                sleep(stagger).await;
                 // Waiting only once keeps a candidate that cannot win from blocking this node.
                 let last_pre_vote = self.votes.get_last_grants().pre_vote;
                 if let Some(granted_at) = last_pre_vote {
-                    RaftTypes::sleep_until(granted_at + config.leader_lease * backoff_factor).await;
+                    // The voters granted it at the same time, and must not all campaign at once.
+                    let delay = (config.leader_lease + stagger) * backoff_factor;
+                    RaftTypes::sleep_until(granted_at + delay).await;
                 }
                 if self.get_last_activity(raft) != activity {
                     continue;
