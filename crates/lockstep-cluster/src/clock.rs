@@ -22,6 +22,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// Boot clocks drift apart, so an older sample measures no request's delay.
 const MAX_STAMP_SAMPLE_AGE: Duration = Duration::from_secs(30);
+/// The rates of two boot clocks differ by at most one part in this many.
+const CLOCK_RATE_ERROR_DIVISOR: u32 = 10;
 /// A node's own clock is more precise than the samples, and is used while it is this near the median.
 const MAX_OWN_CLOCK_ERROR_MICROS: u64 = 1_000_000;
 
@@ -30,6 +32,21 @@ const MAX_OWN_CLOCK_ERROR_MICROS: u64 = 1_000_000;
 pub(crate) struct BootTimestamp {
     pub process_id: u64,
     boot_time: Duration,
+}
+
+impl BootTimestamp {
+    /// The time from `self` until `later`, or `None` if they are readings of different processes.
+    pub fn measure_interval(self, later: Self) -> Option<Duration> {
+        (self.process_id == later.process_id)
+            .then(|| later.boot_time.saturating_sub(self.boot_time))
+    }
+}
+
+/// The leader's boot time, which is at most `max_error` after `lower_bound`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaderTimeEstimate {
+    pub lower_bound: BootTimestamp,
+    pub max_error: Duration,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -54,13 +71,16 @@ pub(crate) struct ClusterClock {
     process_id: u64,
     /// Each other voter's last reading, with the local boot time of its arrival.
     samples: Mutex<BTreeMap<NodeId, (Reading, Duration)>>,
+    /// Each other voter's most precise recent reading, with the local boot time of its arrival.
+    precise_samples: Mutex<BTreeMap<NodeId, (LeaderTimeEstimate, Duration)>>,
 }
 
 impl ClusterClock {
     pub fn new(runtime: &Runtime, endpoint: Endpoint, consensus: Consensus) -> Arc<Self> {
         let (clock, process_id) = (runtime.clock.clone(), runtime.random.generate_u64());
+        let (samples, precise_samples) = Default::default();
         let this =
-            Arc::new(Self { clock, endpoint, consensus, process_id, samples: Mutex::default() });
+            Arc::new(Self { clock, endpoint, consensus, process_id, samples, precise_samples });
         let service = this.clone();
         this.endpoint.register_service(move |ReadClock| std::future::ready(service.read_clock()));
         this
@@ -109,6 +129,22 @@ impl ClusterClock {
         (age < MAX_STAMP_SAMPLE_AGE).then_some(BootTimestamp { boot_time, ..timestamp })
     }
 
+    /// Like [`Self::estimate_leader_time`], from the recent sample with the shortest round trip.
+    pub fn bound_leader_time(&self, view: &ClusterView) -> Option<LeaderTimeEstimate> {
+        let lower_bound = self.estimate_leader_time(view)?;
+        if lower_bound.process_id == self.process_id {
+            return Some(LeaderTimeEstimate { lower_bound, max_error: Duration::ZERO });
+        }
+        let (mut estimate, received_at) = *self.precise_samples.lock().get(&view.leader_id?)?;
+        estimate.lower_bound.boot_time += self.clock.get_boot_time().saturating_sub(received_at);
+        Some(estimate)
+    }
+
+    /// Names this process's `boot_time` to other nodes.
+    pub fn build_timestamp(&self, boot_time: Duration) -> BootTimestamp {
+        BootTimestamp { process_id: self.process_id, boot_time }
+    }
+
     /// The time since `sent_at`, or `None` if that refers to another process.
     pub fn measure_delay(&self, sent_at: BootTimestamp) -> Option<Duration> {
         (sent_at.process_id == self.process_id)
@@ -150,6 +186,17 @@ impl ClusterClock {
         if let Ok(reading) = response
             && received_at - sent_at <= MAX_SAMPLE_ROUND_TRIP
         {
+            let (lower_bound, max_error) = (reading.timestamp, received_at - sent_at);
+            let mut precise_samples = self.precise_samples.lock();
+            if precise_samples.get(&id).is_none_or(|(old, old_received_at)| {
+                let max_drift = (received_at - *old_received_at) / CLOCK_RATE_ERROR_DIVISOR;
+                old.lower_bound.process_id != lower_bound.process_id
+                    || max_error <= old.max_error + max_drift
+            }) {
+                precise_samples
+                    .insert(id, (LeaderTimeEstimate { lower_bound, max_error }, received_at));
+            }
+            drop(precise_samples);
             self.samples.lock().insert(id, (reading, received_at));
         }
     }

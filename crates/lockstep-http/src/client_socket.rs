@@ -4,10 +4,16 @@
 use std::os::fd::RawFd;
 use std::time::{Duration, Instant};
 
+use lockstep_cluster::ClientConnection;
+
 /// A request that follows the accept this soon may have waited for it, behind a TLS handshake.
 const HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy)]
+/// The kernel counts the time since the last data in ticks of up to this length. A time of one tick
+/// would swap requests that are less far apart.
+const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct ClientSocket {
     /// Open for as long as a request of the connection is being served.
     socket: RawFd,
@@ -25,15 +31,19 @@ impl ClientSocket {
     /// When the current request reached this machine.
     pub(crate) fn get_arrival_time(&self) -> Instant {
         let mut age = read_tcp_state(self.socket).unwrap_or_default().time_since_data;
+        if age <= MAX_TICK_DURATION {
+            age = Duration::ZERO;
+        }
         if self.accepted_at.elapsed() < HANDSHAKE_DURATION && self.accept_delay > HANDSHAKE_DURATION
         {
             age = age.max(self.accepted_at.elapsed() + self.accept_delay);
         }
         Instant::now().checked_sub(age).unwrap_or(self.accepted_at)
     }
+}
 
-    /// Whether the client has closed its side, even if the server has not read that yet.
-    pub(crate) fn is_closed(&self) -> bool {
+impl ClientConnection for ClientSocket {
+    fn is_closed(&self) -> bool {
         read_tcp_state(self.socket).unwrap_or_default().is_closed
     }
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{SinkExt, StreamExt};
 use hyper::StatusCode;
-use lockstep_cluster::TaskRequest;
+use lockstep_cluster::{ClientState, TaskRequest};
 use lockstep_index::PayloadValidator;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation, TaskStatus, TaskType};
@@ -20,7 +20,6 @@ use serde_json::{Value, json};
 use strum::VariantNames;
 
 use crate::Api;
-use crate::client_socket::ClientSocket;
 use crate::config::{MAX_CUSTOM_METADATA_BYTES, MAX_SMALL_BODY_BYTES};
 use crate::request::Request;
 use crate::request::body::BodyReader;
@@ -51,11 +50,10 @@ pub(crate) struct TaskSummary {
 /// A write, with what is needed to tell whether its client has given up.
 struct PendingWrite {
     task: TaskRequest,
-    socket: Option<ClientSocket>,
     arrived_at: Instant,
 }
 
-fn build_pending_write(request: &Request, operation: TaskOperation) -> ApiResult<PendingWrite> {
+fn build_pending_write(request: &Request, task: TaskRequest) -> ApiResult<PendingWrite> {
     let custom_metadata = request.query.parse_with(
         "customMetadata",
         ErrorCode::InvalidIndexCustomMetadata,
@@ -77,17 +75,22 @@ fn build_pending_write(request: &Request, operation: TaskOperation) -> ApiResult
                 ));
             }
         };
+    let socket = request.get_client_socket();
+    let client = ClientState {
+        connection: socket.map(|socket| Arc::new(socket) as _),
+        declared_bytes: request.body.declared_bytes(),
+        last_byte_time: request.body.watch_last_byte_time(),
+        ..Default::default()
+    };
     let task = TaskRequest {
-        original_enqueued_at: None,
-        operation,
         custom_metadata,
         idempotency_key,
         authorizing_key_uid: request.credential.get_key_uid().map(str::to_owned),
-        client: Default::default(),
+        client,
+        ..task
     };
-    let socket = request.get_client_socket();
     let arrived_at = socket.map_or_else(Instant::now, |socket| socket.get_arrival_time());
-    Ok(PendingWrite { task, socket, arrived_at })
+    Ok(PendingWrite { task, arrived_at })
 }
 
 /// Serializes `details` in at most `max_bytes` (I1). The largest fields go first: a string is
@@ -128,7 +131,7 @@ impl Drop for DisconnectGuard {
 fn start_submission<D: FnOnce() -> Value + Send + 'static>(
     api: &Api,
     success_status: StatusCode,
-    PendingWrite { mut task, socket, arrived_at }: PendingWrite,
+    PendingWrite { mut task, arrived_at }: PendingWrite,
     payload: Option<BoxStream<'static, ApiResult<Bytes>>>,
     build_details: D,
 ) -> impl Future<Output = ApiResult> + use<D> {
@@ -137,7 +140,6 @@ fn start_submission<D: FnOnce() -> Value + Send + 'static>(
     let max_bytes = MAX_TASK_RECORD_BYTES.saturating_sub(used_bytes + TASK_RECORD_OVERHEAD_BYTES);
     let build_details_json = move || Some(abbreviate_details(build_details(), max_bytes));
     let custom_metadata = task.custom_metadata.clone();
-    task.client.is_disconnected = Arc::new(socket.is_some_and(|socket| socket.is_closed()).into());
     let disconnect_guard = DisconnectGuard(task.client.is_disconnected.clone());
     let submission = api.call_node(move |node| async move {
         task.client.request_age = arrived_at.elapsed();
@@ -166,7 +168,18 @@ pub(crate) async fn submit_task(
     payload: Option<Bytes>,
     details: Value,
 ) -> ApiResult {
-    let write = build_pending_write(request, operation)?;
+    submit_request(api, request, TaskRequest::new(operation), payload, details).await
+}
+
+/// Like [`submit_task`]. The fields of `task` that come from the head of `request` are replaced.
+pub(crate) async fn submit_request(
+    api: &Api,
+    request: &mut Request,
+    task: TaskRequest,
+    payload: Option<Bytes>,
+    details: Value,
+) -> ApiResult {
+    let write = build_pending_write(request, task)?;
     let payload = payload.map(|bytes| futures::stream::iter([Ok(bytes)]).boxed());
     start_submission(api, request.route.success_status, write, payload, || details).await
 }
@@ -193,6 +206,9 @@ impl DocumentUpload<'_> {
                 let validate = move || validator.push_chunk(&chunk).map(|()| validator);
                 self.validator = Some(if self.validated_bytes <= MAX_FOREGROUND_VALIDATION_BYTES {
                     validate()?
+                } else if self.body.has_arrived() {
+                    // The write has its position, and later writes to its index may wait for it.
+                    self.api.node.runtime().run_blocking(Priority::Foreground, validate).await?
                 } else {
                     self.api.search_admission.pace_upload(chunk_range).await;
                     self.api.node.runtime().run_blocking(Priority::Background, validate).await?
@@ -211,9 +227,8 @@ pub(crate) async fn submit_documents(
     operation: IndexOperation,
     format: DocumentFormat,
 ) -> ApiResult {
-    let mut write = build_pending_write(request, TaskOperation::Index(operation))?;
+    let write = build_pending_write(request, TaskRequest::new(TaskOperation::Index(operation)))?;
     let declared_bytes = request.body.declared_bytes();
-    write.task.client.declared_bytes = declared_bytes;
     let document_count = Arc::new(OnceLock::new());
     let mut upload = DocumentUpload {
         body: &mut request.body,

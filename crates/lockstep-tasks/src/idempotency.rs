@@ -26,6 +26,15 @@ pub struct IdempotencyKey {
     pub is_generated: bool,
 }
 
+impl IdempotencyKey {
+    /// Returns the key in the key space of the API key `api_key_uid`, or of the master key.
+    pub(crate) fn scope_to_api_key(self, api_key_uid: Option<&str>) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("lockstep idempotency key of an API key");
+        let hash = hasher.update(&self.key).update(api_key_uid.unwrap_or("").as_bytes()).finalize();
+        Self { key: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), ..self }
+    }
+}
+
 /// The stored prefix of a key. Among a million keys, a new one collides with a chance of 10^-23.
 type StoredKey = [u8; 12];
 
@@ -208,6 +217,11 @@ impl IdempotencyTable {
             record.task.uid
         );
         Err(ApiError::new(ErrorCode::IdempotencyKeyReused, message))
+    }
+
+    /// Whether `key` belongs to a task of the index `index_uid`.
+    pub fn is_used_on_index(&self, key: &IdempotencyKey, index_uid: &str) -> bool {
+        self.find_record(key).is_some_and(|it| it.task.index_uid.as_deref() == Some(index_uid))
     }
 
     fn find_record(&self, key: &IdempotencyKey) -> Option<KeyRecord> {

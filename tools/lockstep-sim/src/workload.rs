@@ -133,12 +133,9 @@ pub fn start_write(simulation: &Simulation, host: &Host, operation: TaskOperatio
         let repeat_count = 1 + random.sample_index(random.choose_item(&[3, 3, 3, 30, 200, 1200]));
         let body = format!("{PAYLOAD_MARKER}{write_id}").repeat(repeat_count);
         let request = TaskRequest {
-            original_enqueued_at: None,
-            authorizing_key_uid: None,
-            client: Default::default(),
-            operation,
             custom_metadata: Some(write_id.to_string()),
             idempotency_key: random.sample_bool(0.5).then(|| format!("key-{write_id}")),
+            ..TaskRequest::new(operation)
         };
         Write::new(request, has_body.then(|| body.into()))
     });

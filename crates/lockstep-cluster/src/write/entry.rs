@@ -5,17 +5,22 @@ use std::time::Duration;
 
 use futures::future::AbortHandle;
 use lockstep_tasks::{QueuedWrite, RegisterTask, RequestId, build_closed_write_error};
-use lockstep_types::{ApiError, PayloadId, PayloadRef, TimestampMicros};
+use lockstep_types::{ApiError, PayloadId, PayloadRef, TaskUid, TimestampMicros};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::arrival_time::ArrivalTime;
 use super::messages::{Intent, Submission, WriteStatus, build_abandoned_error};
 use super::order::{Position, Scope};
 use crate::apply::TaskCost;
 use crate::leader_call::AttemptError;
 
 /// The slowest rate at which a majority may fetch and sync a payload.
-const MIN_STORE_BYTES_PER_SECOND: f64 = 2e6;
+pub(super) const MIN_STORE_BYTES_PER_SECOND: f64 = 2e6;
+
+/// An unlisted write delays all later writes to its index. One that is not confirmed within this
+/// time is listed, and then delays only those that conflict with it.
+const MAX_UNLISTED_CONFIRMATION_TIME: Duration = Duration::from_millis(50);
 
 pub(super) type Outcome = Result<WriteStatus, AttemptError>;
 
@@ -27,6 +32,10 @@ pub(super) struct Arrival {
     pub is_late: bool,
     /// On the boot clock.
     pub arrived_at: Duration,
+    /// When the write reached its submitter.
+    pub arrival_time: Option<ArrivalTime>,
+    /// A random number, for a `Positioned` answer.
+    pub position_token: u64,
     pub deadline: Instant,
     pub responder: oneshot::Sender<Outcome>,
 }
@@ -38,6 +47,20 @@ impl Drop for JobHandle {
     fn drop(&mut self) {
         self.0.abort();
     }
+}
+
+/// The comparison of a late write with the later writes that are registered before it.
+pub(super) struct InversionCheck {
+    pub task_uids: Vec<TaskUid>,
+    pub job: Option<JobHandle>,
+}
+
+/// A `Positioned` answer that the submitter has yet to repeat.
+#[derive(Clone, Copy)]
+pub(super) struct PendingConfirmation {
+    token: u64,
+    /// When the write becomes slow.
+    pub deadline: Instant,
 }
 
 pub(super) enum Stage {
@@ -70,6 +93,17 @@ pub(super) struct Work {
     pub intent: Intent,
     /// Set for a late write, until an attempt arrives that was sent after the write was listed.
     pub needs_confirmation: bool,
+    /// Set for any other write, until an attempt arrives that was sent after it got its position.
+    pub pending_confirmation: Option<PendingConfirmation>,
+    /// When the first answer was sent that asks for either confirmation.
+    pub confirmation_requested_at: Option<Instant>,
+    /// When the first attempt with the payload reached this leader.
+    pub submitted_at: Instant,
+    pub last_attempt_at: Instant,
+    pub arrival_time: Option<ArrivalTime>,
+    /// When `Position::is_sorting` ends.
+    pub sorted_at: Instant,
+    pub inversion_check: Option<InversionCheck>,
     pub cost: TaskCost,
     pub listing: Listing,
     pub stage: Stage,
@@ -94,6 +128,13 @@ impl Entry {
             submission: None,
             intent: Intent::Register,
             needs_confirmation: false,
+            pending_confirmation: None,
+            confirmation_requested_at: None,
+            submitted_at: Instant::now(),
+            last_attempt_at: Instant::now(),
+            arrival_time: None,
+            sorted_at: close_at,
+            inversion_check: None,
             cost: TaskCost::Small,
             listing: Listing::Unlisted,
             stage: Stage::Ready,
@@ -109,7 +150,11 @@ impl Entry {
     }
 
     pub fn from_queued_write(write: &QueuedWrite, close_at: Instant) -> Self {
-        let scope = Scope::new(write.task_type, false);
+        let scope = match Scope::new(write.task_type, false) {
+            // It may change `versionAttribute`.
+            Scope::Settings => Scope::Index,
+            scope => scope,
+        };
         let mut entry = Self::new(write.request_id, write.index_uids.clone(), scope, close_at);
         entry.work.listing = Listing::Listed;
         entry
@@ -117,31 +162,50 @@ impl Entry {
 
     /// Fails with the refusal of a write that its submitter or its client has given up.
     pub fn record_arrival(&mut self, arrival: Arrival, close_at: Instant) -> Result<(), ApiError> {
-        let Arrival { submission, cost, is_late, arrived_at, deadline, responder } = arrival;
+        let Arrival { submission, cost, is_late, arrived_at, deadline, responder, .. } = arrival;
         let work = &mut self.work;
-        let is_first = work.submission.is_none();
+        let is_first = work.submission.is_none() || work.is_completed_by(&submission);
         if submission.is_heartbeat && is_first {
             drop(responder.send(Ok(WriteStatus::Incomplete)));
             return Ok(());
         }
         work.responders.retain(|responder| !responder.is_closed());
         work.responders.push(responder);
-        work.close_at = close_at;
+        (work.close_at, work.last_attempt_at) = (close_at, Instant::now());
         // A delayed `Hold` must not undo the decision that ended it.
-        if is_first || work.intent == Intent::Hold {
+        if is_first || matches!(work.intent, Intent::Hold | Intent::Reserve) {
             work.intent = submission.intent;
         }
         // The log does not say whether a write reached an earlier leader late.
         work.needs_confirmation |= is_first && (is_late || work.listing != Listing::Unlisted);
-        let is_withdrawn =
+        let mut is_withdrawn =
             work.needs_confirmation && submission.is_queued && !submission.is_confirmed;
         work.needs_confirmation &= !submission.is_queued;
+        if let Some(PendingConfirmation { token, .. }) = work.pending_confirmation
+            && (submission.position_token == Some(token) || submission.is_queued)
+        {
+            work.pending_confirmation = None;
+            is_withdrawn |= submission.is_abandoned && !submission.is_confirmed;
+        }
         if is_first {
+            (work.submitted_at, work.confirmation_requested_at) = (Instant::now(), None);
+            work.arrival_time = work.arrival_time.or(arrival.arrival_time);
+            if submission.arrival_stamp.is_some()
+                && (work.intent, work.listing) == (Intent::Register, Listing::Unlisted)
+                && !work.needs_confirmation
+            {
+                work.pending_confirmation = Some(PendingConfirmation {
+                    token: arrival.position_token,
+                    deadline: Instant::now() + MAX_UNLISTED_CONFIRMATION_TIME,
+                });
+            }
             let operation = submission.get_index_operation();
             let has_write_set = operation.is_some_and(|operation| operation.has_write_set());
             let upload = submission.upload.as_ref();
-            self.position.scope =
-                Scope::new(submission.record.operation.task_type(), has_write_set);
+            self.position.scope = match submission.changes_version_attribute {
+                true => Scope::Index,
+                false => Scope::new(submission.record.operation.task_type(), has_write_set),
+            };
             self.position.is_slow = cost != TaskCost::Small
                 || is_late
                 || work.listing != Listing::Unlisted
@@ -158,11 +222,22 @@ impl Entry {
             work.intent = Intent::Abandon;
             return Err(build_abandoned_error());
         }
-        if work.intent == Intent::Abandon { Err(build_closed_write_error()) } else { Ok(()) }
+        if work.intent == Intent::Abandon {
+            return Err(build_closed_write_error());
+        }
+        if let Some(PendingConfirmation { token, .. }) = work.pending_confirmation {
+            work.request_confirmation(WriteStatus::Positioned(token));
+        }
+        Ok(())
     }
 }
 
 impl Work {
+    /// Whether this write is a reservation, and `submission` is the write itself.
+    pub fn is_completed_by(&self, submission: &Submission) -> bool {
+        (self.intent, submission.intent) == (Intent::Reserve, Intent::Register)
+    }
+
     /// Returns the store deadline, which starts with the first call, so that it counts no waiting.
     pub fn start_store_deadline(&mut self, write_timeout: Duration) -> Instant {
         let size_bytes = self.submission.as_ref().map_or(0, |write| write.get_payload_bytes());
@@ -212,6 +287,8 @@ impl Work {
         let is_ready = matches!(self.stage, Stage::Ready)
             && self.intent == Intent::Register
             && !self.needs_confirmation
+            && self.pending_confirmation.is_none()
+            && self.inversion_check.is_none()
             // The fence behind this write holds only if the write is really in the queue.
             && matches!(self.listing, Listing::Unlisted | Listing::Listed);
         let submission = self.submission.as_ref().filter(|_| is_ready)?;
@@ -235,6 +312,11 @@ impl Work {
             submitter: submission.submitter.clone(),
             queued_at,
         })
+    }
+
+    pub fn request_confirmation(&mut self, status: WriteStatus) {
+        self.confirmation_requested_at.get_or_insert_with(Instant::now);
+        self.send_outcome(&Ok(status));
     }
 
     pub fn send_outcome(&mut self, outcome: &Outcome) {

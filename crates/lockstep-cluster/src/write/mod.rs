@@ -4,6 +4,7 @@
 //! decided it ([`submitter`]). The leader orders writes ([`order`]), stores and prepares their
 //! payloads, and appends their log entries ([`registrar`]).
 
+mod arrival_time;
 mod batching;
 mod commands;
 mod entry;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 pub(crate) use commands::{fail_task, update_api_key};
 use registrar::Registrar;
 pub(crate) use submitter::Writer;
-pub use submitter::{ClientState, HeldTask, TaskRequest};
+pub use submitter::{ClientConnection, ClientState, HeldTask, TaskRequest};
 
 use crate::background_tasks::BackgroundTasks;
 use crate::node_context::NodeContext;

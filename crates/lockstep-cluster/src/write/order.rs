@@ -16,7 +16,7 @@ pub(super) enum Scope {
     /// May change any document.
     AnyDocuments,
     Settings,
-    /// Creates, deletes, renames or swaps indexes, or sets a primary key.
+    /// Creates, deletes, renames or swaps indexes, or sets a primary key or `versionAttribute`.
     Index,
 }
 
@@ -48,6 +48,8 @@ pub(super) struct Position {
     pub scope: Scope,
     /// Whether the write takes long by itself.
     pub is_slow: bool,
+    /// Whether it waits for earlier writes that may be on their way, and will precede it.
+    pub is_sorting: bool,
     /// Whether its `RegisterTask` is in the log, but not yet applied.
     pub is_proposed: bool,
     pub write_set: WriteSetState,
@@ -57,14 +59,19 @@ pub(super) struct Position {
 
 impl Position {
     pub fn new(id: RequestId, index_uids: Vec<String>, scope: Scope, is_slow: bool) -> Self {
-        let (write_set, comparisons) = Default::default();
-        Self { id, index_uids, scope, is_slow, is_proposed: false, write_set, comparisons }
+        let (is_sorting, is_proposed, write_set, comparisons) = Default::default();
+        Self { id, index_uids, scope, is_slow, is_sorting, is_proposed, write_set, comparisons }
+    }
+
+    pub fn shares_index(&self, other: &Self) -> bool {
+        self.index_uids.iter().any(|index_uid| other.index_uids.contains(index_uid))
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Decision {
-    /// An earlier write that is not slow has yet to be proposed. This one adds nothing to the log.
+    /// An earlier write that is not slow has yet to be proposed, or the position of this write is not
+    /// final. This one adds nothing to the log.
     pub is_deferred: bool,
     /// An earlier slow write conflicts with this one, or may.
     pub is_blocked: bool,
@@ -82,7 +89,7 @@ struct Predecessors {
     slow_offsets: Vec<usize>,
     has_fast_write: bool,
     has_proposal: bool,
-    /// Such a write may change the primary key, on which write sets depend.
+    /// Such a write may change the primary key or `versionAttribute`, on which write sets depend.
     has_index_change: bool,
 }
 
@@ -97,7 +104,7 @@ pub(super) fn decide_writes(
     let mut indexes = BTreeMap::<String, Predecessors>::new();
     for offset in 0..positions.len() {
         let (earlier, [position, ..]) = positions.split_at_mut(offset) else { unreachable!() };
-        let mut decision = Decision::default();
+        let mut decision = Decision { is_deferred: position.is_sorting, ..Default::default() };
         let predecessors_by_index =
             Vec::from_iter(position.index_uids.iter().filter_map(|uid| indexes.get(uid)));
         for predecessors in &predecessors_by_index {
@@ -128,6 +135,7 @@ pub(super) fn decide_writes(
         for index_uid in &position.index_uids {
             let predecessors = indexes.entry(index_uid.clone()).or_default();
             predecessors.has_index_change |= position.scope == Scope::Index;
+            predecessors.has_fast_write |= position.is_sorting;
             if position.is_proposed {
                 predecessors.has_proposal = true;
             } else if position.is_slow || decision.is_blocked {
@@ -146,7 +154,7 @@ pub(super) fn decide_writes(
 }
 
 /// Returns `None` if the answer depends on a write set that is not read yet.
-fn find_conflict(earlier: &Position, later: &mut Position) -> Option<bool> {
+pub(super) fn find_conflict(earlier: &Position, later: &mut Position) -> Option<bool> {
     use {Scope::*, WriteSetState::Read};
     match (earlier.scope, later.scope) {
         (Settings, ListedDocuments | AnyDocuments) | (ListedDocuments, Settings) => Some(false),

@@ -1,5 +1,6 @@
 //! The side of a write that runs on the node which received it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -9,16 +10,18 @@ use futures::stream::BoxStream;
 use lockstep_payload::UploadDescriptor;
 use lockstep_runtime::Lane;
 use lockstep_tasks::{
-    IdempotencyKey, MAX_TASK_RECORD_BYTES, RegisterTask, TaskOperation, TaskSummary, migration,
+    IdempotencyKey, MAX_TASK_RECORD_BYTES, RegisterTask, RequestId, TaskOperation, TaskSummary,
+    migration,
 };
-use lockstep_types::{ApiError, Digest, ErrorCode, TaskUid};
+use lockstep_types::{ApiError, Digest, ErrorCode, IndexOperation, TaskUid};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
+use super::arrival_time::{ARRIVAL_ORDER_VERSION, ArrivalStamp};
 use super::messages::{Intent, Submission, WriteStatus, build_abandoned_error, get_poll_interval};
 use super::registrar::Registrar;
 use crate::clock::BootTimestamp;
@@ -38,6 +41,12 @@ pub struct TaskRequest {
     pub client: ClientState,
     /// As in [`RegisterTask`].
     pub original_enqueued_at: Option<lockstep_types::TimestampMicros>,
+    /// Set for a settings change that alters the result of document writes. It passes none of them,
+    /// and none passes it.
+    pub changes_version_attribute: bool,
+    /// The answer, unless the request repeats one with its idempotency key. For a check against
+    /// state that may have changed since the original request.
+    pub validation_error: Option<ApiError>,
 }
 
 impl TaskRequest {
@@ -50,8 +59,16 @@ impl TaskRequest {
             authorizing_key_uid,
             client,
             original_enqueued_at: None,
+            changes_version_attribute: false,
+            validation_error: None,
         }
     }
+}
+
+pub trait ClientConnection: std::fmt::Debug + Send + Sync {
+    /// Whether the client has closed the connection, even if its handler has not run since. The
+    /// result is arbitrary once [`ClientState::is_disconnected`] is set.
+    fn is_closed(&self) -> bool;
 }
 
 /// Tells whether a client may have given up. Its write is then refused, unless it is already in the
@@ -61,18 +78,25 @@ pub struct ClientState {
     /// The time since the request reached this machine.
     pub request_age: Duration,
     pub is_disconnected: Arc<AtomicBool>,
+    pub connection: Option<Arc<dyn ClientConnection>>,
     /// The body size that the client announced, or 0.
     pub declared_bytes: u64,
+    /// Receives the time at which the request's last byte reached this machine, which may be long
+    /// before the body stream ends. If `None`, that was `request_age` ago.
+    pub last_byte_time: Option<watch::Receiver<Option<Instant>>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SubmitTask {
     submission: Submission,
     #[serde(skip)]
-    is_disconnected: Arc<AtomicBool>,
+    client: ClientState,
     /// On the submitter's boot clock.
     #[serde(skip)]
     arrived_at: Duration,
+    /// When the last byte arrived, on the same clock. `None` for a held write.
+    #[serde(skip)]
+    last_byte_at: Option<Duration>,
     /// The last term in which an attempt was sent, and the time of its first attempt.
     #[serde(skip)]
     first_attempt: Arc<Mutex<Option<(u64, BootTimestamp)>>>,
@@ -92,7 +116,15 @@ impl LeaderRequest for SubmitTask {
         });
         *first_attempt = first_attempt.or(now.map(|now| (view.term, now)));
         self.submission.first_sent_at = first_attempt.map(|(_, time)| time);
-        self.submission.age = writer.node.runtime.clock.get_boot_time() - self.arrived_at;
+        let (boot_time, clock) =
+            (writer.node.runtime.clock.get_boot_time(), &writer.node.replica.context.clock);
+        self.submission.age = boot_time - self.arrived_at;
+        self.submission.arrival_stamp =
+            self.last_byte_at.filter(|_| writer.orders_by_arrival()).map(|time| ArrivalStamp {
+                local_time: clock.build_timestamp(time),
+                age: boot_time - time,
+                sent_at: clock.bound_leader_time(view),
+            });
         self.submission.is_abandoned = self.is_abandoned(writer);
     }
 
@@ -110,12 +142,15 @@ impl SubmitTask {
     fn new(
         node: &NodeContext,
         request: TaskRequest,
+        request_id: RequestId,
         arrived_at: Duration,
         upload: Option<UploadDescriptor>,
         details_json: Option<String>,
     ) -> Result<Self, ApiError> {
-        let request_id = node.runtime.random.generate_u128();
-        let key = build_idempotency_key(&request, request_id, upload.as_ref().map(|u| u.hash));
+        let payload_hash = upload.as_ref().map(|upload| upload.hash);
+        let key = build_idempotency_key(&request, request_id, payload_hash);
+        let alternate_request_hash = invert_index_creation(&request)
+            .map(|request| build_idempotency_key(&request, request_id, payload_hash).request_hash);
         let index_uids = match &request.operation {
             TaskOperation::Index(operation) => operation.list_index_uids(),
             _ => Vec::new(),
@@ -142,17 +177,25 @@ impl SubmitTask {
             is_confirmed: false,
             age: Duration::ZERO,
             first_sent_at: None,
+            arrival_stamp: None,
+            position_token: None,
+            declared_bytes: 0,
+            changes_version_attribute: request.changes_version_attribute,
+            validation_error: request.validation_error,
+            alternate_request_hash,
         };
         Ok(Self {
             submission,
-            is_disconnected: request.client.is_disconnected,
+            client: request.client,
             arrived_at,
+            last_byte_at: None,
             first_attempt: Arc::default(),
         })
     }
 
     fn is_abandoned(&self, writer: &Writer) -> bool {
-        self.is_disconnected.load(Ordering::Relaxed)
+        self.client.connection.as_ref().is_some_and(|connection| connection.is_closed())
+            || self.client.is_disconnected.load(Ordering::Relaxed)
             || writer.registrar.pauses.has_paused_since(self.arrived_at)
     }
 
@@ -162,7 +205,8 @@ impl SubmitTask {
         loop {
             let is_queued = self.submission.is_queued;
             let is_generated = self.submission.record.idempotency_key.is_generated;
-            if is_generated && !is_queued && self.is_abandoned(writer) {
+            // The heartbeat of a write that has a position withdraws it.
+            if is_generated && !is_queued && !is_heartbeat && self.is_abandoned(writer) {
                 return Err(build_abandoned_error());
             }
             self.submission.is_confirmed |= is_queued && !self.is_abandoned(writer);
@@ -172,8 +216,12 @@ impl SubmitTask {
             match node.leader_calls.call_leader(writer, request, node.config.write_timeout).await {
                 Ok(WriteStatus::Queued) => (self.submission.is_queued, is_heartbeat) = (true, true),
                 Ok(WriteStatus::Duplicate(request_id)) => {
-                    self.submission.request_id = request_id;
+                    // The position is that of the original request.
+                    (self.submission.request_id, self.last_byte_at) = (request_id, None);
                     (self.submission.is_queued, is_heartbeat) = (true, true);
+                }
+                Ok(WriteStatus::Positioned(token)) => {
+                    (self.submission.position_token, is_heartbeat) = (Some(token), true);
                 }
                 Ok(WriteStatus::Incomplete) => is_heartbeat = false,
                 Ok(WriteStatus::Rejected(error)) => return Err(error),
@@ -216,6 +264,33 @@ impl HeldTask {
     }
 }
 
+/// The position of a write whose body is not yet staged. Dropping it frees the position.
+struct Reservation<'a> {
+    writer: &'a Arc<Writer>,
+    task: Option<SubmitTask>,
+}
+
+impl Reservation<'_> {
+    /// `task` must have the reservation's request id.
+    fn transfer_position(&mut self, task: &mut SubmitTask) {
+        if let Some(SubmitTask { submission, .. }) = self.task.take() {
+            task.submission.is_queued = submission.is_queued;
+            task.submission.is_confirmed = submission.is_confirmed;
+        }
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let (writer, Some(mut task)) = (self.writer.clone(), self.task.take()) else { return };
+        task.submission.intent = Intent::Abandon;
+        tokio::spawn(async move {
+            let node = &writer.node;
+            node.leader_calls.call_leader(&writer, task, node.config.write_timeout).await
+        });
+    }
+}
+
 pub(crate) struct Writer {
     pub node: Arc<NodeContext>,
     pub(super) registrar: Registrar,
@@ -229,6 +304,11 @@ impl Writer {
         build_details: impl FnOnce() -> Option<String> + Send,
     ) -> Result<TaskSummary, ApiError> {
         let has_client_key = request.idempotency_key.is_some();
+        if let Some(error) = &request.validation_error
+            && !(has_client_key && self.orders_by_arrival())
+        {
+            return Err(error.clone());
+        }
         let arrived_at =
             self.node.runtime.clock.get_boot_time().saturating_sub(request.client.request_age);
         // Only the leader can tell whether a request with a key repeats a registered one.
@@ -236,17 +316,41 @@ impl Writer {
             self.node.replica.retention.admit_write(0)?;
         }
         let submit = async {
+            let stage = async {
+                let Some(body) = body else { return Ok(None) };
+                self.node.payloads.stage_upload(body, request.client.declared_bytes).await.map(Some)
+            };
+            let (mut last_byte_at, mut reservation) = (None, None);
+            let reserve = async {
+                last_byte_at = Some(self.wait_for_last_byte(&request.client, arrived_at).await);
+                self.reserve_position(&request, arrived_at, last_byte_at, &mut reservation).await;
+            };
             // The staged copies exist as long as `upload`, so a retry transfers nothing again.
-            let upload = match body {
-                Some(body) => Some(
-                    self.node.payloads.stage_upload(body, request.client.declared_bytes).await?,
-                ),
-                None => None,
+            let upload = {
+                let mut stage = pin!(stage);
+                tokio::select! {
+                    biased;
+                    upload = &mut stage => upload,
+                    () = reserve => stage.await,
+                }
+            };
+            let mut reservation = Reservation { writer: self, task: reservation };
+            let upload = upload?;
+            let last_byte_at = match last_byte_at {
+                Some(time) => time,
+                None => self.wait_for_last_byte(&request.client, arrived_at).await,
+            };
+            let request_id = match &reservation.task {
+                Some(task) => task.submission.request_id,
+                None => self.node.runtime.random.generate_u128(),
             };
             let descriptor = upload.as_ref().map(|upload| upload.descriptor.clone());
-            SubmitTask::new(&self.node, request, arrived_at, descriptor, build_details())?
-                .register_task(self)
-                .await
+            let details = build_details();
+            let mut task =
+                SubmitTask::new(&self.node, request, request_id, arrived_at, descriptor, details)?;
+            task.last_byte_at = Some(last_byte_at);
+            reservation.transfer_position(&mut task);
+            task.register_task(self).await
         };
         submit.await.map_err(|error| match error.code {
             // `no_quorum` promises that the write never takes effect, but an earlier request with
@@ -254,6 +358,48 @@ impl Writer {
             ErrorCode::NoQuorum if has_client_key => build_unknown_outcome_error(&error),
             _ => error,
         })
+    }
+
+    fn orders_by_arrival(&self) -> bool {
+        let consensus = &self.node.replica.context.consensus;
+        consensus.read_state(|state| state.cluster_version()) >= ARRIVAL_ORDER_VERSION
+    }
+
+    /// Returns the boot time at which the last byte arrived.
+    async fn wait_for_last_byte(&self, client: &ClientState, arrived_at: Duration) -> Duration {
+        let Some(mut receiver) = client.last_byte_time.clone() else { return arrived_at };
+        // Without a sender the body is incomplete, and staging it fails.
+        let time = receiver.wait_for(Option::is_some).await.ok().and_then(|time| *time);
+        let age = time.map_or(Duration::ZERO, |time| time.elapsed());
+        self.node.runtime.clock.get_boot_time().saturating_sub(age)
+    }
+
+    /// Keeps a position for `request` in `reservation`. Returns only if that fails: the write then
+    /// takes its position when it is submitted, and is refused if that is too late.
+    async fn reserve_position(
+        self: &Arc<Self>,
+        request: &TaskRequest,
+        arrived_at: Duration,
+        last_byte_at: Option<Duration>,
+        reservation: &mut Option<SubmitTask>,
+    ) {
+        let last_byte_time = request.client.last_byte_time.as_ref();
+        let is_incomplete = last_byte_time.is_some_and(|time| time.borrow().is_none());
+        if !self.orders_by_arrival() || is_incomplete {
+            return;
+        }
+        let declared_bytes = request.client.declared_bytes;
+        let request = TaskRequest { idempotency_key: None, ..request.clone() };
+        let request_id = self.node.runtime.random.generate_u128();
+        *reservation =
+            SubmitTask::new(&self.node, request, request_id, arrived_at, None, None).ok();
+        if let Some(task) = reservation {
+            task.last_byte_at = last_byte_at;
+            (task.submission.intent, task.submission.declared_bytes) =
+                (Intent::Reserve, declared_bytes);
+            drop(task.wait_for_decision(self).await);
+        }
+        *reservation = None;
     }
 
     pub async fn hold_task(
@@ -265,6 +411,7 @@ impl Writer {
         let mut task = SubmitTask::new(
             &self.node,
             request,
+            self.node.runtime.random.generate_u128(),
             self.node.runtime.clock.get_boot_time(),
             None,
             details_json,
@@ -330,6 +477,21 @@ fn build_idempotency_key(
         request_hash: compute_hash(&content),
         is_generated: false,
     }
+}
+
+/// Returns `None` unless `request` has an idempotency key and `allow_index_creation`.
+fn invert_index_creation(request: &TaskRequest) -> Option<TaskRequest> {
+    request.idempotency_key.as_ref()?;
+    let mut request = request.clone();
+    let TaskOperation::Index(
+        IndexOperation::WriteDocuments { allow_index_creation, .. }
+        | IndexOperation::UpdateSettings { allow_index_creation, .. },
+    ) = &mut request.operation
+    else {
+        return None;
+    };
+    *allow_index_creation = !*allow_index_creation;
+    Some(request)
 }
 
 /// Makes a request's hash independent of the fields that a later release adds.

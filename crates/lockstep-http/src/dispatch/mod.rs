@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
@@ -39,8 +39,7 @@ pub(crate) async fn handle_request(
     request: hyper::Request<Incoming>,
 ) -> Response {
     let (mut head, body) = request.into_parts();
-    let body = BodyReader::from_connection(api.clone(), &head.headers, body);
-    let mut is_body_finished = body.is_finished();
+    let mut is_body_finished = body.is_end_stream();
     let encoding =
         Encoding::negotiate(&head.headers, || api.search_admission.count_waiting_searches() > 0);
     // HAProxy checks health with `OPTIONS` by default.
@@ -55,6 +54,8 @@ pub(crate) async fn handle_request(
     } else {
         match match_route(&head.method, head.uri.path()) {
             Ok(matched) => {
+                let socket = matched.route.registers_task.then_some(connection.client_socket);
+                let body = BodyReader::from_connection(api.clone(), &head.headers, body, socket);
                 let mut request = Request::new(matched, head, body);
                 request.connection = Some(connection.clone());
                 let response = serve_and_record(api, &mut request).await;

@@ -14,11 +14,15 @@ use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use lockstep_types::{ApiError, ErrorCode, MemoryReservation};
 use serde::Deserialize;
+use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::io::{ReaderStream, StreamReader};
 
+use super::read_ahead::ReadAhead;
 use crate::Api;
 use crate::admission::{Resource, Usage, UsageGuard, get_key_share};
 use crate::auth::Credential;
+use crate::client_socket::ClientSocket;
 use crate::config::{MAX_REQUEST_BODY_BYTES, MAX_SMALL_BODY_BYTES, MIN_UPLOAD_BYTES_PER_SECOND};
 use crate::parameters::format_names;
 use crate::response::{ApiResult, api_error};
@@ -88,20 +92,43 @@ pub(crate) struct BodyReader {
     usage_guards: Vec<UsageGuard>,
     reservations: Vec<MemoryReservation>,
     is_finished: bool,
+    last_byte_time: Option<watch::Receiver<Option<Instant>>>,
 }
 
 impl BodyReader {
-    pub(crate) fn from_connection(api: Arc<Api>, headers: &HeaderMap, body: Incoming) -> Self {
+    /// `write_socket` is the connection, if the request registers a task.
+    pub(crate) fn from_connection(
+        api: Arc<Api>,
+        headers: &HeaderMap,
+        body: Incoming,
+        write_socket: Option<ClientSocket>,
+    ) -> Self {
         let declared_bytes = body.size_hint().lower();
         let is_finished = body.is_end_stream();
-        let chunks = body.into_data_stream().map_err(io::Error::other).boxed();
+        let (chunks, last_byte_time) = match write_socket.filter(|_| !is_finished) {
+            Some(socket) => {
+                let (last_byte_time, receiver) = watch::channel(None);
+                let memory_budget = api.config.memory_budget.clone();
+                (
+                    ReadAhead { socket, memory_budget, last_byte_time }.read_body(body),
+                    Some(receiver),
+                )
+            }
+            None => (body.into_data_stream().map_err(io::Error::other).boxed(), None),
+        };
         let chunks = match headers.get(CONTENT_ENCODING) {
             Some(encoding) if !is_finished => {
                 decompress_chunks(chunks, &String::from_utf8_lossy(encoding.as_bytes()))
             }
             _ => chunks,
         };
-        Self { api: Some(api), declared_bytes, is_finished, ..Self::from_chunks(chunks) }
+        Self {
+            api: Some(api),
+            declared_bytes,
+            is_finished,
+            last_byte_time,
+            ..Self::from_chunks(chunks)
+        }
     }
 
     pub(crate) fn from_bytes(bytes: Bytes) -> Self {
@@ -120,6 +147,7 @@ impl BodyReader {
             usage_guards: Vec::new(),
             reservations: Vec::new(),
             is_finished: false,
+            last_byte_time: None,
         }
     }
 
@@ -141,6 +169,16 @@ impl BodyReader {
 
     pub(crate) fn declared_bytes(&self) -> u64 {
         self.declared_bytes
+    }
+
+    /// Receives the time at which the last byte of a write's body reached this machine.
+    pub(crate) fn watch_last_byte_time(&self) -> Option<watch::Receiver<Option<Instant>>> {
+        self.last_byte_time.clone()
+    }
+
+    /// Whether the last byte of a write's body has been received, although it may be unread.
+    pub(crate) fn has_arrived(&self) -> bool {
+        self.last_byte_time.as_ref().is_some_and(|time| time.borrow().is_some())
     }
 
     /// Whether the client has sent the whole body.
@@ -169,7 +207,7 @@ impl BodyReader {
         let rate_allowance = Duration::from_secs(self.received_bytes / MIN_UPLOAD_BYTES_PER_SECOND);
         let timeout =
             client_timeout.saturating_sub(self.wait_duration.saturating_sub(rate_allowance));
-        let start_time = tokio::time::Instant::now();
+        let start_time = Instant::now();
         let result = tokio::time::timeout_at(start_time + timeout, self.chunks.try_next()).await;
         self.wait_duration += start_time.elapsed();
         api.authenticator.check_validity(&self.credential)?;

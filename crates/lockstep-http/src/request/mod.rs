@@ -1,6 +1,7 @@
 //! A request as its handler sees it: its route, its sender, its parameters and its body.
 
 pub(crate) mod body;
+mod read_ahead;
 mod read_plan;
 mod route;
 

@@ -1,7 +1,8 @@
 //! Index settings, as a whole and one at a time.
 
+use lockstep_cluster::TaskRequest;
 use lockstep_index::{SETTING_NAMES, Settings, SettingsPatch};
-use lockstep_tasks::TaskOperation;
+use lockstep_tasks::{TaskOperation, TaskType};
 use lockstep_types::IndexOperation;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Value, json};
@@ -12,7 +13,7 @@ use crate::config::MAX_SETTINGS_BODY_BYTES;
 use crate::request::body::parse_json;
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, serialize_json};
-use crate::write::submit_task;
+use crate::write::submit_request;
 
 /// Returns the path, relative to the index, of the camelCase setting `name` or of all settings.
 pub(super) fn build_settings_path(name: Option<&str>) -> String {
@@ -72,9 +73,35 @@ async fn submit_patch(
         index_uid: request.index_uid.clone(),
         allow_index_creation: access.allows_action(Action::IndexesCreate),
     };
+    let index = api
+        .engine
+        .get_version()
+        .and_then(|version| version.get_index(&request.index_uid).ok().cloned());
+    let default_settings = Settings::default();
+    let settings = index.as_ref().map_or(&default_settings, |index| index.settings());
     let details = patch.to_json();
+    let task = TaskRequest {
+        changes_version_attribute: details.get("versionAttribute").is_some_and(|name| {
+            name.as_str() != settings.version_attribute.as_deref()
+                || may_have_newer_settings(api, &request.index_uid)
+        }),
+        validation_error: patch.check_synonyms(settings).err(),
+        ..TaskRequest::new(TaskOperation::Index(operation))
+    };
     let payload = serialize_json(&details).into();
-    submit_task(api, request, TaskOperation::Index(operation), Some(payload), details).await
+    submit_request(api, request, task, Some(payload), details).await
+}
+
+/// Whether a write that precedes this request may change the settings that this node has published.
+fn may_have_newer_settings(api: &Api, index_uid: &str) -> bool {
+    !api.node.replica().leases.is_fresh()
+        || api.node.read_state(|state| {
+            state.queued_writes().any(|write| {
+                use TaskType::{DocumentAdditionOrUpdate, DocumentDeletion};
+                !matches!(write.task_type, DocumentAdditionOrUpdate | DocumentDeletion)
+                    && write.index_uids.iter().any(|uid| uid == index_uid)
+            })
+        })
 }
 
 pub(super) async fn update_settings(
@@ -87,11 +114,6 @@ pub(super) async fn update_settings(
         Some(name) => SettingsPatch::from_setting(name, value)?,
         None => SettingsPatch::from_json(value)?,
     };
-    let index = api
-        .engine
-        .get_version()
-        .and_then(|version| version.get_index(&request.index_uid).ok().cloned());
-    patch.check_synonyms(index.as_ref().map_or(&Settings::default(), |index| index.settings()))?;
     submit_patch(api, request, access, patch).await
 }
 

@@ -209,7 +209,9 @@ fn changes_text(index: &IndexView, format: DocumentFormat, payload: &VerifiedPay
     })
 }
 
-/// Returns the ids and versions that a task writes, or `None` if they are unknown.
+/// Returns the ids and versions that a task writes, or `None` if they are unknown. A row has no
+/// version in the set if its result depends on the order of arrival: under `skipCreation`, or with a
+/// dotted key, which changes part of a field whose version covers all of it.
 pub(crate) fn read_write_set(
     version: &Version,
     operation: &IndexOperation,
@@ -221,14 +223,24 @@ pub(crate) fn read_write_set(
     let fixed_version =
         operation.get_version().map(parse_version).transpose().ok()?.map(|(_, version)| version);
     match operation {
-        IndexOperation::WriteDocuments { format, primary_key, full_feed: None, .. } => {
+        IndexOperation::WriteDocuments {
+            format,
+            primary_key,
+            skip_creation,
+            full_feed: None,
+            ..
+        } => {
             let documents = DocumentPayload::split(*format, payload.bytes.clone()).ok()?;
             let primary_key =
                 select_primary_key(&index, primary_key.as_deref(), &documents).ok()??;
             let entries = documents.visit_documents(|entries: &mut Vec<_>, _, document| {
                 let row_version =
                     attribute.map(|name| read_version(document, name)).transpose()?.flatten();
-                let version = fixed_version.or(row_version.map(|(_, version)| version));
+                let version =
+                    fixed_version.or(row_version.map(|(_, version)| version)).filter(|_| {
+                        !skip_creation
+                            && !iterate_fields(document).any(|it| it.name().contains('.'))
+                    });
                 entries.push((
                     hash_document_id(extract_document_id(document, &primary_key)?),
                     version.and_then(hash_version),

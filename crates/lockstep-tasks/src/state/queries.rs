@@ -12,6 +12,9 @@ use crate::{
     TaskState, TaskSummary,
 };
 
+/// From this cluster version on, each API key has its own space of idempotency keys.
+const SCOPED_IDEMPOTENCY_KEY_VERSION: u32 = 3;
+
 /// The version of a cluster whose log has not raised it.
 const FIRST_CLUSTER_VERSION: u32 = 2;
 
@@ -223,6 +226,39 @@ impl TaskState {
         key: &IdempotencyKey,
     ) -> Result<Option<TaskSummary>, ApiError> {
         self.idempotency.find_task(key)
+    }
+
+    /// The key under which the task of `record` is stored.
+    pub(super) fn get_stored_key(&self, record: &crate::RegisterTask) -> IdempotencyKey {
+        let key = record.idempotency_key;
+        match key.is_generated || self.cluster_version() < SCOPED_IDEMPOTENCY_KEY_VERSION {
+            true => key,
+            false => key.scope_to_api_key(record.authorizing_key_uid.as_deref()),
+        }
+    }
+
+    /// Returns the task that `record` repeats, or an error if its sender has used its idempotency key
+    /// for another request.
+    pub fn find_original_task(
+        &self,
+        record: &crate::RegisterTask,
+    ) -> Result<Option<TaskSummary>, ApiError> {
+        let (stored_key, shared_key) = (self.get_stored_key(record), &record.idempotency_key);
+        let task = self.find_idempotent_task(&stored_key)?;
+        if task.is_some() || stored_key == *shared_key {
+            return Ok(task);
+        }
+        // A task of an earlier cluster version does not name its sender, and one on another index
+        // may be another client's.
+        let index_uid = match &record.operation {
+            crate::TaskOperation::Index(operation) => operation.index_uid(),
+            _ => None,
+        };
+        self.find_idempotent_task(shared_key).or_else(|error| {
+            let is_own =
+                index_uid.is_some_and(|uid| self.idempotency.is_used_on_index(shared_key, uid));
+            if is_own { Err(error) } else { Ok(None) }
+        })
     }
 
     pub fn is_write_queued(&self, id: RequestId) -> bool {

@@ -11,6 +11,7 @@ mod exclusions;
 mod extreme_requests;
 mod feeds;
 mod format_versions;
+mod idempotency;
 mod import;
 mod import_checks;
 mod import_dumps;

@@ -1,8 +1,11 @@
 //! Writes that wait in a paused node, and writes that follow a feed.
 
+use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use lockstep_verify::{Client, Method, wait_until};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
@@ -22,6 +25,16 @@ async fn send_price(client: &Client, price: u64) -> Result<TcpStream> {
     );
     stream.write_all(request.as_bytes()).await?;
     Ok(stream)
+}
+
+/// Returns the oldest entry of the write queue.
+async fn wait_for_queued_write(client: &Client) -> Result<Value> {
+    wait_until("the feed is listed", async || {
+        let entry = client.get_json("/cluster").await?["writeQueue"][0].clone();
+        ensure!(entry.is_object(), "the queue is empty");
+        Ok(entry)
+    })
+    .await
 }
 
 /// Returns the price of the part 1 after every earlier task.
@@ -67,12 +80,7 @@ async fn price_change_behind_a_listed_feed_outlasts_it() -> Result<()> {
     let path = format!("{DOCUMENTS_PATH}?customMetadata=feed");
     let feed = post_bytes(&client, &path, "text/csv", format!("id,name,price:number\n{rows}"));
     let change_price = async {
-        let entry = wait_until("the feed is listed", async || {
-            let entry = client.get_json("/cluster").await?["writeQueue"][0].clone();
-            ensure!(entry.is_object(), "the queue is empty");
-            Ok(entry)
-        })
-        .await?;
+        let entry = wait_for_queued_write(&client).await?;
         assert_eq!(
             (&entry["customMetadata"], &entry["indexUids"]),
             (&json!("feed"), &json!(["parts"]))
@@ -88,5 +96,83 @@ async fn price_change_behind_a_listed_feed_outlasts_it() -> Result<()> {
         (&json!(change_uid - 1), &json!("feed"))
     );
     assert_eq!(read_final_price(&client).await?, 999);
+    Ok(())
+}
+
+/// The compressed body fits in the socket's buffers, and takes long to decompress and validate.
+#[tokio::test]
+async fn price_change_after_the_last_byte_of_a_compressed_feed_outlasts_it() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    load_parts(&client).await?;
+    let rows = format!("{{\"id\":1,\"price\":5,\"fits\":[{}0]}}\n", "[0],".repeat(10_000));
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+    encoder.write_all(rows.repeat(25).as_bytes())?;
+    let body = encoder.finish()?.repeat(100);
+    for (price, is_chunked) in (100..).zip([false, true]) {
+        let (framing, trailer) = match is_chunked {
+            true => {
+                (format!("Transfer-Encoding: chunked\r\n\r\n{:x}", body.len()), "\r\n0\r\n\r\n")
+            }
+            false => (format!("Content-Length: {}\r\n", body.len()), ""),
+        };
+        let head = format!(
+            "POST {DOCUMENTS_PATH} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {MASTER_KEY}\r\n\
+             Content-Type: application/x-ndjson\r\nContent-Encoding: gzip\r\n{framing}\r\n"
+        );
+        let mut feed = open_connection(&client).await?;
+        feed.write_all(&[head.as_bytes(), &body, trailer.as_bytes()].concat()).await?;
+        // The size of a feed that is listed before its decompression is the declared one.
+        let entry = wait_for_queued_write(&client).await?;
+        assert_eq!(entry["payloadBytes"], if is_chunked { 0 } else { body.len() });
+        client.run_task(Method::PUT, DOCUMENTS_PATH, &json!([{"id": 1, "price": price}])).await?;
+        assert_eq!(read_status(&mut feed).await?, 202);
+        assert_eq!(read_final_price(&client).await?, price);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn versioned_writes_that_do_not_commute_wait_for_a_feed() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    let settings = json!({"versionAttribute": "revision"});
+    client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
+    let part = json!([{"id": 0, "price": {"net": 10, "gross": 12}, "revision": 1}]);
+    client.run_task(Method::POST, DOCUMENTS_PATH, &part).await?;
+    let build_row = |id| {
+        let price = json!({"net": 20, "gross": 24});
+        json!({"id": id, "name": format!("part {id}"), "price": price, "revision": 2})
+    };
+    let rows = Value::from_iter((0..200_000).map(build_row));
+    let send_updates = async {
+        wait_for_queued_write(&client).await?;
+        let dotted = json!([{"id": 0, "price.net": 21, "revision": 3}]);
+        let plain = json!([{"id": 1, "price": 7, "revision": 3}]);
+        let path = format!("{DOCUMENTS_PATH}?skipCreation=true");
+        tokio::try_join!(
+            client.run_task(Method::PUT, DOCUMENTS_PATH, &dotted),
+            client.run_task(Method::PUT, &path, &plain)
+        )
+    };
+    tokio::try_join!(client.run_task(Method::POST, DOCUMENTS_PATH, &rows), send_updates)?;
+    let part = client.get_json("/indexes/parts/documents/0").await?;
+    assert_eq!(part["price"], json!({"net": 21, "gross": 24}));
+    assert_eq!(client.get_json("/indexes/parts/documents/1").await?["price"], 7);
+    Ok(())
+}
+
+#[tokio::test]
+async fn change_of_the_version_attribute_waits_for_a_feed() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    load_parts(&client).await?;
+    // This feed is too small to be prepared one at a time with settings changes.
+    let rows: String = (0..300_000).map(|id| format!("{id},part {id},5\n")).collect();
+    let feed = post_bytes(&client, DOCUMENTS_PATH, "text/csv", format!("id,name,stock\n{rows}"));
+    let change_setting = async {
+        wait_for_queued_write(&client).await?;
+        let settings = json!({"versionAttribute": "revision"});
+        client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await
+    };
+    let (feed, settings_uid) = tokio::try_join!(feed, change_setting)?;
+    assert_eq!(feed.body["taskUid"], settings_uid - 1);
     Ok(())
 }

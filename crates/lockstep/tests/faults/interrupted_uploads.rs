@@ -15,6 +15,8 @@ use crate::create_options;
 
 /// An overloaded cluster may refuse an upload before it reaches its step.
 const MAX_ATTEMPTS_PER_STEP: usize = 5;
+/// The distance from the index uid in a `RegisterTask` to the end of its details is less than this.
+const MAX_OPERATION_BYTES: usize = 256;
 const FILLER_BYTES: usize = 20_000;
 /// A third of this is larger than any payload of the background workload.
 const SMALL_UPLOAD_BYTES: usize = 8_000_000;
@@ -89,7 +91,11 @@ impl Upload {
                 Step::Proposed => {
                     let log =
                         std::fs::read(cluster.get_data_directory(node).join("raft/log.redb"))?;
-                    String::from_utf8_lossy(&log).contains(&self.label)
+                    // `QueueWrite` has the label too, but no details.
+                    let details = format!("\"receivedDocuments\":{},", self.documents.len());
+                    String::from_utf8_lossy(&log).split(&self.label).skip(1).any(|rest| {
+                        rest[..rest.floor_char_boundary(MAX_OPERATION_BYTES)].contains(&details)
+                    })
                 }
                 Step::Committed => !self.list_tasks(&cluster.get_client(node)).await?.is_empty(),
             };

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use lockstep_cluster::read::ReadOptions;
 use lockstep_cluster::replica::MemberCondition;
 use lockstep_cluster::{HeldTask, TaskRequest};
 use lockstep_tasks::{TaskOperation, TaskSummary};
-use lockstep_types::{ErrorCode, IndexOperation, TaskUid};
+use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 
 use crate::checker::Write;
 use crate::engine::PAYLOAD_MARKER;
@@ -35,6 +36,17 @@ impl Simulation {
         document_id: u64,
         body_bytes: usize,
     ) -> Response {
+        let (request, body) = self.record_request(request, document_id, body_bytes);
+        self.submit_request(index, request, body)
+    }
+
+    /// Adds a write of the document `document_id` to the checker, and returns its first attempt.
+    pub(super) fn record_request(
+        &self,
+        request: TaskRequest,
+        document_id: u64,
+        body_bytes: usize,
+    ) -> (TaskRequest, Option<Bytes>) {
         let mut body = format!("{PAYLOAD_MARKER}{document_id}").into_bytes();
         body.resize(body_bytes, b' ');
         let writes = &mut self.checker.lock().writes;
@@ -42,8 +54,7 @@ impl Simulation {
             let request = TaskRequest { custom_metadata: Some(write_id.to_string()), ..request };
             Write::new(request, Some(body.into()))
         });
-        let (request, body) = writes.begin_attempt(write_id);
-        self.submit_request(index, request, body)
+        writes.begin_attempt(write_id)
     }
 
     pub(super) fn submit_request(
@@ -52,10 +63,18 @@ impl Simulation {
         request: TaskRequest,
         body: Option<Bytes>,
     ) -> Response {
+        self.submit_stream(index, request, futures::stream::iter(body.map(Ok)).boxed())
+    }
+
+    pub(super) fn submit_stream(
+        &self,
+        index: usize,
+        request: TaskRequest,
+        body: BoxStream<'static, Result<Bytes, ApiError>>,
+    ) -> Response {
         let response = Response::default();
         let slot = response.clone();
         self.hosts[index].spawn_operation(|node| async move {
-            let body = futures::stream::iter(body.map(Ok)).boxed();
             let result = node.submit_task(request, Some(body), || None).await;
             drop(slot.set(result.map_err(|error| error.code)));
         });

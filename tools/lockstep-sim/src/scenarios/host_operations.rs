@@ -83,12 +83,8 @@ impl Simulation {
         let writes = &mut self.checker.lock().writes;
         let write_id = writes.add_write(|write_id| {
             let request = TaskRequest {
-                original_enqueued_at: None,
-                authorizing_key_uid: None,
-                client: Default::default(),
-                operation: create_document_write(VALID_INDEX),
                 custom_metadata: Some(write_id.to_string()),
-                idempotency_key: None,
+                ..TaskRequest::new(create_document_write(VALID_INDEX))
             };
             Write::new(request, Some(vec![write_id as u8; body_bytes].into()))
         });

@@ -1,6 +1,7 @@
 //! Scripted runs of five nodes with the default timeouts. They assert time bounds, which only a
 //! simulated clock makes independent of the machine's load. `RUST_LOG` prints their logs.
 
+mod arrival_order;
 mod client_operations;
 mod disk_trust;
 mod elections;

@@ -330,6 +330,8 @@ fn write_is_refused_if_its_client_disconnects_while_the_network_holds_it() {
 #[test]
 fn old_write_is_refused_if_its_client_disconnects_during_a_short_transit() {
     run_scenario(|simulation, leader, followers| {
+        // The request must not be older than the first task, which it would revert.
+        simulation.run_for_millis(500);
         let delay = Duration::from_millis(60);
         simulation.router.lock().link_delays.insert((followers[0], leader), delay);
         for (is_disconnected, expected) in [(true, Err(ErrorCode::NoQuorum)), (false, Ok(1))] {

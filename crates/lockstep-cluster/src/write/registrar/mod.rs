@@ -125,24 +125,37 @@ impl Registrar {
         let ReplicaContext { consensus, clock, .. } = &*self.context;
         let arrived_at = self.context.get_time();
         let mut is_late = false;
+        let arrival_time =
+            submission.arrival_stamp.map(|stamp| stamp.to_leader_time(clock, arrived_at));
         if !submission.is_queued {
-            let Some(delay) = submission.first_sent_at.and_then(|time| clock.measure_delay(time))
-            else {
+            let delay = submission.first_sent_at.and_then(|time| clock.measure_delay(time));
+            let (Some(delay), None | Some(Some(_))) = (delay, arrival_time) else {
                 return Err(AttemptError::from_transient_cause(
                     "this node cannot read the leader's clock",
                 ));
             };
             submission.is_abandoned |= delay > MAX_PAUSE;
             is_late = submission.age + delay > MAX_UNCONFIRMED_DELAY
-                && submission.intent == Intent::Register;
+                && matches!(submission.intent, Intent::Register | Intent::Reserve);
         }
-        let (request_id, key) = (submission.request_id, submission.record.idempotency_key);
+        let request_id = submission.request_id;
+        let keyed_submission =
+            (!submission.record.idempotency_key.is_generated).then(|| submission.clone());
         let cost = match submission.get_index_operation().zip(submission.upload.as_ref()) {
             Some((operation, upload)) => self.preparer.estimate_cost(operation, upload),
             None => TaskCost::Small,
         };
         let (responder, mut response) = oneshot::channel();
-        let arrival = Arrival { submission, cost, is_late, arrived_at, deadline, responder };
+        let arrival = Arrival {
+            submission,
+            cost,
+            is_late,
+            arrived_at,
+            arrival_time: arrival_time.flatten(),
+            position_token: self.context.runtime.random.generate_u64(),
+            deadline,
+            responder,
+        };
         self.sender.send(arrival).map_err(|_| AttemptError::NotLeader)?;
         let outcome = loop {
             if let Ok(outcome) = timeout(get_poll_interval(&self.config), &mut response).await {
@@ -152,12 +165,12 @@ impl Registrar {
                 return Ok(WriteStatus::Queued);
             }
         };
-        if key.is_generated || !matches!(outcome, Err(AttemptError::Refused(_))) {
+        let (Some(submission), Err(AttemptError::Refused(_))) = (keyed_submission, &outcome) else {
             return outcome;
-        }
+        };
         // A deposed leader may lack the task of an earlier request with the client's key.
         consensus.confirm_leadership(term).await?;
-        match consensus.read_state(|state| state.find_idempotent_task(&key)) {
+        match consensus.read_state(|state| submission.find_original_task(state)) {
             Ok(None) => outcome,
             Ok(Some(task)) => Ok(WriteStatus::Registered(task)),
             Err(error) => Ok(WriteStatus::Rejected(error)),

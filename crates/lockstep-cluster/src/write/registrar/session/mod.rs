@@ -3,7 +3,9 @@
 //!
 //! This file reacts to arrivals and results. [`schedule`] decides what to do next.
 
+mod position;
 mod schedule;
+mod slow_submitters;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,17 +19,25 @@ use lockstep_types::{ApiError, ErrorCode, PayloadRef};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 
+use self::position::RecentTasks;
+use self::slow_submitters::SubmitterDelays;
 use super::{PayloadIds, Registrar};
 use crate::apply::TaskCost;
 use crate::consensus::{Applied, ConsensusError};
 use crate::leader_call::AttemptError;
 use crate::write::batching::BatchPacer;
 use crate::write::entry::{Arrival, Entry, Listing, Outcome, Stage};
-use crate::write::messages::{WriteStatus, build_abandoned_error};
+use crate::write::messages::{
+    Intent, Submission, WriteStatus, build_abandoned_error, build_inversion_error,
+};
 use crate::write::order::{Scope, WriteSetState};
 
 /// How long a new leader waits for the submitter of a write that an earlier leader listed.
 const RESUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// For this many heartbeat intervals a new leader only sorts new writes. Those that waited for it
+/// are repeated after one interval.
+const SORTING_HEARTBEAT_COUNT: u32 = 3;
 
 /// A pass visits every write. With more writes than this, passes are spaced, which leaves the
 /// executor to heartbeats and lets more writes share a log append.
@@ -47,6 +57,8 @@ enum JobResult {
     Stored(Result<(PayloadRef, u64), PayloadError>),
     Prepared(Result<(), ApiError>),
     WriteSetRead(WriteSetState),
+    /// Whether the write conflicts with a later write that is registered.
+    InversionChecked(bool),
 }
 
 pub(super) struct Session<'a> {
@@ -63,6 +75,12 @@ pub(super) struct Session<'a> {
     last_proposed_id: Option<RequestId>,
     /// The errors of recently refused writes, for submitters that were between two attempts.
     refusals: VecDeque<(RequestId, ApiError)>,
+    /// The same for unlisted writes whose submitter had yet to confirm them.
+    unlisted_refusals: VecDeque<(RequestId, ApiError)>,
+    recent_tasks: RecentTasks,
+    submitter_delays: SubmitterDelays,
+    /// When the writes that waited for this leader are expected to have reached it.
+    sorted_at: Instant,
     pacer: BatchPacer,
     next_maintenance_at: Instant,
 }
@@ -83,6 +101,11 @@ impl<'a> Session<'a> {
             proposals: FuturesOrdered::new(),
             last_proposed_id: None,
             refusals: VecDeque::new(),
+            unlisted_refusals: VecDeque::new(),
+            recent_tasks: RecentTasks::new(&registrar.context),
+            submitter_delays: SubmitterDelays::new(),
+            sorted_at: Instant::now()
+                + registrar.config.raft.heartbeat_interval * SORTING_HEARTBEAT_COUNT,
             pacer: BatchPacer::new(),
             next_maintenance_at: Instant::now(),
         }
@@ -140,9 +163,16 @@ impl<'a> Session<'a> {
         Instant::now() + self.registrar.config.replica.lease_duration
     }
 
-    fn handle_arrival(&mut self, arrival: Arrival) {
+    fn handle_arrival(&mut self, mut arrival: Arrival) {
         let (id, close_at) = (arrival.submission.request_id, self.get_close_time());
-        let offset = match self.find_offset(id) {
+        let mut offset = match self.find_offset(id) {
+            Some(offset) if self.entries[offset].work.is_completed_by(&arrival.submission) => {
+                match self.admit_reserved_write(offset, arrival) {
+                    Some(admitted) => arrival = admitted,
+                    None => return,
+                }
+                offset
+            }
             Some(offset) => offset,
             None => {
                 if let Some(outcome) = self.find_immediate_outcome(&arrival) {
@@ -153,33 +183,86 @@ impl<'a> Session<'a> {
                 self.entries.len() - 1
             }
         };
-        if let Err(error) = self.entries[offset].record_arrival(arrival, close_at) {
+        let is_positioned = self.entries[offset].work.arrival_time.is_some();
+        let result = self.entries[offset].record_arrival(arrival, close_at);
+        if !is_positioned {
+            offset = self.position_write(offset);
+        }
+        if let Err(error) = result {
             self.refuse_write(offset, error);
         }
     }
 
+    /// Makes the checks that needed the payload and the idempotency key. Returns `arrival` if the
+    /// write takes the position of its reservation at `offset`, and answers it otherwise.
+    fn admit_reserved_write(&mut self, offset: usize, arrival: Arrival) -> Option<Arrival> {
+        let submission = &arrival.submission;
+        if submission.is_heartbeat || self.entries[offset].work.listing == Listing::Closing {
+            return Some(arrival);
+        }
+        let is_abandoned = submission.is_abandoned && !submission.is_confirmed;
+        let Some(outcome) =
+            self.find_task(submission).or_else(|| self.admit_write(submission, is_abandoned))
+        else {
+            return Some(arrival);
+        };
+        match outcome {
+            Err(AttemptError::Refused(error)) => {
+                self.entries[offset].work.responders.push(arrival.responder);
+                self.refuse_write(offset, error);
+            }
+            // The submitter repeats the attempt.
+            Err(_) => drop(arrival.responder.send(outcome)),
+            Ok(_) => {
+                drop(arrival.responder.send(outcome));
+                self.refuse_write(offset, build_closed_write_error());
+            }
+        }
+        None
+    }
+
+    /// Returns the outcome of a write whose idempotency key has a task.
+    fn find_task(&self, submission: &Submission) -> Option<Outcome> {
+        let consensus = &self.registrar.context.consensus;
+        let result =
+            consensus.read_state(|state| submission.find_original_task(state)).transpose()?;
+        Some(Ok(result.map_or_else(WriteStatus::Rejected, WriteStatus::Registered)))
+    }
+
     /// Returns `None` if the write, which has no entry, gets one.
     fn find_immediate_outcome(&self, arrival: &Arrival) -> Option<Outcome> {
-        let (Registrar { context, retention, .. }, submission) =
-            (self.registrar, &arrival.submission);
-        let key = &submission.record.idempotency_key;
-        match context.consensus.read_state(|state| state.find_idempotent_task(key)) {
-            Ok(Some(task)) => return Some(Ok(WriteStatus::Registered(task))),
-            Err(error) => return Some(Ok(WriteStatus::Rejected(error))),
-            Ok(None) => {}
+        let (submission, request_id) = (&arrival.submission, arrival.submission.request_id);
+        if let Some(outcome) = self.find_task(submission) {
+            return Some(outcome);
         }
-        let refusal = self.refusals.iter().find(|(id, _)| *id == submission.request_id);
-        if refusal.is_some() || submission.is_queued {
+        let refusal = self.refusals.iter().find(|(id, _)| *id == request_id);
+        let is_obsolete_reservation =
+            submission.intent == Intent::Reserve && self.recent_tasks.contains_request(request_id);
+        if refusal.is_some() || submission.is_queued || is_obsolete_reservation {
             let error = refusal.map_or_else(build_closed_write_error, |(_, error)| error.clone());
             return Some(Ok(WriteStatus::Rejected(error)));
         }
+        if submission.is_heartbeat {
+            return Some(match self.unlisted_refusals.iter().find(|(id, _)| *id == request_id) {
+                Some((_, error)) => Err(AttemptError::Refused(error.clone())),
+                None => Ok(WriteStatus::Incomplete),
+            });
+        }
+        self.admit_write(submission, submission.is_abandoned)
+    }
+
+    /// Returns `None` if the write, whose idempotency key has no task, may proceed by itself.
+    fn admit_write(&self, submission: &Submission, is_abandoned: bool) -> Option<Outcome> {
+        let (retention, key) = (&self.registrar.retention, &submission.record.idempotency_key);
         // Otherwise the retries of clients that time out would fill the queue.
         if let Some(original) =
             self.entries.iter().find(|entry| entry.work.is_repeated_by(submission))
         {
             return Some(Ok(WriteStatus::Duplicate(original.position.id)));
         }
-        let error = if submission.is_abandoned {
+        let error = if let Some(error) = &submission.validation_error {
+            error.clone()
+        } else if is_abandoned {
             build_abandoned_error()
         } else {
             let size_bytes = submission.upload.as_ref()?.size_bytes;
@@ -187,7 +270,10 @@ impl<'a> Session<'a> {
         };
         // The outcome of another request with this key decides that of this one.
         let mut others = self.entries.iter().filter_map(|entry| entry.work.submission.as_ref());
-        let is_undecided = others.any(|other| other.record.idempotency_key.key == key.key);
+        let is_undecided = others.any(|other| {
+            other.record.idempotency_key.key == key.key
+                && other.record.authorizing_key_uid == submission.record.authorizing_key_uid
+        });
         Some(Err(if is_undecided {
             AttemptError::OutcomeUnknown
         } else {
@@ -223,6 +309,9 @@ impl<'a> Session<'a> {
                 return;
             }
         };
+        if let WriteStatus::Registered(task) = &status {
+            self.record_task(offset, task.uid);
+        }
         if let WriteStatus::Rejected(error) = &status {
             self.refusals.truncate(MAX_QUEUED_WRITE_COUNT);
             self.refusals.push_front((id, error.clone()));
@@ -236,6 +325,8 @@ impl<'a> Session<'a> {
         let Entry { position, work } = &mut self.entries[offset];
         match result {
             JobResult::WriteSetRead(write_set) => position.write_set = write_set,
+            JobResult::InversionChecked(false) => work.inversion_check = None,
+            JobResult::InversionChecked(true) => self.refuse_write(offset, build_inversion_error()),
             JobResult::Stored(Ok(payload)) => {
                 work.payload = Some(payload);
                 work.stage =
@@ -260,6 +351,10 @@ impl<'a> Session<'a> {
             _ if position.is_proposed => {}
             Listing::Closing => {}
             Listing::Unlisted => {
+                if work.pending_confirmation.is_some() {
+                    self.unlisted_refusals.truncate(MAX_QUEUED_WRITE_COUNT);
+                    self.unlisted_refusals.push_front((position.id, error.clone()));
+                }
                 self.entries.remove(offset).work.send_outcome(&Err(AttemptError::Refused(error)));
             }
             Listing::Proposed | Listing::Listed => {

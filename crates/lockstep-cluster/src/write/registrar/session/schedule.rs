@@ -14,7 +14,9 @@ use tokio::time::{Instant, timeout_at};
 use super::{JobResult, Proposal, Session, build_queue_full_error};
 use crate::apply::TaskCost;
 use crate::write::entry::{Entry, JobHandle, Listing, Stage};
-use crate::write::messages::{Intent, WriteStatus, build_abandoned_error};
+use crate::write::messages::{
+    Intent, WriteStatus, build_abandoned_error, build_slow_submitter_error,
+};
 use crate::write::order::{Decision, Scope, WriteSetState, decide_writes};
 
 /// The delay of the next pass while a batch or a registration is being held back.
@@ -56,10 +58,11 @@ impl<'a> Session<'a> {
         let (config, context) = (&self.registrar.config, &self.registrar.context);
         let timestamp = context.clock.get_time_micros();
         self.refuse_expired_writes();
+        let next_timer_at = self.expire_timers();
         let is_throttled = self.pacer.is_throttled(self.registrar.preparer.count_unapplied_tasks());
         let decisions = self.propose_ready_writes(timestamp, is_throttled);
         let mut allowance = JobAllowance::new(&self.entries);
-        let mut refused_offsets = Vec::new();
+        let mut refusals = Vec::new();
         let mut listed_count =
             self.entries.iter().filter(|entry| entry.work.listing != Listing::Unlisted).count();
         for (offset, decision) in decisions.into_iter().enumerate() {
@@ -72,7 +75,7 @@ impl<'a> Session<'a> {
                 && (position.is_slow || decision.is_blocked)
             {
                 if listed_count >= MAX_QUEUED_WRITE_COUNT {
-                    refused_offsets.push(offset);
+                    refusals.push((offset, build_queue_full_error()));
                     continue;
                 }
                 let write = work.build_queued_write(timestamp).expect("it arrived in this session");
@@ -81,10 +84,14 @@ impl<'a> Session<'a> {
                 self.commands
                     .push((Command::QueueWrite(write.into()), Proposal::Queue(position.id)));
             }
+            if decision.has_waiters && self.record_waiter(offset) {
+                refusals.push((offset, build_slow_submitter_error()));
+                continue;
+            }
             self.advance_write(offset, decision, &mut allowance);
         }
-        for offset in refused_offsets.into_iter().rev() {
-            self.refuse_write(offset, build_queue_full_error());
+        for (offset, error) in refusals.into_iter().rev() {
+            self.refuse_write(offset, error);
         }
         self.run_maintenance();
         let unfinished_count =
@@ -92,11 +99,24 @@ impl<'a> Session<'a> {
         for _ in 0..self.pacer.take_due_batches(unfinished_count) {
             self.commands.push((self.registrar.build_start_batch(timestamp), Proposal::Other));
         }
-        match self.entries.is_empty() {
+        let delay = match self.entries.is_empty() {
             _ if is_throttled || self.pacer.unbatched_task_count > 0 => PACING_INTERVAL,
             false => config.raft.heartbeat_interval,
             true => config.maintenance_interval,
-        }
+        };
+        next_timer_at.map_or(delay, |time| delay.min(time - Instant::now()))
+    }
+
+    /// Ends the waits for earlier writes and for confirmations. Returns when the next one ends.
+    fn expire_timers(&mut self) -> Option<Instant> {
+        let now = Instant::now();
+        let timers = self.entries.iter_mut().flat_map(|Entry { position, work }| {
+            let deadline = work.pending_confirmation.map(|confirmation| confirmation.deadline);
+            position.is_sorting &= now < work.sorted_at;
+            position.is_slow |= deadline.is_some_and(|deadline| deadline <= now);
+            [position.is_sorting.then_some(work.sorted_at), deadline.filter(|_| !position.is_slow)]
+        });
+        timers.flatten().min()
     }
 
     fn refuse_expired_writes(&mut self) {
@@ -157,6 +177,9 @@ impl<'a> Session<'a> {
         if decision.needs_write_set && allowance.read_count > 0 {
             allowance.read_count -= usize::from(self.start_reading_write_set(offset));
         }
+        if is_first {
+            self.start_inversion_check(offset);
+        }
         let is_listed = self.entries[offset].work.listing != Listing::Unlisted;
         match self.entries[offset].work.stage {
             Stage::Unstored(_) if is_listed && allowance.store_count == 0 => {}
@@ -169,7 +192,7 @@ impl<'a> Session<'a> {
         }
         let work = &mut self.entries[offset].work;
         if work.needs_confirmation && work.listing == Listing::Listed {
-            work.send_outcome(&Ok(WriteStatus::Queued));
+            work.request_confirmation(WriteStatus::Queued);
         }
         if is_first && work.intent == Intent::Hold && work.listing == Listing::Listed {
             let uid = self.registrar.context.consensus.read_state(|state| state.last_task_uid());
@@ -205,7 +228,7 @@ impl<'a> Session<'a> {
         must_yield
     }
 
-    fn start_job(
+    pub(super) fn start_job(
         &mut self,
         offset: usize,
         job: impl Future<Output = JobResult> + Send + 'a,

@@ -1,0 +1,62 @@
+//! When the last byte of a write reached its submitter. The leader orders writes by this time.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::clock::{BootTimestamp, ClusterClock, LeaderTimeEstimate};
+
+/// From this cluster version on, submissions carry an [`ArrivalStamp`], reserve their position
+/// while their body is processed, and are all confirmed.
+pub(super) const ARRIVAL_ORDER_VERSION: u32 = 3;
+
+/// Writes whose arrivals are at most this far apart are concurrent, so neither is refused for
+/// being registered after the other.
+pub(super) const MAX_CONCURRENT_INTERVAL: Duration = Duration::from_millis(25);
+
+/// An arrival time as one attempt states it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ArrivalStamp {
+    /// On the submitter's clock.
+    pub local_time: BootTimestamp,
+    /// The time from the arrival until this attempt.
+    pub age: Duration,
+    pub sent_at: Option<LeaderTimeEstimate>,
+}
+
+/// The bounds of an arrival time on the leader's boot clock.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ArrivalTime {
+    local_time: BootTimestamp,
+    pub earliest: Duration,
+    latest: Duration,
+}
+
+impl ArrivalStamp {
+    /// Returns `None` unless `sent_at` refers to this process, whose boot time is `now`.
+    pub fn to_leader_time(self, clock: &ClusterClock, now: Duration) -> Option<ArrivalTime> {
+        let LeaderTimeEstimate { lower_bound, max_error } = self.sent_at?;
+        let earliest_sent_at = now.saturating_sub(clock.measure_delay(lower_bound)?);
+        Some(ArrivalTime {
+            local_time: self.local_time,
+            earliest: earliest_sent_at.saturating_sub(self.age),
+            latest: now.min(earliest_sent_at + max_error).saturating_sub(self.age),
+        })
+    }
+}
+
+impl ArrivalTime {
+    /// Whether this write certainly arrived before `other`.
+    pub fn precedes(&self, other: &Self) -> bool {
+        match self.local_time.measure_interval(other.local_time) {
+            Some(interval) => !interval.is_zero(),
+            None => self.latest < other.earliest,
+        }
+    }
+
+    /// Whether `other` may have arrived over [`MAX_CONCURRENT_INTERVAL`] after this write.
+    pub fn may_precede(&self, other: &Self) -> bool {
+        let interval = self.local_time.measure_interval(other.local_time);
+        interval.unwrap_or(other.latest.saturating_sub(self.earliest)) > MAX_CONCURRENT_INTERVAL
+    }
+}

@@ -1,0 +1,264 @@
+//! Gives a write the position that its arrival time calls for, although it reached the leader after
+//! later writes.
+//!
+//! It passes the later writes that are not yet in the log. If it is late and a later write is in the
+//! log, that is an *inversion*: the write is refused if the two conflict, since it would revert
+//! the other.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lockstep_tasks::{RequestId, TaskOperation, TaskState, TaskType};
+use lockstep_types::{IndexOperation, PayloadRef, TaskUid};
+use tokio::time::Instant;
+
+use super::{JobResult, Session};
+use crate::apply::Preparer;
+use crate::replica::ReplicaContext;
+use crate::write::arrival_time::{ArrivalTime, MAX_CONCURRENT_INTERVAL};
+use crate::write::entry::{Entry, InversionCheck, JobHandle, Listing};
+use crate::write::messages::Intent;
+use crate::write::order::{Position, Scope, WriteSetState, find_conflict};
+
+/// Whatever delayed a write has delayed others too, and releases them in any order. So a write that
+/// took `MIN_SORTED_DELAY` or more to reach the leader waits a fraction of that time for them.
+const MIN_SORTED_DELAY: Duration = Duration::from_millis(20);
+const DELAY_PER_SORTING_TIME: u32 = 10;
+const MAX_SORTING_TIME: Duration = Duration::from_millis(50);
+
+const MAX_RECENT_TASK_COUNT: usize = 16_384;
+
+struct RecentTask {
+    uid: TaskUid,
+    request_id: RequestId,
+    index_uids: Vec<String>,
+    arrival_time: Option<ArrivalTime>,
+    /// On the boot clock.
+    registered_at: Duration,
+}
+
+/// The last tasks that this session has registered. The arrival time of an older task is taken to be
+/// its `enqueued_at`.
+pub(super) struct RecentTasks {
+    /// By uid.
+    tasks: VecDeque<RecentTask>,
+    /// The boot time by which every older task was registered.
+    started_at: Duration,
+    next_uid: TaskUid,
+}
+
+impl RecentTasks {
+    pub fn new(context: &ReplicaContext) -> Self {
+        let next_uid = context.consensus.read_state(TaskState::next_task_uid);
+        Self { tasks: VecDeque::new(), started_at: context.get_time(), next_uid }
+    }
+
+    pub fn contains_request(&self, id: RequestId) -> bool {
+        self.tasks.iter().any(|task| task.request_id == id)
+    }
+
+    fn push_task(&mut self, task: RecentTask) {
+        if self.tasks.len() == MAX_RECENT_TASK_COUNT {
+            self.started_at = self.tasks.pop_front().expect("it is full").registered_at;
+        }
+        self.next_uid = task.uid + 1;
+        self.tasks.push_back(task);
+    }
+}
+
+/// A write, as far as its conflicts depend on it.
+type WriteContent = (IndexOperation, Option<PayloadRef>);
+
+impl Session<'_> {
+    /// Positions the entry at `offset`, which has just received its first submission. Returns its
+    /// new offset.
+    pub(super) fn position_write(&mut self, mut offset: usize) -> usize {
+        let Entry { position, work } = &self.entries[offset];
+        let Some(arrival_time) = work.arrival_time else { return offset };
+        let delay = self.registrar.context.get_time().saturating_sub(arrival_time.earliest);
+        if work.listing == Listing::Unlisted {
+            let earlier_entries = self.entries[..offset].iter().enumerate().rev();
+            let passed_entries = earlier_entries
+                .filter(|(_, other)| other.position.shares_index(position))
+                .take_while(|(_, Entry { position, work })| {
+                    work.listing == Listing::Unlisted
+                        && !position.is_proposed
+                        && work.arrival_time.is_some_and(|other| arrival_time.precedes(&other))
+                });
+            let new_offset = passed_entries.last().map_or(offset, |(offset, _)| offset);
+            self.entries[new_offset..=offset].rotate_right(1);
+            offset = new_offset;
+            let sorting_time = match delay {
+                delay if delay < MIN_SORTED_DELAY => Duration::ZERO,
+                delay => MAX_SORTING_TIME.min(delay / DELAY_PER_SORTING_TIME),
+            };
+            self.entries[offset].position.is_sorting = true;
+            self.entries[offset].work.sorted_at = self.sorted_at.max(Instant::now() + sorting_time);
+        }
+        if delay > MAX_CONCURRENT_INTERVAL {
+            let check = self.plan_inversion_check(offset, arrival_time, delay);
+            self.entries[offset].position.is_slow |= check.is_some();
+            self.entries[offset].work.inversion_check = check;
+        }
+        offset
+    }
+
+    fn plan_inversion_check(
+        &self,
+        offset: usize,
+        arrival_time: ArrivalTime,
+        delay: Duration,
+    ) -> Option<InversionCheck> {
+        let (context, position) = (&self.registrar.context, &self.entries[offset].position);
+        let RecentTasks { tasks, started_at, next_uid } = &self.recent_tasks;
+        let concurrent_until = arrival_time.earliest + MAX_CONCURRENT_INTERVAL;
+        let later_tasks = (tasks.iter().rev())
+            .take_while(|task| task.registered_at > concurrent_until)
+            .filter(|task| task.index_uids.iter().any(|uid| position.index_uids.contains(uid)))
+            .filter(|task| may_be_later(task.arrival_time, arrival_time));
+        let mut task_uids = Vec::from_iter(later_tasks.map(|task| task.uid));
+        if *started_at > concurrent_until {
+            let age = (delay - MAX_CONCURRENT_INTERVAL).as_micros() as u64;
+            let since = context.clock.get_time_micros().saturating_sub(age);
+            let end_uid = tasks.front().map_or(*next_uid, |task| task.uid);
+            context.consensus.read_state(|state| {
+                // An earlier leader let no conflicting write pass this one once it had listed it.
+                let listed_write = state.queued_writes().find(|it| it.request_id == position.id);
+                let listed_at = listed_write.map_or(u64::MAX, |write| write.queued_at);
+                let older_tasks = list_tasks_since(state, since, end_uid, &position.index_uids);
+                task_uids.extend(older_tasks.filter(|task| task.1 <= listed_at).map(|task| task.0));
+            });
+        }
+        let follows_later_write = self.entries[..offset].iter().any(|other| {
+            other.position.shares_index(position)
+                && (other.work.submission.is_none()
+                    || may_be_later(other.work.arrival_time, arrival_time))
+        });
+        (follows_later_write || !task_uids.is_empty())
+            .then_some(InversionCheck { task_uids, job: None })
+    }
+
+    /// Records that the entry at `offset` has been registered as the task `uid`.
+    pub(super) fn record_task(&mut self, offset: usize, uid: TaskUid) {
+        // A lower uid belongs to an earlier request with the same idempotency key.
+        if uid < self.recent_tasks.next_uid {
+            return;
+        }
+        let [Entry { position, work }, followers @ ..] = &mut self.entries[offset..] else {
+            unreachable!("`offset` is that of an entry")
+        };
+        for follower in followers {
+            if let Some(check) = &mut follower.work.inversion_check
+                && let Some(arrival_time) = follower.work.arrival_time
+                && follower.position.shares_index(position)
+                && may_be_later(work.arrival_time, arrival_time)
+            {
+                check.task_uids.push(uid);
+            }
+        }
+        self.recent_tasks.push_task(RecentTask {
+            uid,
+            request_id: position.id,
+            index_uids: position.index_uids.clone(),
+            arrival_time: work.arrival_time,
+            registered_at: self.registrar.context.get_time(),
+        });
+    }
+
+    /// Runs the pending check of a write whose conflicting predecessors are all registered.
+    pub(super) fn start_inversion_check(&mut self, offset: usize) {
+        let (registrar, Entry { position, work }) = (self.registrar, &self.entries[offset]);
+        let (Some(InversionCheck { task_uids, job: None }), Some(submission), Intent::Register) =
+            (&work.inversion_check, &work.submission, work.intent)
+        else {
+            return;
+        };
+        let payload = work.payload.map(|(payload, _)| payload);
+        if submission.upload.is_some() && payload.is_none() {
+            return;
+        }
+        let (scope, operation) = (position.scope, submission.get_index_operation().cloned());
+        // `None` if retention has dropped a task, whose ids are then unknown.
+        let later_writes: Option<Vec<_>> = registrar.context.consensus.read_state(|state| {
+            let tasks = task_uids.iter().map(|&uid| {
+                let task =
+                    state.get_replay_tasks_from(uid).next().filter(|task| task.uid == uid)?;
+                Some(task.operation.clone().map(|operation| (operation, task.payload)))
+            });
+            tasks.collect()
+        });
+        let check = async move {
+            JobResult::InversionChecked(match operation.zip(later_writes) {
+                Some((operation, later_writes)) => {
+                    let later_writes = later_writes.into_iter().flatten().collect();
+                    has_conflict(&registrar.preparer, scope, (operation, payload), later_writes)
+                        .await
+                }
+                None => true,
+            })
+        };
+        let job = JobHandle(self.start_job(offset, check));
+        self.entries[offset].work.inversion_check.as_mut().expect("it is pending").job = Some(job);
+    }
+}
+
+/// A write without an arrival time is an operator's, which has no position among clients' writes.
+fn may_be_later(other: Option<ArrivalTime>, arrival_time: ArrivalTime) -> bool {
+    other.is_some_and(|other| arrival_time.may_precede(&other))
+}
+
+/// The uid and `enqueued_at` of each task below `end_uid` and after the time `since` that may change
+/// one of `index_uids`, newest first.
+fn list_tasks_since(
+    state: &TaskState,
+    since: u64,
+    end_uid: TaskUid,
+    index_uids: &[String],
+) -> impl Iterator<Item = (TaskUid, u64)> {
+    let is_listed = |index_uid: &str| index_uids.iter().any(|other| other == index_uid);
+    let read_task = move |uid| match state.get_replay_tasks_from(uid).next() {
+        Some(task) if task.uid == uid => {
+            let mut index_uids = task.operation.iter().flat_map(IndexOperation::list_index_uids);
+            Some((uid, task.enqueued_at, index_uids.any(is_listed)))
+        }
+        _ => state.get_task(uid).map(|task| {
+            let is_swap = task.task_type == TaskType::IndexSwap;
+            (uid, task.enqueued_at, is_swap || task.index_uid.as_deref().is_some_and(is_listed))
+        }),
+    };
+    (0..end_uid)
+        .rev()
+        .map_while(read_task)
+        .take_while(move |(_, enqueued_at, _)| *enqueued_at > since)
+        .filter_map(|(uid, enqueued_at, is_match)| is_match.then_some((uid, enqueued_at)))
+}
+
+async fn has_conflict(
+    preparer: &Preparer,
+    scope: Scope,
+    content: WriteContent,
+    later_writes: Vec<WriteContent>,
+) -> bool {
+    let read_write_set = async |(operation, payload): &WriteContent| {
+        preparer.read_write_set(operation, preparer.read_payload((*payload)?).await.ok()?).await
+    };
+    let mut position = Position::new(0, Vec::new(), scope, true);
+    for later_content in later_writes {
+        let operation = &later_content.0;
+        let task_type = TaskOperation::Index(operation.clone()).task_type();
+        let later_scope = Scope::new(task_type, operation.has_write_set());
+        let mut later = Position::new(1, Vec::new(), later_scope, true);
+        if find_conflict(&position, &mut later).is_none() {
+            if let WriteSetState::Unread = position.write_set {
+                // A registered task may set the primary key.
+                while !preparer.wait_for_registered_tasks().await {}
+                position.write_set = WriteSetState::Read(read_write_set(&content).await);
+            }
+            later.write_set = WriteSetState::Read(read_write_set(&later_content).await);
+        }
+        if find_conflict(&position, &mut later) != Some(false) {
+            return true;
+        }
+    }
+    false
+}

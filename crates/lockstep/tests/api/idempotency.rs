@@ -1,0 +1,43 @@
+//! Whose task an `Idempotency-Key` finds, and after which changes.
+
+use anyhow::Result;
+use lockstep_verify::{Client, Method, Response};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+async fn send_with_key(client: &Client, path: &str, body: Value, key: &str) -> Result<Response> {
+    let request = client.build_request(Method::PUT, path).header("Idempotency-Key", key);
+    Ok(Response::receive(request.json(&body)).await?)
+}
+
+#[tokio::test]
+async fn retry_finds_its_task_after_its_api_key_got_other_actions() -> Result<()> {
+    const KEY_UID: &str = "6062abda-a5aa-4414-ac91-ecd7944c0f8d";
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    for actions in [&["documents.add"][..], &["documents.add", "indexes.create"]] {
+        let key = json!({"uid": KEY_UID, "actions": actions, "indexes": ["*"], "expiresAt": null});
+        let key = client.send_json(Method::POST, "/keys", &key).await?.into_success()?;
+        let shop = replace_credential(&client, key["key"].as_str())?;
+        let response = send_with_key(&shop, DOCUMENTS_PATH, json!([{"id": 1}]), "monday").await?;
+        assert_eq!(response.into_success()?["taskUid"], 0);
+        let path = format!("/keys/{KEY_UID}");
+        client.send_json(Method::DELETE, &path, &json!({})).await?.into_success()?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_of_a_settings_change_is_not_validated_against_later_settings() -> Result<()> {
+    let (_cluster, client) = start_cluster(3, &[]).await?;
+    let send_synonyms = async |key| {
+        let synonyms = json!({"assy": ["assembly"]});
+        send_with_key(&client, "/indexes/parts/settings/synonyms", synonyms, key).await
+    };
+    let original = send_synonyms("first").await?.into_success()?;
+    client.run_task(Method::PUT, "/indexes/parts/settings/stop-words", &json!(["assy"])).await?;
+    assert_eq!(send_synonyms("first").await?.into_success()?, original);
+    assert_error(&send_synonyms("second").await?, 400, "invalid_settings_synonyms");
+    assert_eq!(client.list_all("/tasks").await?.len(), 2);
+    Ok(())
+}
