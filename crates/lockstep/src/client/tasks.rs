@@ -99,11 +99,21 @@ impl<'a> TaskSubmitter<'a> {
         path: &str,
         body: Option<&Value>,
     ) -> Result<Value> {
+        Ok(serde_json::from_slice(&self.fetch_bytes(method, path, body).await?)?)
+    }
+
+    /// Like `fetch_json`, without parsing the response.
+    pub async fn fetch_bytes(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<Bytes> {
         let response = self.retry_request(|attempt| {
             let request = self.client.build_request(attempt, method.clone(), path);
             body.into_iter().fold(request.timeout(RESPONSE_TIMEOUT), RequestBuilder::json)
         });
-        Ok(serde_json::from_slice(&response.await?)?)
+        response.await
     }
 
     fn build_upload(

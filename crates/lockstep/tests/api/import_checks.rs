@@ -1,10 +1,11 @@
 //! The checks of `lockstep import` against its index.
 
-use anyhow::Result;
-use lockstep_verify::Method;
+use anyhow::{Result, ensure};
+use lockstep_verify::{Method, wait_until};
 use serde_json::{Value, json};
 
 use crate::import::Shop;
+use crate::support::*;
 
 #[tokio::test]
 async fn an_update_takes_its_types_from_the_values_that_it_replaces() -> Result<()> {
@@ -86,15 +87,53 @@ async fn a_dry_run_compares_every_digit() -> Result<()> {
         let rows = (1..).zip(values).map(|(id, value)| format!(r#"{{"id":{id},"a":{value}}}"#));
         Vec::from_iter(rows).join("\n")
     };
-    let stored =
-        format_rows(["123456789012345678", "[12345678901234567890123]", r#"{"b":1.50,"c":1}"#]);
+    let stored = format_rows([
+        "123456789012345678",
+        "[12345678901234567890123]",
+        r#"{"b":1.50,"c":12345678901234567890123}"#,
+    ]);
     shop.import("a.ndjson", stored, "--index new").await?;
-    let rows =
-        format_rows(["123456789012345679", "[12345678901234567890124]", r#"{"c":1,"b":1.5}"#]);
+    let rows = format_rows([
+        "123456789012345679",
+        "[12345678901234567890124]",
+        r#"{"c":12345678901234567890123,"b":1.5}"#,
+    ]);
     let preview = shop.import("a.ndjson", rows, "--index new --dry-run").await?;
     assert!(
         preview.contains("2 changed    1, 2") && preview.contains("1 unchanged  3"),
         "{preview}"
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_server_checks_mapped_columns_for_a_key_that_cannot_read() -> Result<()> {
+    let shop = Shop::start().await?;
+    let key = create_key(&shop.client, &["documents.add", "tasks.get"], &["parts"]).await?;
+    let flags = format!(
+        "--index parts --replace --map Article=id --master-key {}",
+        key["key"].as_str().unwrap()
+    );
+    let error = shop.import("a.csv", "Article;Brand\nA1;Mann\n", &flags).await.unwrap_err();
+    assert!(error.to_string().contains("`Brand`"), "{error}");
+    shop.import("a.csv", "Article;brand\nA1;Mann\n", &flags).await?;
+    assert_eq!(shop.list_values("parts", "brand").await?, json!(["Mann", "Mann"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_checks_refuse_stale_reads() -> Result<()> {
+    let (mut cluster, client) = start_cluster(3, &[]).await?;
+    load_parts(&client).await?;
+    cluster.kill_nodes(&[1, 2]);
+    wait_until("the lease has expired", async || {
+        ensure!(client.get("/health/fresh").await?.status == 503);
+        Ok(())
+    })
+    .await?;
+    let shop = Shop { cluster, client, directory: tempfile::tempdir()? };
+    let flags = "--index parts --replace --dry-run --retry-seconds 0";
+    let error = shop.import("a.csv", "id\n1\n", flags).await.unwrap_err();
+    assert!(error.to_string().contains("503"), "{error}");
     Ok(())
 }

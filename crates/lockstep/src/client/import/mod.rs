@@ -11,6 +11,7 @@ mod rows;
 mod sheet_cells;
 mod source;
 mod stored_index;
+mod table_encoding;
 mod workbook;
 
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ use reqwest::Method;
 use self::rows::Rows;
 use self::source::{Source, SourceOptions};
 use self::stored_index::StoredIndex;
+use self::table_encoding::{ENCODED_FORMAT, encode_csv};
 use super::tasks::{TaskRequest, TaskSubmitter, UnacknowledgedWrite};
 use super::{Client, ConnectionOptions};
 
@@ -211,6 +213,8 @@ fn build_request(
 ) -> TaskRequest {
     let (format, charset, body) = if rows.equals_source() {
         (source.format, source.charset, source.bytes)
+    } else if let Some(csv) = source.is_csv().then(|| encode_csv(&rows.accepted)).flatten() {
+        (ENCODED_FORMAT, None, csv.into())
     } else {
         (DocumentFormat::Ndjson, None, rows.encode_ndjson().into())
     };

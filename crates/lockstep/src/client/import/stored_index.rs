@@ -126,9 +126,9 @@ impl<'a> StoredIndex<'a> {
 
     async fn fetch_page(&self, body: Value) -> Result<Page> {
         let path = format!("{}/documents/fetch", self.path);
-        Ok(serde_json::from_slice(&serde_json::to_vec(
-            &self.submitter.fetch_json(Method::POST, &path, Some(&body)).await?,
-        )?)?)
+        Ok(serde_json::from_slice(
+            &self.submitter.fetch_bytes(Method::POST, &path, Some(&body)).await?,
+        )?)
     }
 
     /// Returns `fields` of the documents after `cursor`.
