@@ -123,8 +123,10 @@ async fn the_server_checks_mapped_columns_for_a_key_that_cannot_read() -> Result
 
 #[tokio::test]
 async fn the_checks_refuse_stale_reads() -> Result<()> {
-    let (mut cluster, client) = start_cluster(3, &[]).await?;
+    let (mut cluster, _) = start_cluster(3, &[]).await?;
+    let client = cluster.get_client(0);
     load_parts(&client).await?;
+    cluster.verify_convergence().await?;
     cluster.kill_nodes(&[1, 2]);
     wait_until("the lease has expired", async || {
         ensure!(client.get("/health/fresh").await?.status == 503);

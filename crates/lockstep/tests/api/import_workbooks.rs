@@ -46,7 +46,7 @@ async fn a_formula_needs_a_saved_result() -> Result<()> {
     let flags = "--index parts --update";
     let placeholder = build_workbook(|sheet| Ok(sheet.write(2, 1, Formula::new("7*2"))?))?;
     let calculated_zero = replace_in_parts(&placeholder, r#" fullCalcOnLoad="1""#, "")?;
-    for workbook in [replace_in_parts(&calculated_zero, "<v>0</v>", "<v/>")?, placeholder] {
+    for workbook in [replace_in_parts(&calculated_zero, "</f><v>0</v>", "</f><v/>")?, placeholder] {
         shop.assert_file_refused("a.xlsx", workbook, flags, "row 3 column 2 holds a formula")
             .await?;
     }

@@ -1,0 +1,16 @@
+# A rejected row multiplied the other prices by 1,000
+
+**Found** by an independent tester of the clients and of supplier files. An extra delimiter shifted
+`2,5` into the price column, and `1.250` in the valid rows became 1250.
+
+**Cause.** Decimal marks were recorded while rows were split, before any row was checked.
+
+**Fix.** A row with another cell count proves nothing. With `--skip-invalid`, each row is converted
+with and without the marks of the rejected rows, and is rejected unless both agree.
+
+**Tried.** Ignoring rejected rows altogether was not built: the only `8,25` of a comma-separated
+file can be in a row without an id, and `1.049` would then get the default point.
+
+**Test.** `a_rejected_row_does_not_decide_the_decimal_mark`.
+
+**Cost.** A file with invalid rows is read again. Not measured.

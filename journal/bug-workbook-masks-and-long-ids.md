@@ -1,0 +1,14 @@
+# Masks and long integers changed ids
+
+**Found** by an independent tester of the clients and of supplier files. `00000;@` and `00000_)`
+lost their leading zeros, and a 16-digit id was rounded to 15 digits.
+
+**Cause.** Only formats made of `0`, `-` and spaces were masks, and every number was rounded to hide
+the binary error of formulas.
+
+**Fix.** Formats are split into sections, conditions, literals and digits. Integers are not rounded,
+and those from 2^53 on are refused, because the library returns them as floating-point numbers.
+
+**Test.** `ids_keep_their_digits_and_masks`, `masks_give_the_shown_text`.
+
+**Cost.** Not measured.
