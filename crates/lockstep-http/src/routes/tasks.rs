@@ -169,7 +169,12 @@ pub(super) async fn get_task_documents(
         ));
     }
     read_after_barrier(api, || find_task(api, uid, access)).await.1?;
-    let replay_task = api.node.read_state(|state| state.get_replay_tasks_from(uid).next().cloned());
+    let (replay_task, engine_version) = api.node.read_state(|state| {
+        let task = state.get_replay_tasks_from(uid).next();
+        let batch_version = state.find_replay_batch(uid).map(|batch| batch.engine_version);
+        let version = batch_version.or(task.and_then(|task| task.engine_version));
+        (task.cloned(), version.unwrap_or(state.cluster_version()))
+    });
     let build_missing_error =
         || api_error!(ErrorCode::TaskFileNotFound, "Task `{uid}` has no retained documents.");
     let Some(ReplayTask {
@@ -183,12 +188,13 @@ pub(super) async fn get_task_documents(
     let payload = api.call_node(|node| async move { node.payloads().read_payload(payload).await });
     let bytes = payload.await.map_err(|_| build_missing_error())?.bytes;
     let _permit = request.acquire_search_permit(api, false).await?;
-    let lines = convert_payload_to_ndjson(format, bytes, MAX_RESPONSE_BYTES)?.ok_or_else(|| {
-        api_error!(
-            ErrorCode::BadRequest,
-            "Task `{uid}` has more than {MAX_RESPONSE_BYTES} bytes of documents."
-        )
-    })?;
+    let lines = convert_payload_to_ndjson(format, bytes, engine_version, MAX_RESPONSE_BYTES)?
+        .ok_or_else(|| {
+            api_error!(
+                ErrorCode::BadRequest,
+                "Task `{uid}` has more than {MAX_RESPONSE_BYTES} bytes of documents."
+            )
+        })?;
     Ok(build_response(NDJSON_CONTENT_TYPE, api.search_admission.admit_response(lines.into())?))
 }
 

@@ -43,6 +43,7 @@ struct ConvertedChunk {
 
 pub(crate) struct DocumentPayload {
     pub format: DocumentFormat,
+    pub csv_rules: CsvRules,
     bytes: SharedBytes,
     records: Vec<Range<u32>>,
     csv_header: Option<CsvHeader>,
@@ -52,9 +53,17 @@ pub(crate) struct DocumentPayload {
 
 impl DocumentPayload {
     pub fn split(format: DocumentFormat, shared_bytes: SharedBytes) -> Result<Self, ApiError> {
+        Self::split_with_rules(format, shared_bytes, CsvRules::NEWEST)
+    }
+
+    pub fn split_with_rules(
+        format: DocumentFormat,
+        shared_bytes: SharedBytes,
+        csv_rules: CsvRules,
+    ) -> Result<Self, ApiError> {
         let bytes = (*shared_bytes).as_ref();
         check_payload_limits(bytes.len() as u64, 0)?;
-        let mut splitter = Splitter::new(format, CsvRules::select_for_version(2));
+        let mut splitter = Splitter::new(format, csv_rules);
         let runs = predict_record_runs(format, bytes);
         // The records around each chunk boundary are in no run.
         let mut records = Vec::with_capacity(runs.iter().map(|run| run.len() + 2).sum());
@@ -75,7 +84,19 @@ impl DocumentPayload {
             check_payload_limits(bytes.len() as u64, records.len() as u64)?;
         }
         let csv_header = splitter.into_csv_header();
-        Ok(Self { format, bytes: shared_bytes, records, csv_header, converted_chunks: Vec::new() })
+        Ok(Self {
+            format,
+            csv_rules,
+            bytes: shared_bytes,
+            records,
+            csv_header,
+            converted_chunks: Vec::new(),
+        })
+    }
+
+    /// Whether the rules of version 2 may give other documents, provided that all are valid.
+    pub fn differs_in_version_2(&self) -> bool {
+        self.csv_header.as_ref().is_some_and(|header| header.differs_in_version_2)
     }
 
     pub fn document_count(&self) -> u32 {

@@ -44,9 +44,18 @@ pub fn read_row_id<'a>(
     document: &'a str,
     primary_key: &str,
 ) -> Result<&'a str, ApiError> {
+    read_row_id_with_rules(format, document, primary_key, CsvRules::NEWEST)
+}
+
+pub(crate) fn read_row_id_with_rules<'a>(
+    format: DocumentFormat,
+    document: &'a str,
+    primary_key: &str,
+    rules: CsvRules,
+) -> Result<&'a str, ApiError> {
     let id = extract_document_id(document, primary_key)?;
     if let DocumentFormat::Csv { .. } = format {
-        check_csv_id(document, id, CsvRules::Version2)?;
+        check_csv_id(document, id, rules)?;
     }
     Ok(id)
 }
@@ -260,13 +269,19 @@ impl RecordConverter {
     }
 }
 
-/// Returns the documents of a payload as NDJSON, or `None` if that exceeds `max_bytes`.
+/// Returns the documents that a batch of `engine_version` reads from a payload as NDJSON, or `None`
+/// if that exceeds `max_bytes`.
 pub fn convert_payload_to_ndjson(
     format: DocumentFormat,
     bytes: SharedBytes,
+    engine_version: u32,
     max_bytes: usize,
 ) -> Result<Option<String>, ApiError> {
-    let payload = DocumentPayload::split(format, bytes)?;
+    let payload = DocumentPayload::split_with_rules(
+        format,
+        bytes,
+        CsvRules::select_for_version(engine_version),
+    )?;
     let (mut converter, mut lines) = (RecordConverter::default(), String::new());
     for position in 0..payload.document_count() {
         lines.extend([payload.read_document(position, &mut converter)?, "\n"]);

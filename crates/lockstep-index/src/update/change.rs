@@ -20,7 +20,7 @@ use super::indexes::create_primary_key_conflict;
 use super::keyed_payload::{IdList, KeyedPayload};
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use crate::filter::{Filter, check_deletion_filter, parse_deletion_filter};
-use crate::payload::{DocumentPayload, RecordConverter, parse_json_payload};
+use crate::payload::{CsvRules, DocumentPayload, RecordConverter, parse_json_payload};
 use crate::storage::FileStore;
 use crate::versioning::{
     ParsedVersion, SelectionKind, TaskTime, VersionKind, WriteVersion, create_time_token,
@@ -67,6 +67,15 @@ impl DocumentChange {
         payload: &VerifiedPayload,
         index: &IndexView,
     ) -> Result<Self, ApiError> {
+        Self::parse_with_rules(operation, payload, index, CsvRules::NEWEST)
+    }
+
+    pub(super) fn parse_with_rules(
+        operation: &IndexOperation,
+        payload: &VerifiedPayload,
+        index: &IndexView,
+        csv_rules: CsvRules,
+    ) -> Result<Self, ApiError> {
         let (bytes, version_attribute) =
             ((*payload.bytes).as_ref(), index.settings().version_attribute.clone());
         let mut change = Self {
@@ -92,7 +101,8 @@ impl DocumentChange {
                 full_feed,
                 ..
             } => {
-                let documents = DocumentPayload::split(*format, payload.bytes.clone())?;
+                let documents =
+                    DocumentPayload::split_with_rules(*format, payload.bytes.clone(), csv_rules)?;
                 let key = select_primary_key(index, primary_key.as_deref(), &documents)?
                     .unwrap_or_default();
                 let keyed = KeyedPayload::new(documents, key, change.version_attribute.as_deref())?;
@@ -122,6 +132,10 @@ impl DocumentChange {
             _ => panic!("{operation:?} changes no documents"),
         }
         Ok(change)
+    }
+
+    pub(super) fn differs_in_version_2(&self) -> bool {
+        self.get_upload().is_some_and(|upload| upload.payload.documents.differs_in_version_2())
     }
 
     /// Whether `parse` gives the same result for `index`.

@@ -7,12 +7,12 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde_json::value::RawValue;
 
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
-use crate::payload::{DocumentPayload, RecordConverter, parse_json_payload};
+use crate::payload::{
+    DocumentPayload, RecordConverter, parse_json_payload, read_row_id_with_rules,
+};
 use crate::segment::hash_document_id;
 use crate::versioning::{VersionKind, WriteVersion, has_empty_version, read_version};
-use crate::{
-    escape_document_id, extract_document_id, parse_document_id, read_row_id, unescape_string,
-};
+use crate::{escape_document_id, extract_document_id, parse_document_id, unescape_string};
 
 /// The ids of a large payload are sorted in this many independent shards.
 const SHARD_COUNT: usize = 16;
@@ -69,9 +69,10 @@ impl KeyedPayload {
         primary_key: String,
         version_attribute: Option<&str>,
     ) -> Result<Self, ApiError> {
-        let format = documents.format;
+        let (format, rules) = (documents.format, documents.csv_rules);
         let chunks = documents.convert_documents(|keys: &mut ChunkKeys, position, document| {
-            keys.hashes.push(compute_short_hash(read_row_id(format, document, &primary_key)?));
+            let id = read_row_id_with_rules(format, document, &primary_key, rules)?;
+            keys.hashes.push(compute_short_hash(id));
             match version_attribute.map(|name| read_version(document, name)).transpose()?.flatten()
             {
                 Some((kind, version)) => extend_range(

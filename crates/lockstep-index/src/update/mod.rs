@@ -28,7 +28,7 @@ mod write;
 use std::io;
 use std::sync::Arc;
 
-use lockstep_types::{IndexOperation, TaskInput, TaskOutcome, VerifiedPayload};
+use lockstep_types::{DocumentFormat, IndexOperation, TaskInput, TaskOutcome, VerifiedPayload};
 use serde_json::json;
 
 use self::change::DocumentChange;
@@ -37,6 +37,7 @@ pub(crate) use self::error::{TaskError, split_error};
 pub(crate) use self::preparation::*;
 use self::summary::DocumentCounts;
 use crate::merge::{MergePolicy, plan_merges};
+use crate::payload::CsvRules;
 use crate::storage::FileStore;
 use crate::{IndexView, SettingsPatch, Version};
 
@@ -166,6 +167,17 @@ impl<'a> TaskApplier<'a> {
     ) -> Result<DocumentCounts, TaskError> {
         let Self { files, task, preparation, .. } = *self;
         let payload = self.get_payload()?;
+        let csv_rules = CsvRules::select_for_version(self.version.engine_version);
+        // A task is prepared under the newest rules.
+        let preparation = preparation.filter(|preparation| match preparation {
+            _ if csv_rules == CsvRules::NEWEST => true,
+            Preparation::Change(prepared) => !prepared.change.differs_in_version_2(),
+            Preparation::Parsed(change) => !change.differs_in_version_2(),
+            _ => !matches!(
+                operation,
+                IndexOperation::WriteDocuments { format: DocumentFormat::Csv { .. }, .. }
+            ),
+        });
         self.change_index(uid, allow_creation, |index| {
             let prepared_result = match preparation {
                 Some(Preparation::Change(change)) => {
@@ -180,7 +192,8 @@ impl<'a> TaskApplier<'a> {
                 _ => None,
             };
             prepared_result.unwrap_or_else(|| {
-                let change = DocumentChange::parse(operation, payload, index)?;
+                let change =
+                    DocumentChange::parse_with_rules(operation, payload, index, csv_rules)?;
                 write::apply_change(files, index, &change, task.enqueued_at)
             })
         })

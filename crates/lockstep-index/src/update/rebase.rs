@@ -42,7 +42,7 @@ enum PreparedOutcome {
 }
 
 pub(crate) struct PreparedChange {
-    change: Arc<DocumentChange>,
+    pub(super) change: Arc<DocumentChange>,
     filters: Arc<ChangeFilters>,
     pub(super) input_bytes: u64,
     task_time: TaskTime,

@@ -2,8 +2,10 @@
 
 use lockstep_index::{CharsetDecoder, RowOptions, read_payload_rows};
 use lockstep_types::DocumentFormat::{self, Ndjson};
+use lockstep_types::WriteMethod;
 use serde_json::Value;
 
+use crate::harness::{Task, TestEngine, list_documents};
 use crate::ingestion::{CSV, ingest_payload};
 
 #[track_caller]
@@ -25,7 +27,7 @@ fn a_number_column_accepts_each_spelling_with_one_possible_value() {
         (&["1234,50", "1.234,5", "12E3"], &["1234.50", "1234.5", "12E3"]),
         (&["1,234", "1.234", "34.90"], &["1234", "1.234", "34.90"]),
         (&["1,234", "1.234", "34,90"], &["1.234", "1234", "34.90"]),
-        (&["1.234", "7"], &["1.234", "7"]),
+        (&["1.234", "0.125"], &["1.234", "0.125"]),
     ] {
         let documents = ingest_payload(CSV, &create_price_list(cells)).unwrap();
         let prices = documents.iter().map(|json| json.rsplit(':').next().unwrap().replace('}', ""));
@@ -41,10 +43,68 @@ fn an_ambiguous_number_is_refused_with_its_line_and_column() {
 }
 
 #[test]
+fn a_currency_does_not_override_the_digits() {
+    for (cells, expected) in [
+        (&["$ 1.049", "$ 34,90"][..], "1049"),
+        (&["£1,049", "£34,90"], "1.049"),
+        (&["1,250 TND", "0,500 TND"], "1.250"),
+        (&["$1,049", "$35"], "1049"),
+        (&["1.250 KWD"], "1.250"),
+    ] {
+        let documents = ingest_payload(CSV, &create_price_list(cells)).unwrap();
+        assert_eq!(documents[0], format!(r#"{{"id":"0","price":{expected}}}"#));
+    }
+    for cells in [&["$ 1.049", "$ 35"][..], &["1,250 TND"], &["$1.049", "$2.50", "$2,50"]] {
+        assert_refused(&create_price_list(cells), "can mean", 2);
+    }
+}
+
+#[test]
+fn only_commas_between_cells_imply_a_decimal_point() {
+    let payload = "id,price:number,weight:number\nA1,1.049,2\nA2,35,3";
+    let expected = r#"{"id":"A1","price":1.049,"weight":2}"#;
+    assert_eq!(ingest_payload(CSV, payload).unwrap()[0], expected);
+    for delimiter in [";", "\t", "|"] {
+        let payload = payload.replace(',', delimiter);
+        assert_refused(&payload, "show it in at least one cell", 2);
+        assert_eq!(ingest_payload(CSV, &format!("{payload}.5")).unwrap()[0], expected);
+    }
+}
+
+#[test]
+fn a_space_before_the_type_is_no_part_of_the_name() {
+    let documents = ingest_payload(CSV, "id,price :number\nA1,2").unwrap();
+    assert_eq!(documents, [r#"{"id":"A1","price":2}"#]);
+}
+
+#[test]
+fn a_batch_of_version_2_keeps_its_csv_rules() {
+    for (payload, expected) in [
+        ("id;price:number\nA1;$ 1.049\nA2;2,50\nA3;3", r#"{"id":"A1","price":1.049}"#),
+        ("id;price:number\nA1;1.049", r#"{"id":"A1","price":1.049}"#),
+        ("id;price :number\nA1;2", r#"{"id":"A1","price ":2}"#),
+        ("id;price\nGesamtergebnis;2", r#"{"id":"Gesamtergebnis","price":"2"}"#),
+        ("id; price\nid; price ", r#"{"id":"id","price":"price "}"#),
+    ] {
+        for is_prepared in [false, true] {
+            let mut engine = TestEngine::new();
+            engine.engine_version = 2;
+            let task = Task::write_documents(WriteMethod::Replace, CSV, payload);
+            if is_prepared {
+                engine.prepare_task(&task);
+            }
+            assert_eq!(engine.apply_task(task).error, None, "{payload}");
+            assert_eq!(list_documents(&engine.get_index())[0], expected);
+        }
+    }
+}
+
+#[test]
 fn only_the_id_marks_a_row_of_totals_or_a_note() {
     for payload in [
         "brand,id,price:number\nBosch,100234,5\nTotal,213770,7",
         "id,price\nTOTAL 5W30,7\nW 712/52,",
+        "id,price\nTOTAL QUARTZ,7\nSUMMIT,3",
         "id,price\n6.414-552.0,7\n712.52,3",
     ] {
         assert_eq!(ingest_payload(CSV, payload).expect(payload).len(), 2);
@@ -52,6 +112,10 @@ fn only_the_id_marks_a_row_of_totals_or_a_note() {
     for (row, cause) in [
         ("Total,12", "row of totals"),
         ("Grand total (2 items),12.00 USD", "row of totals"),
+        ("Gesamtergebnis,12", "row of totals"),
+        ("Total général,12", "row of totals"),
+        ("Bosch Ergebnis,12", "row of totals"),
+        ("ИТОГО:,12", "row of totals"),
         ("Prices exclude VAT,", "a note"),
         ("A2 ,3", "a space"),
         ("4.00638E+12,3", "reformatted"),

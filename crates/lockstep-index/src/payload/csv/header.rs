@@ -52,6 +52,8 @@ pub(in crate::payload) struct CsvHeader {
     pub(super) has_decimal_comma: bool,
     /// Whether a cell of any column proves a decimal point.
     pub(super) has_decimal_point: bool,
+    /// Whether the rules of version 2 may give other documents for a payload that `rules` accept.
+    pub differs_in_version_2: bool,
 }
 
 impl CsvHeader {
@@ -62,12 +64,15 @@ impl CsvHeader {
         rules: CsvRules,
     ) -> Result<Self, SyntaxError> {
         let mut names = HashSet::new();
-        let mut columns = Vec::new();
+        let (mut columns, mut differs_in_version_2) = (Vec::new(), false);
         for source_label in parser.iterate_cells()?.map(str::trim) {
             let label = &*rename_label(source_label, renamed_labels);
             let (name, column_type) = match split_type(label) {
                 Some((name, column_type)) if rules == CsvRules::Version2 => (name, column_type),
-                Some((name, column_type)) => (name.trim_end(), column_type),
+                Some((name, column_type)) => {
+                    differs_in_version_2 |= name.ends_with(char::is_whitespace);
+                    (name.trim_end(), column_type)
+                }
                 // Data frame libraries write their row index as an unnamed first column.
                 None if label.is_empty() && !columns.is_empty() => (label, ColumnType::Unnamed),
                 None => (label, ColumnType::String),
@@ -97,6 +102,7 @@ impl CsvHeader {
             rules,
             has_decimal_comma: false,
             has_decimal_point: false,
+            differs_in_version_2,
         })
     }
 
@@ -151,14 +157,19 @@ impl CsvHeader {
             let is_known = |&byte: &u8| {
                 byte.is_ascii_digit() || byte == b'.' && *has_point || byte == b',' && *has_comma
             };
-            if !cell.iter().all(is_known)
-                && let Some(NumberSpelling::Unambiguous { decimal_mark: Some(mark), .. }) =
-                    str::from_utf8(cell).ok().and_then(|text| self.rules.parse_number(text))
-            {
-                *has_point |= mark == DecimalMark::Point;
-                *has_comma |= mark == DecimalMark::Comma;
-                self.has_decimal_comma |= *has_comma;
-                self.has_decimal_point |= *has_point;
+            let text = (!cell.iter().all(is_known)).then(|| str::from_utf8(cell).ok()).flatten();
+            let Some(text) = text else { continue };
+            match self.rules.parse_number(text) {
+                Some(NumberSpelling::Unambiguous { decimal_mark: Some(mark), .. }) => {
+                    *has_point |= mark == DecimalMark::Point;
+                    *has_comma |= mark == DecimalMark::Comma;
+                    self.has_decimal_comma |= *has_comma;
+                    self.has_decimal_point |= *has_point;
+                }
+                spelling @ Some(NumberSpelling::Ambiguous { .. }) => {
+                    self.differs_in_version_2 |= spelling != CsvRules::Version2.parse_number(text);
+                }
+                _ => {}
             }
         }
     }
