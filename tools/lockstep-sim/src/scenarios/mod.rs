@@ -12,6 +12,7 @@ mod index_faults;
 mod latency;
 mod membership;
 mod new_cluster;
+mod preparations;
 mod replica;
 mod staleness;
 mod stores;

@@ -221,6 +221,41 @@ fn search_waits_for_a_peer_that_holds_its_searches() {
     });
 }
 
+/// After a long stall the peer has lost its lease, and the reader reaches no other holder.
+#[test]
+fn search_is_stale_only_after_a_stalled_peer_has_lost_its_lease() {
+    fn check_stall<const STALL_MILLIS: u64>() {
+        run_scenario(|simulation, leader, followers| {
+            let (reader, holder) = (followers[0], followers[1]);
+            let links = list_links(reader).filter(|link| link.0 != holder && link.1 != holder);
+            simulation.router.lock().blocked_links.extend(links);
+            simulation.time_completion(leader);
+            simulation.get_process(holder).engine.set_batches_stalled(true);
+            simulation.time_completion(leader);
+            let search = start_search(simulation, &simulation.hosts[reader], Default::default());
+            let mut has_kept_lease = true;
+            for elapsed_millis in 0..10_000 {
+                simulation
+                    .get_process(holder)
+                    .engine
+                    .set_batches_stalled(elapsed_millis < STALL_MILLIS);
+                has_kept_lease &= simulation.is_fresh(holder);
+                if search.get().is_some() {
+                    break;
+                }
+                simulation.run_for_millis(1);
+            }
+            simulation.get_process(holder).engine.set_batches_stalled(false);
+            let answer = search.get().expect("the search ends").as_ref().expect("it is answered");
+            assert!(!(answer.is_stale && has_kept_lease), "stalled for {STALL_MILLIS} ms");
+        });
+    }
+    check_stall::<300>();
+    check_stall::<450>();
+    check_stall::<600>();
+    check_stall::<1500>();
+}
+
 #[test]
 fn stopping_leader_answers_fresh() {
     run_scenario(|simulation, leader, _| {
@@ -319,6 +354,24 @@ fn failed_or_backlogged_search_moves_to_another_replica() {
         assert!(
             statuses.iter().all(|status| status.has_lease && status.counters.corruption_count == 0)
         );
+    });
+}
+
+#[test]
+fn node_with_a_long_lease_flag_answers_stale_without_a_majority() {
+    run_scenario(|simulation, leader, followers| {
+        let reader = followers[0];
+        simulation.hosts[reader].config.replica.lease_duration = Duration::from_secs(20);
+        simulation.crash_host(reader);
+        simulation.start_hosts(&[reader]);
+        simulation.wait_until(|simulation| simulation.is_fresh(reader));
+        simulation.run_for_millis(1000);
+        for host in [leader, followers[1], followers[2]] {
+            simulation.crash_host(host);
+        }
+        simulation.run_for_millis(2500);
+        let answer = simulation.search_with(reader, Default::default());
+        assert!(matches!(answer, Ok(Answer { is_stale: true, .. })), "{answer:?}");
     });
 }
 

@@ -80,20 +80,31 @@ impl Preparer {
     async fn run_round(&self, request: &Preparation, mut deadline: Instant) -> Result<(), Replies> {
         let (view, started_at) = (self.context.consensus.get_view(), Instant::now());
         let call_timeout = self.context.config.preparation_timeout + HOLDER_CHECK_INTERVAL;
+        let call_member = async |id: NodeId, delay: Option<Duration>| {
+            if let Some(delay) = delay {
+                sleep(delay).await;
+            }
+            let address = &view.members[&id].address;
+            (id, self.context.endpoint.call(address, request, call_timeout).await.ok())
+        };
         let mut calls =
-            FuturesUnordered::from_iter(view.members.iter().map(|(id, member)| async {
-                (*id, self.context.endpoint.call(&member.address, request, call_timeout).await.ok())
-            }));
-        let mut replies = Replies::new();
+            FuturesUnordered::from_iter(view.members.keys().map(|id| call_member(*id, None)));
+        let (mut replies, is_large) = (Replies::new(), request.cost == TaskCost::Large);
         loop {
             let mut holders = self.leases.list_other_holders();
             holders.extend(self.leases.is_fresh().then_some(view.node_id));
             let pending = BTreeSet::from_iter(
                 view.members.keys().filter(|id| holders.contains(id) && !replies.contains_key(id)),
             );
+            // If no replica can apply tasks, a large one holds up none that could proceed.
+            let is_any_prepared =
+                replies.values().flatten().any(|it| *it == PreparationReply::Prepared);
             match find_majority(&view.voter_sets, &replies) {
                 Majority::Impossible => return Err(replies),
-                Majority::Able | Majority::Prepared if pending.is_empty() => return Ok(()),
+                Majority::Prepared if pending.is_empty() => return Ok(()),
+                Majority::Able if pending.is_empty() && !(is_large && is_any_prepared) => {
+                    return Ok(());
+                }
                 Majority::Prepared => {
                     let minority_time =
                         MIN_MINORITY_TIME + started_at.elapsed() / MINORITY_TIME_DIVISOR;
@@ -103,7 +114,7 @@ impl Preparer {
             }
             if Instant::now() >= deadline {
                 let (members, elapsed) = (join_member_names(&view, pending), started_at.elapsed());
-                if request.cost == TaskCost::Large {
+                if is_large {
                     tracing::info!(
                         members,
                         ?elapsed,
@@ -113,7 +124,13 @@ impl Preparer {
                 return Ok(());
             }
             let check_time = deadline.min(Instant::now() + HOLDER_CHECK_INTERVAL);
-            replies.extend(timeout_at(check_time, calls.next()).await.ok().flatten());
+            if let Ok(Some((id, reply))) = timeout_at(check_time, calls.next()).await {
+                // A large task waits until a majority has caught up and prepared it.
+                if reply == Some(PreparationReply::Skipped) && is_large && view.is_voter(id) {
+                    calls.push(call_member(id, Some(RETRY_DELAY)));
+                }
+                replies.insert(id, reply);
+            }
         }
     }
 }

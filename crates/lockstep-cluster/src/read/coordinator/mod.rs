@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::route::Route;
-use super::forwarding::{Attempts, ForwardTerms, ForwardedRead, Forwarder, Requirement};
+use super::forwarding::{
+    Attempts, ForwardTerms, ForwardedRead, Forwarder, MAX_FORWARD_DURATION, Requirement,
+};
 use super::long_reads::{Decline, LongReads, ReadReply};
 use super::{
     LocalOutcome, MinTask, PeerMonitor, ReadExecutor, ReadGate, ReadHandler, ReadMode, ReadOptions,
@@ -243,10 +245,11 @@ impl ReadCoordinator {
     }
 
     /// Returns the nodes that probably hold a lease. The time is that of the leader's reply, if it is
-    /// at most half a lease period old and names any.
+    /// at most half a lease period old and names any. The names must age before a read gives up,
+    /// however long a lease is.
     fn list_fresh_targets(&self) -> (Vec<NodeId>, Option<Duration>) {
         let (notice, mut targets) = (self.leases.get_notice(), self.peers.list_fresh_peers());
-        let max_age = self.context.config.lease_duration / 2;
+        let max_age = (self.context.config.lease_duration / 2).min(MAX_FORWARD_DURATION / 2);
         if notice.holders.is_empty() || !notice.is_younger_than(max_age, self.context.get_time()) {
             return (targets, None);
         }
