@@ -138,6 +138,25 @@ fn retry_returns_the_original_task_and_orphans_its_own_payload() {
 }
 
 #[test]
+fn retry_finds_a_task_from_before_keys_were_scoped() {
+    let mut log = Log::new();
+    let original = log.register_task(0);
+    log.append(Command::RaiseClusterVersion { version: 3 });
+    let idempotency_key = log.build_record(0).idempotency_key;
+    let retry = RegisterTask { idempotency_key, ..log.build_record(1) };
+    assert_eq!(log.register_record(retry), original);
+
+    let idempotency_key = IdempotencyKey { request_hash: [1; 16], ..idempotency_key };
+    let mut delete_index = |index_uid: &str| {
+        let operation = IndexOperation::DeleteIndex { index_uid: index_uid.into() };
+        log.register_record(RegisterTask::new(TaskOperation::Index(operation), idempotency_key))
+    };
+    assert!(matches!(delete_index("parts"), Reply::Rejected(_)));
+    assert!(matches!(delete_index("tires"), Reply::Task(task) if task.uid == 1));
+    assert!(matches!(delete_index("tires"), Reply::Task(task) if task.uid == 1));
+}
+
+#[test]
 fn idempotency_key_expires_only_when_it_is_old_in_both_time_and_task_count() {
     let mut log = Log::new();
     let key = log.build_record(0).idempotency_key;

@@ -24,7 +24,8 @@ pub(super) fn register_task(
     if let Some(payload) = record.payload {
         close_payload_id(state, payload.id);
     }
-    let original = state.find_idempotent_task(&record.idempotency_key);
+    let original = state.find_original_task(&record);
+    let stored_key = state.get_stored_key(&record);
     let is_out_of_order = record.preceding_request_id.is_some_and(|id| state.is_write_queued(id));
     if is_out_of_order || (is_fenced && original == Ok(None)) {
         return Ok(Reply::PayloadFenced);
@@ -90,10 +91,10 @@ pub(super) fn register_task(
             deleted_task_uids,
             engine_version: record.engine_version,
             original_enqueued_at: record.original_enqueued_at,
-            client_key: Some(record.idempotency_key).filter(|key| !key.is_generated).map(Box::new),
+            client_key: Some(stored_key).filter(|key| !key.is_generated).map(Box::new),
         },
     );
-    state.idempotency.insert(record.idempotency_key, summary.clone());
+    state.idempotency.insert(stored_key, summary.clone());
     Ok(Reply::Task(summary))
 }
 

@@ -12,6 +12,23 @@ async fn send_with_key(client: &Client, path: &str, body: Value, key: &str) -> R
 }
 
 #[tokio::test]
+async fn each_api_key_has_its_own_idempotency_keys() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    for (uid, index_uid) in ["north", "south", "south"].into_iter().enumerate() {
+        let key = create_key(&client, &["documents.add"], &[index_uid]).await?;
+        let shop = replace_credential(&client, key["key"].as_str())?;
+        let path = format!("/indexes/{index_uid}/documents");
+        for _ in 0..2 {
+            let response = send_with_key(&shop, &path, json!([{"id": 1}]), "monday").await?;
+            assert_eq!(response.into_success()?["taskUid"], uid);
+        }
+        let response = send_with_key(&shop, &path, json!([{"id": 2}]), "monday").await?;
+        assert_error(&response, 422, "idempotency_key_reused");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn retry_finds_its_task_after_its_api_key_got_other_actions() -> Result<()> {
     const KEY_UID: &str = "6062abda-a5aa-4414-ac91-ecd7944c0f8d";
     let (_cluster, client) = start_cluster(1, &[]).await?;
