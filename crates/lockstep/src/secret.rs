@@ -4,6 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
+/// A shorter master key or cluster secret can be guessed offline.
+pub const MIN_SECRET_BYTES: usize = 16;
+
 /// Returns the value of `--{flag}` or the content of `--{flag}-file`, without surrounding
 /// whitespace or a byte order mark.
 pub fn load_secret(flag: &str, value: Option<&str>, file: Option<&Path>) -> Result<Option<String>> {

@@ -85,7 +85,10 @@ async fn submit_patch(
             name.as_str() != settings.version_attribute.as_deref()
                 || may_have_newer_settings(api, &request.index_uid)
         }),
-        validation_error: patch.check_synonyms(settings).err(),
+        validation_error: patch
+            .check_list_lengths()
+            .and_then(|()| patch.check_synonyms(settings))
+            .err(),
         ..TaskRequest::new(TaskOperation::Index(operation))
     };
     let payload = serialize_json(&details).into();

@@ -33,17 +33,29 @@ pub(super) struct Literal {
 pub(super) enum Condition {
     In(Vec<Literal>),
     Range(Bound<Literal>, Bound<Literal>),
-    StartsWith(String),
+    StartsWith(String, AccentRule),
     Contains(Substrings),
     Exists,
     IsNull,
     IsEmpty,
 }
 
+/// Whether a match may end between a letter and its accent, which normalized texts hold apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum AccentRule {
+    Exact,
+    /// The rule of tasks in cluster version 2: `Ku` is a prefix of `Kühler`.
+    IgnoreLast,
+}
+
+/// The combining diacritical marks.
+const ACCENTS: Range<char> = '\u{300}'..'\u{370}';
+
 /// Texts of which any may occur. None is empty.
 #[derive(Clone, Debug)]
 pub(super) struct Substrings {
     pub patterns: Vec<String>,
+    pub accent_rule: AccentRule,
     automaton: OnceLock<Automaton>,
 }
 
@@ -62,7 +74,7 @@ impl std::fmt::Debug for Automaton {
 
 impl Hash for Substrings {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.patterns.hash(hasher);
+        (&self.patterns, self.accent_rule).hash(hasher);
     }
 }
 
@@ -108,15 +120,17 @@ impl Literal {
 
 impl Condition {
     pub fn from_prefix(text: &str) -> Self {
-        Self::StartsWith(normalize_facet_text(text))
+        Self::StartsWith(normalize_facet_text(text), AccentRule::Exact)
     }
 
     pub fn from_substring(text: &str) -> Self {
         match normalize_facet_text(text) {
-            pattern if pattern.is_empty() => Self::StartsWith(pattern),
-            pattern => {
-                Self::Contains(Substrings { patterns: vec![pattern], automaton: OnceLock::new() })
-            }
+            pattern if pattern.is_empty() => Self::StartsWith(pattern, AccentRule::Exact),
+            pattern => Self::Contains(Substrings {
+                patterns: vec![pattern],
+                accent_rule: AccentRule::Exact,
+                automaton: OnceLock::new(),
+            }),
         }
     }
 
@@ -177,7 +191,17 @@ impl Condition {
                 return CodeSet::from_interval(column, codes);
             }
             Self::Range(lower, upper) => collect_range_codes(column, lower, upper, &mut ranges),
-            Self::StartsWith(prefix) => {
+            Self::StartsWith(prefix, accent_rule) => {
+                let [accented_start, accented_end] =
+                    [ACCENTS.start, ACCENTS.end].map(|it| format!("{prefix}{it}"));
+                let accented = column.find_strings(|text| {
+                    compare_to_range(
+                        text,
+                        Included(accented_start.as_bytes()),
+                        Excluded(accented_end.as_bytes()),
+                    )
+                });
+                let is_exact = *accent_rule == AccentRule::Exact && !prefix.is_empty();
                 let prefix = prefix.as_bytes();
                 let compare = |text: &[u8]| text[..text.len().min(prefix.len())].cmp(prefix);
                 let is_match = |code| column.get_written_text(code).as_bytes().starts_with(prefix);
@@ -188,6 +212,13 @@ impl Condition {
                     is_match,
                     &mut ranges,
                 );
+                if is_exact && !accented.is_empty() {
+                    let split = |it: Range<u32>| {
+                        [it.start..it.end.min(accented.start), it.start.max(accented.end)..it.end]
+                    };
+                    ranges =
+                        ranges.into_iter().flat_map(split).filter(|it| !it.is_empty()).collect();
+                }
                 ranges.extend(column.find_numeric_strings(compare).map(to_range));
             }
             Self::Contains(substrings) => return substrings.resolve_codes(column),
@@ -206,6 +237,19 @@ impl Automaton {
         Self::Large(DoubleArrayAhoCorasick::new(patterns.iter().unique()).expect(MESSAGE).into())
     }
 
+    /// Whether `text` has a match that no accent follows.
+    fn has_exact_match(&self, text: &str) -> bool {
+        let is_exact = |end: usize| !text[end..].starts_with(|next| ACCENTS.contains(&next));
+        match self {
+            Self::Small(automaton) => {
+                automaton.find_overlapping_iter(text).any(|it| is_exact(it.end()))
+            }
+            Self::Large(automaton) => {
+                automaton.find_overlapping_no_suffix_iter(text).any(|it| is_exact(it.end()))
+            }
+        }
+    }
+
     /// Returns the end of the match that ends first.
     fn find_end(&self, text: &[u8]) -> Option<usize> {
         match self {
@@ -220,7 +264,12 @@ impl Substrings {
         let automaton = self.automaton.get_or_init(|| Automaton::new(&self.patterns));
         let timestamps = column.get_timestamps().map_or(0..0, |layout| layout.codes.clone());
         let others = column.search_texts(|texts| automaton.find_end(texts));
-        let others = others.filter(|code| !timestamps.contains(code));
+        let others = others.filter(|code| !timestamps.contains(code)).filter(|&code| {
+            let text = column.get_normalized(code);
+            self.accent_rule == AccentRule::IgnoreLast
+                || text.is_ascii()
+                || automaton.has_exact_match(text)
+        });
         let is_match =
             |&code: &u32| automaton.find_end(column.get_written_text(code).as_bytes()).is_some();
         CodeSet::from_sorted(

@@ -4,6 +4,7 @@ use croaring::Bitmap;
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::Value;
 
+use super::condition::{AccentRule, Condition};
 use super::{Expression, Filter, WorkScale};
 use crate::IndexView;
 use crate::columns::FieldView;
@@ -37,6 +38,36 @@ pub fn check_deletion_filter(index: &IndexView, json: &Value) -> Result<Filter, 
 /// Returns the documents of each segment that a deletion by `json` removes.
 pub fn evaluate_deletion_filter(index: &IndexView, json: &Value) -> Result<Vec<Bitmap>, ApiError> {
     Ok(check_deletion_filter(index, json)?.evaluate(index))
+}
+
+impl Filter {
+    /// Makes the filter match what it does in a task of cluster version 2.
+    pub(crate) fn apply_version_2_rules(&mut self) {
+        let mut pending = vec![&mut self.0];
+        while let Some(expression) = pending.pop() {
+            match expression {
+                Expression::Condition { condition: Condition::StartsWith(_, rule), .. } => {
+                    *rule = AccentRule::IgnoreLast
+                }
+                Expression::Condition { condition: Condition::Contains(substrings), .. } => {
+                    substrings.accent_rule = AccentRule::IgnoreLast
+                }
+                Expression::Condition { .. } => {}
+                Expression::Not(inner) | Expression::Elements { inner, .. } => pending.push(inner),
+                Expression::And(operands) | Expression::Or(operands) => pending.extend(operands),
+            }
+        }
+    }
+
+    /// Whether [`Self::apply_version_2_rules`] changes a condition.
+    pub(crate) fn differs_in_version_2(&self) -> bool {
+        let mut differs = false;
+        let _ = self.0.visit_conditions(&mut |_, condition| {
+            differs |= matches!(condition, Condition::StartsWith(..) | Condition::Contains(_));
+            Ok(())
+        });
+        differs
+    }
 }
 
 /// A negated condition on an attribute that no document has matches every document, and is most

@@ -53,6 +53,7 @@ pub(crate) struct DocumentChange {
     pub(super) rows: Rows,
     /// The filter of the selection, as JSON.
     filter: Option<Value>,
+    has_version_2_filter: bool,
     /// The version of every write and deletion, if they do not have their own.
     version: Option<ParsedVersion>,
     /// The setting under which the payload was parsed.
@@ -67,20 +68,22 @@ impl DocumentChange {
         payload: &VerifiedPayload,
         index: &IndexView,
     ) -> Result<Self, ApiError> {
-        Self::parse_with_rules(operation, payload, index, CsvRules::NEWEST)
+        Self::parse_with_rules(operation, payload, index, lockstep_types::versions::ENGINE_VERSION)
     }
 
     pub(super) fn parse_with_rules(
         operation: &IndexOperation,
         payload: &VerifiedPayload,
         index: &IndexView,
-        csv_rules: CsvRules,
+        engine_version: u32,
     ) -> Result<Self, ApiError> {
+        let csv_rules = CsvRules::select_for_version(engine_version);
         let (bytes, version_attribute) =
             ((*payload.bytes).as_ref(), index.settings().version_attribute.clone());
         let mut change = Self {
             rows: Rows::None,
             filter: None,
+            has_version_2_filter: engine_version <= 2,
             version: None,
             version_attribute,
             time_token: Some(1),
@@ -136,6 +139,8 @@ impl DocumentChange {
 
     pub(super) fn differs_in_version_2(&self) -> bool {
         self.get_upload().is_some_and(|upload| upload.payload.documents.differs_in_version_2())
+            || (self.filter.as_ref().and_then(|json| parse_deletion_filter(json).ok()))
+                .is_some_and(|filter| filter.differs_in_version_2())
     }
 
     /// Whether `parse` gives the same result for `index`.
@@ -269,7 +274,13 @@ impl DocumentChange {
                 index.metadata.versions.raise_min_version(newest);
             }
         }
-        self.filter.as_ref().map(|filter| check_deletion_filter(index, filter)).transpose()
+        let mut filter =
+            self.filter.as_ref().map(|filter| check_deletion_filter(index, filter)).transpose()?;
+        filter
+            .iter_mut()
+            .filter(|_| self.has_version_2_filter)
+            .for_each(Filter::apply_version_2_rules);
+        Ok(filter)
     }
 
     /// Fails on a version from the future, which would block every later write to its document.

@@ -167,7 +167,8 @@ impl<'a> TaskApplier<'a> {
     ) -> Result<DocumentCounts, TaskError> {
         let Self { files, task, preparation, .. } = *self;
         let payload = self.get_payload()?;
-        let csv_rules = CsvRules::select_for_version(self.version.engine_version);
+        let engine_version = self.version.engine_version;
+        let csv_rules = CsvRules::select_for_version(engine_version);
         // A task is prepared under the newest rules.
         let preparation = preparation.filter(|preparation| match preparation {
             _ if csv_rules == CsvRules::NEWEST => true,
@@ -193,7 +194,7 @@ impl<'a> TaskApplier<'a> {
             };
             prepared_result.unwrap_or_else(|| {
                 let change =
-                    DocumentChange::parse_with_rules(operation, payload, index, csv_rules)?;
+                    DocumentChange::parse_with_rules(operation, payload, index, engine_version)?;
                 write::apply_change(files, index, &change, task.enqueued_at)
             })
         })

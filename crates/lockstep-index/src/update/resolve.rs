@@ -371,7 +371,8 @@ impl<'a> Resolver<'a> {
             let is_valid = |filter: &Filter| {
                 filter.validate(self.index.settings(), ErrorCode::InvalidDocumentFilter).is_ok()
             };
-            let Some(filter) = filter.filter(is_valid) else { continue };
+            let Some(mut filter) = filter.filter(is_valid) else { continue };
+            filter.apply_version_2_rules();
             for ordinal in filter.bind_segment(&segment).evaluate().iter() {
                 let (row, result) = &mut insertions[ordinal as usize];
                 if result.newest_version < floor.version

@@ -12,6 +12,7 @@ mod model;
 mod operations;
 mod recovery;
 mod settings;
+mod substring_filters;
 mod supplier_files;
 mod version_order;
 mod versions;

@@ -14,7 +14,7 @@ use super::config::NodeConfig;
 use super::system_limits::get_default_memory_budget_bytes;
 use super::tunables::Tunables;
 use crate::logging::LogOptions;
-use crate::secret::{MasterKeyOptions, PreviousMasterKeyOptions};
+use crate::secret::{MIN_SECRET_BYTES, MasterKeyOptions, PreviousMasterKeyOptions};
 
 /// The default peer port is the HTTP port plus this.
 pub const PEER_PORT_OFFSET: u16 = 100;
@@ -136,15 +136,26 @@ impl ServeOptions {
     pub fn build_config(self) -> Result<NodeConfig> {
         let (peer_address, peers) = self.resolve_peers()?;
         let (http_address, master_key) = (self.http_addr, self.master_key.load_key()?);
-        let has_cluster_secret = !self.cluster_secret.load_secrets()?.is_empty();
+        let cluster_secret = self.cluster_secret.load_secrets()?.into_iter().next();
         ensure!(
             http_address.ip().is_loopback() || master_key.is_some(),
             "--http-addr {http_address} is not a loopback address, so --master-key is required"
         );
         ensure!(
-            peer_address.ip().is_loopback() || has_cluster_secret,
+            peer_address.ip().is_loopback() || cluster_secret.is_some(),
             "--peer-addr {peer_address} is not a loopback address, so --cluster-secret is required"
         );
+        for (flag, secret, address) in [
+            ("master-key", &master_key, http_address),
+            ("cluster-secret", &cluster_secret, peer_address),
+        ] {
+            ensure!(
+                address.ip().is_loopback()
+                    || secret.as_ref().is_some_and(|it| it.len() >= MIN_SECRET_BYTES),
+                "--{flag} must have at least {MIN_SECRET_BYTES} bytes, because {address} is not a \
+                 loopback address. To replace it, pass the old one as --previous-{flag}"
+            );
+        }
         let previous_master_key = self.previous_master_key.load_key()?;
         ensure!(
             previous_master_key.is_none() || master_key.is_some(),

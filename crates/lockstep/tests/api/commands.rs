@@ -43,6 +43,11 @@ async fn unsafe_or_inconsistent_flags_are_refused() -> Result<()> {
         ("--http-addr 0.0.0.0:0", "--master-key is required"),
         ("--http-addr 0.0.0.0:0 --master-key=", "--master-key is empty"),
         ("--peer-addr 0.0.0.0:0 --peers n1=127.0.0.1:0", "--cluster-secret is required"),
+        ("--http-addr 0.0.0.0:0 --master-key=short", "--master-key must have at least 16 bytes"),
+        (
+            "--peer-addr 0.0.0.0:0 --peers n1=127.0.0.1:0 --cluster-secret=short",
+            "at least 16 bytes",
+        ),
         ("--peers n2=127.0.0.1:0", "no entry for --name n1"),
         ("--peers n1=127.0.0.1:0,n1=127.0.0.2:0", "lists a name twice"),
         ("--peers n1=http://127.0.0.1:0", "expected HOST:PORT"),

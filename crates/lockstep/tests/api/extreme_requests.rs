@@ -73,3 +73,13 @@ async fn waiting_searches_hold_no_parsed_filters() -> Result<()> {
     client.send_json(Method::POST, "/indexes/parts/search", &body).await?.into_success()?;
     Ok(())
 }
+
+#[tokio::test]
+async fn an_overlong_attribute_list_is_refused() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    let names = json!(Vec::from_iter((0..=10_000).map(|number| format!("x{number}"))));
+    let path = "/indexes/parts/settings/searchable-attributes";
+    let response = client.send_json(Method::PUT, path, &names).await?;
+    assert_error(&response, 400, "invalid_settings_searchable_attributes");
+    Ok(())
+}
