@@ -30,7 +30,7 @@ simulator's disk now drops the unsynced writes of a failed fsync.
 Replacing the store from memory needs twice its space, and does not cover a restart.
 
 **Tests.** `power_loss_after_failed_syncs_keeps_every_log`,
-`power_loss_after_failed_syncs_and_process_restarts_keeps_every_log`,
+`stores_of_an_earlier_process_are_durable_once_they_are_opened`,
 `payloads_of_an_earlier_process_are_durable_once_they_are_confirmed` and
 `a_transfer_rewrites_the_files_whose_sync_failed_in_an_earlier_process` in the simulator.
 

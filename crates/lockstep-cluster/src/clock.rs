@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -64,6 +65,10 @@ impl Request for ReadClock {
     const LANE: Lane = Lane::Control;
 }
 
+fn prefer_own_time(own_time: TimestampMicros, time: TimestampMicros) -> TimestampMicros {
+    if own_time.abs_diff(time) <= MAX_OWN_CLOCK_ERROR_MICROS { own_time } else { time }
+}
+
 pub(crate) struct ClusterClock {
     clock: Arc<dyn Clock>,
     endpoint: Endpoint,
@@ -73,14 +78,23 @@ pub(crate) struct ClusterClock {
     samples: Mutex<BTreeMap<NodeId, (Reading, Duration)>>,
     /// Each other voter's most precise recent reading, with the local boot time of its arrival.
     precise_samples: Mutex<BTreeMap<NodeId, (LeaderTimeEstimate, Duration)>>,
+    /// A recent timestamp of the log. It is a copy, because callers hold the lock of the task state.
+    logged_time: AtomicU64,
 }
 
 impl ClusterClock {
     pub fn new(runtime: &Runtime, endpoint: Endpoint, consensus: Consensus) -> Arc<Self> {
         let (clock, process_id) = (runtime.clock.clone(), runtime.random.generate_u64());
-        let (samples, precise_samples) = Default::default();
-        let this =
-            Arc::new(Self { clock, endpoint, consensus, process_id, samples, precise_samples });
+        let (samples, precise_samples, logged_time) = Default::default();
+        let this = Arc::new(Self {
+            clock,
+            endpoint,
+            consensus,
+            process_id,
+            samples,
+            precise_samples,
+            logged_time,
+        });
         let service = this.clone();
         this.endpoint.register_service(move |ReadClock| std::future::ready(service.read_clock()));
         this
@@ -92,9 +106,8 @@ impl ClusterClock {
         Reading { wall_time: self.clock.get_wall_time_micros(), timestamp }
     }
 
-    /// The median wall time of this node and the voters. Of two medians it takes the lower one,
-    /// because the state machine corrects a timestamp that is too low, and none that is too high.
-    pub fn get_time_micros(&self) -> TimestampMicros {
+    /// Returns this node's wall time, and those of this node and the sampled voters in ascending order.
+    fn list_wall_times(&self) -> (TimestampMicros, Vec<TimestampMicros>) {
         let (own_time, now) = (self.clock.get_wall_time_micros(), self.clock.get_boot_time());
         let mut times =
             Vec::from_iter(self.samples.lock().values().map(|(reading, received_at)| {
@@ -102,8 +115,31 @@ impl ClusterClock {
             }));
         times.push(own_time);
         times.sort_unstable();
-        let median = times[(times.len() - 1) / 2];
-        if own_time.abs_diff(median) <= MAX_OWN_CLOCK_ERROR_MICROS { own_time } else { median }
+        (own_time, times)
+    }
+
+    /// The time for the log: the median of all voters. While some have no sample, it is the lowest
+    /// plausible one, because the state machine corrects a timestamp that is too low, and none that
+    /// is too high.
+    pub fn get_time_micros(&self) -> TimestampMicros {
+        let (own_time, times) = self.list_wall_times();
+        let minority = self.consensus.get_view().list_other_voters().count() / 2;
+        let last_index = times.len() - 1;
+        let first_index = last_index.saturating_sub(minority).min(last_index / 2);
+        let candidates = &times[first_index..=minority.clamp(first_index, last_index)];
+        // A clock that is behind the log is one of the wrong minority.
+        let min_time =
+            self.logged_time.load(Relaxed).saturating_sub(2 * MAX_OWN_CLOCK_ERROR_MICROS);
+        let time = candidates.iter().find(|time| **time >= min_time).unwrap_or(&candidates[0]);
+        prefer_own_time(own_time, *time)
+    }
+
+    /// The median of this node and the sampled voters, for a decision that the log does not keep.
+    /// Of two medians it takes the one that is nearer to this node's clock.
+    pub fn get_median_time_micros(&self) -> TimestampMicros {
+        let (own_time, times) = self.list_wall_times();
+        let median = own_time.clamp(times[(times.len() - 1) / 2], times[times.len() / 2]);
+        prefer_own_time(own_time, median)
     }
 
     /// Waits until [`Self::get_time_micros`] rests on a majority of the voters.
@@ -154,6 +190,8 @@ impl ClusterClock {
     pub async fn run_sampler(self: Arc<Self>) {
         loop {
             let view = self.consensus.get_view();
+            self.logged_time
+                .store(self.consensus.read_state(|state| state.last_timestamp()), Relaxed);
             self.samples.lock().retain(|id, _| *id != view.node_id && view.is_voter(*id));
             let sample_voters = async {
                 let voters = view.list_other_voters();

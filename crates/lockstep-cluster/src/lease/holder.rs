@@ -177,7 +177,7 @@ impl LeaseHolder {
             .read_state(|state| state.get_enqueued_at_lower_bound(count_tasks(position)));
         // The later of the two, so that neither a slow clock here nor one of a peer lowers the bound.
         let own_time = self.context.runtime.clock.get_wall_time_micros();
-        let wall_time = own_time.max(self.context.clock.get_time_micros());
+        let wall_time = own_time.max(self.context.clock.get_median_time_micros());
         let age = Duration::from_micros(wall_time.saturating_sub(enqueued_at));
         uptime.max(age + WALL_CLOCK_SKEW_ALLOWANCE)
     }

@@ -77,7 +77,7 @@ fn failed_handover_is_not_repeated_at_once() {
         let (isolated, slow) = (followers[0], followers[1]);
         let links = list_links(isolated).filter(|link| link.0 != slow && link.1 != slow);
         simulation.router.lock().blocked_links.extend(links);
-        *simulation.get_process(slow).executor.max_job_millis.lock() = 20_000;
+        *simulation.get_process(slow).executor.max_job_millis.lock() = 2500;
         let mut terms = std::collections::BTreeSet::new();
         simulation.run_steps(Duration::from_secs(60), |simulation| {
             let views = (0..HOST_COUNT).map(|i| simulation.get_node(i).consensus().get_view());

@@ -3,6 +3,7 @@
 
 mod arrival_order;
 mod client_operations;
+mod clocks;
 mod disk_trust;
 mod elections;
 mod fail_task;

@@ -113,7 +113,7 @@ fn scrub_repairs_a_payload_and_a_stalled_replica_fetches_the_ones_that_it_missed
 }
 
 /// Fails the fsyncs of every running node during ten writes, and then cuts the power of all.
-fn assert_failed_syncs_lose_no_task(simulation: &mut Simulation, restarts_processes: bool) {
+fn assert_failed_syncs_lose_no_task(simulation: &mut Simulation) {
     let (all, running) = (Vec::from_iter(0..HOST_COUNT), Vec::from_iter(1..HOST_COUNT));
     let list_ids = |simulation: &Simulation| {
         Vec::from_iter(
@@ -136,10 +136,6 @@ fn assert_failed_syncs_lose_no_task(simulation: &mut Simulation, restarts_proces
             });
         }
         simulation.run_for_millis(100);
-        if restarts_processes {
-            running.iter().for_each(|index| simulation.kill_process(*index));
-            simulation.start_hosts(&running);
-        }
         running.iter().for_each(|index| simulation.hosts[*index].disk.set_sync_failure(false));
         simulation.run_for_millis(1000);
     }
@@ -152,12 +148,29 @@ fn assert_failed_syncs_lose_no_task(simulation: &mut Simulation, restarts_proces
 
 #[test]
 fn power_loss_after_failed_syncs_keeps_every_log() {
-    run_scenario(|simulation, _, _| assert_failed_syncs_lose_no_task(simulation, false));
+    run_scenario(|simulation, _, _| assert_failed_syncs_lose_no_task(simulation));
 }
 
 #[test]
-fn power_loss_after_failed_syncs_and_process_restarts_keeps_every_log() {
-    run_scenario(|simulation, _, _| assert_failed_syncs_lose_no_task(simulation, true));
+fn stores_of_an_earlier_process_are_durable_once_they_are_opened() {
+    run_scenario(|simulation, _, followers| {
+        let index = followers[0];
+        let get_id = |simulation: &Simulation| simulation.get_status(index).id;
+        let expected_id = get_id(simulation);
+        simulation.kill_process(index);
+        STORE_PATHS
+            .iter()
+            .for_each(|path| drop(simulation.hosts[index].disk.fail_first_sync(path)));
+        simulation.start_hosts(&[index]);
+        for path in STORE_PATHS {
+            let content = simulation.hosts[index].disk.read_file(path.as_ref()).unwrap();
+            let image = simulation.hosts[index].disk.lock_image();
+            assert!(image.get_durable_content(path) == Some(&content), "{path} is not durable");
+        }
+        simulation.crash_host(index);
+        simulation.start_hosts(&[index]);
+        assert_eq!(get_id(simulation), expected_id);
+    });
 }
 
 /// The process ends after the failed fsync of each copy, before it can discard that copy.

@@ -42,7 +42,7 @@ use crate::ClusterConfig;
 
 pub type Raft = openraft::Raft<RaftTypes, StateMachine>;
 
-/// A dropped last commit makes the log an old image, which the quorum rule tolerates.
+/// A dropped last commit is empty, or was never acknowledged.
 const LOG_FILE: StoreKind = StoreKind {
     relative_path: "raft/log.redb",
     format: LOG_STORE,

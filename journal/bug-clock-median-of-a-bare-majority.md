@@ -1,0 +1,21 @@
+# A minority of wrong clocks moved timestamps after a restart
+
+**Found by** a reviewer who read the clock's code. It was reproduced in the simulator.
+
+**Symptom.** Three of five voters restarted, two with clocks a day fast. The next task's timestamp was a
+day ahead, and timestamps never go back. With two of three voters and one slow clock, timestamps stood still.
+
+**Cause.** The median covered only the voters that had a sample, among which the wrong minority can be
+half or more.
+
+**Fix.** The time for the log is the lowest that the median of all voters can be, which is never ahead of
+every right clock. A clock that is behind the log's newest timestamp is known to be wrong, and is skipped.
+With a sample of every voter nothing changes.
+
+**Limit.** One slow clock among three running voters of five looks the same as two fast ones. If it is not
+behind the log, timestamps follow it until another voter answers, and are then right again.
+
+**Tests.** `two_fast_clocks_among_three_running_voters_of_five_move_no_timestamp` and
+`clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority`.
+
+**Cost.** That limit. There is no cost in speed.

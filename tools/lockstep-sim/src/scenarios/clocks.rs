@@ -1,0 +1,42 @@
+//! Timestamps of a bare majority that has restarted, and so has no sample of the other clocks.
+
+use lockstep_runtime::Clock;
+
+use super::{run_cluster, run_scenario};
+use crate::simulation::Simulation;
+
+const DAY_MICROS: i64 = 86_400_000_000;
+
+/// Restarts one host for each of `clock_errors`, of which the first is 0, and leaves the others stopped.
+fn assert_timestamp_is_right(simulation: &mut Simulation, clock_errors: &[i64]) {
+    (0..simulation.hosts.len()).for_each(|index| simulation.kill_process(index));
+    simulation.checker.lock().has_wall_clock_errors = true;
+    for (host, error) in simulation.hosts.iter().zip(clock_errors).skip(1) {
+        host.clock.set_error(0.0, *error);
+    }
+    simulation.run_for_millis(10_000);
+    simulation.start_hosts(&Vec::from_iter(0..clock_errors.len()));
+    simulation.time_recovery();
+    let leader = simulation.find_leader().expect("a task has just finished");
+    let timestamp = simulation.get_node(leader).read_state(|state| state.last_timestamp());
+    let expected = simulation.hosts[0].clock.get_wall_time_micros();
+    assert!(timestamp.abs_diff(expected) < 2_000_000, "{timestamp}, expected {expected}");
+}
+
+#[test]
+fn two_fast_clocks_among_three_running_voters_of_five_move_no_timestamp() {
+    run_scenario(|simulation, _, _| {
+        assert_timestamp_is_right(simulation, &[0, DAY_MICROS, DAY_MICROS]);
+    });
+}
+
+#[test]
+fn clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority() {
+    run_cluster(3, |simulation, _, _| assert_timestamp_is_right(simulation, &[0, -DAY_MICROS]));
+    run_scenario(|simulation, _, _| {
+        assert_timestamp_is_right(simulation, &[0, -DAY_MICROS, -DAY_MICROS]);
+    });
+    run_scenario(|simulation, _, _| {
+        assert_timestamp_is_right(simulation, &[0, -DAY_MICROS, DAY_MICROS]);
+    });
+}
