@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::{HOST_COUNT, list_links, run_scenario};
+use lockstep_cluster::consensus::Role;
+
+use super::{list_links, run_scenario};
 use crate::simulation::Simulation;
 
 const LEADER_LEASE: Duration = Duration::from_millis(250);
@@ -70,19 +72,24 @@ fn voters_on_slow_links_elect_a_leader() {
     });
 }
 
-/// The only voter with a link to every member syncs its vote too late to win an election.
+/// The only voter with a link to every member stalls whenever it syncs its own vote.
 #[test]
 fn failed_handover_is_not_repeated_at_once() {
     run_scenario(|simulation, _, followers| {
         let (isolated, slow) = (followers[0], followers[1]);
         let links = list_links(isolated).filter(|link| link.0 != slow && link.1 != slow);
         simulation.router.lock().blocked_links.extend(links);
-        *simulation.get_process(slow).executor.max_job_millis.lock() = 2500;
-        let mut terms = std::collections::BTreeSet::new();
-        simulation.run_steps(Duration::from_secs(60), |simulation| {
-            let views = (0..HOST_COUNT).map(|i| simulation.get_node(i).consensus().get_view());
-            terms.extend(views.filter_map(|view| view.get_leading_term()));
+        *simulation.get_process(slow).executor.max_job_millis.lock() = 200;
+        let (mut handover_count, mut was_candidate) = (0, false);
+        simulation.run_steps(Duration::from_secs(30), |simulation| {
+            let is_candidate =
+                simulation.get_node(slow).consensus().get_view().role == Role::Candidate;
+            if is_candidate && !was_candidate {
+                simulation.pause_host(slow, 2000);
+                handover_count += 1;
+            }
+            was_candidate = is_candidate;
         });
-        assert!(terms.len() <= 7, "three healthy voters have led {} terms", terms.len());
+        assert!((1..=3).contains(&handover_count), "3 voters began {handover_count} handovers");
     });
 }
