@@ -113,24 +113,39 @@ fn change_of_the_version_attribute_keeps_its_position_among_document_writes() {
     });
 }
 
-/// The slow node's writes reach the leader promptly, and its answers take 1.5 s.
+/// Delays the messages from and to the host `slow`, and sends each write of it a conflicting one.
+fn assert_single_delay(
+    simulation: &mut Simulation,
+    leader: usize,
+    slow: usize,
+    delays_ms: [u64; 2],
+) {
+    let get_delay = |target| Duration::from_millis(delays_ms[usize::from(target == slow)]);
+    let delays = list_links(slow).map(|link| (link, get_delay(link.1)));
+    simulation.router.lock().link_delays.extend(delays);
+    let durations = [(); 8].map(|()| {
+        simulation.send_request(slow, create_request(), 1, SMALL_BYTES);
+        simulation.run_for_millis(delays_ms[0] + 60);
+        let started_at = simulation.now;
+        let write = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        assert!(simulation.wait_for_uid(&write).is_ok());
+        let duration = simulation.now - started_at;
+        simulation.run_steps(LEASE_DURATION, |_| {});
+        duration
+    });
+    let excess = durations.iter().map(|duration| duration.saturating_sub(WRITE_DURATION));
+    assert!(excess.sum::<Duration>() < LEASE_DURATION, "{durations:?}");
+    assert!(durations[2..].iter().all(|it| *it < 2 * WRITE_DURATION), "{durations:?}");
+    let write = simulation.send_request(slow, create_request(), 2, SMALL_BYTES);
+    assert!(simulation.wait_for_uid(&write).is_ok(), "no write waits for this one");
+}
+
 #[test]
 fn writes_of_a_slow_node_delay_conflicting_writes_only_once() {
     run_scenario(|simulation, leader, followers| {
-        let links = list_links(followers[0]).filter(|(_, target)| *target == followers[0]);
-        let delays = links.map(|link| (link, Duration::from_millis(1500)));
-        simulation.router.lock().link_delays.extend(delays);
-        let durations = [(); 6].map(|()| {
-            simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
-            simulation.run_for_millis(60);
-            let started_at = simulation.now;
-            let write = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
-            assert!(simulation.wait_for_uid(&write).is_ok());
-            simulation.now - started_at
-        });
-        assert!(durations[0] < LEASE_DURATION, "{durations:?}");
-        assert!(durations[1..].iter().all(|it| *it < 2 * WRITE_DURATION), "{durations:?}");
-        let write = simulation.send_request(followers[0], create_request(), 2, SMALL_BYTES);
-        assert!(simulation.wait_for_uid(&write).is_ok(), "no write waits for this one");
+        assert_single_delay(simulation, leader, followers[0], [450, 450]);
+    });
+    run_scenario(|simulation, leader, followers| {
+        assert_single_delay(simulation, leader, followers[0], [0, 1500]);
     });
 }
