@@ -1,0 +1,16 @@
+# A new cluster ran its first tasks under the previous version's rules
+
+**Found by.** The model maintainer, while adding cluster version 3.
+
+**How it showed.** A cluster starts at version 2, and a periodic job raises it once every member
+answers. An index created before that, or while a founder is absent, would keep analyzer 2.
+
+**Cause.** Version 2 was the only one, so nothing had needed the newest version at once.
+
+**Fix.** A leader raises the version of a cluster without tasks before it registers one. No node has
+data to roll back with at that point, so it does not wait for absent members.
+
+**Test.** The scenario `first_batch_has_the_newest_version`. Its first form also passed without the
+fix, because the periodic job won the race. It now stops a founder.
+
+**Cost.** One more log entry before the first task.
