@@ -37,6 +37,8 @@ pub struct ReplicaConfig {
     pub pin_timeout: Duration,
     /// Limit of the payload bytes that pins retain. `None` derives it from the disk size.
     pub retention_budget_bytes: Option<u64>,
+    /// What the budget counts for each payload beyond its size: the rest of its file's last block.
+    pub payload_overhead_bytes: u64,
     /// Writes get 429 while more tasks than this are unfinished.
     pub max_backlog_task_count: u64,
     /// Writes get 429 while retained payloads exceed the retention budget by more than this.
@@ -71,6 +73,7 @@ impl Default for ReplicaConfig {
             retention_interval: Duration::from_secs(1),
             pin_timeout: Duration::from_secs(2 * 3600),
             retention_budget_bytes: None,
+            payload_overhead_bytes: 4 << 10,
             max_backlog_task_count: 100_000,
             max_backlog_bytes: 2 << 30,
             transfer_bytes_per_second: 256 << 20,

@@ -1,4 +1,4 @@
-//! Verified reads, and the repair of missing or corrupt copies from peers.
+//! Verified reads, and the repair of missing, unreadable or corrupt copies from peers.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use lockstep_types::{PayloadRef, VerifiedPayload};
 
 use crate::local::file_lock::FileLock;
+use crate::local::space::Reserve;
 use crate::local::staging::StagedWriter;
 use crate::messages::call_peer;
 use crate::messages::{ChunkSource, ProbePayload, ReadChunk};
@@ -25,8 +26,15 @@ pub(crate) async fn confirm_or_fetch(
 ) -> Result<(), PayloadError> {
     let store = store.clone();
     let task = tokio::spawn(async move {
-        if lock.confirm_file(payload).await? {
-            return Ok(());
+        match lock.confirm_file(payload).await {
+            Ok(true) => return Ok(()),
+            Ok(false) => {}
+            // The error may end, and may be on every node, so the file stays until it is replaced.
+            Err(error) => {
+                fetch_payload(&store, &lock, payload).await.map_err(|_| error.clone())?;
+                tracing::warn!(id = %payload.id, %error, "replaced a payload with a peer's copy");
+                return Ok(());
+            }
         }
         if store.state.files.contains_file(payload.id) {
             tracing::warn!(id = %payload.id, "payload is corrupt; fetching it from a peer");
@@ -63,16 +71,16 @@ async fn fetch_payload(
     }
     while let Some((address, response)) = probes.next().await {
         let Ok(prefix) = response else { continue };
-        let reserve_bytes = config.disk_reserve_bytes / 2;
-        if compute_hash(&prefix) == payload.hash {
+        let reserve = Reserve::for_repair(config.disk_reserve_bytes);
+        if compute_hash(&prefix) == payload.hash && !store.state.files.contains_file(payload.id) {
             // The applier may wait for this write, so it does not queue behind new payloads' files.
             let content = VerifiedPayload { hash: payload.hash, bytes: Arc::new(prefix) };
-            return match lock.write_to_journal(&content, reserve_bytes).await {
+            return match lock.write_to_journal(&content, reserve).await {
                 true => Ok(()),
-                false => lock.write_file(content, reserve_bytes).await,
+                false => lock.write_file(content, reserve).await,
             };
         }
-        match download_payload(store, lock, payload, address, reserve_bytes).await {
+        match download_payload(store, lock, payload, address, reserve).await {
             Err(error) if error != PayloadError::NoSpace => {
                 tracing::warn!(id = %payload.id, %address, %error, "cannot fetch a payload");
             }
@@ -87,10 +95,10 @@ async fn download_payload(
     lock: &Arc<FileLock>,
     payload: PayloadRef,
     address: &str,
-    reserve_bytes: u64,
+    reserve: Reserve,
 ) -> Result<(), PayloadError> {
     let config = &store.state.config;
-    let writer = StagedWriter::new(store.state.files.clone(), payload.size_bytes, reserve_bytes);
+    let writer = StagedWriter::new(store.state.files.clone(), payload.size_bytes, reserve);
     let file = writer.file.clone();
     let (chunk_bytes, timeout) = (config.chunk_bytes as u32, config.get_chunk_timeout());
     download_file(writer, chunk_bytes, &Window::default(), |offset| {

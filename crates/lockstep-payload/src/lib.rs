@@ -21,6 +21,7 @@ mod tracker;
 mod upload;
 
 use crate::fetch::confirm_or_fetch;
+use crate::local::space::{Reserve, estimate_checkpoint_bytes};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -222,6 +223,13 @@ impl PayloadStore {
         self.state.is_catching_up.send_if_modified(update);
     }
 
+    /// Sets the sizes of the payloads that no local checkpoint includes. New payloads leave the
+    /// space that the next checkpoint needs for these, and for those that are stored after this call.
+    pub fn set_uncheckpointed_payloads(&self, sizes_bytes: impl Iterator<Item = u64>) {
+        let checkpoint_bytes = sizes_bytes.map(estimate_checkpoint_bytes).sum();
+        self.state.files.checkpoint_bytes.store(checkpoint_bytes, Ordering::Relaxed);
+    }
+
     /// Returns verified content. A missing or corrupt copy is first fetched, trying each peer once.
     pub async fn read_payload(&self, payload: PayloadRef) -> Result<VerifiedPayload, PayloadError> {
         let files = &self.state.files;
@@ -260,7 +268,7 @@ impl PayloadStore {
     ) -> Result<(), PayloadError> {
         let lock = self.state.files.lock_file(id).await;
         lock.delete_file().await?;
-        lock.write_file(content, 0).await
+        lock.write_file(content, Reserve::default()).await
     }
 
     /// Whether this node holds `id` durably. A file from before a restart counts only once

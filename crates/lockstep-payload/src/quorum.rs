@@ -5,11 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use lockstep_types::{NodeId, PayloadId, PayloadRef, VerifiedPayload};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use crate::local::space::{Reserve, estimate_checkpoint_bytes};
 use crate::messages::call_peer;
 use crate::messages::{StorePayload, StoreStatus, UploadContent};
 use crate::relay::join_upload;
@@ -171,9 +173,12 @@ impl PayloadStore {
                 }
                 let content = VerifiedPayload { hash: payload.hash, bytes: Arc::new(bytes) };
                 lock.publish_pending_write(content.clone());
-                let reserve_bytes =
-                    if request.may_use_reserve { 0 } else { config.disk_reserve_bytes };
-                lock.write_small_payload(content, reserve_bytes).await
+                let reserve = if request.may_use_reserve {
+                    Reserve::default()
+                } else {
+                    files.get_write_reserve()
+                };
+                lock.write_small_payload(content, reserve).await?;
             }
             UploadContent::Staged(announcement) => {
                 let file = join_upload(self, announcement);
@@ -188,9 +193,11 @@ impl PayloadStore {
                     }
                 }
                 self.check_not_obsolete(payload.id)?;
-                lock.link_file(file, payload).await
+                lock.link_file(file, payload).await?;
             }
         }
+        files.checkpoint_bytes.fetch_add(estimate_checkpoint_bytes(payload.size_bytes), Relaxed);
+        Ok(())
     }
 }
 

@@ -96,7 +96,7 @@ pub(crate) fn join_upload(store: &PayloadStore, announcement: AnnounceUpload) ->
         let writer = StagedWriter::new(
             store.state.files.clone(),
             announcement.expected_bytes,
-            store.state.config.disk_reserve_bytes,
+            store.state.files.get_write_reserve(),
         );
         let upload = StagedUpload::new(&writer, None);
         let members = store.get_members();

@@ -79,8 +79,11 @@ impl PayloadStore {
             chunk_bytes: config.chunk_bytes as u32,
             expected_bytes,
         };
-        let mut writer =
-            StagedWriter::new(self.state.files.clone(), expected_bytes, config.disk_reserve_bytes);
+        let mut writer = StagedWriter::new(
+            self.state.files.clone(),
+            expected_bytes,
+            self.state.files.get_write_reserve(),
+        );
         let tracker = watch::Sender::new(Tracker::default());
         let upload = StagedUpload::new(&writer, Some(tracker));
         let release = self.publish_upload(&announcement, upload.clone());

@@ -17,7 +17,8 @@ use std::sync::Arc;
 
 use lockstep_types::SharedBytes;
 
-const PAGE_BYTES: usize = 4 << 10;
+/// The unit in which a file is cached, and in which a bad sector makes it unreadable.
+pub const PAGE_BYTES: usize = 4 << 10;
 const REWRITE_BLOCK_BYTES: usize = 1 << 20;
 
 /// How [`Disk::open_file`] treats an existing or a missing file. No mode truncates.
@@ -35,6 +36,14 @@ pub enum OpenMode {
 pub struct DiskSpace {
     pub total_bytes: u64,
     pub available_bytes: u64,
+    /// `None` if the file system has no fixed number of inodes.
+    pub inodes: Option<InodeCounts>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InodeCounts {
+    pub total_count: u64,
+    pub available_count: u64,
 }
 
 pub type MutableBytes = Box<dyn std::ops::DerefMut<Target = [u8]> + Send + Sync>;
@@ -123,6 +132,9 @@ pub trait WriteWatcher: Send + Sync + 'static {
 
     /// The names of the files that were written since the last call, or `None` if some are unknown.
     fn take_file_names(&self) -> Option<Vec<String>>;
+
+    /// Watches the directory that is at `directory` now, which may have replaced the original one.
+    fn renew_watch(&self, directory: &Path) -> io::Result<()>;
 }
 
 /// The file system of one node.
@@ -158,6 +170,16 @@ pub trait Disk: Send + Sync + 'static {
     /// Fails with `Unsupported` if this file system cannot do that.
     fn read_from_device(&self, _path: &Path, _on_read: &mut dyn FnMut(&[u8])) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Creates the directory `path` if it is missing, and returns whether it was.
+    fn restore_directory(&self, path: &Path) -> io::Result<bool> {
+        match self.get_space(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.create_directory(path).map(|()| true)
+            }
+            result => result.map(|_| false),
+        }
     }
 
     fn remove_file_if_present(&self, path: &Path) -> io::Result<()> {

@@ -13,7 +13,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use disk::{Disk, DiskFile, DiskSpace, MutableBytes, OpenMode, WriteWatcher};
+pub use disk::{
+    Disk, DiskFile, DiskSpace, InodeCounts, MutableBytes, OpenMode, PAGE_BYTES, WriteWatcher,
+};
 pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
 use lockstep_types::TimestampMicros;
 pub use network::{Lane, MAX_MESSAGE_BYTES, Network, NetworkError, RequestHandler};

@@ -12,17 +12,20 @@ use lockstep_runtime::{Disk, OpenMode};
 use lockstep_types::{Digest, IndexFile, SharedBytes};
 use parking_lot::Mutex;
 
-use crate::StorageLimits;
 use crate::content::{ReadMode, populate_page_tables};
 use crate::modifications::Modifications;
 use crate::names::{FILE_EXTENSION, parse_stored_name};
 use crate::spare::{MIN_SPARE_BYTES, SpareFiles};
+use crate::{StorageLimits, create_corruption_error};
 
 const TEMPORARY_EXTENSION: &str = "tmp";
 
 /// Work that can fail leaves this share of the disk free, up to a maximum.
 const HEADROOM_DIVISOR: u64 = 50;
 const MAX_HEADROOM_BYTES: u64 = 512 << 20;
+
+/// A checkpoint leaves as much space to the log as it writes, up to this.
+const MAX_CHECKPOINT_HEADROOM_BYTES: u64 = 4 << 20;
 
 /// Spare files take at most as much space as the used files, and leave this share of the disk free,
 /// up to a maximum.
@@ -75,6 +78,20 @@ struct Directory {
     spares: Mutex<SpareFiles>,
     modifications: Modifications,
     next_temporary_number: AtomicU64,
+    /// The sum of all `SpaceReservation`s.
+    reserved_bytes: Arc<AtomicU64>,
+}
+
+/// Space that work with headroom leaves free, until this is dropped.
+pub(crate) struct SpaceReservation {
+    reserved_bytes: Arc<AtomicU64>,
+    size_bytes: u64,
+}
+
+impl Drop for SpaceReservation {
+    fn drop(&mut self) {
+        self.reserved_bytes.fetch_sub(self.size_bytes, Relaxed);
+    }
 }
 
 /// Clones share one directory.
@@ -117,6 +134,7 @@ impl FileStore {
             synced_hashes: Mutex::default(),
             spares: Mutex::new(spares),
             next_temporary_number: AtomicU64::new(next_number),
+            reserved_bytes: Arc::default(),
         };
         Ok(Self {
             directory: Arc::new(directory),
@@ -140,6 +158,15 @@ impl FileStore {
     /// A handle whose verifications do not displace the cached pages that searches use.
     pub fn without_caching(&self) -> Self {
         Self { read_mode: ReadMode::Uncached, ..self.clone() }
+    }
+
+    /// Creates the directory again if it was deleted, which is corruption, and renews its watch.
+    pub fn restore_directory(&self) -> io::Result<()> {
+        if self.disk().restore_directory(self.directory())? {
+            *self.directory.spares.lock() = SpareFiles::default();
+            return Err(create_corruption_error("the index directory was deleted"));
+        }
+        self.modifications().renew_watch(self.directory())
     }
 
     pub fn disk(&self) -> &dyn Disk {
@@ -296,13 +323,26 @@ impl FileStore {
     /// The free bytes that this handle may allocate.
     fn get_allocatable_bytes(&self) -> io::Result<u64> {
         let space = self.disk().get_space(self.directory())?;
-        let headroom_bytes = (space.total_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
+        let headroom_bytes = (space.total_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES)
+            + self.directory.reserved_bytes.load(Relaxed);
         Ok(space.available_bytes.saturating_sub(headroom_bytes * u64::from(self.keeps_headroom)))
     }
 
     /// The bytes that this handle can write, those of spare files included.
     pub fn get_available_bytes(&self) -> io::Result<u64> {
         Ok(self.get_allocatable_bytes()? + self.directory.spares.lock().get_total_bytes())
+    }
+
+    pub(crate) fn reserve_space(&self, size_bytes: u64) -> SpaceReservation {
+        self.directory.reserved_bytes.fetch_add(size_bytes, Relaxed);
+        SpaceReservation { reserved_bytes: self.directory.reserved_bytes.clone(), size_bytes }
+    }
+
+    /// Whether a checkpoint can write `size_bytes` and leave the log the space to commit a deletion.
+    pub(crate) fn has_space_for_checkpoint(&self, size_bytes: u64) -> io::Result<bool> {
+        let required_bytes = size_bytes + size_bytes.min(MAX_CHECKPOINT_HEADROOM_BYTES);
+        self.ensure_space(required_bytes)?;
+        Ok(self.get_allocatable_bytes()? >= required_bytes)
     }
 
     /// Frees spare files until files can grow by `size_bytes`.

@@ -2,6 +2,8 @@
 //! so a file counts as *modified* from then until it passes a verification.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use lockstep_runtime::WriteWatcher;
@@ -31,6 +33,10 @@ pub(crate) struct Modifications {
 impl Modifications {
     pub fn new(watcher: Option<Box<dyn WriteWatcher>>) -> Self {
         Self { watcher, files: Mutex::default(), needs_lock: AtomicBool::new(false) }
+    }
+
+    pub fn renew_watch(&self, directory: &Path) -> io::Result<()> {
+        self.watcher.as_ref().map_or(Ok(()), |watcher| watcher.renew_watch(directory))
     }
 
     /// Records every write that has completed.

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::files::SpaceReservation;
 use crate::writer::FileWriter;
 use crate::{FileStore, StoredFile};
 
@@ -32,6 +33,8 @@ pub struct Section {
     /// The file that `bytes` are mapped from. A later pack can give the section another location.
     pub mapped_file: Option<Arc<StoredFile>>,
     location: Mutex<Option<SectionLocation>>,
+    /// Keeps preparations and merges from taking the space of the section's first pack.
+    reservation: Mutex<Option<SpaceReservation>>,
 }
 
 impl Section {
@@ -40,6 +43,7 @@ impl Section {
             bytes: bytes.into_boxed_slice().into(),
             mapped_file: None,
             location: Mutex::new(None),
+            reservation: Mutex::default(),
         })
     }
 
@@ -47,7 +51,8 @@ impl Section {
     pub fn from_location(location: SectionLocation) -> Option<Arc<Self>> {
         let (bytes, mapped_file) =
             (location.file.get_bytes(location.range.clone())?, Some(location.file.clone()));
-        Some(Arc::new(Self { bytes, mapped_file, location: Mutex::new(Some(location)) }))
+        let (location, reservation) = (Mutex::new(Some(location)), Mutex::default());
+        Some(Arc::new(Self { bytes, mapped_file, location, reservation }))
     }
 
     /// `None` until the section is in a file.
@@ -133,7 +138,11 @@ impl<'a> SectionWriter<'a> {
     }
 
     pub fn finish(self) -> io::Result<Arc<Section>> {
-        let Some(file) = self.file else { return Ok(Section::from_heap(self.heap_bytes)) };
+        let Some(file) = self.file else {
+            let section = Section::from_heap(self.heap_bytes);
+            *section.reservation.lock() = Some(self.store.reserve_space(self.length as u64));
+            return Ok(section);
+        };
         let location = SectionLocation { file: file.finish()?, range: 0..self.length };
         Ok(Section::from_location(location).expect("the section is the whole file"))
     }
@@ -158,7 +167,7 @@ impl Write for SectionWriter<'_> {
 }
 
 /// Gives every section a location. New packs receive the sections that have none, and those of
-/// packs that are now mostly unused.
+/// packs that are now mostly unused if there is space. Writes nothing unless all the former fit.
 pub fn pack_sections(store: &FileStore, sections: &[Arc<Section>]) -> io::Result<()> {
     let mut sections = sections.to_vec();
     let mut used_bytes = BTreeMap::new();
@@ -169,6 +178,16 @@ pub fn pack_sections(store: &FileStore, sections: &[Arc<Section>]) -> io::Result
         let file_id = section.get_location().map(|location| location.file.id);
         file_id.is_none_or(|id| used_bytes[&id] < id.size_bytes / 2)
     });
+    let has_space = |sections: &[Arc<Section>]| {
+        store.has_space_for_checkpoint(sections.iter().map(|it| it.bytes.len() as u64).sum())
+    };
+    if !has_space(&sections)? {
+        sections.retain(|section| section.get_location().is_none());
+        if !has_space(&sections)? {
+            let message = "the disk has no space for the sections that are on the heap";
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+    }
     // A new pack would give damaged bytes a valid checksum.
     store.verify_mapped_files(sections.iter().filter_map(|section| section.mapped_file.clone()))?;
     let mut pack_bytes = 0;
@@ -191,6 +210,7 @@ fn write_pack(store: &FileStore, sections: &[Arc<Section>]) -> io::Result<()> {
         let range = offset..offset + section.bytes.len();
         offset = range.end;
         *section.location.lock() = Some(SectionLocation { file: file.clone(), range });
+        *section.reservation.lock() = None;
     }
     Ok(())
 }

@@ -11,6 +11,7 @@ use lockstep_cluster::consensus::complete_founding;
 use lockstep_runtime::Disk;
 use lockstep_runtime::system::SystemDisk;
 use lockstep_types::versions::DATA_DIRECTORY;
+use rustix::io::Errno;
 
 pub const INDEX_DIRECTORY_NAME: &str = "indexes";
 const STATE_DIRECTORY_NAMES: [&str; 4] = ["raft", "tasks", "payloads", INDEX_DIRECTORY_NAME];
@@ -103,10 +104,11 @@ fn acquire_lock(directory: &File) -> Result<()> {
 }
 
 /// Each line of the version file names the version, so that a damaged file differs from that of
-/// another release. Returns `None` if the file is absent or damaged.
+/// another release. Returns `None` if the file is absent, unreadable or damaged.
 fn read_format_version(path: &Path) -> Result<Option<u32>> {
     let content = match fs::read(path.join(VERSION_FILE_NAME)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => return Ok(None),
         result => result?,
     };
     let text = String::from_utf8_lossy(&content);

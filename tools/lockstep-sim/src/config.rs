@@ -64,6 +64,8 @@ pub fn generate_config(random: &SeededRandom) -> ClusterConfig {
             retention_interval: choose_millis(&[300, 1000]),
             pin_timeout: choose_millis(&[700, 3000, 20_000]),
             retention_budget_bytes: Some(random.choose_item(&[5_000, 50_000, 1 << 20])),
+            // The simulated disk has no blocks.
+            payload_overhead_bytes: 0,
             max_backlog_task_count: random.choose_item(&[30, 1000]),
             transfer_bytes_per_second: random.choose_item(&[4_000, 1 << 20]),
             replay_progress_timeout: Duration::from_secs(2),

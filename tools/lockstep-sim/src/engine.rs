@@ -395,6 +395,9 @@ impl IndexEngine for ModelEngine {
         offset: u64,
         length: usize,
     ) -> Result<Vec<u8>, EngineError> {
+        if self.has_index_fault(IndexFault::UnreadableFiles) {
+            return Err(io::Error::other("the file is unreadable").into());
+        }
         let content = self.disk.read_file(&get_file_path(file))?;
         Ok(content.into_iter().skip(offset as usize).take(length).collect())
     }

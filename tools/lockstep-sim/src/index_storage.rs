@@ -395,6 +395,50 @@ fn a_full_disk_refuses_preparations_and_merges_and_still_applies_a_deletion() {
 }
 
 #[test]
+fn a_checkpoint_that_does_not_fit_takes_no_space_from_the_log() {
+    let create_engine = |disk: &FaultyDisk| {
+        let engine = open_engine(disk);
+        engine.load_committed_state().unwrap();
+        (0..3).for_each(|uid| drop(engine.apply_batch(&create_batch(uid)).unwrap()));
+        engine
+    };
+    let get_free_bytes = |disk: &FaultyDisk| disk.get_space("/".as_ref()).unwrap().available_bytes;
+    let disk = FaultyDisk::default();
+    let engine = create_engine(&disk);
+    disk.disk.set_available_bytes(Some(1 << 20));
+    engine.create_checkpoint().unwrap();
+    let pack_bytes = (1 << 20) - get_free_bytes(&disk);
+
+    let disk = FaultyDisk::default();
+    let engine = create_engine(&disk);
+    disk.disk.set_available_bytes(Some(pack_bytes));
+    assert!(matches!(engine.create_checkpoint(), Err(EngineError::Io(_))));
+    assert!(get_free_bytes(&disk) >= pack_bytes);
+    disk.disk.set_available_bytes(Some(2 * pack_bytes));
+    engine.create_checkpoint().unwrap();
+}
+
+#[test]
+fn preparations_leave_space_for_the_sections_on_the_heap() {
+    let find_required_bytes = |takes_checkpoint: bool| {
+        let (disk, task) = (FaultyDisk::default(), create_batch(3).tasks.remove(0));
+        let engine = open_engine(&disk);
+        engine.load_committed_state().unwrap();
+        (0..3).for_each(|uid| drop(engine.apply_batch(&create_batch(uid)).unwrap()));
+        if takes_checkpoint {
+            engine.create_checkpoint().unwrap();
+        }
+        let (operation, payload) = (task.operation.unwrap(), task.payload.unwrap());
+        let headroom_bytes = disk.get_space("/".as_ref()).unwrap().total_bytes / 50;
+        (headroom_bytes..).step_by(1000).find(|free_bytes| {
+            disk.disk.set_available_bytes(Some(*free_bytes));
+            engine.prepare_task(&operation, &payload).is_ok()
+        })
+    };
+    assert!(find_required_bytes(false) > find_required_bytes(true));
+}
+
+#[test]
 fn the_scrub_repairs_damage_that_the_page_cache_hides() {
     let disk = FaultyDisk::default();
     let (engine, positions) = create_loaded_engine(&disk);

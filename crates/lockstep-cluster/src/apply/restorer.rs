@@ -51,7 +51,10 @@ impl Restorer {
             {
                 Err(error.into())
             }
-            Err(error) => self.snapshots.transfer_snapshot().await.or(Err(error.into())),
+            Err(error) => match self.snapshots.transfer_snapshot().await {
+                Err(TransferError::NoSource(_)) if self.repair_checkpoint().await => Ok(()),
+                result => result.or(Err(error.into())),
+            },
             Ok(()) => Ok(()),
         }
     }
@@ -59,11 +62,14 @@ impl Restorer {
     /// Makes one attempt. The scrub asks for another if the files stay unreadable.
     pub async fn replace_unreadable_files(&self) {
         self.state.update_progress(|progress| std::mem::take(&mut progress.needs_replacement));
-        if let Some(checkpoint) = self.context.engine.get_committed_checkpoint()
-            && let Err(error) = self.snapshots.repair_checkpoint(&checkpoint).await
-        {
-            tracing::warn!(%error, "cannot replace the unreadable index files");
-        }
+        self.repair_checkpoint().await;
+    }
+
+    /// Returns whether peers' copies have replaced the bad files of the committed checkpoint.
+    async fn repair_checkpoint(&self) -> bool {
+        let Some(checkpoint) = self.context.engine.get_committed_checkpoint() else { return false };
+        let result = self.snapshots.repair_checkpoint(&checkpoint).await;
+        result.inspect_err(|error| tracing::warn!(%error, "cannot repair the index files")).is_ok()
     }
 
     async fn load_checkpoint(&self) -> Result<(), EngineError> {
@@ -84,9 +90,7 @@ impl Restorer {
             result => return result,
         };
         if restore == Restore::ByRepair {
-            if let Some(checkpoint) = self.context.engine.get_committed_checkpoint()
-                && self.snapshots.repair_checkpoint(&checkpoint).await.is_ok()
-            {
+            if self.repair_checkpoint().await {
                 return Ok(());
             }
             match self.load_checkpoint().await {

@@ -48,7 +48,7 @@ pub(super) async fn run_pin_expiry(node: &NodeContext) {
         sleep(config.retention_interval).await;
         let (pins, floor, retained_bytes) = node.read_state(|state| {
             let pins = state.backups().pins.clone();
-            (pins, state.retention().floor, state.retained_payload_bytes())
+            (pins, state.retention().floor, node.replica.retention.measure_retained_bytes(state))
         });
         renewals
             .retain(|id, (count, _)| pins.get(id).is_some_and(|pin| pin.renewal_count == *count));

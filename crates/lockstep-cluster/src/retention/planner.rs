@@ -70,8 +70,20 @@ impl RetentionPlanner {
             if let Some(space) = self.context.measure_disk_space().await {
                 *self.disk_space.lock() = Some(space);
             }
+            let first_task_uid = count_tasks(self.state.get_progress().checkpoint);
+            self.context.consensus.read_state(|state| {
+                let tasks = state.get_replay_tasks_from(first_task_uid);
+                let sizes_bytes = tasks.filter_map(|task| Some(task.payload?.size_bytes));
+                self.context.payloads.set_uncheckpointed_payloads(sizes_bytes);
+            });
             tokio::time::sleep(self.context.config.retention_interval).await;
         }
+    }
+
+    /// Returns the disk space of the retained payloads, as the budget counts it.
+    pub(crate) fn measure_retained_bytes(&self, state: &TaskState) -> u64 {
+        let payload_count = state.retained_payloads().len() as u64;
+        state.retained_payload_bytes() + payload_count * self.context.config.payload_overhead_bytes
     }
 
     /// Applies backpressure (`too_many_requests`) to a write of `payload_bytes` (0 if unknown).
@@ -82,7 +94,7 @@ impl RetentionPlanner {
             let count = state.next_task_uid()
                 - first_uid
                 - gaps.map(|gap| gap.end - gap.start).sum::<u64>();
-            (count, state.retained_payload_bytes())
+            (count, self.measure_retained_bytes(state))
         });
         // Pins yield to the budget, so only a lagging majority retains more than that. Computing the
         // budget reads every payload's size, which most writes skip.
@@ -106,15 +118,28 @@ impl RetentionPlanner {
     }
 
     /// By default, three quarters of the space that payloads could occupy, and at most a quarter
-    /// of the disk.
+    /// of the disk. It is below the retained bytes while these take a larger share of the inodes.
     pub(crate) fn get_retention_budget(&self) -> u64 {
-        self.context.config.retention_budget_bytes.unwrap_or_else(|| {
-            let Some(space) = self.get_disk_space() else { return u64::MAX };
-            let usable_bytes = space
-                .available_bytes
-                .saturating_add(self.context.payloads.get_usage().payload_bytes);
-            (usable_bytes / 4 * 3).min(space.total_bytes / 4)
-        })
+        let config = &self.context.config;
+        let Some(space) = self.get_disk_space() else {
+            return config.retention_budget_bytes.unwrap_or(u64::MAX);
+        };
+        let usage = self.context.payloads.get_usage();
+        let budget_bytes = config.retention_budget_bytes.unwrap_or_else(|| {
+            let overhead_bytes = usage.payload_count * config.payload_overhead_bytes;
+            let used_bytes = usage.payload_bytes + overhead_bytes;
+            compute_share(used_bytes, space.available_bytes, space.total_bytes)
+        });
+        let Some(inodes) = space.inodes else { return budget_bytes };
+        let max_count =
+            compute_share(usage.payload_count, inodes.available_count, inodes.total_count);
+        let (count, retained_bytes) = self.context.consensus.read_state(|state| {
+            (state.retained_payloads().len() as u64, self.measure_retained_bytes(state))
+        });
+        match count > max_count {
+            true => budget_bytes.min(retained_bytes / count * max_count),
+            false => budget_bytes,
+        }
     }
 
     pub(crate) fn build_report(&self) -> RetentionReport {
@@ -165,7 +190,7 @@ impl RetentionPlanner {
                 members: view.members.keys().copied().collect(),
                 voter_sets: state.get_required_voter_sets(),
                 reports,
-                first_batch_within_budget: find_first_batch_within_budget(state, budget_bytes),
+                first_batch_within_budget: self.find_first_batch_within_budget(state, budget_bytes),
                 pin_timeout: self.context.config.pin_timeout,
                 now: self.context.clock.get_time_micros(),
             };
@@ -194,20 +219,27 @@ impl RetentionPlanner {
             ..UpdateRetention::default()
         })
     }
+
+    /// Returns the lowest retention floor at which at most `budget_bytes` of payloads are retained.
+    fn find_first_batch_within_budget(&self, state: &TaskState, budget_bytes: u64) -> BatchUid {
+        let overhead_bytes = self.context.config.payload_overhead_bytes;
+        let mut retention_floor = get_retention_floor(state);
+        let mut retained_bytes = self.measure_retained_bytes(state);
+        while retained_bytes > budget_bytes
+            && let Some(batch) = state.get_replay_batch(retention_floor)
+        {
+            let payloads = state.get_replay_tasks(batch).filter_map(|task| task.payload);
+            retained_bytes -=
+                payloads.map(|payload| payload.size_bytes + overhead_bytes).sum::<u64>();
+            retention_floor += 1;
+        }
+        retention_floor
+    }
 }
 
-/// Returns the lowest retention floor at which at most `budget_bytes` of payloads are retained.
-fn find_first_batch_within_budget(state: &TaskState, budget_bytes: u64) -> BatchUid {
-    let mut retention_floor = get_retention_floor(state);
-    let mut retained_bytes = state.retained_payload_bytes();
-    while retained_bytes > budget_bytes
-        && let Some(batch) = state.get_replay_batch(retention_floor)
-    {
-        let payloads = state.get_replay_tasks(batch).filter_map(|task| task.payload);
-        retained_bytes -= payloads.map(|payload| payload.size_bytes).sum::<u64>();
-        retention_floor += 1;
-    }
-    retention_floor
+/// Returns how many of a disk's bytes or inodes pins may hold, of which payloads have `used` now.
+fn compute_share(used: u64, available: u64, total: u64) -> u64 {
+    (available.saturating_add(used) / 4 * 3).min(total / 4)
 }
 
 fn describe_retention_blocker(plan: &RetentionPlan, view: &ClusterView) -> String {

@@ -294,7 +294,8 @@ impl SnapshotClient {
         Ok(())
     }
 
-    /// Spreads files over the followers by `file_index`, and uses the leader last.
+    /// Spreads files over the followers by `file_index`, and uses the leader last. A source that
+    /// has failed on another file comes after that, because its copy of this one may be the only one.
     async fn download_file(
         &self,
         round: &Round<'_>,
@@ -303,10 +304,14 @@ impl SnapshotClient {
         mut offset: u64,
     ) -> Result<(), TransferError> {
         let mut cause = format!("no remaining source has the file {}", file.hash);
+        let mut holders =
+            Vec::from_iter(round.sources.iter().filter(|it| it.files.contains(&file)));
         loop {
-            let mut candidates: Vec<&Source> = (round.sources.iter())
-                .filter(|source| source.files.contains(&file) && !source.has_failed.load(Relaxed))
-                .collect();
+            let mut candidates = holders.clone();
+            candidates.retain(|source| !source.has_failed.load(Relaxed));
+            if candidates.is_empty() {
+                candidates.clone_from(&holders);
+            }
             if candidates.len() > 1 {
                 candidates.retain(|source| !source.is_leader);
             }
@@ -314,6 +319,7 @@ impl SnapshotClient {
                 return Err(TransferError::Interrupted(cause));
             };
             let Source { member, has_failed, .. } = candidates[index];
+            holders.retain(|source| !std::ptr::eq(*source, candidates[index]));
             match self.download_from_member(round, member, file, &mut offset).await {
                 Err(TransferError::Interrupted(error)) => cause = error,
                 Err(TransferError::Engine(EngineError::Corrupt(error))) => {

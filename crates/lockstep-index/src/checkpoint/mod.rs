@@ -211,8 +211,10 @@ impl Checkpointer {
     ) -> io::Result<Option<AppliedPosition>> {
         let _guard = self.commit_lock.lock();
         self.retention.lock().deletion = Deletion::Forbidden;
+        let mut stored = None;
         let result = self.read_committed_checkpoint().and_then(|checkpoint| {
-            let Some(checkpoint) = checkpoint.map(Arc::new) else { return Ok(Version::default()) };
+            stored = checkpoint.map(Arc::new);
+            let Some(checkpoint) = stored.clone() else { return Ok(Version::default()) };
             let mut retention = self.retention.lock();
             retention.unconfirmed = vec![checkpoint.clone()];
             retention.deletion = Deletion::AwaitingTransferTarget;
@@ -233,7 +235,8 @@ impl Checkpointer {
             Ok(version)
         });
         if result.is_err() {
-            self.retention.lock().committed = None;
+            // A repair needs the list of its files.
+            self.retention.lock().committed = stored;
         }
         self.publisher.reset_version(result.as_ref().ok().cloned());
         Ok(result?.position)

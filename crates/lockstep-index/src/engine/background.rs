@@ -35,6 +35,7 @@ impl BackgroundThreads {
             // Without searches, the events of this process's own writes would overflow their queue.
             components.files.check_unmodified().ok();
             let result = catch_failures(|| {
+                components.files.restore_directory()?;
                 components.checkpointer.refresh_checkpoint()?;
                 maintenance::map_packed_sections(&components.publisher)
             });

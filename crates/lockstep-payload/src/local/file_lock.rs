@@ -11,7 +11,7 @@ use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::staging::StagedFile;
-use super::{Entry, PayloadFiles, check_space, read_and_verify, select_priority};
+use super::{Entry, PayloadFiles, Reserve, check_space, select_priority, verify_file};
 use crate::PayloadError;
 
 /// With more slots in use, the journal's writes become rarer, so that each fills its slots better.
@@ -30,7 +30,7 @@ pub(crate) struct FileLock {
 pub(crate) struct QueuedRecord {
     lock: Arc<FileLock>,
     content: VerifiedPayload,
-    reserve_bytes: u64,
+    reserve: Reserve,
     /// Dropped after the write, whether or not that has stored the record.
     _responder: oneshot::Sender<()>,
 }
@@ -45,7 +45,7 @@ pub(super) async fn run_journal_writer(mut queue: mpsc::Receiver<QueuedRecord>) 
             let disk = &*files.runtime.disk;
             let fitting = group.iter().filter(|record| {
                 let size_bytes = (*record.content.bytes).as_ref().len() as u64;
-                check_space(disk, &files.directory, size_bytes, record.reserve_bytes).is_ok()
+                check_space(disk, &files.directory, size_bytes, record.reserve).is_ok()
             });
             let records = fitting.map(|record| (record.lock.id, &record.content));
             if let Err(error) = files.journal.write_records(disk, records) {
@@ -85,29 +85,29 @@ impl FileLock {
     pub async fn write_small_payload(
         self: &Arc<Self>,
         content: VerifiedPayload,
-        reserve_bytes: u64,
+        reserve: Reserve,
     ) -> Result<(), PayloadError> {
-        if self.write_to_journal(&content, reserve_bytes).await {
+        if self.write_to_journal(&content, reserve).await {
             return Ok(());
         }
         let permit = timeout(self.files.write_queue_timeout, self.files.write_permits.acquire());
         let _permit =
             permit.await.map_err(|_| PayloadError::Io("the disk's write queue is full".into()))?;
-        self.write_file(content, reserve_bytes).await
+        self.write_file(content, reserve).await
     }
 
     /// Returns whether the journal had room for `content`, and has stored it.
     pub async fn write_to_journal(
         self: &Arc<Self>,
         content: &VerifiedPayload,
-        reserve_bytes: u64,
+        reserve: Reserve,
     ) -> bool {
         if self.files.journal.has_room_for(content) {
             let (responder, completion) = oneshot::channel();
             let record = QueuedRecord {
                 lock: self.clone(),
                 content: content.clone(),
-                reserve_bytes,
+                reserve,
                 _responder: responder,
             };
             drop(self.files.journal_queue.try_send(record));
@@ -124,6 +124,7 @@ impl FileLock {
     pub async fn copy_to_file(
         self: &Arc<Self>,
         content: VerifiedPayload,
+        reserve: Reserve,
     ) -> Result<(), PayloadError> {
         let size_bytes = (*content.bytes).as_ref().len() as u64;
         let payload = PayloadRef { id: self.id, size_bytes, hash: content.hash };
@@ -133,18 +134,18 @@ impl FileLock {
             }
             self.run_job(Priority::Foreground, Self::remove_entry).await?;
         }
-        self.write_file(content, 0).await
+        self.write_file(content, reserve).await
     }
 
     pub async fn write_file(
         self: &Arc<Self>,
         content: VerifiedPayload,
-        reserve_bytes: u64,
+        reserve: Reserve,
     ) -> Result<(), PayloadError> {
         self.run_job(Priority::Foreground, move |lock, disk, path| {
             let bytes = (*content.bytes).as_ref();
             let size_bytes = bytes.len() as u64;
-            check_space(disk, &lock.files.directory, size_bytes, reserve_bytes)?;
+            check_space(disk, &lock.files.directory, size_bytes, reserve)?;
             let file = disk.open_file(path, OpenMode::CreateNew)?;
             lock.set_entry(size_bytes, None);
             if let Err(error) = file.write_all_at(0, bytes).and_then(|()| file.sync_data()) {
@@ -158,14 +159,23 @@ impl FileLock {
         .await
     }
 
-    /// `source` must be durable and have the size and hash of `payload`.
+    /// `source` must be durable and have the size and hash of `payload`. It atomically replaces an
+    /// existing file.
     pub async fn link_file(
         self: &Arc<Self>,
         source: Arc<StagedFile>,
         payload: PayloadRef,
     ) -> Result<(), PayloadError> {
         self.run_job(Priority::Foreground, move |lock, disk, path| {
-            disk.link_file(&source.path, path)?;
+            if lock.files.entries.lock().contains_key(&lock.id) {
+                let temporary_path = lock.files.generate_staging_path();
+                disk.link_file(&source.path, &temporary_path)?;
+                let result = disk.rename_file(&temporary_path, path);
+                disk.remove_file_if_present(&temporary_path)?;
+                result?;
+            } else {
+                disk.link_file(&source.path, path)?;
+            }
             let (size_bytes, file_use) = (payload.size_bytes, Some(source.file_use.clone()));
             lock.files
                 .entries
@@ -194,7 +204,7 @@ impl FileLock {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
                 result => result?,
             };
-            let is_intact = read_and_verify(&*file, payload, None)?.is_some();
+            let is_intact = verify_file(&*file, payload)?;
             let entry = lock.files.entries.lock().get(&lock.id).cloned();
             if is_intact && entry.is_none_or(|entry| entry.durable_hash.is_none()) {
                 disk.open_file(path, OpenMode::OpenOrCreate)?.rewrite_and_sync()?;

@@ -7,19 +7,21 @@
 //! A record is a checksum, the id's term and sequence, the content's length and the content. The
 //! records of one fsync share slots, and a slot is free once all of its records are deleted. A freed
 //! slot keeps them, so a restart can bring back a deleted payload, which is then deleted again.
+//!
+//! A slot with a read error may hold records, so it is not reused until it has been read.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
-use lockstep_runtime::{Disk, OpenMode};
+use lockstep_runtime::{Disk, DiskFile, OpenMode, PAGE_BYTES};
 use lockstep_types::versions::PAYLOAD_STORE;
 use lockstep_types::{Digest, PayloadId, VerifiedPayload};
 use parking_lot::Mutex;
 
-use super::check_space;
+use super::{Reserve, check_space};
 use crate::compute_hash;
 
 /// A multiple of the page size, so that a torn write damages no other slot.
@@ -38,6 +40,7 @@ struct Slots {
     record_counts: BTreeMap<usize, usize>,
     /// The slot index and the content of each durable record.
     records: BTreeMap<PayloadId, (usize, VerifiedPayload)>,
+    unreadable_indexes: BTreeSet<usize>,
 }
 
 impl Slots {
@@ -50,7 +53,9 @@ impl Slots {
     }
 
     fn free_slot_if_empty(&mut self, slot_index: usize) {
-        if self.record_counts.get(&slot_index).is_none_or(|count| *count == 0) {
+        if self.record_counts.get(&slot_index).is_none_or(|count| *count == 0)
+            && !self.unreadable_indexes.contains(&slot_index)
+        {
             self.record_counts.remove(&slot_index);
             self.free_indexes.push_back(slot_index);
         }
@@ -63,13 +68,13 @@ impl Journal {
         disk: &dyn Disk,
         path: PathBuf,
         slot_count: usize,
-        reserve_bytes: u64,
+        reserve: Reserve,
     ) -> io::Result<Self> {
         let directory = path.parent().expect("the journal is inside the data directory");
         let size_bytes = (slot_count * SLOT_BYTES) as u64;
         // Writing zeros allocates the blocks, which a sparse file would do on each first use.
         let grow_file = || {
-            check_space(disk, directory, size_bytes, reserve_bytes)?;
+            check_space(disk, directory, size_bytes, reserve)?;
             let file = disk.open_file(&path, OpenMode::OpenOrCreate)?;
             (file.get_size()?..size_bytes)
                 .step_by(SLOT_BYTES)
@@ -78,24 +83,59 @@ impl Journal {
         if let Err(error) = grow_file() {
             tracing::warn!(%error, path = %path.display(), "cannot preallocate the journal");
         }
-        let content = match disk.open_file(&path, OpenMode::Read) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        let journal = Self { path: path.clone(), slots: Mutex::default() };
+        match disk.open_file(&path, OpenMode::Read) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),
-            Ok(_) => {
+            Ok(file) => {
                 // The previous process may have ended before an fsync, or after a failed one.
                 disk.open_file(&path, OpenMode::OpenOrCreate)?.rewrite_and_sync()?;
                 disk.sync_directory(directory)?;
-                disk.read_file(&path)?
+                for slot_index in 0..file.get_size()? as usize / SLOT_BYTES {
+                    journal.load_slot(&*file, slot_index);
+                }
             }
-        };
-        let mut slots = Slots::default();
-        for (slot_index, slot) in content.chunks_exact(SLOT_BYTES).enumerate() {
-            for (id, bytes) in decode_slot(slot) {
-                slots.insert_record(slot_index, id, compute_hash(bytes), bytes);
-            }
-            slots.free_slot_if_empty(slot_index);
         }
-        Ok(Self { path, slots: slots.into() })
+        Ok(journal)
+    }
+
+    /// Loads the records before the first unreadable page, and returns the ids that are new. Blocks.
+    fn load_slot(&self, file: &dyn DiskFile, slot_index: usize) -> Vec<PayloadId> {
+        let mut slot = vec![0; SLOT_BYTES];
+        let offsets = (slot_index * SLOT_BYTES..).step_by(PAGE_BYTES);
+        let mut pages = offsets.zip(slot.chunks_mut(PAGE_BYTES));
+        let result = pages.try_for_each(|(offset, page)| file.read_exact_at(offset as u64, page));
+        let (mut slots, mut ids) = (self.slots.lock(), Vec::new());
+        for (id, bytes) in decode_slot(&slot) {
+            ids.extend((!slots.records.contains_key(&id)).then_some(id));
+            slots.insert_record(slot_index, id, compute_hash(bytes), bytes);
+        }
+        match result {
+            Ok(()) => drop(slots.unreadable_indexes.remove(&slot_index)),
+            Err(error) if slots.unreadable_indexes.insert(slot_index) => {
+                tracing::error!(%error, slot_index, "cannot read a slot of the payload journal");
+            }
+            Err(_) => {}
+        }
+        slots.free_slot_if_empty(slot_index);
+        ids
+    }
+
+    pub fn has_unreadable_slots(&self) -> bool {
+        !self.slots.lock().unreadable_indexes.is_empty()
+    }
+
+    /// Reads the unreadable slots again, and returns the ids of the records that are new. Blocks.
+    /// Calls must not overlap.
+    pub fn reload_unreadable_slots(&self, disk: &dyn Disk) -> io::Result<Vec<PayloadId>> {
+        let file = disk.open_file(&self.path, OpenMode::Read)?;
+        let slot_indexes = self.slots.lock().unreadable_indexes.clone();
+        Ok(slot_indexes.into_iter().flat_map(|index| self.load_slot(&*file, index)).collect())
+    }
+
+    /// Creates an empty file if it is missing, because it identifies a data directory. Blocks.
+    pub fn restore_file(&self, disk: &dyn Disk) -> io::Result<()> {
+        disk.open_file(&self.path, OpenMode::OpenOrCreate).map(drop)
     }
 
     pub fn get_content(&self, id: PayloadId) -> Option<VerifiedPayload> {

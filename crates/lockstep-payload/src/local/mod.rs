@@ -7,12 +7,14 @@
 
 pub mod file_lock;
 pub mod journal;
+pub mod space;
 mod spares;
 pub mod staging;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -25,22 +27,21 @@ use tokio::sync::{Semaphore, mpsc};
 
 use self::file_lock::{FileLock, QueuedRecord, run_journal_writer};
 use self::journal::Journal;
+use self::space::{Reserve, check_space};
 use self::spares::{SpareFiles, create_empty_directory};
 use crate::{PayloadConfig, compute_hash};
 
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const JOURNAL_RELOAD_INTERVAL: Duration = Duration::from_secs(10);
 const STAGING_DIRECTORY: &str = "staging";
 /// A larger file is mapped instead of copied, and is processed at background priority.
 const MAX_COPIED_BYTES: u64 = 8 << 20;
+const READ_BUFFER_BYTES: u64 = 256 << 10;
 /// Bounds the threads that a slow disk can occupy.
 const MAX_CONCURRENT_WRITES: usize = 32;
 /// Bounds the memory that a blocked disk can occupy.
 const MAX_QUEUED_RECORD_COUNT: usize = 4096;
-/// The reserve never exceeds this fraction of the disk, so that a small disk stays usable.
-const MAX_RESERVE_DIVISOR: u64 = 8;
-/// Payloads up to this size leave only a part of the reserve, so that price changes outlast feeds.
-const MAX_PRIVILEGED_BYTES: u64 = 16 << 10;
-const PRIVILEGED_RESERVE_DIVISOR: u64 = 12;
 
 pub(crate) struct PayloadFiles {
     pub runtime: Runtime,
@@ -57,6 +58,9 @@ pub(crate) struct PayloadFiles {
     write_permits: Semaphore,
     write_queue_timeout: Duration,
     pub spares: SpareFiles,
+    reserve_bytes: u64,
+    /// An estimate of what checkpoints have yet to write for the stored payloads.
+    pub checkpoint_bytes: AtomicU64,
 }
 
 /// Counts the links, maps and writers of one file. Only its last holder may overwrite the file.
@@ -97,7 +101,12 @@ impl PayloadFiles {
             io::Result::Ok((
                 entries,
                 spares,
-                Journal::open(&*disk, journal_path, slot_count, reserve_bytes)?,
+                Journal::open(
+                    &*disk,
+                    journal_path,
+                    slot_count,
+                    Reserve::for_optional_write(reserve_bytes),
+                )?,
             ))
         };
         let (entries, spares, journal) = runtime.run_blocking(Priority::Foreground, scan).await?;
@@ -111,6 +120,8 @@ impl PayloadFiles {
             entries: Mutex::new(entries),
             journal,
             spares,
+            reserve_bytes,
+            checkpoint_bytes: AtomicU64::new(0),
             journal_residence: config.journal_residence,
             pending_writes: Mutex::default(),
             locks: Mutex::default(),
@@ -120,6 +131,8 @@ impl PayloadFiles {
             tokio::spawn(files.clone().evict_from_journal(id));
         }
         tokio::spawn(Self::expire_spares(Arc::downgrade(&files)));
+        tokio::spawn(Self::run_directory_repair(Arc::downgrade(&files)));
+        tokio::spawn(Self::reload_journal(Arc::downgrade(&files)));
         Ok(files)
     }
 
@@ -136,6 +149,52 @@ impl PayloadFiles {
             }
             tokio::time::sleep(SPARE_CHECK_INTERVAL).await;
         }
+    }
+
+    /// Creates the directories again if they are deleted.
+    async fn run_directory_repair(files: Weak<Self>) {
+        loop {
+            tokio::time::sleep(DIRECTORY_CHECK_INTERVAL).await;
+            let Some(files) = files.upgrade() else { return };
+            let runtime = files.runtime.clone();
+            let restore = move || files.restore_directories();
+            if let Err(error) = runtime.run_blocking(Priority::Background, restore).await {
+                tracing::warn!(%error, "cannot restore the payload directories");
+            }
+        }
+    }
+
+    fn restore_directories(&self) -> io::Result<()> {
+        let disk = &*self.runtime.disk;
+        if disk.restore_directory(&self.directory)? {
+            tracing::error!("the payload directory was deleted; fetching its files again");
+            self.entries.lock().values_mut().for_each(|entry| entry.durable_hash = None);
+        }
+        disk.restore_directory(&self.directory.join(STAGING_DIRECTORY))?;
+        self.spares.restore_directory()?;
+        self.journal.restore_file(disk)
+    }
+
+    /// Reads the journal's unreadable slots until their error ends.
+    async fn reload_journal(files: Weak<Self>) {
+        loop {
+            tokio::time::sleep(JOURNAL_RELOAD_INTERVAL).await;
+            let Some(files) = files.upgrade().filter(|it| it.journal.has_unreadable_slots()) else {
+                return;
+            };
+            let reader = files.clone();
+            let reload = move || reader.journal.reload_unreadable_slots(&*reader.runtime.disk);
+            let result = files.runtime.run_blocking(Priority::Background, reload).await;
+            for id in result.unwrap_or_default() {
+                tokio::spawn(files.clone().evict_from_journal(id));
+            }
+        }
+    }
+
+    /// Returns what a new payload must leave free.
+    pub fn get_write_reserve(&self) -> Reserve {
+        let checkpoint_bytes = self.checkpoint_bytes.load(Relaxed);
+        Reserve { base_bytes: self.reserve_bytes, checkpoint_bytes, admits_small_writes: true }
     }
 
     pub fn mark_reusable(&self, id: PayloadId) {
@@ -209,14 +268,16 @@ impl PayloadFiles {
         self.runtime.run_blocking(Priority::Background, read).await
     }
 
-    /// Moves the payload to a file after `journal_residence`, unless it is deleted by then.
+    /// Moves the payload to a file after `journal_residence`, unless it is deleted by then. It
+    /// stays in the journal while the file would take the disk's reserve.
     pub async fn evict_from_journal(self: Arc<Self>, id: PayloadId) {
         loop {
             tokio::time::sleep(self.journal_residence).await;
             let lock = self.lock_file(id).await;
             let Some(content) = self.journal.get_content(id) else { return };
             let _permit = self.write_permits.acquire().await;
-            match lock.copy_to_file(content).await {
+            match lock.copy_to_file(content, Reserve::for_optional_write(self.reserve_bytes)).await
+            {
                 Ok(()) => return self.journal.remove_record(id),
                 Err(error) => tracing::debug!(%error, %id, "cannot move a payload to a file"),
             }
@@ -228,44 +289,45 @@ impl PayloadFiles {
     }
 }
 
-/// Fails with `StorageFull` unless `reserve_bytes` stay free after a write of `size_bytes`.
-pub(crate) fn check_space(
-    disk: &dyn Disk,
-    path: &Path,
-    size_bytes: u64,
-    reserve_bytes: u64,
-) -> io::Result<()> {
-    let space = disk.get_space(path)?;
-    let reserve_bytes = reserve_bytes.min(space.total_bytes / MAX_RESERVE_DIVISOR);
-    let reserve_bytes = reserve_bytes
-        / if size_bytes <= MAX_PRIVILEGED_BYTES { PRIVILEGED_RESERVE_DIVISOR } else { 1 };
-    if space.available_bytes < size_bytes + reserve_bytes {
-        return Err(io::ErrorKind::StorageFull.into());
-    }
-    Ok(())
-}
-
 pub(crate) fn read_file_range(file: &dyn DiskFile, offset: u64, length: u32) -> io::Result<Bytes> {
     let mut buffer = vec![0; length as usize];
     file.read_exact_at(offset, &mut buffer)?;
     Ok(buffer.into())
 }
 
-pub(crate) fn read_and_verify(
+/// Reads with system calls, which return an I/O error where a map would raise `SIGBUS`.
+pub(crate) fn verify_file(file: &dyn DiskFile, payload: PayloadRef) -> io::Result<bool> {
+    if file.get_size()? != payload.size_bytes {
+        return Ok(false);
+    }
+    let mut hasher = blake3::Hasher::new();
+    let mut buffer = vec![0; payload.size_bytes.min(READ_BUFFER_BYTES) as usize];
+    for offset in (0..payload.size_bytes).step_by(READ_BUFFER_BYTES as usize) {
+        let bytes = &mut buffer[..(payload.size_bytes - offset).min(READ_BUFFER_BYTES) as usize];
+        file.read_exact_at(offset, bytes)?;
+        hasher.update(bytes);
+    }
+    Ok(Digest(hasher.finalize().into()) == payload.hash)
+}
+
+fn read_and_verify(
     file: &dyn DiskFile,
     payload: PayloadRef,
     file_use: Option<FileUse>,
 ) -> io::Result<Option<VerifiedPayload>> {
-    if file.get_size()? != payload.size_bytes {
-        return Ok(None);
-    }
     let bytes: SharedBytes = if payload.size_bytes > MAX_COPIED_BYTES {
+        if !verify_file(file, payload)? {
+            return Ok(None);
+        }
         Arc::new(MappedFile(file.map_bytes()?, file_use))
     } else {
-        Arc::new(read_file_range(file, 0, payload.size_bytes as u32)?)
+        let bytes = read_file_range(file, 0, payload.size_bytes as u32)?;
+        if file.get_size()? != payload.size_bytes || compute_hash(&bytes) != payload.hash {
+            return Ok(None);
+        }
+        Arc::new(bytes)
     };
-    let is_intact = compute_hash((*bytes).as_ref()) == payload.hash;
-    Ok(is_intact.then_some(VerifiedPayload { hash: payload.hash, bytes }))
+    Ok(Some(VerifiedPayload { hash: payload.hash, bytes }))
 }
 
 pub(crate) fn select_priority(size_bytes: u64) -> Priority {
@@ -278,7 +340,9 @@ fn scan_directory(disk: &dyn Disk, directory: &Path) -> io::Result<BTreeMap<Payl
     let mut entries = BTreeMap::new();
     for name in disk.list_directory(directory)? {
         if let Some(id) = parse_file_name(&name) {
-            let size_bytes = disk.open_file(&directory.join(name), OpenMode::Read)?.get_size()?;
+            // An unreadable file is replaced when it is confirmed.
+            let file = disk.open_file(&directory.join(name), OpenMode::Read);
+            let size_bytes = file.and_then(|file| file.get_size()).unwrap_or(0);
             entries.insert(id, Entry { size_bytes, ..Entry::default() });
         }
     }

@@ -60,6 +60,14 @@ impl SpareFiles {
         Ok(true)
     }
 
+    /// Creates the directory again if it was deleted.
+    pub fn restore_directory(&self) -> io::Result<()> {
+        if self.runtime.disk.restore_directory(&self.directory)? {
+            self.spares.lock().clear();
+        }
+        Ok(())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.spares.lock().is_empty()
     }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::{FileUse, PayloadFiles, check_space, read_file_range, select_priority};
+use super::{FileUse, PayloadFiles, Reserve, check_space, read_file_range, select_priority};
 use crate::PayloadError;
 
 const WRITEBACK_RANGE_BYTES: u64 = 1 << 20;
@@ -48,11 +48,11 @@ pub(crate) struct StagedWriter {
     files: Arc<PayloadFiles>,
     /// 0 if unknown.
     expected_bytes: u64,
-    reserve_bytes: u64,
+    reserve: Reserve,
 }
 
 impl StagedWriter {
-    pub fn new(files: Arc<PayloadFiles>, expected_bytes: u64, reserve_bytes: u64) -> Self {
+    pub fn new(files: Arc<PayloadFiles>, expected_bytes: u64, reserve: Reserve) -> Self {
         let (runtime, path) = (files.runtime.clone(), files.generate_staging_path());
         let (progress, last_append_at) = (watch::Sender::default(), Mutex::new(Instant::now()));
         let file = Arc::new(StagedFile {
@@ -70,11 +70,11 @@ impl StagedWriter {
                 Err(error) => flushed_file.set_error(error),
             }
         });
-        Self { file, hasher: Box::default(), files, expected_bytes, reserve_bytes }
+        Self { file, hasher: Box::default(), files, expected_bytes, reserve }
     }
 
     pub async fn append_chunks(&mut self, chunks: Vec<Bytes>) -> Result<(), PayloadError> {
-        let (staged, reserve_bytes) = (self.file.clone(), self.reserve_bytes);
+        let (staged, reserve) = (self.file.clone(), self.reserve);
         let (files, expected_bytes) = (self.files.clone(), self.expected_bytes);
         let priority = select_priority(self.hasher.count());
         let mut hasher = std::mem::take(&mut self.hasher);
@@ -88,7 +88,7 @@ impl StagedWriter {
                 let _ = staged.file.set(disk.open_file(&staged.path, mode)?);
             }
             for chunk in chunks {
-                check_space(disk, &staged.path, chunk.len() as u64, reserve_bytes)?;
+                check_space(disk, &staged.path, chunk.len() as u64, reserve)?;
                 staged.get_file()?.write_all_at(hasher.count(), &chunk)?;
                 hasher.update(&chunk);
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lockstep_types::SharedBytes;
 
 use crate::disk::get_parent_directory;
-use crate::{Disk, DiskFile, DiskSpace, MutableBytes, OpenMode};
+use crate::{Disk, DiskFile, DiskSpace, InodeCounts, MutableBytes, OpenMode};
 
 pub struct SystemDisk;
 
@@ -62,6 +62,10 @@ impl Disk for SystemDisk {
         Ok(DiskSpace {
             total_bytes: statistics.f_blocks * statistics.f_frsize,
             available_bytes: statistics.f_bavail * statistics.f_frsize,
+            inodes: (statistics.f_files > 0).then_some(InodeCounts {
+                total_count: statistics.f_files,
+                available_count: statistics.f_favail,
+            }),
         })
     }
 

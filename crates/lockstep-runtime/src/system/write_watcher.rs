@@ -14,14 +14,20 @@ pub(super) struct InotifyWatcher(OwnedFd);
 
 impl InotifyWatcher {
     pub fn new(directory: &Path) -> io::Result<Self> {
-        let descriptor = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
-        // A write through a shared map has no event until its file is closed.
-        inotify::add_watch(&descriptor, directory, WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE)?;
-        Ok(Self(descriptor))
+        let watcher = Self(inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?);
+        watcher.renew_watch(directory)?;
+        Ok(watcher)
     }
 }
 
 impl WriteWatcher for InotifyWatcher {
+    fn renew_watch(&self, directory: &Path) -> io::Result<()> {
+        // A write through a shared map has no event until its file is closed. Without `MASK_ADD`,
+        // the kernel clears the mask of an existing watch for a moment.
+        let flags = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MASK_ADD;
+        Ok(inotify::add_watch(&self.0, directory, flags).map(drop)?)
+    }
+
     fn has_events(&self) -> bool {
         rustix::io::ioctl_fionread(&self.0) != Ok(0)
     }

@@ -129,7 +129,7 @@ define_tunables! {
     pin_timeout_ms(1) => cluster.replica.pin_timeout:
         "How long payloads are retained for a member that makes no progress";
     retention_budget_bytes(0) => cluster.replica.retention_budget_bytes:
-        "Most payload bytes retained for members that are behind";
+        "Most payload bytes retained for members that are behind, counting 4 KiB more for each payload";
     max_backlog_tasks(1) => cluster.replica.max_backlog_task_count:
         "Writes get 429 while more tasks than this are unfinished";
     max_backlog_bytes(1) => cluster.replica.max_backlog_bytes:

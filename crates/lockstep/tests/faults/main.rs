@@ -24,6 +24,7 @@ mod rejoining;
 mod replica_faults;
 mod retention;
 mod safe_to_stop;
+mod self_repair;
 mod undo;
 mod undo_outcomes;
 

@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-use lockstep_runtime::{Disk, DiskFile, DiskSpace, OpenMode};
+use lockstep_runtime::{Disk, DiskFile, DiskSpace, InodeCounts, OpenMode, PAGE_BYTES};
 use lockstep_types::SharedBytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
@@ -62,6 +62,8 @@ struct FileData {
     content: Vec<u8>,
     durable_content: Vec<u8>,
     unsynced_changes: Vec<FileChange>,
+    /// The index of a page whose reads fail.
+    bad_page_index: Option<usize>,
 }
 
 impl FileData {
@@ -146,6 +148,12 @@ impl DiskImage {
         self.files.get_mut(&self.names[path]).expect("it has a name").durable_content[0] ^= 1;
     }
 
+    /// Makes one page of `path` unreadable, or with `None` readable again.
+    #[cfg(test)]
+    pub fn set_bad_page(&mut self, path: &str, page_index: Option<usize>) {
+        self.files.get_mut(&self.names[path]).expect("it has a name").bad_page_index = page_index;
+    }
+
     /// Returns the path and the content of each file under `directory`, at any depth.
     pub fn list_files(&self, directory: &str) -> impl Iterator<Item = (&str, &[u8])> {
         let names = self.names.iter().filter(move |(path, _)| path.starts_with(directory));
@@ -191,6 +199,8 @@ struct DiskState {
     image: DiskImage,
     /// The part of the capacity that other programs leave to this one, during a full disk fault.
     quota_bytes: Option<u64>,
+    /// The number of inodes that `get_space` reports.
+    inode_count: Option<u64>,
     /// During a failing disk fault, decides which writes and syncs fail.
     error_source: Option<SeededRandom>,
     /// Whether every sync fails.
@@ -269,6 +279,11 @@ impl SimulatedDisk {
         file.durable_content.clear();
         file.drop_unsynced_writes(None);
         file.content.clone()
+    }
+
+    #[cfg(test)]
+    pub fn set_inode_count(&self, inode_count: u64) {
+        self.0.lock().inode_count = Some(inode_count);
     }
 
     /// `None` restores the whole capacity.
@@ -360,8 +375,13 @@ impl Disk for SimulatedDisk {
     }
 
     fn get_space(&self, _path: &Path) -> io::Result<DiskSpace> {
-        let available_bytes = self.0.lock().get_available_bytes();
-        Ok(DiskSpace { total_bytes: CAPACITY_BYTES, available_bytes })
+        let state = self.0.lock();
+        let inodes = state.inode_count.map(|total_count| InodeCounts {
+            total_count,
+            available_count: total_count.saturating_sub(state.image.names.len() as u64),
+        });
+        let available_bytes = state.get_available_bytes();
+        Ok(DiskSpace { total_bytes: CAPACITY_BYTES, available_bytes, inodes })
     }
 }
 
@@ -398,6 +418,10 @@ impl DiskFile for SimulatedFile {
     fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let image = self.disk.lock_image();
         let range = offset as usize..offset as usize + buffer.len();
+        let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        if image.files[&self.inode].bad_page_index.is_some_and(|index| pages.contains(&index)) {
+            return Err(io::Error::other("simulated bad sector"));
+        }
         let bytes = image.files[&self.inode].content.get(range).ok_or(ErrorKind::UnexpectedEof)?;
         buffer.copy_from_slice(bytes);
         Ok(())
@@ -426,7 +450,9 @@ impl DiskFile for SimulatedFile {
     }
 
     fn map_bytes(&self) -> io::Result<SharedBytes> {
-        Ok(Arc::new(self.disk.lock_image().files[&self.inode].content.clone()))
+        let file = &self.disk.lock_image().files[&self.inode];
+        assert!(file.bad_page_index.is_none(), "SIGBUS: a file with a bad sector is mapped");
+        Ok(Arc::new(file.content.clone()))
     }
 }
 

@@ -2,8 +2,10 @@
 //! simulated clock makes independent of the machine's load. `RUST_LOG` prints their logs.
 
 mod arrival_order;
+mod bad_sectors;
 mod client_operations;
 mod clocks;
+mod disk_space;
 mod disk_trust;
 mod elections;
 mod fail_task;

@@ -21,6 +21,9 @@ use crate::ClusterConfig;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A commit that takes longer is reported as an error until it ends.
 const BLOCKED_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// At startup, a file is quarantined once the same page has been unreadable for this long. A shorter
+/// error may be on every node at once.
+const BAD_SECTOR_TIMEOUT: Duration = Duration::from_secs(20);
 const RESERVE_FILE: &str = "raft/reserve";
 /// The reserve file is created only while this multiple of its size is free.
 const RESERVE_HEADROOM_FACTOR: u64 = 4;
@@ -97,17 +100,25 @@ impl DurableFile {
         self.runtime.run_blocking(Priority::Foreground, job).await
     }
 
-    /// Reads and decodes the file at startup. A corrupt file is quarantined and read as empty.
-    /// Also returns whether a quarantined file exists.
+    /// Reads and decodes the file at startup. A file that is corrupt or has a bad sector is
+    /// quarantined and read as empty. Also returns whether a quarantined file exists.
     pub async fn load_content<T: Send + 'static>(
         &self,
         decode: impl Fn(&Records) -> Result<T, StoreError> + Copy + Send + 'static,
     ) -> Result<(T, bool), StartError> {
+        // The offset of the unreadable page, and the time of its first error.
+        let mut bad_sector: Option<(u64, Instant)> = None;
         loop {
             let path = self.path.clone();
+            let lost_offset =
+                bad_sector.filter(|(_, at)| at.elapsed() >= BAD_SECTOR_TIMEOUT).map(|it| it.0);
+            let is_lost = move |error: &StoreError| match error {
+                StoreError::BadSector(offset) => Some(*offset) == lost_offset,
+                error => matches!(error, StoreError::Corrupt(_)),
+            };
             let operation = move |file: &mut RecordFile| {
                 let content = match file.read_records().and_then(|records| decode(&records)) {
-                    Err(error @ StoreError::Corrupt(_)) => {
+                    Err(error) if is_lost(&error) => {
                         tracing::error!(path = %path.display(), %error, "quarantining a store");
                         file.quarantine_file()?;
                         decode(&file.read_records()?)
@@ -118,6 +129,11 @@ impl DurableFile {
             };
             match self.run_operation(operation).await {
                 Err(error) if is_disk_full(&error) => self.wait_for_retry(error).await,
+                Err(error @ StoreError::BadSector(offset)) => {
+                    bad_sector.take_if(|(previous_offset, _)| *previous_offset != offset);
+                    bad_sector.get_or_insert((offset, Instant::now()));
+                    self.wait_for_retry(error).await;
+                }
                 result => {
                     self.clear_error();
                     return result

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use lockstep_runtime::{Disk, OpenMode};
+use lockstep_runtime::{Disk, OpenMode, PAGE_BYTES};
 use lockstep_tasks::RecordChange;
 use lockstep_types::encoding::DecodeError;
 use lockstep_types::versions::{Format, UnsupportedVersion};
@@ -30,6 +30,9 @@ pub enum StoreError {
     Io(#[from] io::Error),
     #[error("the file is corrupt: {0}")]
     Corrupt(String),
+    /// Other pages of the file are readable, so the device as a whole works.
+    #[error("the page at offset {0} is unreadable")]
+    BadSector(u64),
     #[error(transparent)]
     Unsupported(#[from] UnsupportedVersion),
     /// The checksums match, so the file is kept.
@@ -42,7 +45,7 @@ impl StoreError {
     pub fn is_damage(&self) -> bool {
         match self {
             Self::Io(error) => error.kind() == io::ErrorKind::NotFound,
-            Self::Corrupt(_) => true,
+            Self::Corrupt(_) | Self::BadSector(_) => true,
             Self::Unsupported(_) | Self::Undecodable(_) => false,
         }
     }
@@ -262,7 +265,21 @@ impl RecordFile {
         if result.is_err() {
             self.close_database();
         }
-        result
+        result.map_err(|error| match &error {
+            StoreError::Io(cause) if cause.kind() != io::ErrorKind::StorageFull => {
+                self.find_bad_sector().map_or(error, StoreError::BadSector)
+            }
+            _ => error,
+        })
+    }
+
+    /// Returns the offset of the first unreadable page, unless no page is readable.
+    fn find_bad_sector(&self) -> Option<u64> {
+        let file = self.disk.open_file(&self.path, OpenMode::Read).ok()?;
+        let offsets = (0..file.get_size().ok()? / PAGE_BYTES as u64).map(|i| i * PAGE_BYTES as u64);
+        let is_readable = |offset| file.read_exact_at(offset, &mut [0; PAGE_BYTES]).is_ok();
+        let bad_offset = offsets.clone().find(|offset| !is_readable(*offset))?;
+        offsets.rev().any(is_readable).then_some(bad_offset)
     }
 
     fn open_existing_database(&self) -> Result<Database, StoreError> {

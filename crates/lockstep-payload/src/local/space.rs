@@ -1,0 +1,66 @@
+//! The free space and the inodes that payloads leave to the log and to checkpoints.
+
+use std::io;
+use std::path::Path;
+
+use lockstep_runtime::Disk;
+
+/// The reserve never exceeds this fraction of the disk, so that a small disk stays usable.
+const MAX_RESERVE_DIVISOR: u64 = 8;
+const MAX_RESERVED_INODE_COUNT: u64 = 16 << 10;
+/// Payloads up to this size leave only a part of the reserve, so that price changes outlast feeds.
+const MAX_PRIVILEGED_BYTES: u64 = 16 << 10;
+const PRIVILEGED_RESERVE_DIVISOR: u64 = 12;
+/// A segment has four sections, each of which stays on the heap up to 1 MiB.
+const SECTIONS_PER_PAYLOAD: u64 = 4;
+const MAX_HEAP_SECTION_BYTES: u64 = 1 << 20;
+
+/// Estimates the bytes that the next checkpoint writes for a payload of `size_bytes`.
+pub(crate) fn estimate_checkpoint_bytes(size_bytes: u64) -> u64 {
+    SECTIONS_PER_PAYLOAD * size_bytes.min(MAX_HEAP_SECTION_BYTES)
+}
+
+/// What a write must leave free. The default is nothing.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reserve {
+    /// Unless this is 0, inodes are reserved too.
+    pub base_bytes: u64,
+    /// What checkpoints have yet to write for earlier payloads.
+    pub checkpoint_bytes: u64,
+    /// Whether a small write may use most of `base_bytes`.
+    pub admits_small_writes: bool,
+}
+
+impl Reserve {
+    /// For a copy that can be made later or not at all.
+    pub fn for_optional_write(base_bytes: u64) -> Self {
+        Self { base_bytes, ..Self::default() }
+    }
+
+    /// Applying a repaired payload is what lets the retention floor advance.
+    pub fn for_repair(base_bytes: u64) -> Self {
+        Self { base_bytes: base_bytes / 2, checkpoint_bytes: 0, admits_small_writes: true }
+    }
+}
+
+/// Fails with `StorageFull` unless `reserve` stays free after a write of `size_bytes`.
+pub(crate) fn check_space(
+    disk: &dyn Disk,
+    path: &Path,
+    size_bytes: u64,
+    reserve: Reserve,
+) -> io::Result<()> {
+    let space = disk.get_space(path)?;
+    let is_privileged = reserve.admits_small_writes && size_bytes <= MAX_PRIVILEGED_BYTES;
+    let divisor = if is_privileged { PRIVILEGED_RESERVE_DIVISOR } else { 1 };
+    let scale_reserve = |max: u64, total: u64| max.min(total / MAX_RESERVE_DIVISOR) / divisor;
+    let reserve_bytes =
+        scale_reserve(reserve.base_bytes, space.total_bytes) + reserve.checkpoint_bytes;
+    let lacks_inodes = space.inodes.filter(|_| reserve.base_bytes > 0).is_some_and(|inodes| {
+        inodes.available_count < scale_reserve(MAX_RESERVED_INODE_COUNT, inodes.total_count)
+    });
+    if lacks_inodes || space.available_bytes < size_bytes + reserve_bytes {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    Ok(())
+}

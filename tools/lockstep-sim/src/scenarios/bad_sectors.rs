@@ -1,0 +1,144 @@
+//! Unreadable pages in payloads and stores, and repairs from peers that are damaged too.
+
+use lockstep_runtime::{Disk, PAGE_BYTES};
+use lockstep_types::{NodeId, PayloadRef};
+
+use super::*;
+use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH};
+
+const STORE_PATHS: [&str; 2] = ["/data/raft/log.redb", "/data/tasks/state.redb"];
+const ALL_HOSTS: [usize; 3] = [0, 1, 2];
+
+impl Simulation {
+    fn set_bad_page(&self, index: usize, path: &str, page_index: Option<usize>) {
+        self.hosts[index].disk.lock_image().set_bad_page(path, page_index);
+    }
+
+    fn list_node_ids(&self) -> [NodeId; 3] {
+        ALL_HOSTS.map(|index| self.get_node(index).consensus().get_view().node_id)
+    }
+
+    /// Returns a finished task's payload, which the pin of the host `stopped` retains.
+    fn retain_payload(&mut self, leader: usize, stopped: usize, body_bytes: usize) -> PayloadRef {
+        self.wait_for_truncation();
+        self.kill_process(stopped);
+        let task_uid = self.send_write(leader, body_bytes);
+        self.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+        self.get_node(leader).read_state(|state| *state.retained_payloads().last().unwrap())
+    }
+}
+
+#[test]
+fn unreadable_payload_stays_until_a_copy_replaces_it() {
+    fn assert_repair(simulation: &mut Simulation, leader: usize, others: &[usize], bytes: usize) {
+        let payload = simulation.retain_payload(leader, others[0], bytes);
+        let path = format!("{PAYLOAD_DIRECTORY}{}.v1", payload.id);
+        let read_copy = |simulation: &Simulation, index: usize| {
+            simulation.hosts[index].disk.read_file(path.as_ref()).ok()
+        };
+        let scrub_copy = |simulation: &mut Simulation| {
+            simulation.call_node(leader, |node| async move {
+                node.payloads().scrub_payload(payload).await
+            })
+        };
+        simulation.run_for_millis(1000);
+        let expected = read_copy(simulation, leader).unwrap();
+        [leader, others[1]].iter().for_each(|i| simulation.set_bad_page(*i, &path, Some(0)));
+        assert!(scrub_copy(simulation).is_err());
+        // This panics if the failed repair has deleted the file.
+        simulation.set_bad_page(leader, &path, Some(0));
+        simulation.set_bad_page(others[1], &path, None);
+        assert_eq!(scrub_copy(simulation), Ok(()));
+        assert!(read_copy(simulation, leader) == Some(expected));
+    }
+    run_cluster(3, |simulation, leader, others| assert_repair(simulation, leader, others, 16_380));
+    run_cluster(3, |simulation, leader, others| assert_repair(simulation, leader, others, 9 << 20));
+}
+
+#[test]
+fn unreadable_journal_slot_prevents_no_start_and_is_loaded_once_it_is_readable() {
+    run_cluster(3, |simulation, leader, followers| {
+        let payload = simulation.retain_payload(leader, followers[0], SMALL_BODY_BYTES);
+        let holders = [leader, followers[1]];
+        for index in holders {
+            simulation.kill_process(index);
+            let journal = simulation.hosts[index].disk.read_file(PAYLOAD_JOURNAL_PATH.as_ref());
+            let has_payload =
+                |slot| lockstep_payload::decode_journal(slot).any(|(id, _)| id == payload.id);
+            let slot_index = journal.unwrap().chunks(4 * PAGE_BYTES).position(has_payload).unwrap();
+            simulation.set_bad_page(index, PAYLOAD_JOURNAL_PATH, Some(4 * slot_index));
+        }
+        simulation.start_hosts(&holders);
+        simulation.run_for_millis(5000);
+        // These writes would overwrite the slot if it counted as free.
+        for _ in 0..4 {
+            simulation.send_write(leader, SMALL_BODY_BYTES);
+            simulation.run_for_millis(500);
+        }
+        assert!(!simulation.get_node(leader).payloads().contains_payload(payload.id));
+        holders.iter().for_each(|i| simulation.set_bad_page(*i, PAYLOAD_JOURNAL_PATH, None));
+        simulation.wait_until(|it| it.get_node(leader).payloads().contains_payload(payload.id));
+        simulation.time_completion(leader);
+    });
+}
+
+#[test]
+fn node_with_a_bad_sector_in_a_store_starts_and_rejoins() {
+    run_cluster(3, |simulation, leader, followers| {
+        for path in STORE_PATHS {
+            simulation.kill_process(followers[0]);
+            simulation.set_bad_page(followers[0], path, Some(0));
+            simulation.start_hosts(&followers[..1]);
+            simulation.wait_until(|simulation| simulation.is_fresh(followers[0]));
+            simulation.wait_for_voters(&ALL_HOSTS);
+            simulation.time_completion(leader);
+        }
+    });
+}
+
+#[test]
+fn short_read_error_at_the_start_of_all_nodes_quarantines_no_store() {
+    run_cluster(3, |simulation, _, _| {
+        let expected_ids = simulation.list_node_ids();
+        for index in ALL_HOSTS {
+            simulation.kill_process(index);
+            simulation.set_bad_page(index, STORE_PATHS[0], Some(0));
+            simulation.hosts[index].resume_at = simulation.now;
+        }
+        simulation.run_for_millis(15_000);
+        ALL_HOSTS.iter().for_each(|index| simulation.set_bad_page(*index, STORE_PATHS[0], None));
+        simulation.start_hosts(&ALL_HOSTS);
+        assert_eq!(simulation.list_node_ids(), expected_ids);
+        simulation.time_recovery();
+    });
+}
+
+#[test]
+fn scrub_rewrites_stores_with_a_bad_sector() {
+    run_cluster(3, |simulation, leader, _| {
+        STORE_PATHS.iter().for_each(|path| simulation.set_bad_page(leader, path, Some(0)));
+        assert_eq!(simulation.count_failed_members(leader), 0);
+        let disk = &simulation.hosts[leader].disk;
+        assert!(STORE_PATHS.iter().all(|path| disk.read_file(path.as_ref()).is_ok()));
+    });
+}
+
+/// Each file is intact on one node, whose other two files are damaged.
+#[test]
+fn replicas_with_two_damaged_files_each_repair_each_other() {
+    run_cluster(3, |simulation, leader, _| {
+        for _ in 0..40 {
+            simulation.time_completion(leader);
+        }
+        simulation.wait_for_truncation();
+        simulation.run_for_millis(3500);
+        for index in ALL_HOSTS {
+            [1, 2]
+                .iter()
+                .for_each(|offset| simulation.flip_bit_in_file(index, (index + offset) % 3));
+        }
+        assert_eq!(simulation.count_failed_members(leader), 3);
+        simulation
+            .wait_until(|simulation| ALL_HOSTS.iter().all(|index| simulation.is_fresh(*index)));
+    });
+}
