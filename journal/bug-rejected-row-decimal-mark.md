@@ -8,9 +8,13 @@
 **Fix.** A row with another cell count proves nothing. With `--skip-invalid`, each row is converted
 with and without the marks of the rejected rows, and is rejected unless both agree.
 
+A rejected row of a workbook, such as a repeated header, likewise turned a column of numbers into
+text. The types are now derived again without it.
+
 **Tried.** Ignoring rejected rows altogether was not built: the only `8,25` of a comma-separated
 file can be in a row without an id, and `1.049` would then get the default point.
 
-**Test.** `a_rejected_row_does_not_decide_the_decimal_mark`.
+**Test.** `a_rejected_row_does_not_decide_the_decimal_mark`,
+`a_rejected_row_does_not_decide_the_type_of_a_column`.
 
 **Cost.** A file with invalid rows is read again. Not measured.

@@ -17,6 +17,8 @@ pub struct RowOptions<'a> {
     pub charset: Option<&'a str>,
     /// New names for the columns of a CSV header. A new name may have a type suffix.
     pub renamed_columns: BTreeMap<String, String>,
+    /// The typed columns, by their new names, in which a cell of another type stays text.
+    pub mixed_attributes: BTreeSet<String>,
     /// For CSV converted from a workbook: for each line, whether each column has a number cell.
     pub number_cells: Option<&'a [Vec<bool>]>,
     /// The first lines of rows that are not imported. Their decimal marks can make a number of
@@ -150,7 +152,10 @@ fn split_records(
         records.push(Record { range, split_error, start_position });
     }
     Ok(match splitter.into_csv_header() {
-        Some(header) => (join_misquoted_rows(&header, bytes, records), Some(header)),
+        Some(mut header) => {
+            header.allow_text(&options.mixed_attributes);
+            (join_misquoted_rows(&header, bytes, records), Some(header))
+        }
         None => (records, None),
     })
 }

@@ -11,25 +11,35 @@ use crate::support::*;
 async fn an_update_takes_its_types_from_the_values_that_it_replaces() -> Result<()> {
     let shop = Shop::start().await?;
     let build_part = |id: usize| match id {
-        ..10_100 => json!({"id": id, "mpn": id}),
+        ..1100 => json!({"id": id, "mpn": id}),
         _ => json!({"id": id, "mpn": format!("0{id}"), "price": 10, "active": true}),
     };
-    shop.store_documents("late", (0..10_102).map(build_part).collect()).await?;
+    shop.store_documents("late", (0..1102).map(build_part).collect()).await?;
     let update = async |id: usize, content: &str| -> Result<Value> {
         shop.import("a.csv", content, "--index late --update").await?;
         shop.client.get_json(&format!("/indexes/late/documents/{id}")).await
     };
     assert_eq!(
-        update(10_100, "id;list_price:number;price;mpn;active\n10100;1,50;1.049,00;0451;FALSE\n")
+        update(1100, "id;list_price:number;price;mpn;active\n1100;1,50;1.049,00;0451;FALSE\n")
             .await?,
-        json!({"id": "10100", "mpn": "0451", "price": 1049.0, "active": false, "list_price": 1.5})
+        json!({"id": "1100", "mpn": "0451", "price": 1049.0, "active": false, "list_price": 1.5})
     );
     assert_eq!(update(1, "id,price\n1,2.50\n").await?["price"], 2.5);
     let flags = "--index late --update";
     shop.assert_refused("id,mpn\n2,0451\n", flags, r#"line 2: the stored values of `mpn`"#).await?;
-    shop.assert_refused("id,mpn\n2,45\n10101,46\n", flags, "--map 'mpn=mpn:string'").await?;
+    shop.assert_refused("id,mpn\n2,45\n1101,46\n", flags, "--map 'mpn=mpn:string'").await?;
     shop.import("a.csv", "id,mpn\n2,0451\n", "--index late --update --map mpn=mpn:string").await?;
     assert_eq!(shop.client.get_json("/indexes/late/documents/2").await?["mpn"], "0451");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_attribute_of_numbers_and_words_takes_both() -> Result<()> {
+    let shop = Shop::start().await?;
+    shop.store_documents("drives", json!([{"id": "A", "type": "SSD"}, {"id": "B", "type": 7200}]))
+        .await?;
+    shop.import("a.csv", "id,type\nA,5400\nB,Hybrid\n", "--index drives --update").await?;
+    assert_eq!(shop.list_values("drives", "type").await?, json!([5400, "Hybrid"]));
     Ok(())
 }
 
@@ -63,6 +73,7 @@ async fn a_mapping_keeps_the_checks_of_the_header() -> Result<()> {
     let flags = "--index new --map Article=id";
     shop.assert_refused("Article;name\nA1;Pad\nArticle;name\n", flags, "repeats the header")
         .await?;
+    shop.assert_refused("Price list\nArticle;name\nA1;Pad\n", flags, "title above").await?;
     let settings = json!({"filterableAttributes": ["brand"]});
     shop.client.run_task(Method::PATCH, "/indexes/new/settings", &settings).await?;
     let other_case = format!("{flags} --map Marke=Brand");

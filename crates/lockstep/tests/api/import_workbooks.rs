@@ -16,12 +16,15 @@ fn build_workbook(fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet>) -
     Ok(workbook.save_to_buffer()?)
 }
 
+/// Returns a workbook without compression.
 fn replace_in_parts(workbook: &[u8], old_text: &str, new_text: &str) -> Result<Vec<u8>> {
     let mut archive = zip::ZipArchive::new(Cursor::new(workbook))?;
     let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    let options =
+        zip::write::SimpleFileOptions::default().compression_method(zip::CompressionMethod::Stored);
     for position in 0..archive.len() {
         let part = archive.by_index(position)?;
-        writer.start_file(part.name()?.to_string(), zip::write::SimpleFileOptions::default())?;
+        writer.start_file(part.name()?.to_string(), options)?;
         writer.write_all(read_to_string(part)?.replace(old_text, new_text).as_bytes())?;
     }
     Ok(writer.finish()?.into_inner())
@@ -77,4 +80,26 @@ async fn ids_keep_their_digits_and_masks() -> Result<()> {
     assert_eq!(shop.list_values("new", "id").await?, json!(["00123", "1234567890123456"]));
     let workbook = build_workbook(|sheet| Ok(sheet.write(2, 0, 1e17)?))?;
     shop.assert_file_refused("a.xlsx", workbook, "--index new", "too many digits").await
+}
+
+#[tokio::test]
+async fn a_rejected_row_does_not_decide_the_type_of_a_column() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_workbook(|sheet| {
+        Ok(sheet.write_column(1, 1, [2.125, 3.5])?.write_row(3, 0, ["id", "price", "stock"])?)
+    })?;
+    let flags =
+        format!("--index new --skip-invalid {}/rejects.csv", shop.directory.path().display());
+    shop.import("a.xlsx", workbook, &flags).await?;
+    assert_eq!(shop.list_values("new", "price").await?, json!([2.125, 3.5]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_workbook_with_a_wrong_checksum_is_refused() -> Result<()> {
+    let workbook = build_workbook(|sheet| Ok(sheet.write(1, 1, "on request")?))?;
+    let mut workbook = replace_in_parts(&workbook, "on request", "98765")?;
+    let offset = workbook.windows(5).position(|bytes| bytes == b"98765").unwrap();
+    workbook[offset] ^= 1;
+    Shop::start().await?.assert_file_refused("a.xlsx", workbook, "--index new", "checksum").await
 }

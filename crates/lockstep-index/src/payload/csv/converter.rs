@@ -1,5 +1,7 @@
 //! Converts CSV rows to documents.
 
+use serde_json::Value;
+
 use super::header::{Column, ColumnType, CsvHeader};
 use super::row_parser::RowParser;
 use super::{CsvRules, reject};
@@ -79,6 +81,9 @@ fn append_cell(
         (ColumnType::String, _) | (_, "") => append_value("null"),
         (ColumnType::Boolean, text) if text.eq_ignore_ascii_case("true") => append_value("true"),
         (ColumnType::Boolean, text) if text.eq_ignore_ascii_case("false") => append_value("false"),
+        (ColumnType::Boolean, _) if column.allows_text => {
+            append_value(&Value::from(cell).to_string())
+        }
         (ColumnType::Boolean, _) => return reject_value("`true` or `false`"),
         (ColumnType::Number, text)
             if is_json_number(text) && (header.has_default_point() || !text.contains('.')) =>
@@ -111,6 +116,7 @@ fn append_cell(
             }
             None => match convert_to_json_number(text) {
                 Some(number) => append_value(&number),
+                None if column.allows_text => append_value(&Value::from(cell).to_string()),
                 None => return reject_value("a number such as `1234.5`"),
             },
         },

@@ -1,6 +1,6 @@
 //! The typed header of a CSV payload.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use super::row_parser::RowParser;
 use super::{CsvRules, reject};
@@ -39,6 +39,8 @@ pub(super) struct Column {
     /// The field name, escaped for JSON.
     pub(super) key: String,
     pub(super) column_type: ColumnType,
+    /// Whether a cell that does not have `column_type` is a string instead of an error.
+    pub(super) allows_text: bool,
     pub(super) decimal_marks: DecimalMarks,
 }
 
@@ -92,6 +94,7 @@ impl CsvHeader {
                 label: label.to_owned(),
                 key,
                 column_type,
+                allows_text: false,
                 decimal_marks: DecimalMarks::default(),
             });
         }
@@ -104,6 +107,12 @@ impl CsvHeader {
             has_decimal_point: false,
             differs_in_version_2,
         })
+    }
+
+    pub fn allow_text(&mut self, names: &BTreeSet<String>) {
+        for column in &mut self.columns {
+            column.allows_text = names.contains(split_type_suffix(&column.label).0);
+        }
     }
 
     pub fn list_source_labels(&self) -> Vec<String> {

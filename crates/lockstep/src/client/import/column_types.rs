@@ -17,6 +17,7 @@ struct StoredKinds {
     has_booleans: bool,
     /// Text that could have been a number or a boolean, unlike `on request`.
     has_literal_text: bool,
+    has_other_text: bool,
     has_values: bool,
 }
 
@@ -26,6 +27,8 @@ impl StoredKinds {
         self.has_numbers |= is_number(value);
         self.has_booleans |= is_boolean(json);
         self.has_literal_text |= find_text(json).is_some_and(is_literal);
+        self.has_other_text |=
+            find_text(json).is_some_and(|text| !text.is_empty() && !is_literal(text));
         self.has_values |= !matches!(json, "null" | "\"\"");
     }
 
@@ -115,6 +118,9 @@ pub(super) async fn infer_column_types(
                 options.line_errors.insert(row.line, cause);
             }
         }
+        if stored.has_other_text {
+            options.mixed_attributes.insert(attribute.clone());
+        }
         options.renamed_columns.insert(name.to_owned(), format!("{attribute}{suffix}"));
         has_new_types = true;
     }
@@ -142,7 +148,10 @@ async fn read_stored_kinds(
         let documents = index.fetch_documents(&Vec::from_iter(page), &names).await?;
         documents.values().for_each(|document| record_document(columns, &names, document));
     }
-    names.retain(|name| columns[*name].stored.count_types() == 0);
+    names.retain(|name| {
+        let UntypedColumn { stored, has_literals, .. } = columns[*name];
+        stored.count_types() == 0 && (has_literals || !stored.has_values)
+    });
     columns.values_mut().for_each(|column| column.stored.has_values = false);
     let mut cursor = None;
     while !names.is_empty() {

@@ -37,7 +37,7 @@ pub(super) async fn read_matched_rows(
     let names = rows.list_column_names();
     for (column, label) in &read_options.renamed_columns {
         ensure!(
-            names.is_empty() || names.contains(column.as_str()),
+            rows.accepted.is_empty() || names.contains(column.as_str()),
             "--map {column}={label}: the file has no column `{column}`, only {names:?}"
         );
     }
@@ -50,7 +50,7 @@ pub(super) async fn read_matched_rows(
 
     let stored_key = index.and_then(|index| index.primary_key.as_deref());
     let primary_key = options.primary_key.as_deref().or(stored_key);
-    let read_again = |rows: Rows, read_options: &ReadOptions| {
+    let read_again = |rows: Rows, source: &Source, read_options: &ReadOptions| {
         drop(rows);
         let mut rows = Rows::read(source, read_options)?;
         rows.assign_ids(primary_key, options.update).map(|()| rows)
@@ -59,11 +59,12 @@ pub(super) async fn read_matched_rows(
     if let Some(index) = index.filter(|_| options.update && source.is_csv())
         && infer_column_types(index, &rows, &mut read_options).await?
     {
-        rows = read_again(rows, &read_options)?;
+        rows = read_again(rows, source, &read_options)?;
     }
     if options.skip_invalid.is_some() && !rows.rejected.is_empty() {
         read_options.rejected_lines = rows.rejected.iter().map(|row| row.line).collect();
-        rows = read_again(rows, &read_options)?;
+        let source = source.exclude_from_column_types(&read_options.rejected_lines)?;
+        rows = read_again(rows, &source, &read_options)?;
     }
     Ok(rows)
 }

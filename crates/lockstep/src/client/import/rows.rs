@@ -29,6 +29,8 @@ pub(super) struct RejectedRow {
 #[derive(Clone, Default)]
 pub(super) struct ReadOptions {
     pub renamed_columns: BTreeMap<String, String>,
+    /// The attributes of typed columns in which other text stays text.
+    pub mixed_attributes: BTreeSet<String>,
     pub omits_empty_cells: bool,
     /// The lines that an earlier read rejected. With any, each row keeps its text.
     pub rejected_lines: BTreeSet<usize>,
@@ -65,6 +67,7 @@ impl Rows {
             format: source.format,
             charset: source.charset.as_deref(),
             renamed_columns: options.renamed_columns.clone(),
+            mixed_attributes: options.mixed_attributes.clone(),
             number_cells: source.sheet.as_ref().map(|sheet| &sheet.number_cells[..]),
             rejected_lines: options.rejected_lines.clone(),
         };

@@ -1,10 +1,11 @@
 //! Reads the cells of a sheet of an .xlsx workbook as a spreadsheet program shows them.
 
 use std::collections::BTreeMap;
-use std::io::{Cursor, read_to_string};
+use std::io::{Cursor, Read, read_to_string};
 
 use anyhow::{Context, Result, bail, ensure};
 use calamine::{Data, DataRef, Dimensions, Reader, Xlsx};
+use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 
 use super::digit_mask::apply_digit_mask;
 
@@ -23,6 +24,7 @@ pub(super) struct SheetCells {
 }
 
 pub(super) fn read_cells(bytes: &[u8], sheet: Option<&str>) -> Result<SheetCells> {
+    verify_checksums(bytes).context("cannot read the workbook")?;
     let mut workbook = Xlsx::new(Cursor::new(bytes)).context("cannot read the workbook")?;
     let has_placeholders = requests_calculation(bytes);
     let names = workbook.sheet_names();
@@ -56,6 +58,20 @@ pub(super) fn read_cells(bytes: &[u8], sheet: Option<&str>) -> Result<SheetCells
         row_cells.iter().try_for_each(|(column, cell)| check_cell((*row, *column), cell))?;
     }
     Ok(cells)
+}
+
+/// The cell reader stops before the end of a part, where its checksum is verified.
+fn verify_checksums(bytes: &[u8]) -> Result<()> {
+    let mut archive = zip::ZipArchive::new(Cursor::new(bytes))?;
+    for position in 0..archive.len() {
+        let mut part = archive.by_index(position)?.take(MAX_PAYLOAD_BYTES + 1);
+        let size_bytes = std::io::copy(&mut part, &mut std::io::sink())?;
+        ensure!(
+            size_bytes <= MAX_PAYLOAD_BYTES,
+            "a part exceeds {MAX_PAYLOAD_BYTES} bytes; split it"
+        );
+    }
+    Ok(())
 }
 
 fn describe_cell((row, column): (u32, u32)) -> String {

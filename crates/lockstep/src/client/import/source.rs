@@ -1,5 +1,6 @@
 //! Reads the input of an import into a format that the server accepts.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::Path;
 use std::rc::Rc;
@@ -70,17 +71,27 @@ impl Source {
             FileFormat::Csv => DocumentFormat::Csv { delimiter },
             FileFormat::Tsv => DocumentFormat::Csv { delimiter: delimiter.or(Some(b'\t')) },
             FileFormat::Xlsx => {
-                let (csv, layout) = convert_sheet_to_csv(&bytes, options.sheet.as_deref())?;
-                let format = DocumentFormat::Csv { delimiter: Some(b',') };
-                return Ok(Self {
-                    bytes: csv.into(),
-                    format,
-                    charset: None,
-                    sheet: Some(Rc::new(layout)),
-                });
+                return Self::convert_sheet(bytes.into(), options.sheet.clone(), &BTreeSet::new());
             }
         };
         Ok(Self { bytes: bytes.into(), format, charset: options.encoding.clone(), sheet: None })
+    }
+
+    fn convert_sheet(
+        workbook: Bytes,
+        name: Option<String>,
+        rejected_rows: &BTreeSet<u32>,
+    ) -> Result<Self> {
+        let (csv, layout) = convert_sheet_to_csv(workbook, name, rejected_rows)?;
+        let format = DocumentFormat::Csv { delimiter: Some(b',') };
+        Ok(Self { bytes: csv.into(), format, charset: None, sheet: Some(Rc::new(layout)) })
+    }
+
+    /// Returns a source in which the rows at `lines` do not decide the type of a workbook's column.
+    pub fn exclude_from_column_types(&self, lines: &BTreeSet<usize>) -> Result<Self> {
+        let Some(sheet) = &self.sheet else { return Ok(self.clone()) };
+        let rows = lines.iter().map(|line| sheet.line_rows[line - 1]).collect();
+        Self::convert_sheet(sheet.workbook.clone(), sheet.name.clone(), &rows)
     }
 
     pub fn is_csv(&self) -> bool {

@@ -17,9 +17,6 @@ use crate::client::tasks::TaskSubmitter;
 /// The number of documents in one read.
 pub(super) const PAGE_LENGTH: usize = 1000;
 
-/// The number of documents in one read of a scan, which selects few attributes.
-const SCAN_PAGE_LENGTH: usize = 10_000;
-
 #[derive(Deserialize)]
 pub(super) struct Page {
     pub results: Vec<Box<RawValue>>,
@@ -133,7 +130,7 @@ impl<'a> StoredIndex<'a> {
 
     /// Returns `fields` of the documents after `cursor`.
     pub async fn list_documents(&self, fields: &[&str], cursor: Option<Value>) -> Result<Page> {
-        self.fetch_page(json!({"fields": fields, "after": cursor, "limit": SCAN_PAGE_LENGTH})).await
+        self.fetch_page(json!({"fields": fields, "after": cursor, "limit": PAGE_LENGTH})).await
     }
 
     /// Returns the stored documents of `rows` by id. `fields` selects attributes beside the key.

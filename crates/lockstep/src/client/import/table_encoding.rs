@@ -39,6 +39,7 @@ pub(super) fn encode_csv(rows: &[Row]) -> Option<Vec<u8>> {
         format: ENCODED_FORMAT,
         charset: None,
         renamed_columns: Default::default(),
+        mixed_attributes: Default::default(),
         number_cells: None,
         rejected_lines: Default::default(),
     };

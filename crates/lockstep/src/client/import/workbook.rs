@@ -1,8 +1,9 @@
 //! Converts a sheet of an .xlsx workbook to CSV, so that both follow the same rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use bytes::Bytes;
 use calamine::Data;
 use lockstep_index::split_type_suffix;
 
@@ -11,6 +12,9 @@ use super::sheet_cells::{SheetCells, format_cell, read_cells};
 /// What the CSV text of a sheet does not tell. Rows count from 1.
 #[derive(Default)]
 pub(super) struct SheetLayout {
+    pub workbook: Bytes,
+    /// From `--sheet`.
+    pub name: Option<String>,
     /// The sheet row that each line belongs to.
     pub line_rows: Vec<u32>,
     /// For each line, whether each column has a number cell.
@@ -19,16 +23,18 @@ pub(super) struct SheetLayout {
     pub row_errors: BTreeMap<u32, String>,
 }
 
-/// A column whose cells are all numbers or all booleans gets that type.
+/// A column whose cells are all numbers or all booleans, apart from those in `rejected_rows`, gets
+/// that type.
 pub(super) fn convert_sheet_to_csv(
-    bytes: &[u8],
-    sheet: Option<&str>,
+    workbook: Bytes,
+    name: Option<String>,
+    rejected_rows: &BTreeSet<u32>,
 ) -> Result<(Vec<u8>, SheetLayout)> {
-    let SheetCells { rows, row_errors } = read_cells(bytes, sheet)?;
+    let SheetCells { rows, row_errors } = read_cells(&workbook, name.as_deref())?;
     let columns = rows.values().flat_map(BTreeMap::keys).copied();
     let columns = columns.clone().min().unwrap_or(0)..=columns.max().unwrap_or(0);
     let mut suffixes = BTreeMap::new();
-    let valid_rows = rows.iter().skip(1).filter(|(row, _)| !row_errors.contains_key(row));
+    let valid_rows = rows.iter().skip(1).filter(|(row, _)| !rejected_rows.contains(&(*row + 1)));
     for (column, cell) in valid_rows.flat_map(|(_, row_cells)| row_cells) {
         let suffix = match cell {
             Data::Int(_) | Data::Float(_) => ":number",
@@ -41,7 +47,10 @@ pub(super) fn convert_sheet_to_csv(
             .or_insert(suffix);
     }
 
-    let (mut writer, mut layout) = (csv::Writer::from_writer(Vec::new()), SheetLayout::default());
+    let (mut writer, mut layout) = (
+        csv::Writer::from_writer(Vec::new()),
+        SheetLayout { workbook, name, ..Default::default() },
+    );
     for (row, row_cells) in &rows {
         let mut record = vec![String::new(); columns.clone().count()];
         let mut number_cells = vec![false; record.len()];
