@@ -222,6 +222,10 @@ fn no_line_inside_a_misquoted_cell_becomes_a_row() {
         "K1,\"Kit for 15\" wheels:\nB1,2 sets,front\nand bolts\",Brenner",
         "K1,\"Kit for 15\"\nB1,2 sets,front\nand bolts\",Brenner",
         "K1,\"Kit for 15\", 16 inch:\nB1,2 sets,front\nand bolts\",Brenner",
+        "K1,\"Kit \"Pro\", contains:\nB1,2 sets,front\nand bolts\",Brenner",
+        "K1,\"Kit \"Pro\", contains:\nB1,2 sets,front\nnuts, bolts\",Brenner",
+        "K1,\"Kit \"Pro\"\nB1,2 sets,front\nnuts, size 8\",Brenner",
+        "K1,\"Kit for 15\", 16 inch:\nB1,2 sets,front\nnuts, bolts\",Brenner",
         "K1,\"Kit:\nB1,15\" disc,front\nB2,2 sets,rear\nand bolts\",Brenner",
         "K1,\"Kit for 15\" wheels:\nB1,disc 15\",front\nB2,2 sets,rear\nand bolts\",Brenner",
         "K1,\"Kit for 15\" wheels:\n\"Premium\" pads,2,front\nB2,2 sets,rear\nand bolts\",Brenner",
@@ -239,6 +243,8 @@ fn no_line_inside_a_misquoted_cell_becomes_a_row() {
         let file = format!("id,brand,name\nK1,Brenner,\"Kit 15\" wide:\nB1,2,front\n\"{next_row}");
         assert!(matches!(list_rows(CSV, file.as_bytes())[..], [(2, Err(_))]), "{file}");
     }
+    let valid_file = "name,id\n\"Pad 5\",A1\n\"\nKit\",A2\n\",x\",A3\nPad \"Pro\",A4\n";
+    assert!(list_rows(CSV, valid_file.as_bytes()).iter().all(|(_, row)| row.is_ok()));
     let closed_cell = "id,name,brand\nA1,\"15\" wheel\",Ate\nA2,Pad,Ate\nA3,Wiper 22\",Ate\n";
     let rows = list_rows(CSV, closed_cell.as_bytes());
     assert_eq!(Vec::from_iter(rows.iter().map(|(_, row)| row.is_ok())), [false, true, true]);

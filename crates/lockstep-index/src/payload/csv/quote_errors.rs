@@ -14,6 +14,8 @@ struct QuoteScan {
     closes_after_size: bool,
     /// Whether a quote ends a cell that no quote of the record began.
     has_unmatched_end: bool,
+    /// Whether such a quote is neither an inch mark nor the second of a pair.
+    has_certain_end: bool,
 }
 
 fn scan_quotes(text: &[u8], delimiter: u8) -> QuoteScan {
@@ -33,9 +35,14 @@ fn scan_quotes(text: &[u8], delimiter: u8) -> QuoteScan {
         }
         let quote_count = part.iter().rev().take_while(|&&byte| byte == b'"').count();
         if quote_count % 2 == 1 {
-            scan.closes_after_size |=
-                scan.ends_in_quotes && ends_with_size(&part[..part.len() - 1]);
-            scan.has_unmatched_end |= !std::mem::take(&mut scan.ends_in_quotes);
+            let follows_size = ends_with_size(&part[..part.len() - 1]);
+            if std::mem::take(&mut scan.ends_in_quotes) {
+                scan.closes_after_size |= follows_size;
+            } else {
+                scan.has_unmatched_end = true;
+                let is_unpaired = memchr::memchr_iter(b'"', part).count() % 2 == 1;
+                scan.has_certain_end |= is_unpaired && !follows_size && !has_unmatched_end;
+            }
         }
     }
     scan
@@ -50,7 +57,7 @@ pub(in crate::payload) fn join_misquoted_rows(
     let mut joined: Vec<Record> = Vec::with_capacity(records.len());
     let mut parser = header.create_parser();
     // Positions in `joined`: the first invalid record that may have an open cell, and the last
-    // record whose cell may continue after an inch mark.
+    // record whose cell may continue after an inner quote.
     let (mut open_position, mut doubtful_position) = (None, None);
     for record in records {
         let text = &bytes[record.range.clone()];
@@ -62,7 +69,8 @@ pub(in crate::payload) fn join_misquoted_rows(
         let is_valid = record.split_error.is_none()
             && parser.parse_row(text, true).is_ok()
             && parser.get_cell_count() == header.columns.len();
-        let start_position = open_position.or(doubtful_position.filter(|_| !is_valid));
+        let start_position =
+            open_position.or(doubtful_position.filter(|_| !is_valid || scan.has_certain_end));
         if let Some(position) = start_position.filter(|_| scan.has_unmatched_end) {
             joined.truncate(position + 1);
             let first: &mut Record = &mut joined[position];
@@ -74,10 +82,11 @@ pub(in crate::payload) fn join_misquoted_rows(
                 (scan.ends_in_quotes.then_some(position), Some(position));
             continue;
         }
-        let is_incomplete = scan.closes_after_size && scan.cell_count != header.columns.len();
+        let may_continue = scan.closes_after_size || record.split_error.is_some();
+        let is_incomplete = may_continue && scan.cell_count != header.columns.len();
         if !is_valid && (scan.ends_in_quotes || is_incomplete) {
             open_position.get_or_insert(joined.len());
-        } else if scan.closes_after_size {
+        } else if may_continue {
             doubtful_position = Some(joined.len());
         }
         joined.push(record);
