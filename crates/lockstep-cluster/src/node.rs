@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use lockstep_payload::PayloadStore;
 use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_tasks::{ApiKey, ApiKeyChange, PayloadStatus, TaskState, TaskSummary};
-use lockstep_types::{ApiError, IndexEngine, TaskUid};
+use lockstep_types::{ApiError, IndexEngine, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
 use crate::ClusterConfig;
@@ -162,7 +162,12 @@ impl Node {
         write::update_api_key(&self.context, change, authorizing_key_uid).await
     }
 
-    /// Fails an unfinished task on every replica.
+    /// The median of the voters' wall clocks.
+    pub fn get_cluster_time(&self) -> TimestampMicros {
+        self.context.replica.context.clock.get_time_micros()
+    }
+
+    /// Fails an unfinished task on every replica, unless fresh searches already show it.
     pub async fn fail_task(&self, task_uid: TaskUid) -> Result<(), ApiError> {
         write::fail_task(&self.context, task_uid).await
     }

@@ -2,11 +2,12 @@
 //!
 //! A thread with a nice value still finishes its time slice before a search gets the core. A
 //! thread of the idle scheduling class is preempted at once, but gets almost no time on a
-//! saturated machine and cannot leave that class without privileges. So each long job starts its own
+//! saturated machine and cannot leave that class without privileges. So a maintenance job starts its own
 //! pool, in the idle class once the machine has spare CPU time. Only a lasting saturation gives
 //! it a few threads with a nice value: each of those can take most of a core from searches.
+//!
+//! A job that writes may wait for never enters the idle class (journal/bug-feed-waits-for-idle-cpu.md).
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -48,6 +49,15 @@ impl PoolThreads {
     pub fn for_saturation(count: usize) -> Self {
         let max_count = count_cores().div_ceil(CORES_PER_NICE_THREAD);
         Self::new(resolve_thread_count(count).min(max_count), Priority::Nice)
+    }
+
+    /// Selects the threads of a job that writes may wait for. A saturated machine gives it a few
+    /// threads of normal priority. Nice threads still progress if a saturation begins later.
+    fn for_awaited_job(count: usize, has_spare_cpu_time: bool) -> Self {
+        match has_spare_cpu_time {
+            true => Self::new(count, Priority::Nice),
+            false => Self { priority: Priority::Normal, ..Self::for_saturation(count) },
+        }
     }
 
     pub fn is_idle_class(self) -> bool {
@@ -180,24 +190,19 @@ impl CpuClocks {
 #[derive(Default)]
 pub(crate) struct ReserveWorkers {
     workers: Mutex<Vec<ThreadBuilder>>,
-    is_awaited: AtomicBool,
     /// Those of all workers of the pool.
     pub clocks: CpuClocks,
 }
 
 impl ReserveWorkers {
-    /// Runs `job` on a background pool with `thread_count` reserve workers, after waiting at most
-    /// `spare_time_timeout` for spare CPU time.
+    /// Runs `job` on a background pool with `thread_count` reserve workers.
     pub fn run_job<T: Send>(
         &self,
         name: &'static str,
         thread_count: usize,
-        spare_time_timeout: Duration,
         job: impl FnOnce() -> T + Send,
     ) -> io::Result<T> {
-        let is_awaited = || self.is_awaited.load(Ordering::Relaxed);
-        let threads =
-            PoolThreads::wait_for_spare_time(thread_count, spare_time_timeout, is_awaited);
+        let threads = PoolThreads::for_awaited_job(thread_count, has_spare_cpu_time());
         let reserve = Some((self, resolve_thread_count(thread_count)));
         let pool = build_pool(name, threads, reserve, self.clocks.clone())?;
         let result = pool.install(job);
@@ -207,7 +212,6 @@ impl ReserveWorkers {
 
     /// Starts the workers at the priority of the calling thread.
     pub fn start_workers(&self) {
-        self.is_awaited.store(true, Ordering::Relaxed);
         for worker in self.workers.lock().drain(..) {
             let builder = thread::Builder::new().name("index-reserve".to_owned());
             if let Err(error) = builder.spawn(|| worker.run()) {
@@ -278,6 +282,16 @@ mod tests {
         assert_eq!(count_threads(Duration::ZERO, false), nice_count);
     }
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn preparation_never_runs_in_the_idle_class() {
+        // SAFETY: the call takes no pointer.
+        let get_policy = || unsafe { libc::sched_getscheduler(0) };
+        assert_eq!(ReserveWorkers::default().run_job("test", 2, get_policy).unwrap(), get_policy());
+        assert!(PoolThreads::for_awaited_job(2, true).priority == Priority::Nice);
+        assert!(PoolThreads::for_awaited_job(2, false).priority == Priority::Normal);
+    }
+
     #[test]
     fn reserve_workers_take_over_from_a_thread_that_makes_no_progress() {
         let reserve = ReserveWorkers::default();
@@ -289,9 +303,8 @@ mod tests {
         };
         let send_name = move || name_sender.send(thread::current().name().map(str::to_owned));
         let (name, _) = thread::scope(|scope| {
-            let job = scope.spawn(|| {
-                reserve.run_job("test", 1, Duration::ZERO, || rayon::join(block_worker, send_name))
-            });
+            let job =
+                scope.spawn(|| reserve.run_job("test", 1, || rayon::join(block_worker, send_name)));
             start_receiver.recv().unwrap();
             reserve.start_workers();
             job.join().unwrap().unwrap()

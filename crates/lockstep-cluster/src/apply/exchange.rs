@@ -3,20 +3,27 @@
 //! Each replica sends its result to the next one in a ring, which answers with its own as soon as it
 //! has one. That confirms both after one message, and costs the leader nothing. A replica that no
 //! peer confirms is confirmed by the log, when the batch finishes.
+//!
+//! A confirmed batch gives fresh answers, so `FailTask` must not revert it. The leader therefore
+//! first *fences* the task: a replica that has not confirmed it leaves its confirmation to the log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lockstep_runtime::{Lane, Request};
-use lockstep_types::{AppliedPosition, BatchUid, NodeId};
+use lockstep_tasks::TaskState;
+use lockstep_types::{AppliedPosition, BatchUid, NodeId, TaskUid};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::consensus::ClusterView;
 use crate::replica::{
-    DigestCheck, Progress, ReplicaContext, ReplicaState, count_batches, verify_position,
+    DigestCheck, Progress, ReplicaContext, ReplicaState, count_batches, count_tasks,
+    verify_position,
 };
 
 /// The wait before further peers are asked. It doubles each time.
@@ -35,6 +42,31 @@ impl Request for CompareResult {
     type Response = bool;
     const SERVICE: &'static str = "replica.compare_result";
     const LANE: Lane = Lane::Control;
+}
+
+/// The wait for the members' answers to [`FenceTask`]. It is well below the write timeout.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct FenceTask(TaskUid);
+
+impl Request for FenceTask {
+    /// `false` if the receiver has already confirmed the task's batch.
+    type Response = bool;
+    const SERVICE: &'static str = "replica.fence_task";
+    const LANE: Lane = Lane::Control;
+}
+
+/// Fences `task_uid` on every member that answers. Returns `false` if one has confirmed it.
+pub(crate) async fn fence_task(context: &ReplicaContext, task_uid: TaskUid) -> bool {
+    let responses = context.call_members(&FenceTask(task_uid), FENCE_TIMEOUT).await;
+    !responses.values().any(|response| matches!(response, Ok(false)))
+}
+
+/// Whether the log has finished or failed the task.
+fn is_task_decided(state: &TaskState, task_uid: TaskUid) -> bool {
+    task_uid < count_tasks(state.last_finished_position())
+        || state.operator_failed_task_uids().contains(&task_uid)
 }
 
 /// The wait for a confirmation of the oldest unconfirmed batch.
@@ -74,13 +106,32 @@ fn iterate_peers<'a>(
 pub(crate) struct ResultExchange {
     context: Arc<ReplicaContext>,
     state: Arc<ReplicaState>,
+    /// Locked only inside `update_progress`, which orders a fence and a confirmation.
+    fenced_task_uids: Mutex<BTreeSet<TaskUid>>,
 }
 
 impl ResultExchange {
     pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Arc<Self> {
-        let exchange = Arc::new(Self { context, state });
+        let exchange = Arc::new(Self { context, state, fenced_task_uids: Mutex::default() });
         exchange.context.register_service(&exchange, Self::handle_comparison);
+        exchange.context.register_service(&exchange, Self::handle_fence);
         exchange
+    }
+
+    async fn handle_fence(self: Arc<Self>, FenceTask(task_uid): FenceTask) -> bool {
+        let mut is_confirmed = false;
+        self.state.update_progress(|progress| {
+            let confirmed_count = self.state.get_serving_state().confirmed_batch_count;
+            is_confirmed = progress.unverified_reports.iter().any(|report| {
+                let position = report.result.position;
+                position.task_uid >= task_uid && position.batch_uid < confirmed_count
+            });
+            if !is_confirmed {
+                self.fenced_task_uids.lock().insert(task_uid);
+            }
+            false
+        });
+        !is_confirmed
     }
 
     async fn handle_comparison(self: Arc<Self>, CompareResult(position): CompareResult) -> bool {
@@ -92,12 +143,19 @@ impl ResultExchange {
                 == DigestCheck::Matches
     }
 
-    /// Records that a peer has computed `position`. Returns whether this replica has too.
+    /// Records that a peer has computed `position`. Returns whether this replica has too, unless
+    /// the result includes a fenced or failed task.
     fn confirm_result(&self, position: AppliedPosition) -> bool {
         let mut is_match = false;
-        self.state.update_progress(|progress| {
-            is_match = progress.has_unverified_result(position);
-            is_match && self.state.confirm_batches(progress, position)
+        self.context.consensus.read_state(|state| {
+            self.state.update_progress(|progress| {
+                let mut fenced_uids = self.fenced_task_uids.lock();
+                fenced_uids.retain(|uid| !is_task_decided(state, *uid));
+                is_match = progress.has_unverified_result(position)
+                    && fenced_uids.range(..=position.task_uid).next().is_none()
+                    && !progress.includes_failed_task(state);
+                is_match && self.state.confirm_batches(progress, position)
+            })
         });
         is_match
     }

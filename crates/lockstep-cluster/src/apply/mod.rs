@@ -13,6 +13,6 @@ mod verifier;
 
 pub(crate) use applier::Applier;
 pub(crate) use checkpointer::Checkpointer;
-pub(crate) use exchange::ResultExchange;
+pub(crate) use exchange::{ResultExchange, fence_task};
 pub(crate) use preparer::{Preparer, TaskCost};
 pub(crate) use verifier::DigestVerifier;

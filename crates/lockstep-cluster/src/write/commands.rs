@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use lockstep_tasks::{ApiKey, ApiKeyChange, Command, Reply};
-use lockstep_types::{ApiError, TaskUid};
+use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
+use crate::apply::fence_task;
 use crate::consensus::Applied;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
@@ -30,10 +31,37 @@ impl LeaderRequest for SubmitCommand {
         if let Command::UpdateApiKey { timestamp, .. } = &mut self.0 {
             *timestamp = node.replica.context.clock.get_time_micros();
         }
+        if let Command::FailTask { task_uid } = self.0 {
+            check_task_is_unconfirmed(node, task_uid).await?;
+        }
         match node.consensus.propose(term, self.0).await? {
             Applied { reply: Reply::Rejected(error), .. } => Err(AttemptError::Rejected(error)),
             applied => Ok(applied),
         }
+    }
+}
+
+/// After a success, no fresh answer includes the task unless the log finishes it.
+async fn check_task_is_unconfirmed(
+    node: &NodeContext,
+    task_uid: TaskUid,
+) -> Result<(), AttemptError> {
+    let reject = |code, message| Err(AttemptError::Rejected(ApiError::new(code, message)));
+    let needs_fence = node.consensus.read_state(|state| {
+        let is_unfinished = !state.get_task(task_uid)?.status.is_finished();
+        Some(is_unfinished && !state.operator_failed_task_uids().contains(&task_uid))
+    });
+    match needs_fence {
+        // A task that is registered meanwhile would be failed without a fence.
+        None => reject(ErrorCode::TaskNotFound, format!("Task `{task_uid}` not found.")),
+        Some(true) if !fence_task(&node.replica.context, task_uid).await => reject(
+            ErrorCode::BadRequest,
+            format!(
+                "Task `{task_uid}` cannot be failed: replicas have applied it, and searches \
+                 already show it."
+            ),
+        ),
+        Some(_) => Ok(()),
     }
 }
 

@@ -28,7 +28,6 @@ pub(crate) use self::redaction::{redact_error, redact_tasks};
 use self::tenant_token::TenantToken;
 use crate::HttpConfig;
 use crate::response::{ApiResult, api_error};
-use crate::timestamp::get_current_timestamp;
 
 const KEY_VALUE_LENGTH: usize = 64;
 
@@ -162,7 +161,7 @@ impl Authenticator {
             return Err(build_invalid_key_error());
         };
         let access = access.ok_or_else(|| self.build_unknown_key_error(has_passed_barrier))?;
-        if is_expired(&access.credential) || !access.allows_action(action) {
+        if self.is_expired(&access.credential) || !access.allows_action(action) {
             return Err(build_invalid_key_error());
         }
         index_uid.map_or(Ok(()), |index_uid| access.check_index(index_uid))?;
@@ -183,7 +182,8 @@ impl Authenticator {
         let Some(key) = keyring.find_by_uid(&token.get_key_uid()).cloned() else { return Ok(None) };
         let revision = keyring.revision;
         drop(keyring);
-        let (search_rules, token_expiry) = token.verify(&key.values, get_current_timestamp())?;
+        let (search_rules, token_expiry) =
+            token.verify(&key.values, self.node.get_cluster_time())?;
         let credential = Credential {
             token_hash: hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes),
             expires_at: key.definition.expires_at.into_iter().chain(token_expiry).min(),
@@ -212,12 +212,16 @@ impl Authenticator {
         let is_revoked = credential.revision != self.node.get_api_key_revision()
             && (self.load_keyring().find_by_uid(&key.definition.uid))
                 .is_none_or(|current| current.definition.created_at != key.definition.created_at);
-        if is_revoked || is_expired(credential) { Err(build_invalid_key_error()) } else { Ok(()) }
+        if is_revoked || self.is_expired(credential) {
+            Err(build_invalid_key_error())
+        } else {
+            Ok(())
+        }
     }
-}
 
-fn is_expired(credential: &Credential) -> bool {
-    credential.expires_at.is_some_and(|expires_at| get_current_timestamp() >= expires_at)
+    fn is_expired(&self, credential: &Credential) -> bool {
+        credential.expires_at.is_some_and(|expires_at| self.node.get_cluster_time() >= expires_at)
+    }
 }
 
 fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {

@@ -22,7 +22,7 @@ use crate::config::MAX_KEY_BODY_BYTES;
 use crate::parameters::{Pagination, validate_index_uid};
 use crate::request::Request;
 use crate::response::{ApiResult, api_error, build_empty_response, build_json_response};
-use crate::timestamp::{DateTimeText, format_timestamp, get_current_timestamp, parse_timestamp};
+use crate::timestamp::{DateTimeText, format_timestamp, parse_timestamp};
 
 const DEFAULT_KEYS: [(&str, &str, &[&str]); 3] = [
     (
@@ -195,10 +195,8 @@ fn check_exclusions(patterns: Option<Vec<String>>) -> Result<Vec<String>, Reject
 
 fn parse_expiry(text: Option<String>) -> Result<Option<TimestampMicros>, Rejection> {
     let Some(text) = text else { return Ok(None) };
-    match parse_timestamp(&text) {
-        Some(expiry) if expiry > get_current_timestamp() => Ok(Some(expiry)),
-        _ => Err(format!("`{text}` is not an RFC 3339 date or date-time in the future.").into()),
-    }
+    let expiry = parse_timestamp(&text);
+    Ok(Some(expiry.ok_or_else(|| format!("`{text}` is not an RFC 3339 date or date-time."))?))
 }
 
 fn validate_permissions(actions: &[String], indexes: &[String]) -> ApiResult<()> {
@@ -231,6 +229,13 @@ fn validate_permissions(actions: &[String], indexes: &[String]) -> ApiResult<()>
 
 pub(super) async fn create_key(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let KeyCreation(mut key) = parse_body(&request.body.read_json_text(MAX_KEY_BODY_BYTES).await?)?;
+    if let Some(expiry) = key.expires_at.filter(|expiry| *expiry <= api.node.get_cluster_time()) {
+        return Err(api_error!(
+            InvalidApiKeyExpiresAt,
+            "Invalid value at `.expiresAt`: `{}` is not in the future.",
+            format_timestamp(expiry).0
+        ));
+    }
     validate_permissions(&key.actions, &key.indexes)?;
     if key.uid.is_empty() {
         key.uid = Uuid::new_v4().to_string();

@@ -16,7 +16,6 @@ use crate::auth::Access;
 use crate::metrics::Metrics;
 use crate::request::Request;
 use crate::response::{ApiResult, build_response, set_node_header};
-use crate::timestamp::get_current_timestamp;
 
 pub(super) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
     let mut registry = Registry::with_prefix("lockstep");
@@ -130,7 +129,8 @@ fn register_task_metrics(registry: &mut Registry, api: &Api, status: &NodeStatus
     let queue_times: Vec<_> =
         api.node.read_state(|state| state.queued_writes().map(|write| write.queued_at).collect());
     let oldest_time = queue_times.iter().min();
-    let age_micros = oldest_time.map_or(0, |time| get_current_timestamp().saturating_sub(*time));
+    let age_micros =
+        oldest_time.map_or(0, |time| api.node.get_cluster_time().saturating_sub(*time));
     let (count, age) = (queue_times.len() as i64, ConstGauge::new(age_micros as f64 / 1e6));
     registry.register("queued_writes", "Writes that have no task uid yet", ConstGauge::new(count));
     registry.register("oldest_queued_write_seconds", "Age of the oldest queued write", age);

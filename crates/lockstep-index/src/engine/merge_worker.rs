@@ -70,6 +70,11 @@ impl MergeWorker {
         let result = catch_failures(|| {
             let outputs = match &self.class {
                 MergeClass::Small(pool) => pool.install(|| job.build_outputs(&|| false))?,
+                // A feed waits for this merge, so it must not wait for spare CPU time.
+                MergeClass::Large { .. } if job.is_oversized() => {
+                    create_nice_pool("index-merge", MERGE_THREAD_COUNT)?
+                        .install(|| job.build_outputs(&|| false))?
+                }
                 MergeClass::Large { .. } => build_in_spare_time(&job)?,
             };
             job.install_outputs(outputs)

@@ -9,6 +9,7 @@ mod preparer;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lockstep_runtime::Disk;
 use lockstep_runtime::system::SystemDisk;
@@ -21,7 +22,7 @@ use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 use self::background::BackgroundThreads;
-use self::preparer::{MAX_SPARE_TIME_TIMEOUT, Preparer};
+use self::preparer::Preparer;
 use crate::checkpoint::{Checkpointer, Scrubber};
 use crate::merge::MergeScheduler;
 use crate::priority::{PoolThreads, create_foreground_pool};
@@ -29,6 +30,9 @@ use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
 use crate::update::{TaskApplier, estimate_input_bytes, read_write_set};
 use crate::{MergePolicy, StorageLimits, Version, catch_failures, migration};
+
+/// The scrub waits this long for spare CPU time.
+const MAX_SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
 const MIN_PARALLEL_PAYLOAD_BYTES: usize = 32 << 10;

@@ -24,12 +24,8 @@ pub(super) const MIN_REFRESH_CHANGE_COUNT: usize = 1024;
 /// Preparations that read this much JSON run on a background pool.
 const MIN_BACKGROUND_INPUT_BYTES: u64 = 256 << 10;
 
-/// Beyond this many smaller preparations at once, spare CPU time evidently does not suffice.
+/// Further smaller preparations share `nice_pool`, which bounds the number of threads.
 const MAX_BACKGROUND_MEDIUM_PREPARATIONS: usize = 4;
-
-/// A preparation waits this long for spare CPU time for each megabyte of input, up to a maximum.
-const SPARE_TIME_TIMEOUT_PER_MEGABYTE: Duration = Duration::from_millis(100);
-pub(super) const MAX_SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Longest wait of a bulk preparation for a merge beside which it may not fit in memory.
 const OVERSIZED_MERGE_TIMEOUT: Duration = Duration::from_secs(90);
@@ -116,8 +112,7 @@ impl Preparer {
                 if input_bytes < MIN_BACKGROUND_INPUT_BYTES || matches!(medium_guard, Some(None)) {
                     nice_pool.install(prepare)?
                 } else {
-                    let timeout = compute_spare_time_timeout(input_bytes);
-                    slot.reserve.run_job("index-prepare", self.thread_count, timeout, prepare)??
+                    slot.reserve.run_job("index-prepare", self.thread_count, prepare)??
                 };
             let is_slow = start.elapsed() >= MIN_SLOW_PREPARATION_DURATION;
             let catch_up =
@@ -190,8 +185,4 @@ impl Preparer {
             _ => Ok(None),
         }
     }
-}
-
-fn compute_spare_time_timeout(input_bytes: u64) -> Duration {
-    SPARE_TIME_TIMEOUT_PER_MEGABYTE.mul_f64(input_bytes as f64 / 1e6).min(MAX_SPARE_TIME_TIMEOUT)
 }

@@ -39,6 +39,11 @@ impl<'a> MergeJob<'a> {
         Self { claim, start: Instant::now(), is_installed: false }
     }
 
+    /// Whether bulk preparations wait for this merge, because both may not fit in memory.
+    pub fn is_oversized(&self) -> bool {
+        self.claim.oversized_guard.is_some()
+    }
+
     /// Finds the uid and state of the index in `version`, unless the merge has become obsolete.
     fn find_index<'v>(&self, version: &'v Version) -> Option<(&'v String, &'v Arc<IndexView>)> {
         let MergeClaim { merge, input, index_uid, .. } = &self.claim;

@@ -58,7 +58,7 @@ pub(crate) struct MergeClaim<'a> {
     /// The uid that the index had when the merge was claimed.
     pub(super) index_uid: String,
     _memory: MemoryReservation,
-    _oversized_guard: Option<RwLockWriteGuard<'a, ()>>,
+    pub(super) oversized_guard: Option<RwLockWriteGuard<'a, ()>>,
 }
 
 impl MergeScheduler {
@@ -174,7 +174,7 @@ impl MergeScheduler {
                 is_partial,
                 index_uid: uid.clone(),
                 _memory: memory,
-                _oversized_guard: oversized_guard,
+                oversized_guard,
             })
         })
     }

@@ -76,3 +76,38 @@ async fn invalid_tokens_are_refused() -> Result<()> {
     }
     cluster.verify_convergence().await
 }
+
+#[tokio::test]
+async fn one_wrong_clock_of_three_does_not_move_expiry() -> Result<()> {
+    let (cluster, master) = start_cluster(3, &[]).await?;
+    master.run_task(Method::POST, "/indexes/parts/documents", &json!([{"id": 1}])).await?;
+    let now = jiff::Timestamp::now();
+    let get_time = |offset_hours| now + jiff::SignedDuration::from_hours(offset_hours);
+    let create_expiring_key = async |offset_hours| {
+        let expiry = get_time(offset_hours).to_string();
+        let definition = json!({"actions": ["search"], "indexes": ["*"], "expiresAt": expiry});
+        master.send_json(Method::POST, "/keys", &definition).await
+    };
+    for offset_seconds in [86_400, -86_400] {
+        cluster.skew_clock(0, offset_seconds)?;
+        // The node may not have sampled the other clocks yet.
+        lockstep_verify::wait_until("expiry follows the majority's time", async || {
+            anyhow::ensure!(create_expiring_key(-1).await?.status == 400);
+            let key = create_expiring_key(1).await?.into_success()?;
+            let [valid_token, expired_token] = [1, -1].map(|offset_hours| {
+                let expiry = get_time(offset_hours).as_second();
+                sign_token(&key, "HS256", json!({"searchRules": ["parts"], "exp": expiry}))
+            });
+            let key_value = key["key"].as_str().unwrap();
+            for (credential, status) in
+                [(key_value, 200), (&valid_token, 200), (&expired_token, 403)]
+            {
+                let client = replace_credential(&master, Some(credential))?;
+                anyhow::ensure!(client.get("/indexes/parts/search").await?.status == status);
+            }
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}

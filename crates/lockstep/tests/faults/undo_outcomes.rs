@@ -176,21 +176,24 @@ async fn new_backup_allows_a_second_undo_before_the_next_checkpoint() -> Result<
 
 #[tokio::test]
 async fn task_that_an_operator_failed_after_the_backup_stays_out() -> Result<()> {
-    let options = create_options().with_node_count(3).with_arguments(&["--read-lease-ms", "20000"]);
-    let mut cluster = Cluster::start(options).await?;
-    let leader = cluster.wait_for_leader().await?;
-    let (client, follower) = (cluster.get_client(leader), cluster.list_other_nodes(&[leader])[0]);
+    let mut cluster = start_cluster(1).await?;
+    let client = cluster.get_client(0);
+    let uid = client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..3)).await?;
+    let batch_uid = client.wait_for_task(uid).await?["batchUid"].as_u64().context("no batch")?;
+    // The record of 20 crashes in the next batch, whose retry then waits for 10 minutes.
+    let mut body = [0; 32];
+    body[..5].copy_from_slice(&[1, 1, u8::try_from(batch_uid + 1)?, 0, 20]);
+    cluster.kill_node(0);
+    let path = cluster.get_data_directory(0).join("tasks/attempts");
+    std::fs::write(path, [*blake3::hash(&body).as_bytes(), body].concat())?;
+    cluster.start_node(0)?;
+    cluster.wait_until_fresh(&[0]).await?;
     pin_tasks(&client).await?;
-    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..3)).await?;
-    cluster.wait_until_fresh(&cluster.list_nodes()).await?;
-    // No task finishes while the paused node holds its lease.
-    cluster.pause_node(follower);
     let uid = client.submit_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
-    take_backup(&cluster, leader).await?;
+    take_backup(&cluster, 0).await?;
     cluster.run_command(&["cluster", "fail-task", &uid.to_string(), "--url", &client.url]).await?;
-    cluster.resume_node(follower);
     assert_eq!(client.wait_for_task(uid).await?["status"], "failed");
-    undo_tasks(&cluster, leader, &[]).await?;
+    undo_tasks(&cluster, 0, &[]).await?;
     assert_eq!(read_ids(&client).await?, [0, 1, 2]);
     Ok(())
 }

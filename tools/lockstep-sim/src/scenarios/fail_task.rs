@@ -41,3 +41,50 @@ fn replica_that_applied_a_failed_task_restores_before_its_next_batch() {
         }
     });
 }
+
+/// The stalled follower keeps the task unfinished while the other two replicas serve it.
+#[test]
+fn task_that_fresh_searches_show_cannot_be_failed() {
+    run_cluster(3, |simulation, leader, followers| {
+        simulation.get_process(followers[1]).engine.set_batches_stalled(true);
+        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        simulation.wait_until(|simulation| simulation.count_published_tasks(leader) > task_uid);
+        assert!(!simulation.is_finished(leader, task_uid));
+        let result = simulation.call_node(leader, async move |node| node.fail_task(task_uid).await);
+        assert!(result.unwrap_err().message.contains("searches already show it"));
+        simulation.get_process(followers[1]).engine.set_batches_stalled(false);
+        simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+        let version = simulation.get_process(leader).engine.get_version().unwrap();
+        assert!(version.records[task_uid as usize].content.is_some());
+    });
+}
+
+/// The leader waits for the paused follower's answer, and the other replicas apply the task meanwhile.
+#[test]
+fn fenced_task_gives_no_fresh_answer_before_the_log_decides() {
+    run_cluster(3, |simulation, leader, followers| {
+        let set_stalled = |simulation: &Simulation, is_stalled| {
+            for index in [leader, followers[0]] {
+                simulation.get_process(index).engine.set_batches_stalled(is_stalled);
+            }
+        };
+        set_stalled(simulation, true);
+        simulation.pause_host(followers[1], 5_000);
+        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        simulation.hosts[leader]
+            .spawn_operation(move |node| async move { node.fail_task(task_uid).await });
+        simulation.run_for_millis(100);
+        set_stalled(simulation, false);
+        simulation.run_steps(Duration::from_secs(1), |simulation| {
+            assert!(!simulation.is_finished(leader, task_uid));
+            for index in [leader, followers[0]] {
+                let is_published = simulation.count_published_tasks(index) > task_uid;
+                assert!(!(is_published && simulation.is_fresh(index)));
+            }
+        });
+        simulation.wait_until(|simulation| {
+            (0..3)
+                .all(|index| simulation.is_finished(index, task_uid) && simulation.is_fresh(index))
+        });
+    });
+}
