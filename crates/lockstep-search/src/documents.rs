@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use croaring::Bitmap;
 use lockstep_index::filter::WorkScale;
+use lockstep_index::limits::MAX_DOCUMENT_ID_BYTES;
 use lockstep_index::{IndexView, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
@@ -141,6 +142,10 @@ fn select_documents(
         }));
     };
     let mut selection = vec![Bitmap::new(); index.segments().len()];
+    let ids = match &request.ids_text {
+        Some(text) => split_ids(index, text)?,
+        None => ids.iter().map(String::as_str).collect(),
+    };
     for address in ids.iter().filter_map(|id| index.find_document(id)) {
         selection[address.segment_index].add(address.ordinal);
     }
@@ -150,4 +155,28 @@ fn select_documents(
         }
     }
     Ok(Some(selection))
+}
+
+/// Splits the `ids` of a query string, in which SDKs do not escape the commas and spaces of an id.
+/// Whitespace after a comma is dropped unless a document's id has it.
+fn split_ids<'a>(index: &IndexView, text: &'a str) -> Result<Vec<&'a str>, ApiError> {
+    /// Bounds the lookups for each element of the list.
+    const MAX_COMMAS_PER_ID: usize = 16;
+    let (mut ids, mut rest) = (Vec::new(), text);
+    for element in text.split(',') {
+        let ends = rest.match_indices(',').map(|(end, _)| end).chain([rest.len()]);
+        let joined_ids = ends.skip(1).take(MAX_COMMAS_PER_ID).map(|end| &rest[..end]);
+        let mut joined_ids = joined_ids.take_while(|id| id.len() <= MAX_DOCUMENT_ID_BYTES);
+        if let Some(id) = joined_ids.find(|id| index.find_document(id).is_some()) {
+            let message = format!(
+                "The parameter `ids` is ambiguous, because `{id}` is also one document's id. Send \
+                 `ids` as an array to `POST /indexes/{{uid}}/documents/fetch`."
+            );
+            return Err(ApiError::new(ErrorCode::InvalidDocumentIds, message));
+        }
+        let is_exact = ids.is_empty() || index.find_document(element).is_some();
+        ids.push(if is_exact { element } else { element.trim_start() });
+        rest = rest.get(element.len() + 1..).unwrap_or_default();
+    }
+    Ok(ids)
 }

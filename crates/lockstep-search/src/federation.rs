@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use itertools::Itertools;
 use lockstep_index::columns::FieldView;
+use lockstep_index::filter::WorkScale;
 use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
 use serde_json::json;
@@ -97,6 +98,12 @@ fn execute_federation<'a>(
     let merges_all_hits =
         federation.pagination.is_numbered() && queries.iter().any(can_share_groups);
     let merged_count = if merges_all_hits { usize::MAX } else { hit_range.end };
+    let count_hits =
+        |index: &IndexView| merged_count.min(index.settings().pagination.max_total_hits);
+    // The queries are charged at least this much, so a larger sum is refused before any has run.
+    let indexes = queries.iter().filter_map(|query| version.get_index(&query.index_uid).ok());
+    let units = indexes.map(|index| WorkScale::new(index).get_ranking_units(count_hits(index)));
+    WorkContext::default().charge_units(units.sum())?;
     let (mut results, mut collectors) = (Vec::with_capacity(queries.len()), BTreeMap::new());
     for (position, query) in queries.iter().enumerate() {
         let add_context = |error| add_query_context(error, position);
@@ -105,7 +112,7 @@ fn execute_federation<'a>(
         let is_shared = query_counts[&query.index_uid] > 1;
         let distinct = get_distinct_path(index, &query.request, federation.distinct.as_deref());
         let scope = QueryScope {
-            hit_range: 0..merged_count.min(index.settings().pagination.max_total_hits),
+            hit_range: 0..count_hits(index),
             needs_exact_total: federation.pagination.is_numbered(),
             facets: paths.map(|(_, paths)| &paths[..]).or(is_shared.then_some(&[])),
             distinct,

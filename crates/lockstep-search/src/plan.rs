@@ -32,13 +32,15 @@ pub(crate) struct RequestContext<'a> {
     pub work: &'a WorkContext,
     texts: Vec<Rc<SharedText<'a>>>,
     text_count: usize,
+    /// The previous query's work, which the next one is charged.
+    pub deferred_units: u64,
     /// Present if several queries count facets.
     pub rows: Option<Rc<RequestRows<'a>>>,
 }
 
 impl<'a> RequestContext<'a> {
     pub fn new(work: &'a WorkContext) -> Self {
-        Self { work, texts: Vec::new(), text_count: 0, rows: None }
+        Self { work, texts: Vec::new(), text_count: 0, deferred_units: 0, rows: None }
     }
 
     fn get_text(

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use itertools::Itertools;
+use lockstep_index::filter::WorkScale;
 use lockstep_index::filter::describe_filterable_attributes;
 use lockstep_index::{IndexView, RankingRule, SegmentView, Settings, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
@@ -194,6 +195,7 @@ fn execute_query<'a>(
     request: &'a SearchRequest,
     scope: &QueryScope<'a, '_>,
 ) -> Result<QueryResult<'a>, ApiError> {
+    context.work.charge_units(context.deferred_units)?;
     let plan = plan_query(context, index, request, scope)?;
     let result = match scope.distinct {
         Some(path) => rank_distinct(&plan, path, scope)?,
@@ -201,5 +203,7 @@ fn execute_query<'a>(
     };
     // A canceled filter has given a wrong result.
     plan.work.check_cancellation()?;
+    let ranked_count = result.total_hits.min(scope.hit_range.end);
+    context.deferred_units = WorkScale::new(index).get_deferred_ranking_units(ranked_count);
     Ok(result)
 }

@@ -66,6 +66,12 @@ impl WorkScale {
         100 * self.document_count.min(hit_count as u64)
     }
 
+    /// The rest of the time that ranking `hit_count` matches takes. It is charged only if another
+    /// query follows, so that a single query can reach any page.
+    pub fn get_deferred_ranking_units(self, hit_count: usize) -> u64 {
+        9 * self.get_ranking_units(hit_count)
+    }
+
     pub fn get_filter_units(self, filter: &Filter) -> u64 {
         self.sum_units(&filter.0)
     }

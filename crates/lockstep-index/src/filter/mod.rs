@@ -107,6 +107,14 @@ impl Filter {
         })
     }
 
+    /// Returns the paths of the element conditions that an element satisfies without having any
+    /// attribute that they name, as in `prices.{42 NOT EXISTS}`.
+    pub fn list_negative_element_paths(&self) -> Vec<&str> {
+        let mut paths = Vec::new();
+        self.0.collect_negative_element_paths(&mut paths);
+        paths
+    }
+
     /// Checks that `settings` allow every attribute and operator.
     pub fn validate(&self, settings: &Settings, error_code: ErrorCode) -> Result<(), ApiError> {
         self.0.visit_conditions(&mut |path, condition| {
@@ -269,6 +277,25 @@ impl Expression {
             }
         }
         if merged.len() == 1 { merged.remove(0) } else { Self::Or(merged) }
+    }
+
+    /// Returns whether an object without attributes satisfies this expression.
+    fn collect_negative_element_paths<'a>(&'a self, paths: &mut Vec<&'a str>) -> bool {
+        let mut count_matches = |operands: &'a [Self]| {
+            operands.iter().filter(|it| it.collect_negative_element_paths(paths)).count()
+        };
+        match self {
+            Self::Condition { .. } => false,
+            Self::And(operands) => count_matches(operands) == operands.len(),
+            Self::Or(operands) => count_matches(operands) > 0,
+            Self::Not(operand) => !operand.collect_negative_element_paths(paths),
+            Self::Elements { path, inner } => {
+                if inner.collect_negative_element_paths(paths) {
+                    paths.push(path);
+                }
+                false
+            }
+        }
     }
 
     fn has_element_condition(&self) -> bool {

@@ -41,6 +41,8 @@ pub struct FetchRequest {
     pub(crate) after: Option<String>,
     pub(crate) fields: Option<Vec<String>>,
     pub(crate) ids: Option<Vec<String>>,
+    /// The `ids` of a query string before they were split.
+    pub(crate) ids_text: Option<String>,
     pub(crate) filter: Option<Filter>,
     pub(crate) sort: Vec<SortCriterion>,
     pub(crate) excluded: ExcludedAttributes,
@@ -53,7 +55,8 @@ impl FetchRequest {
 
     /// Parses the decoded pairs of a query string.
     pub fn from_query_pairs(pairs: &[(String, String)]) -> Result<Self, ApiError> {
-        parse_query(pairs)
+        let ids_text = pairs.iter().rfind(|(name, _)| name == "ids").map(|(_, text)| text.clone());
+        Ok(Self { ids_text, ..parse_query(pairs)? })
     }
 
     /// Hides `excluded` in the results, and refuses parameters that name one of them.

@@ -118,10 +118,20 @@ impl ExcludedAttributes {
         if self.contains(path) { Err(create_exclusion_error(path, code)) } else { Ok(()) }
     }
 
-    /// Also refuses `EXISTS` and `IS EMPTY` on an object that may hold an excluded attribute.
+    /// Also refuses `EXISTS`, `IS EMPTY` and negative element conditions on an object that may hold
+    /// an excluded attribute, since they show whether it is empty.
     pub fn check_filter(&self, filter: &Filter, code: ErrorCode) -> Result<(), ApiError> {
         if self.is_empty() {
             return Ok(());
+        }
+        let mut negative_paths = filter.list_negative_element_paths().into_iter();
+        if let Some(path) = negative_paths.find(|path| self.may_contain_nested(path)) {
+            let message = format!(
+                "The element condition on `{path}` must require an attribute of the element, \
+                 because `excludeAttributes` may exclude attributes inside it. Add a condition \
+                 such as `name EXISTS` with `AND`."
+            );
+            return Err(ApiError::new(code, message));
         }
         filter.visit_paths(|path, reads_nested| {
             if reads_nested && self.may_contain_nested(path) {
@@ -206,6 +216,25 @@ mod tests {
                 assert!(!excluded.contains(path), "{path}");
             }
             patterns.reverse();
+        }
+    }
+
+    #[test]
+    fn an_element_condition_cannot_show_that_an_excluded_attribute_exists() {
+        let excluded = create_exclusions(&[&["prices.*", "!prices.42", "offers.stock.cost"]]);
+        let code = ErrorCode::InvalidSearchFilter;
+        for (text, is_allowed) in [
+            ("prices.{42 NOT EXISTS}", false),
+            ("a = 1 AND NOT prices.{42 != 5}", false),
+            ("prices.{42 = 5 OR NOT 42 = 5}", false),
+            ("offers.{shop = 1 AND stock.{count != 0}}", false),
+            ("offers.{NOT stock.{count = 0}}", false),
+            ("prices.{42 EXISTS AND 42 != 5}", true),
+            ("NOT prices.{42 = 5}", true),
+            ("fits.{make != Ford}", true),
+        ] {
+            let filter = Filter::parse(text, code).unwrap().unwrap();
+            assert_eq!(excluded.check_filter(&filter, code).is_ok(), is_allowed, "{text}");
         }
     }
 

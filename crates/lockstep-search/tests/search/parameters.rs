@@ -122,3 +122,28 @@ fn fetch_combines_ids_filter_and_fields() {
         assert_eq!(engine.run_fetch(body).unwrap_err().code.as_str(), code);
     }
 }
+
+#[test]
+fn ids_of_a_query_string_never_select_another_document() {
+    let documents = ["a", "b", "a,b", "AB", "AB ", " b", "c"].map(|id| json!({"id": id}));
+    let version = TestEngine::with_index(json!({}), json!(documents)).get_version();
+    let fetch_ids = |text: &str| {
+        let pairs = [("ids".to_owned(), text.to_owned())];
+        let request = lockstep_search::FetchRequest::from_query_pairs(&pairs).unwrap();
+        let (index_uid, mut output) = (crate::client::INDEX_UID, Vec::new());
+        lockstep_search::fetch_documents(
+            &version,
+            index_uid,
+            &request,
+            &Default::default(),
+            &mut output,
+        )
+        .map(|()| serde_json::from_slice::<serde_json::Value>(&output).unwrap()["results"].take())
+    };
+    for text in ["a,b", "c,a,b,AB"] {
+        assert!(fetch_ids(text).unwrap_err().message.contains("`a,b` is also one"));
+    }
+    assert_eq!(fetch_ids("AB ").unwrap(), json!([{"id": "AB "}]));
+    assert_eq!(fetch_ids("c ").unwrap(), json!([]));
+    assert_eq!(fetch_ids("a, b, c,").unwrap(), json!([{"id": "a"}, {"id": " b"}, {"id": "c"}]));
+}

@@ -130,3 +130,17 @@ fn the_queries_of_a_federation_share_the_budget_for_distinct_values() {
     assert_eq!(run_queries(2).unwrap()["estimatedTotalHits"], 2);
     assert!(run_queries(100).unwrap_err().message.contains("work budget"));
 }
+
+#[test]
+fn deep_pages_of_many_queries_are_refused_before_most_have_run() {
+    let documents = (0..30_000).map(|id| json!({"id": id})).collect();
+    let engine = TestEngine::with_index(json!({"pagination": {"maxTotalHits": 30_000}}), documents);
+    let run_queries = |query_count| {
+        let queries = vec![json!({"indexUid": INDEX_UID}); query_count];
+        engine.run_multi_search(json!({"federation": {"offset": 29_000}, "queries": queries}))
+    };
+    assert!(run_queries(10).is_ok());
+    assert!(run_queries(100).unwrap_err().message.contains("work budget"));
+    // A refusal by a query's own charge would begin with its position.
+    assert!(run_queries(1000).unwrap_err().message.starts_with("The request exceeds"));
+}
