@@ -129,7 +129,7 @@ impl ExcludedAttributes {
             let message = format!(
                 "The element condition on `{path}` must require an attribute of the element, \
                  because `excludeAttributes` may exclude attributes inside it. Add a condition \
-                 such as `name EXISTS` with `AND`."
+                 such as `price >= 0` with `AND`."
             );
             return Err(ApiError::new(code, message));
         }
@@ -229,7 +229,7 @@ mod tests {
             ("prices.{42 = 5 OR NOT 42 = 5}", false),
             ("offers.{shop = 1 AND stock.{count != 0}}", false),
             ("offers.{NOT stock.{count = 0}}", false),
-            ("prices.{42 EXISTS AND 42 != 5}", true),
+            ("prices.{42 > 0 AND 42 != 5}", true),
             ("NOT prices.{42 = 5}", true),
             ("fits.{make != Ford}", true),
         ] {

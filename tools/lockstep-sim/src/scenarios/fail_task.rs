@@ -71,6 +71,9 @@ fn peers_do_not_confirm_a_fenced_task() {
         set_stalled(simulation, true);
         simulation.pause_host(followers[1], 5_000);
         let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        simulation.wait_until(|simulation| {
+            simulation.get_node(leader).read_state(|state| state.get_task(task_uid).is_some())
+        });
         simulation.hosts[leader]
             .spawn_operation(move |node| async move { node.fail_task(task_uid).await });
         simulation.run_for_millis(100);
@@ -84,5 +87,22 @@ fn peers_do_not_confirm_a_fenced_task() {
             (0..3)
                 .all(|index| simulation.is_finished(index, task_uid) && simulation.is_fresh(index))
         });
+    });
+}
+
+/// A known bug: a confirmation is kept only in memory (journal/bug-fail-task-reverts-served-task.md).
+#[test]
+#[should_panic(expected = "a served task was failed")]
+fn served_task_cannot_be_failed_after_its_replicas_have_crashed() {
+    run_cluster(5, |simulation, leader, followers| {
+        for index in [leader, followers[0], followers[1]] {
+            simulation.get_process(index).engine.set_batches_stalled(true);
+        }
+        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
+        simulation
+            .wait_until(|simulation| simulation.count_published_tasks(followers[2]) > task_uid);
+        followers[2..].iter().for_each(|index| simulation.crash_host(*index));
+        let result = simulation.call_node(leader, async move |node| node.fail_task(task_uid).await);
+        assert!(result.is_err(), "a served task was failed");
     });
 }
