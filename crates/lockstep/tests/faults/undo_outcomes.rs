@@ -221,7 +221,8 @@ async fn send_versioned_writes(client: &Client, random: &mut StdRng) -> Result<(
     for _ in 0..15 {
         let (id, version) = (random.random_range(0..8), random.random_range(1..100));
         let field = ["price", "stock"][random.random_range(0..2)];
-        let row = json!([{"id": id, "shop": id % 2, field: version, "v": version}]);
+        let row =
+            json!([{"id": id, "shop": random.random_range(0..2), field: version, "v": version}]);
         let feed = format!(
             "?version={version}&deleteMissing=true&maxDeletedFraction=1&filter=shop={}",
             id % 2
@@ -229,6 +230,11 @@ async fn send_versioned_writes(client: &Client, random: &mut StdRng) -> Result<(
         let (method, suffix, body) = match random.random_range(0..8) {
             0 => (Method::POST, format!("/delete-batch?version={version}"), json!([id])),
             1 => (Method::POST, feed, row),
+            4 => (
+                Method::POST,
+                format!("/delete?version={version}"),
+                json!({"filter": format!("shop = {}", id % 2)}),
+            ),
             2 | 3 => (Method::POST, String::new(), row),
             _ => (Method::PUT, String::new(), row),
         };
