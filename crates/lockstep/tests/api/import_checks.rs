@@ -150,3 +150,19 @@ async fn the_checks_refuse_stale_reads() -> Result<()> {
     assert!(error.to_string().contains("503"), "{error}");
     Ok(())
 }
+
+#[tokio::test]
+async fn an_update_with_an_empty_version_cell_keeps_a_versioned_price() -> Result<()> {
+    let shop = Shop::start().await?;
+    let settings = json!({"versionAttribute": "revision"});
+    shop.client.run_task(Method::PATCH, "/indexes/feeds/settings", &settings).await?;
+    shop.store_documents("feeds", json!([{"id": "A", "price": 20, "revision": 7}])).await?;
+    for header in ["revision", "Revision"] {
+        let content = format!("id,price,{header}\nA,10,\n");
+        let result = shop.import("a.csv", content, "--index feeds --update").await;
+        assert_eq!(shop.list_values("feeds", "price").await?, json!([20]));
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("has an empty `revision`"), "{message}");
+    }
+    Ok(())
+}

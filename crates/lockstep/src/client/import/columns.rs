@@ -23,7 +23,11 @@ pub(super) async fn read_matched_rows(
     options: &ImportOptions,
     index: Option<&StoredIndex<'_>>,
 ) -> Result<Rows> {
-    let mut read_options = ReadOptions { omits_empty_cells: options.update, ..Default::default() };
+    // Every row of a full feed takes the version of the feed.
+    let version_column =
+        index.filter(|_| !options.delete_missing).and_then(|index| index.version_attribute.clone());
+    let mut read_options =
+        ReadOptions { omits_empty_cells: options.update, version_column, ..Default::default() };
     for (column, label) in &options.map {
         ensure!(
             source.is_csv() || split_type_suffix(label).1.is_empty(),

@@ -32,6 +32,8 @@ pub(super) struct ReadOptions {
     /// The attributes of typed columns in which other text stays text.
     pub mixed_attributes: BTreeSet<String>,
     pub omits_empty_cells: bool,
+    /// The column whose empty cells are kept, because a row without it overwrites any version.
+    pub version_column: Option<String>,
     /// The lines that an earlier read rejected. With any, each row keeps its text.
     pub rejected_lines: BTreeSet<usize>,
     /// The cause for each line that is invalid for the index.
@@ -107,7 +109,11 @@ impl Rows {
             if !self.source.is_csv() && !self.columns.contains(&*name) {
                 self.columns.insert(name.to_string());
             }
-            if options.omits_empty_cells && self.source.is_csv() && is_empty_cell(field.value) {
+            if options.omits_empty_cells
+                && self.source.is_csv()
+                && is_empty_cell(field.value)
+                && options.version_column.as_deref() != Some(&name)
+            {
                 self.is_modified = true;
             } else if let Some(new_name) = new_name.filter(|new_name| **new_name != name) {
                 for other_name in iterate_fields(document).map(|other| other.name()) {

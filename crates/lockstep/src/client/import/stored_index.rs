@@ -31,6 +31,7 @@ pub(super) struct StoredIndex<'a> {
     pub attributes: BTreeSet<String>,
     /// The attributes that the settings name.
     pub configured_attributes: BTreeSet<String>,
+    pub version_attribute: Option<String>,
     path: String,
     submitter: &'a TaskSubmitter<'a>,
 }
@@ -73,6 +74,7 @@ impl<'a> StoredIndex<'a> {
             primary_key: None,
             attributes: BTreeSet::new(),
             configured_attributes: BTreeSet::new(),
+            version_attribute: None,
             path,
             submitter,
         };
@@ -104,6 +106,7 @@ impl<'a> StoredIndex<'a> {
             Err(error) if get_status(&error) == Some(StatusCode::FORBIDDEN) => Value::Null,
             result => result?,
         };
+        self.version_attribute = settings["versionAttribute"].as_str().map(Into::into);
         for name in [
             "filterableAttributes",
             "sortableAttributes",
