@@ -42,9 +42,6 @@ process-wide task ids, and their destructors woke other hosts and drew random nu
   and waits for an operator (seed 1887).
 - After a restart, the staleness of a task from before the restart comes from the wall clock until
   the node has caught up once. That case is not checked in runs with wall clock errors.
-- The two redb files are corrupted only while their process is stopped. A bit that flips in an open
-  database can make redb panic inside a destructor, which aborts the process (seed 21100). On a real
-  node that is a crash, and the next start quarantines the file.
 - A failed fsync keeps its pages dirty, which Linux does not guarantee.
 - The TCP transport, the HTTP layer, read forwarding and backups are not simulated.
 - A seed reproduces a run only on the commit that produced it. The list of failed seeds is therefore

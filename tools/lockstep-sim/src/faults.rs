@@ -289,8 +289,7 @@ impl FaultInjector {
                     INDEX_DIRECTORY,
                 ];
                 let directory = random.choose_item(&directories);
-                // redb may abort the process, here the simulator, if a file changes under it.
-                if directories[..2].contains(&directory) || random.sample_bool(0.5) {
+                if random.sample_bool(0.5) {
                     host.stop_process(*now, outage, random);
                 }
                 let path = host.disk.lock_image().flip_bit(directory, random)?;

@@ -1,14 +1,40 @@
 //! redb's access to a [`DiskFile`].
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::hash::{DefaultHasher, Hasher};
 use std::io;
 use std::sync::Arc;
 
-use lockstep_runtime::DiskFile;
+use lockstep_runtime::{DiskFile, PAGE_BYTES};
 use parking_lot::Mutex;
 use redb::BackendError;
 
-pub struct DiskBackend(pub Arc<dyn DiskFile>);
+/// Fails the read of a page that has changed since its last read or write. redb verifies pages only
+/// when it opens a file, and a damaged one can make it abort the process.
+pub struct DiskBackend {
+    file: Arc<dyn DiskFile>,
+    /// By the offset of the page.
+    checksums: Mutex<BTreeMap<u64, u64>>,
+}
+
+impl DiskBackend {
+    pub fn new(file: Arc<dyn DiskFile>) -> Self {
+        Self { file, checksums: Mutex::default() }
+    }
+}
+
+/// Returns the offset and the checksum of each whole page in `bytes`, which begin at `offset`.
+fn compute_page_checksums(offset: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, u64)> {
+    let first_offset = offset.next_multiple_of(PAGE_BYTES as u64);
+    let aligned_bytes = bytes.get((first_offset - offset) as usize..).unwrap_or_default();
+    let checksums = aligned_bytes.chunks_exact(PAGE_BYTES).map(|page| {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(page);
+        hasher.finish()
+    });
+    (first_offset..).step_by(PAGE_BYTES).zip(checksums)
+}
 
 impl fmt::Debug for DiskBackend {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -18,23 +44,37 @@ impl fmt::Debug for DiskBackend {
 
 impl redb::StorageBackend for DiskBackend {
     fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.get_size()?)
+        Ok(self.file.get_size()?)
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read_exact_at(offset, buffer)?)
+        let mut checksums = self.checksums.lock();
+        self.file.read_exact_at(offset, buffer)?;
+        for (page_offset, checksum) in compute_page_checksums(offset, buffer) {
+            if *checksums.entry(page_offset).or_insert(checksum) != checksum {
+                let message = format!("the page at offset {page_offset} has changed");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
+            }
+        }
+        Ok(())
     }
 
     fn set_len(&self, size_bytes: u64) -> Result<(), BackendError> {
-        Ok(self.0.set_size(size_bytes)?)
+        self.checksums.lock().split_off(&(size_bytes - size_bytes % PAGE_BYTES as u64));
+        Ok(self.file.set_size(size_bytes)?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.sync_data()?)
+        Ok(self.file.sync_data()?)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
-        Ok(self.0.write_all_at(offset, bytes)?)
+        let mut checksums = self.checksums.lock();
+        let page_offsets = offset - offset % PAGE_BYTES as u64..offset + bytes.len() as u64;
+        checksums.extract_if(page_offsets, |_, _| true).for_each(drop);
+        self.file.write_all_at(offset, bytes)?;
+        checksums.extend(compute_page_checksums(offset, bytes));
+        Ok(())
     }
 }
 
@@ -51,7 +91,7 @@ impl OverlayBackend {
     pub fn new(file: Arc<dyn DiskFile>) -> io::Result<Self> {
         let file_bytes = file.get_size()?;
         let (size_bytes, writes) = (file_bytes.into(), Mutex::default());
-        Ok(Self { file: DiskBackend(file), file_bytes, size_bytes, writes })
+        Ok(Self { file: DiskBackend::new(file), file_bytes, size_bytes, writes })
     }
 }
 

@@ -295,7 +295,7 @@ impl RecordFile {
         // openraft counts whatever it reads at startup as durable, even after a process crash.
         // Later commits also refer to the pages of a commit whose fsync has failed.
         file.rewrite_and_sync()?;
-        open_database(DiskBackend(file), self.cache_bytes)
+        open_database(DiskBackend::new(file), self.cache_bytes)
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
 
+use lockstep_runtime::PAGE_BYTES;
 use lockstep_runtime::system::{SystemDisk, create_runtime};
 use lockstep_tasks::RecordChange;
 use openraft::StorageError;
@@ -159,6 +161,28 @@ fn assert_flips_are_detected(
             }
         }
         assert!(detection_count > 0);
+    }
+}
+
+/// redb can panic on a damaged page, and again in a destructor, which aborts the process.
+#[test]
+fn flipped_bit_in_an_open_file_never_reaches_redb() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("records.redb");
+    let create_change = |key: u8| RecordChange { key: vec![key], value: Some(vec![key; 200]) };
+    let changes = Vec::from_iter((0..40).map(create_change));
+    let mut file = RecordFile::new(STATE_FILE, Arc::new(SystemDisk), path.clone(), 0);
+    // The first bytes of a page describe its layout.
+    for offset_in_page in [0, 2, 3, 4, 7, 11] {
+        file.replace_records(&changes.iter().cloned().collect()).unwrap();
+        let image = fs::read(&path).unwrap();
+        let damaged_file = fs::File::options().write(true).open(&path).unwrap();
+        for page_offset in (PAGE_BYTES..image.len()).step_by(PAGE_BYTES) {
+            let offset = page_offset + offset_in_page;
+            damaged_file.write_all_at(&[image[offset] ^ 0x40], offset as u64).unwrap();
+        }
+        let error = file.commit_changes(&changes).unwrap_err();
+        assert!(error.is_damage() && error.to_string().contains("has changed"), "{error}");
     }
 }
 
