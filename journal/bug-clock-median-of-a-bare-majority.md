@@ -14,6 +14,7 @@ With a sample of every voter nothing changes.
 
 **Limit.** One slow clock among three running voters of five looks the same as two fast ones. If it is not
 behind the log, timestamps follow it until another voter answers, and are then right again.
+`one_slow_clock_that_is_ahead_of_the_log_moves_no_timestamp_of_a_bare_majority` is expected to fail.
 
 **Tests.** `two_fast_clocks_among_three_running_voters_of_five_move_no_timestamp` and
 `clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority`.

@@ -16,9 +16,8 @@ running, the copy also records that it is superseded, and never asks to join aga
 **Rejected.** Giving the id back to the old address while the new host is down: the copy is verified,
 but lacks what the new host has acknowledged.
 
-**Tests.** `copy_that_a_move_left_behind_completes_no_quorum`,
-`refused_copy_gives_up_its_id_and_never_evicts_the_moved_voter` and
-`copy_that_a_move_left_behind_replaces_a_dead_voter_under_a_new_id`.
+**Tests.** `copy_that_a_move_left_behind_completes_no_quorum` and
+`refused_copy_gives_up_its_id_and_never_evicts_the_moved_voter`.
 
 **Cost.** Two optional fields in the messages of discovery and admission, and one in the log's header;
 the previous release ignores them. A superseded host needs an empty data directory to return.

@@ -136,7 +136,7 @@ impl Node {
     }
 
     fn list_queued_writes(&self) -> Vec<QueuedWriteStatus> {
-        let now = self.replica().context.clock.get_time_micros();
+        let now = self.replica().context.clock.get_median_time_micros();
         let build_status = |write: &lockstep_tasks::QueuedWrite| QueuedWriteStatus {
             request_id: format!("{:032x}", write.request_id),
             index_uids: write.index_uids.clone(),
@@ -168,7 +168,8 @@ impl Node {
             forked_history: self.consensus().get_forked_history(),
             backup_age_seconds: self.read_state(|state| state.backups().covered_until).map(
                 |time| {
-                    self.replica().context.clock.get_time_micros().saturating_sub(time) / 1_000_000
+                    self.replica().context.clock.get_median_time_micros().saturating_sub(time)
+                        / 1_000_000
                 },
             ),
             payload_store: self.get_payload_store_status(),

@@ -40,3 +40,10 @@ fn clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority() {
         assert_timestamp_is_right(simulation, &[0, -DAY_MICROS, DAY_MICROS]);
     });
 }
+
+/// The samples are those of one right clock and two fast ones.
+#[test]
+#[should_panic(expected = ", expected")]
+fn one_slow_clock_that_is_ahead_of_the_log_moves_no_timestamp_of_a_bare_majority() {
+    run_scenario(|simulation, _, _| assert_timestamp_is_right(simulation, &[0, 0, -8_000_000]));
+}
