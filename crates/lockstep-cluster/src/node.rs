@@ -164,7 +164,7 @@ impl Node {
 
     /// The median of the voters' wall clocks.
     pub fn get_cluster_time(&self) -> TimestampMicros {
-        self.context.replica.context.clock.get_time_micros()
+        self.context.replica.context.clock.get_median_time_micros()
     }
 
     /// Fails an unfinished task on every replica, unless fresh searches already show it.

@@ -29,6 +29,9 @@ impl LeaderRequest for SubmitCommand {
         // A leader that has just lost its majority then refuses the write instead of appending it.
         node.consensus.confirm_leadership(term).await?;
         if let Command::UpdateApiKey { timestamp, .. } = &mut self.0 {
+            let clock_samples = node.replica.context.clock.wait_for_majority();
+            let result = node.consensus.run_while_leading(term, clock_samples).await;
+            result.ok_or(AttemptError::NotLeader)?;
             *timestamp = node.replica.context.clock.get_time_micros();
         }
         if let Command::FailTask { task_uid } = self.0 {

@@ -47,3 +47,19 @@ fn clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority() {
 fn one_slow_clock_that_is_ahead_of_the_log_moves_no_timestamp_of_a_bare_majority() {
     run_scenario(|simulation, _, _| assert_timestamp_is_right(simulation, &[0, 0, -8_000_000]));
 }
+
+#[test]
+fn expiry_ignores_one_slow_clock_among_three_running_voters_of_five() {
+    run_scenario(|simulation, _, _| {
+        (0..5).for_each(|index| simulation.kill_process(index));
+        simulation.checker.lock().has_wall_clock_errors = true;
+        simulation.run_for_millis(10_000);
+        simulation.hosts[2].clock.set_error(0.0, -8_000_000);
+        simulation.start_hosts(&[0, 1, 2]);
+        simulation.time_recovery();
+        let expected = simulation.hosts[0].clock.get_wall_time_micros();
+        for index in 0..3 {
+            assert!(simulation.get_node(index).get_cluster_time().abs_diff(expected) < 1_000_000);
+        }
+    });
+}
