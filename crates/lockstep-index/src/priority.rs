@@ -51,15 +51,6 @@ impl PoolThreads {
         Self::new(resolve_thread_count(count).min(max_count), Priority::Nice)
     }
 
-    /// Selects the threads of a job that writes may wait for. A saturated machine gives it a few
-    /// threads of normal priority. Nice threads still progress if a saturation begins later.
-    fn for_awaited_job(count: usize, has_spare_cpu_time: bool) -> Self {
-        match has_spare_cpu_time {
-            true => Self::new(count, Priority::Nice),
-            false => Self { priority: Priority::Normal, ..Self::for_saturation(count) },
-        }
-    }
-
     pub fn is_idle_class(self) -> bool {
         self.priority == Priority::Idle
     }
@@ -103,6 +94,21 @@ fn resolve_thread_count(thread_count: usize) -> usize {
     if thread_count == 0 { count_cores() } else { thread_count }
 }
 
+fn spawn_worker(name: &'static str, worker: ThreadBuilder, priority: Priority) -> io::Result<()> {
+    let run_worker = move || {
+        let result = match priority {
+            Priority::Normal => Ok(()),
+            Priority::Nice => raise_nice_value(),
+            Priority::Idle => enter_idle_class(),
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, name, "cannot lower the thread priority");
+        }
+        worker.run();
+    };
+    thread::Builder::new().name(name.to_owned()).spawn(run_worker).map(drop)
+}
+
 /// `reserve` receives as many further, unstarted workers as its second element says.
 fn build_pool(
     name: &'static str,
@@ -110,28 +116,17 @@ fn build_pool(
     reserve: Option<(&ReserveWorkers, usize)>,
     clocks: CpuClocks,
 ) -> io::Result<ThreadPool> {
-    let spawn_worker = |worker: ThreadBuilder| {
+    let handle_worker = |worker: ThreadBuilder| {
         if let Some((reserve, _)) = reserve.filter(|_| worker.index() >= count) {
             reserve.workers.lock().push(worker);
             return Ok(());
         }
-        let run_worker = move || {
-            let result = match priority {
-                Priority::Normal => Ok(()),
-                Priority::Nice => raise_nice_value(),
-                Priority::Idle => enter_idle_class(),
-            };
-            if let Err(error) = result {
-                tracing::debug!(%error, name, "cannot lower the thread priority");
-            }
-            worker.run();
-        };
-        thread::Builder::new().name(name.to_owned()).spawn(run_worker).map(drop)
+        spawn_worker(name, worker, priority)
     };
     ThreadPoolBuilder::new()
         .num_threads(count + reserve.map_or(0, |(_, reserve_count)| reserve_count))
         .start_handler(move |_| clocks.add_current_thread())
-        .spawn_handler(spawn_worker)
+        .spawn_handler(handle_worker)
         .build()
         .map_err(io::Error::other)
 }
@@ -195,26 +190,39 @@ pub(crate) struct ReserveWorkers {
 }
 
 impl ReserveWorkers {
-    /// Runs `job` on a background pool with `thread_count` reserve workers.
+    /// Runs `job`, which writes may wait for, on a pool with `thread_count` reserve workers.
+    ///
+    /// A few threads of normal priority run its sequential parts, and keep their share of the CPU
+    /// under any load. If there is spare CPU time, nice threads join them up to `thread_count`.
     pub fn run_job<T: Send>(
         &self,
         name: &'static str,
         thread_count: usize,
         job: impl FnOnce() -> T + Send,
     ) -> io::Result<T> {
-        let threads = PoolThreads::for_awaited_job(thread_count, has_spare_cpu_time());
-        let reserve = Some((self, resolve_thread_count(thread_count)));
-        let pool = build_pool(name, threads, reserve, self.clocks.clone())?;
-        let result = pool.install(job);
+        let thread_count = resolve_thread_count(thread_count);
+        let threads =
+            PoolThreads { priority: Priority::Normal, ..PoolThreads::for_saturation(thread_count) };
+        let nice_count = if has_spare_cpu_time() { thread_count - threads.count } else { 0 };
+        let reserve = Some((self, nice_count + thread_count));
+        let result = build_pool(name, threads, reserve, self.clocks.clone())?.install(|| {
+            self.spawn_workers(name, nice_count, Priority::Nice);
+            job()
+        });
         self.workers.lock().clear();
         Ok(result)
     }
 
     /// Starts the workers at the priority of the calling thread.
     pub fn start_workers(&self) {
-        for worker in self.workers.lock().drain(..) {
-            let builder = thread::Builder::new().name("index-reserve".to_owned());
-            if let Err(error) = builder.spawn(|| worker.run()) {
+        self.spawn_workers("index-reserve", usize::MAX, Priority::Normal);
+    }
+
+    fn spawn_workers(&self, name: &'static str, max_count: usize, priority: Priority) {
+        let mut workers = self.workers.lock();
+        let count = max_count.min(workers.len());
+        for worker in workers.drain(..count) {
+            if let Err(error) = spawn_worker(name, worker, priority) {
                 tracing::debug!(%error, "cannot start a reserve worker");
             }
         }
@@ -284,12 +292,14 @@ mod tests {
 
     #[cfg(target_os = "linux")]
     #[test]
-    fn preparation_never_runs_in_the_idle_class() {
-        // SAFETY: the call takes no pointer.
-        let get_policy = || unsafe { libc::sched_getscheduler(0) };
-        assert_eq!(ReserveWorkers::default().run_job("test", 2, get_policy).unwrap(), get_policy());
-        assert!(PoolThreads::for_awaited_job(2, true).priority == Priority::Nice);
-        assert!(PoolThreads::for_awaited_job(2, false).priority == Priority::Normal);
+    fn preparation_runs_at_the_priority_of_its_caller() {
+        let get_priority = || {
+            // SAFETY: the call takes no pointer.
+            let policy = unsafe { libc::sched_getscheduler(0) };
+            (policy, rustix::process::getpriority_process(None).unwrap())
+        };
+        let priority = ReserveWorkers::default().run_job("test", 8, get_priority).unwrap();
+        assert_eq!(priority, get_priority());
     }
 
     #[test]

@@ -184,7 +184,8 @@ impl Preparer {
         let entry = (payload.id, content.clone());
         self.record_prepared_payload(&entry);
         let crashes = self.crashes.clone();
-        let prepare = self.context.call_engine(Priority::Background, move |engine| {
+        // Writes may wait for it. The engine lowers the priority of most of its threads.
+        let prepare = self.context.call_engine(Priority::Foreground, move |engine| {
             crashes
                 .run_attempt(content.hash, || engine.prepare_task(&operation, &content))
                 .transpose()
