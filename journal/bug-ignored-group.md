@@ -15,3 +15,6 @@ a group was rejected: `hose for 2200` would stop matching the end of a number.
 brute-force text model has the second reading.
 
 **Cost.** Up to four keys for a span beside ignored words. Not measured.
+
+**Second round.** Another independent model tester found that `for 4629` had no hits. A word at an
+end of the query now counts as an omitted group only with up to two letters.

@@ -15,3 +15,6 @@ up to 2 s after the last restart it would hand out values that the next step rev
 
 **Cost.** During a rotation, a key route takes one more round trip, or up to 1 s while a member is
 unreachable.
+
+**Second round.** Another independent model tester paused the node without the new key, which then
+counted as rotated. An unreachable voter now counts with its last answer to the periodic comparison.

@@ -14,3 +14,6 @@ keep the old rule, and do not use a preparation for such a filter.
 preparation.
 
 **Cost.** `CONTAINS` scans each matching value that is not ASCII once more. Not measured.
+
+**Second round.** Another independent model tester showed the same for kana voicing marks and final
+Hangul consonants, which are now covered: `a_prefix_or_substring_ends_after_a_whole_syllable`.

@@ -18,3 +18,9 @@ considered, and needs a walk of the dictionary for each way to place the dots.
 `long_words_and_zeros_belong_to_a_number_under_default_settings`.
 
 **Cost.** One more term for each such value. Not measured.
+
+**Second round.** Another independent model tester found two regressions. `Bosch 0986494524`
+returned only a part that cites it, and the size `5/16-18` ranked the SKU `51618` first. A long word
+beside a space now makes a value no code, and a fraction, or a decimal among under five digits,
+makes a query a size. `4249.17` was still missed, because it is indexed as a price: queries now also
+look up that spelling. See `brands_and_sizes_are_no_part_numbers_under_default_settings`.

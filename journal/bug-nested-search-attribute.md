@@ -15,3 +15,8 @@ indexes would stay wrong.
 
 **Cost.** Such a search reads each candidate, and is refused beyond the work budget, about 1 GB of
 documents. Listing `searchableAttributes` avoids that. Not measured.
+
+**Second round.** Another independent model tester showed that `trailer 2 x 4` was refused on
+150,000 documents of 4 KB, and that smaller cases took 150-410 ms instead of 1-3. A number that over
+5,000 documents have in the shared field is now left out of that field, and the answer says
+`degraded`. That also made patterns such as `*sku` affordable, which had missed nested numbers.

@@ -12,6 +12,7 @@ use futures::future::join_all;
 use lockstep_cluster::Node;
 use lockstep_runtime::{Lane, Request};
 use lockstep_types::NodeId;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -37,6 +38,10 @@ pub(crate) enum Agreement {
 struct Fingerprints {
     hashes: Vec<[u8; 32]>,
 }
+
+/// The last answer of each other voter.
+#[derive(Clone, Default)]
+pub(super) struct LastAnswers(Arc<Mutex<BTreeMap<NodeId, Fingerprints>>>);
 
 #[derive(Serialize, Deserialize)]
 struct GetFingerprints {}
@@ -71,18 +76,20 @@ impl Fingerprints {
 pub(super) fn start_comparison(
     master_keys: &[String],
     node: &Arc<Node>,
+    last_answers: LastAnswers,
     runtime: &Handle,
 ) -> watch::Receiver<Agreement> {
     let own = Fingerprints::new(master_keys);
     let reply = own.clone();
     node.endpoint().register_service(move |GetFingerprints {}| std::future::ready(reply.clone()));
     let (sender, receiver) = watch::channel(Agreement::Unknown);
-    runtime.spawn(compare_periodically(own, Arc::downgrade(node), sender));
+    runtime.spawn(compare_periodically(own, Arc::downgrade(node), last_answers, sender));
     receiver
 }
 
 /// Returns the master key from which responses derive the values of API keys. That is the previous
-/// one while a running member lacks the new one, since it would refuse the new values.
+/// one while a member lacks the new one, since it would refuse the new values. An unreachable
+/// voter counts with its last answer.
 pub(crate) async fn select_derivation_key(api: &Api) -> ApiResult<&str> {
     let master_key = api.authenticator.get_master_key()?;
     let Some(previous_key) = api.config.previous_master_key.as_deref() else {
@@ -90,20 +97,26 @@ pub(crate) async fn select_derivation_key(api: &Api) -> ApiResult<&str> {
     };
     let [own, previous] =
         [master_key, previous_key].map(|key| Fingerprints::new(&[key.to_owned()]));
+    let mut answers = api.authenticator.last_answers.0.lock().clone();
     let replies = api.call_node(|node| async move {
         let view = node.consensus().get_view();
-        let call = |address| node.endpoint().call(address, &GetFingerprints {}, CALL_TIMEOUT);
         let peers = view.members.iter().filter(|(id, _)| **id != view.node_id);
-        join_all(peers.map(|(_, member)| call(&member.address))).await
+        join_all(peers.map(async |(id, member)| {
+            let reply = node.endpoint().call(&member.address, &GetFingerprints {}, CALL_TIMEOUT);
+            Some((*id, reply.await.ok()?))
+        }))
+        .await
     });
+    answers.extend(replies.await.into_iter().flatten());
     let lacks_new_key =
         |it: &Fingerprints| !it.accepts_key_of(&own) && it.accepts_key_of(&previous);
-    Ok(if replies.await.iter().flatten().any(lacks_new_key) { previous_key } else { master_key })
+    Ok(if answers.values().any(lacks_new_key) { previous_key } else { master_key })
 }
 
 async fn compare_periodically(
     own: Fingerprints,
     node: Weak<Node>,
+    last_answers: LastAnswers,
     sender: watch::Sender<Agreement>,
 ) {
     // An unreachable voter counts with its last answer.
@@ -121,6 +134,7 @@ async fn compare_periodically(
         let is_only_voter = replies.is_empty() && view.is_voter(view.node_id);
         answers.extend(replies.into_iter().flatten());
         answers.retain(|id, _| is_other_voter(id));
+        last_answers.0.lock().clone_from(&answers);
         if is_only_voter || !answers.is_empty() {
             retry_interval = COMPARISON_INTERVAL;
             let agreement = own.compare_with(answers.values());

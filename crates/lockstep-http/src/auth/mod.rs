@@ -22,8 +22,8 @@ pub(crate) use self::access::{Access, Credential};
 pub(crate) use self::action::{Action, grants_index_action, is_valid_action_pattern};
 use self::keyring::Keyring;
 pub(crate) use self::keyring::derive_key_value;
-use self::master_keys::Agreement;
 pub(crate) use self::master_keys::select_derivation_key;
+use self::master_keys::{Agreement, LastAnswers};
 pub(crate) use self::redaction::{redact_error, redact_tasks};
 use self::tenant_token::TenantToken;
 use crate::HttpConfig;
@@ -62,6 +62,7 @@ pub(crate) struct Authenticator {
     /// `blake3::Hash` compares in constant time.
     master_key_hashes: Vec<blake3::Hash>,
     agreement: watch::Receiver<Agreement>,
+    last_answers: LastAnswers,
     node: Arc<Node>,
     keyring: RwLock<Keyring>,
 }
@@ -70,9 +71,16 @@ impl Authenticator {
     pub(crate) fn start(config: &HttpConfig, node: Arc<Node>, cluster_runtime: &Handle) -> Self {
         let master_keys: Vec<_> =
             config.master_key.iter().chain(&config.previous_master_key).cloned().collect();
+        let last_answers = LastAnswers::default();
         let authenticator = Self {
             master_key_hashes: master_keys.iter().map(|key| blake3::hash(key.as_bytes())).collect(),
-            agreement: master_keys::start_comparison(&master_keys, &node, cluster_runtime),
+            agreement: master_keys::start_comparison(
+                &master_keys,
+                &node,
+                last_answers.clone(),
+                cluster_runtime,
+            ),
+            last_answers,
             master_keys,
             node,
             keyring: RwLock::default(),

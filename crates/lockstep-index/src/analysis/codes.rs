@@ -6,7 +6,7 @@
 
 use twox_hash::XxHash3_64;
 
-use super::{Token, TokenKind, TokenList};
+use super::{Gap, Token, TokenKind, TokenList};
 
 /// Which keys the values of an attribute get.
 #[derive(Clone, Copy, Debug, Default)]
@@ -113,9 +113,14 @@ fn has_characters<'a>(pieces: impl Iterator<Item = &'a str>, min_count: usize) -
     characters.nth(min_count - 1).is_some()
 }
 
-/// Whether a value gets a key in an attribute that only its name marks as a part number.
+/// Whether a value gets a key in an attribute that only its name marks as a part number. A long
+/// word beside a space is a brand or a model, as in `Bosch 0986494524`.
 pub fn is_named_code<'a>(tokens: impl Iterator<Item = Token<'a>> + Clone) -> bool {
+    let mut pairs = tokens.clone().zip(tokens.clone().skip(1));
     tokens.clone().nth(MAX_CODE_TOKEN_COUNT).is_none()
+        && pairs.all(|(left, right)| {
+            right.gap < Gap::Space || (is_code_token(left) && is_code_token(right))
+        })
         && tokens.clone().any(|token| token.kind == TokenKind::Number)
         && has_characters(tokens.map(|token| token.text), MIN_CODE_KEY_BYTES)
 }

@@ -48,8 +48,9 @@ pub(super) enum AccentRule {
     IgnoreLast,
 }
 
-/// The combining diacritical marks.
-const ACCENTS: Range<char> = '\u{300}'..'\u{370}';
+/// What NFKD splits off a letter: diacritical marks, final Hangul consonants and kana voicing marks.
+const ACCENTS: [Range<char>; 3] =
+    ['\u{300}'..'\u{370}', '\u{11A8}'..'\u{1200}', '\u{3099}'..'\u{309B}'];
 
 /// Texts of which any may occur. None is empty.
 #[derive(Clone, Debug)]
@@ -192,16 +193,14 @@ impl Condition {
             }
             Self::Range(lower, upper) => collect_range_codes(column, lower, upper, &mut ranges),
             Self::StartsWith(prefix, accent_rule) => {
-                let [accented_start, accented_end] =
-                    [ACCENTS.start, ACCENTS.end].map(|it| format!("{prefix}{it}"));
-                let accented = column.find_strings(|text| {
-                    compare_to_range(
-                        text,
-                        Included(accented_start.as_bytes()),
-                        Excluded(accented_end.as_bytes()),
-                    )
-                });
                 let is_exact = *accent_rule == AccentRule::Exact && !prefix.is_empty();
+                let accented_codes = ACCENTS.iter().filter(|_| is_exact).map(|accents| {
+                    let [start, end] =
+                        [accents.start, accents.end].map(|it| format!("{prefix}{it}"));
+                    column.find_strings(|text| {
+                        compare_to_range(text, Included(start.as_bytes()), Excluded(end.as_bytes()))
+                    })
+                });
                 let prefix = prefix.as_bytes();
                 let compare = |text: &[u8]| text[..text.len().min(prefix.len())].cmp(prefix);
                 let is_match = |code| column.get_written_text(code).as_bytes().starts_with(prefix);
@@ -212,7 +211,7 @@ impl Condition {
                     is_match,
                     &mut ranges,
                 );
-                if is_exact && !accented.is_empty() {
+                for accented in accented_codes.filter(|codes| !codes.is_empty()) {
                     let split = |it: Range<u32>| {
                         [it.start..it.end.min(accented.start), it.start.max(accented.end)..it.end]
                     };
@@ -239,7 +238,9 @@ impl Automaton {
 
     /// Whether `text` has a match that no accent follows.
     fn has_exact_match(&self, text: &str) -> bool {
-        let is_exact = |end: usize| !text[end..].starts_with(|next| ACCENTS.contains(&next));
+        let is_exact = |end: usize| {
+            !text[end..].starts_with(|next| ACCENTS.iter().any(|it| it.contains(&next)))
+        };
         match self {
             Self::Small(automaton) => {
                 automaton.find_overlapping_iter(text).any(|it| is_exact(it.end()))

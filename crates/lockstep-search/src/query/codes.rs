@@ -20,6 +20,9 @@ const MAX_GROUP_COUNT: usize = 6;
 /// The most letters before and after a run of groups that may belong to the same part number.
 const MAX_LEADING_LETTERS: usize = 3;
 const MAX_TRAILING_LETTERS: usize = 2;
+/// A longer ignored word at an end of the query, such as `for`, is more likely a word than a group.
+const MAX_IGNORED_GROUP_LETTERS: usize = 2;
+const MAX_PRICE_DIGITS: usize = 8;
 
 /// Consecutive terms that may be one code.
 struct Span<'a> {
@@ -28,7 +31,7 @@ struct Span<'a> {
     literal: Option<String>,
     /// The key as the end of a part number, if zeros leave it too short.
     padded_key: Option<String>,
-    /// See [`is_named_code`].
+    /// See [`is_named_code`]. A fraction, or a decimal among few digits, makes a query a size.
     is_named_code: bool,
     spelling: &'a str,
     coverage: Coverage,
@@ -55,7 +58,12 @@ impl<'a> Span<'a> {
             pad_partial_key(tokens.clone().map(|token| token.text), &mut padded_key);
             padded_key
         });
-        let is_named_code = !key.is_empty() && is_named_code(tokens.clone());
+        let is_size = tokens.clone().any(|token| {
+            token.text.contains('/')
+                || (!is_plain(token.text)
+                    && key.bytes().filter(u8::is_ascii_digit).count() < MIN_CODE_KEY_BYTES)
+        });
+        let is_named_code = !key.is_empty() && !is_size && is_named_code(tokens.clone());
         let bounds =
             tokens.map(|token| token.start..token.end).reduce(|first, last| first.start..last.end);
         let is_last = last + 1 == text.terms.len();
@@ -81,6 +89,19 @@ impl<'a> Span<'a> {
         if has_part_numbers {
             write_spelling_hash(self.spelling, &mut term);
             query.add_term(self.coverage, (Code, scope), Namespace::Codes, term, false);
+        } else if (MIN_CODE_KEY_BYTES..=MAX_PRICE_DIGITS).contains(&self.key.len())
+            && self.key.bytes().all(|byte| byte.is_ascii_digit())
+        {
+            // A value such as `4249.17` is indexed like a price, and has no key.
+            let (integer, fraction) = self.key.split_at(self.key.len() - 2);
+            let class = (RespelledCode, Scope::PartNumbers);
+            query.add_term(
+                self.coverage,
+                class,
+                Namespace::Words,
+                [integer, ".", fraction].concat(),
+                false,
+            );
         }
     }
 
@@ -274,14 +295,15 @@ fn list_token_ranges(
     while touches_previous(end + 1) && is_ignored_group(end + 1) {
         end += 1;
     }
-    let list_bounds = |bound: usize, neighbor: usize, (edge, max_letters): (usize, usize)| {
+    let list_bounds = |bound: usize, neighbor: usize, edge: usize| {
         let is_group = is_ignored_group(neighbor);
-        let omits_group =
-            is_group && neighbor == edge && text.get_word(neighbor).len() <= max_letters;
+        let omits_group = is_group
+            && neighbor == edge
+            && text.get_word(neighbor).len() <= MAX_IGNORED_GROUP_LETTERS;
         [(bound, omits_group)].into_iter().chain(is_group.then_some((neighbor, false)))
     };
-    let starts = list_bounds(start, start.wrapping_sub(1), (0, MAX_LEADING_LETTERS));
-    let ends = list_bounds(end, end + 1, (tokens.len() - 1, MAX_TRAILING_LETTERS));
+    let starts = list_bounds(start, start.wrapping_sub(1), 0);
+    let ends = list_bounds(end, end + 1, tokens.len() - 1);
     starts.cartesian_product(ends).map(|(start, end)| (start.0..=end.0, start.1 || end.1))
 }
 

@@ -96,7 +96,7 @@ impl<'a> TextSearch<'a> {
         });
         let nested_scalars = request
             .attributes_to_search_on
-            .map(|patterns| Rc::new(NestedScalarFilter::new(patterns, work)));
+            .map(|patterns| Rc::new(NestedScalarFilter::new(index, patterns, work)));
         let create_set = |view| {
             SourceSet::new(
                 view,
@@ -110,7 +110,7 @@ impl<'a> TextSearch<'a> {
             )
         });
         let sets = index.segments().iter().map(create_set).collect();
-        let matches = with_scratch(|scratch| {
+        let mut matches = with_scratch(|scratch| {
             MatchSet::new(
                 &text,
                 request.matching_strategy,
@@ -119,7 +119,9 @@ impl<'a> TextSearch<'a> {
                 (work, scratch),
             )
         })?;
-        nested_scalars.map_or(Ok(()), |filter| filter.check_work_budget())?;
+        if nested_scalars.map_or(Ok(false), |filter| filter.finish())? {
+            Rc::make_mut(&mut matches.query).is_degraded = true;
+        }
         Ok(Self { index, excluded, list: MatchList::new(matches, work).into() })
     }
 

@@ -338,3 +338,21 @@ fn a_canceled_filter_leaves_no_partial_result_in_a_cache() {
     }
     assert_eq!(engine.run_search(json!({"filter": text})).unwrap()["estimatedTotalHits"], 100);
 }
+
+#[test]
+fn a_prefix_or_substring_ends_after_a_whole_syllable() {
+    let documents = ["ハブ", "バッテリー", "가스", "각도"]
+        .iter()
+        .zip(0..)
+        .map(|(name, id)| json!({"id": id, "name": name}));
+    let engine =
+        TestEngine::with_index(json!({"filterableAttributes": ["name"]}), documents.collect());
+    for operator in ["STARTS WITH", "CONTAINS"] {
+        for (pattern, id) in [("ハ", 0), ("가", 2)] {
+            assert_eq!(
+                engine.search_ids(json!({"filter": format!("name {operator} '{pattern}'")})),
+                [id]
+            );
+        }
+    }
+}

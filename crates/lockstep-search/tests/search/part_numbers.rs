@@ -47,6 +47,7 @@ fn a_minor_word_can_be_a_group() {
             ("TO 2200", &[]),
             ("hose BY 88", &["BY 88"]),
             ("hose for 2200", &["ZF-2200"]),
+            ("for 2200", &["ZF-2200"]),
         ],
     );
 }
@@ -69,7 +70,7 @@ fn groups_of_letters_match_with_spaces() {
 fn dotted_numbers_match_any_spelling_under_default_settings() {
     check_queries(
         json!({}),
-        &["13.0460-7184.2", "24012501131", "574.180", "574.181"],
+        &["13.0460-7184.2", "24012501131", "574.180", "574.181", "4249.17"],
         &[
             ("13046071842", &["13.0460-7184.2"]),
             ("13 0460 7184 2", &["13.0460-7184.2"]),
@@ -77,6 +78,8 @@ fn dotted_numbers_match_any_spelling_under_default_settings() {
             ("24.0125-0113.1", &["24012501131"]),
             ("hose 24.0125-0113.1", &["24012501131"]),
             ("574180", &["574.180"]),
+            ("424917", &["4249.17"]),
+            ("4249-17", &["4249.17"]),
         ],
     );
 }
@@ -123,5 +126,18 @@ fn a_short_number_matches_beside_a_short_word_of_its_document() {
         [("NGK 4629", &[1][..]), ("brake pad 08263", &[2]), ("XK 4629", &[]), ("4629 8263", &[])]
     {
         assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
+    }
+}
+
+#[test]
+fn brands_and_sizes_are_no_part_numbers_under_default_settings() {
+    let documents = json!([
+        {"id": 1, "name": "Nut 5/16-18", "brand": "Bosch", "mpn": "0986494524"},
+        {"id": 2, "name": "Tap 5/16 x 18", "crossReferences": ["BOSCH 0986494524"]},
+        {"id": 3, "name": "Air freshener", "sku": "51618"},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    for query in ["Bosch 0986494524", "5/16-18"] {
+        assert_eq!(engine.search_ids(json!({"q": query})), [1, 2], "{query}");
     }
 }

@@ -307,3 +307,17 @@ fn an_excluded_attribute_hides_no_number_beside_it() {
     let response = engine.run_parsed_search(&request).unwrap();
     assert_eq!(response["estimatedTotalHits"], 1, "a visible number is not found");
 }
+
+#[test]
+fn a_frequent_number_beside_a_nested_attribute_to_search_on_degrades_the_answer() {
+    let documents = (0..5001).map(|id| json!({"id": id, "name": format!("bolt {}", id.min(3)), "offers": {"count": 2, "sku": 7000 + id}}));
+    let engine = TestEngine::with_index(json!({}), documents.collect());
+    for (query, id, degraded) in [("bolt 2", 2, json!(true)), ("bolt 7004", 4, json!(null))] {
+        let body = json!({"q": query, "attributesToSearchOn": ["name", "*sku"]});
+        let response = engine.run_search(body).unwrap();
+        assert_eq!(
+            (crate::client::get_ids(&response["hits"]), &response["degraded"]),
+            (vec![id], &degraded)
+        );
+    }
+}

@@ -71,7 +71,10 @@ enum Kind {
 }
 
 fn is_named_code(tokens: &[String]) -> bool {
-    tokens.len() <= 8 && tokens.iter().any(|it| is_number(it)) && tokens.concat().len() >= 5
+    tokens.len() <= 8
+        && tokens.iter().all(|it| is_code_token(it))
+        && tokens.iter().any(|it| is_number(it))
+        && tokens.concat().len() >= 5
 }
 
 struct Found {

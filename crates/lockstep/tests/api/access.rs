@@ -120,7 +120,13 @@ async fn keys_and_tokens_work_until_the_previous_master_key_is_removed() -> Resu
         cluster.add_arguments(node, &arguments);
         cluster.restart_node(node)?;
         cluster.wait_until_fresh(&cluster.list_nodes()).await?;
+        // After the second restart, the third node still lacks the new key and does not answer.
+        let paused_nodes = Vec::from_iter((node == 1).then_some(2));
+        paused_nodes.iter().for_each(|&node| cluster.pause_node(node));
+        cluster.wait_until_fresh(&[node]).await?;
         let created_key = create_key(&cluster.get_client(node), &["search"], &["*"]).await?;
+        paused_nodes.iter().for_each(|&node| cluster.resume_node(node));
+        cluster.wait_until_fresh(&cluster.list_nodes()).await?;
         for client in cluster.list_clients() {
             for credential in [&old_key, &created_key].into_iter().flat_map(list_credentials) {
                 replace_credential(&client, Some(&credential))?.get_json(SEARCH_PATH).await?;
