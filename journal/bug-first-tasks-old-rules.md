@@ -14,3 +14,9 @@ data to roll back with at that point, so it does not wait for absent members.
 fix, because the periodic job won the race. It now stops a founder.
 
 **Cost.** One more log entry before the first task.
+
+**Second round.** The first upload to a cluster was then prepared with analyzer 2 and indexed again
+in its batch. `transfer_needs_no_room_for_two_copies` showed it: the discarded files gave the node
+the space that it should have lacked. A first guess blamed the rewrite of files at a start. Before
+the first batch, a preparation now assumes the newest version. After an upgrade, the first batch of
+version 3 still repeats its preparation if it creates an index.

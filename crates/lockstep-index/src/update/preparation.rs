@@ -104,8 +104,10 @@ impl Preparation {
 /// The index that `operation` changes, or an empty one if it does not exist.
 pub(crate) fn get_target_index(version: &Version, operation: &IndexOperation) -> Arc<IndexView> {
     let index = operation.index_uid().and_then(|uid| version.indexes.get(uid));
-    index
-        .map_or_else(|| Arc::new(IndexView::create_empty(0, 0, version.engine_version)), Arc::clone)
+    // The first batch of a cluster has the newest version.
+    let engine_version =
+        version.position.map_or(lockstep_types::ENGINE_VERSION, |_| version.engine_version);
+    index.map_or_else(|| Arc::new(IndexView::create_empty(0, 0, engine_version)), Arc::clone)
 }
 
 /// Runs the expensive part of a task against `version`. Returns `None` if it has none.

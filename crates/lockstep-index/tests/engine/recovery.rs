@@ -149,10 +149,17 @@ fn files_stay_exactly_as_long_as_they_are_referenced() {
 fn an_io_error_changes_nothing_and_the_batch_can_be_retried() {
     let engine = TestEngine::new();
     let batch = [create_settings_task(), create_bulk_task(0..4000)];
-    fs::remove_dir(engine.directory.path()).unwrap();
+    // The engine would create a deleted directory again, so a file replaces it atomically.
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let exchange_paths = || {
+        use rustix::fs::{CWD, RenameFlags, renameat_with};
+        renameat_with(CWD, file.path(), CWD, engine.directory.path(), RenameFlags::EXCHANGE)
+            .unwrap()
+    };
+    exchange_paths();
     assert!(matches!(engine.try_apply_batch(&batch), Err(EngineError::Io(_))));
     assert!(engine.engine.get_version().unwrap().indexes.is_empty());
-    fs::create_dir(engine.directory.path()).unwrap();
+    exchange_paths();
     engine.try_apply_batch(&batch).unwrap();
     assert_eq!(engine.get_index().document_count(), 4000);
 }
