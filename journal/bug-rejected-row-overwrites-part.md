@@ -16,3 +16,14 @@ opening one.
 `no_object_inside_an_invalid_ndjson_record_becomes_a_row`.
 
 **Cost.** Valid rows between a stray quote and a later inch mark go to the rejects file.
+
+**Follow-up.** An independent model tester of these fixes found two faults. A cell that ends in an
+inch mark, `3/4""`, was not seen to close, because only an odd run of quotes counted. Any run now
+does.
+
+The other was a regression: any quoted cell that ends in a digit, such as `"Bolt, M8"`, stayed
+possibly open, so a stray quote 1,000 lines later made every row between invalid. The two lines must
+now form a row with the header's cell count, and one of them must be faulty or continue like prose.
+Weak evidence reaches 20 rows (`a_quoted_cell_that_ends_in_a_digit_does_not_join_valid_rows`). A
+cell without a closing quote stays open as a bug: it equals a stray quote before valid rows
+(`no_line_inside_a_truncated_cell_becomes_a_row`).

@@ -15,3 +15,8 @@ shows it. Labels cover more languages and the totals of groups, and names are tr
 
 **Cost.** A file with another delimiter, in which every decimal has three digits and a non-zero
 integer part of up to three, is refused until one cell shows the mark.
+
+**Follow-up.** An independent model tester of these fixes found that `Total 2 items` and `TOTAL EUR`
+became documents, because digits and capitals marked a product. A label may now have a currency, or
+a count and a word such as `items`. `TOTAL 9000` is still an id
+(`only_the_id_marks_a_row_of_totals_or_a_note`).

@@ -104,6 +104,7 @@ fn only_the_id_marks_a_row_of_totals_or_a_note() {
     for payload in [
         "brand,id,price:number\nBosch,100234,5\nTotal,213770,7",
         "id,price\nTOTAL 5W30,7\nW 712/52,",
+        "id,price\nTOTAL 9000,7\nTotal 9000 Energy,3",
         "id,price\nTOTAL QUARTZ,7\nSUMMIT,3",
         "id,price\n6.414-552.0,7\n712.52,3",
     ] {
@@ -113,6 +114,10 @@ fn only_the_id_marks_a_row_of_totals_or_a_note() {
         ("Total,12", "row of totals"),
         ("Grand total (2 items),12.00 USD", "row of totals"),
         ("Gesamtergebnis,12", "row of totals"),
+        ("Total 2 items,12", "row of totals"),
+        ("2 items total,12", "row of totals"),
+        ("TOTAL EUR,12", "row of totals"),
+        ("GRAND TOTAL NET €,12", "row of totals"),
         ("Total général,12", "row of totals"),
         ("Bosch Ergebnis,12", "row of totals"),
         ("ИТОГО:,12", "row of totals"),
@@ -224,6 +229,10 @@ fn no_line_inside_a_misquoted_cell_becomes_a_row() {
         "K1,\"Kit for 15\", 16 inch:\nB1,2 sets,front\nand bolts\",Brenner",
         "K1,\"Kit \"Pro\", contains:\nB1,2 sets,front\nand bolts\",Brenner",
         "K1,\"Kit \"Pro\", contains:\nB1,2 sets,front\nnuts, bolts\",Brenner",
+        "K1,\"Hose 1/2\" kit with\nB1,2 sets,front\nthread 3/4\"\",Brenner",
+        "K1,\"Kit with\nB1,2 sets,front\n3\" pipe and \"Pro\"\",Brenner",
+        "K1,\"Kit for 15\"\nB1,2 sets,front\nnuts, size 8\",Brenner",
+        "K1,Brenner,\"Kit for 15\"\nB1,2 sets,front\nthread 3/4\"\"",
         "K1,\"Kit \"Pro\"\nB1,2 sets,front\nnuts, size 8\",Brenner",
         "K1,\"Kit for 15\", 16 inch:\nB1,2 sets,front\nnuts, bolts\",Brenner",
         "K1,\"Kit:\nB1,15\" disc,front\nB2,2 sets,rear\nand bolts\",Brenner",
@@ -248,6 +257,33 @@ fn no_line_inside_a_misquoted_cell_becomes_a_row() {
     let closed_cell = "id,name,brand\nA1,\"15\" wheel\",Ate\nA2,Pad,Ate\nA3,Wiper 22\",Ate\n";
     let rows = list_rows(CSV, closed_cell.as_bytes());
     assert_eq!(Vec::from_iter(rows.iter().map(|(_, row)| row.is_ok())), [false, true, true]);
+}
+
+#[test]
+fn a_quoted_cell_that_ends_in_a_digit_does_not_join_valid_rows() {
+    for (first_row, last_row, invalid_count) in [
+        ("A0,\"Bolt, M8\",1", "B1,Pipe 3/4\",3,50", 1),
+        ("A0,\"Bolt, M8\",1", "B1,Pipe, steel 3/4\",3", 1),
+        ("A0,\"Bolt, M8\",1", "B1,Felge „Turin\",3", 0),
+        ("A0,\"Bolt, M8\",1", "B1,Felge Turin\",3", 0),
+        ("A0,Bolt,\"12,50\"", "B1,Pipe 3/4\"", 1),
+        ("A0,Bolt,\"12,50\"", "B1,Pipe 3/4\",3,50", 1),
+        ("A0,\"Bolt, M8\",1,50", "B1,Pipe 3/4\",3", 1),
+        ("A0,\"Bolt, M8\"", "B1,Pipe 3/4\",3", 1),
+    ] {
+        let file = format!("id,name,price\n{first_row}\n{}{last_row}\n", "A1,Nut,2\n".repeat(30));
+        let rows = list_rows(CSV, file.as_bytes());
+        let counts = (rows.len(), rows.iter().filter(|(_, row)| row.is_err()).count());
+        assert_eq!(counts, (32, invalid_count), "{first_row} ... {last_row}");
+    }
+}
+
+/// Known issue: without its closing quote, the cell looks like a stray quote before valid rows.
+#[test]
+#[should_panic(expected = "a line inside the cell became a row")]
+fn no_line_inside_a_truncated_cell_becomes_a_row() {
+    let rows = list_rows(CSV, b"id,name,brand\nK1,\"Kit with:\nB1,2 sets,front\nand bo");
+    assert!(rows.iter().all(|(_, row)| row.is_err()), "a line inside the cell became a row");
 }
 
 #[test]

@@ -5,27 +5,42 @@ use super::row_parser::ends_with_size;
 use crate::document::SyntaxError;
 use crate::payload::rows::Record;
 
+/// Weak evidence joins at most this many records to a cell that may continue.
+const MAX_DOUBTFUL_RECORD_COUNT: usize = 20;
+
 /// A record as a lenient reader sees it, for which only a quote before a delimiter closes a cell.
 #[derive(Default)]
 struct QuoteScan {
     cell_count: usize,
     ends_in_quotes: bool,
-    /// Whether a quote that closes a cell may be an inch mark.
-    closes_after_size: bool,
-    /// Whether a quote ends a cell that no quote of the record began.
-    has_unmatched_end: bool,
+    /// The last quote that closes a cell and may be an inner one.
+    doubtful_quote: Option<ClosingQuote>,
+    /// The last column that ends in a quote although no quote of the record began it.
+    unmatched_end_column: Option<usize>,
     /// Whether such a quote is neither an inch mark nor the second of a pair.
     has_certain_end: bool,
 }
 
-fn scan_quotes(text: &[u8], delimiter: u8) -> QuoteScan {
+#[derive(Clone, Copy)]
+struct ClosingQuote {
+    column: usize,
+    ends_record: bool,
+    /// Whether a space follows the next delimiter, as in prose.
+    precedes_space: bool,
+}
+
+/// With `has_inner_quotes`, any closing quote may be an inner one. Otherwise only an inch mark may.
+fn scan_quotes(text: &[u8], delimiter: u8, has_inner_quotes: bool) -> QuoteScan {
     // A quote alone at the start ends a cell whose last character is a line break.
-    let has_unmatched_end = match *text {
+    let starts_with_end = match *text {
         [b'"', next, ..] => [delimiter, b'\r', b'\n'].contains(&next),
         _ => text == b"\"",
     };
-    let mut scan = QuoteScan { has_unmatched_end, ..QuoteScan::default() };
-    for part in text[usize::from(has_unmatched_end)..].split(|&byte| byte == delimiter) {
+    let mut scan =
+        QuoteScan { unmatched_end_column: starts_with_end.then_some(0), ..QuoteScan::default() };
+    let mut parts =
+        text[usize::from(starts_with_end)..].split(|&byte| byte == delimiter).peekable();
+    while let Some(part) = parts.next() {
         let mut part = part.trim_ascii();
         if !scan.ends_in_quotes {
             scan.cell_count += 1;
@@ -34,18 +49,67 @@ fn scan_quotes(text: &[u8], delimiter: u8) -> QuoteScan {
             }
         }
         let quote_count = part.iter().rev().take_while(|&&byte| byte == b'"').count();
-        if quote_count % 2 == 1 {
-            let follows_size = ends_with_size(&part[..part.len() - 1]);
-            if std::mem::take(&mut scan.ends_in_quotes) {
-                scan.closes_after_size |= follows_size;
-            } else {
-                scan.has_unmatched_end = true;
-                let is_unpaired = memchr::memchr_iter(b'"', part).count() % 2 == 1;
-                scan.has_certain_end |= is_unpaired && !follows_size && !has_unmatched_end;
+        if quote_count == 0 {
+            continue;
+        }
+        let column = scan.cell_count - 1;
+        if !scan.ends_in_quotes {
+            scan.unmatched_end_column = Some(column);
+            let is_unpaired =
+                String::from_utf8_lossy(part).matches(['"', '„', '“']).count() % 2 == 1;
+            let follows_size = ends_with_size(&part[..part.len() - quote_count]);
+            scan.has_certain_end |= is_unpaired && !follows_size && !starts_with_end;
+        } else if quote_count % 2 == 1 {
+            scan.ends_in_quotes = false;
+            if has_inner_quotes || ends_with_size(&part[..part.len() - 1]) {
+                scan.doubtful_quote = Some(ClosingQuote {
+                    column,
+                    ends_record: parts.peek().is_none(),
+                    precedes_space: parts.peek().is_some_and(|next| next.starts_with(b" ")),
+                });
             }
         }
     }
     scan
+}
+
+/// A record whose quoted cell may continue after the quote that seems to close it.
+#[derive(Clone, Copy)]
+struct DoubtfulRecord {
+    position: usize,
+    /// `None` if the record is already joined.
+    column: Option<usize>,
+    is_valid: bool,
+    /// Whether the text after the quote suggests that the cell continues.
+    seems_open: bool,
+}
+
+impl DoubtfulRecord {
+    /// Whether the cell more likely ends in the record with `scan`, which `is_end_valid` by itself
+    /// and has `end_position`.
+    fn is_closed_by(
+        self,
+        scan: &QuoteScan,
+        is_end_valid: bool,
+        end_position: usize,
+        column_count: usize,
+    ) -> bool {
+        let Some(end_column) = scan.unmatched_end_column else { return false };
+        let completes_row = self.column.is_none_or(|column| {
+            let cell_count = column + scan.cell_count - end_column;
+            cell_count == column_count || (scan.ends_in_quotes && cell_count < column_count)
+        });
+        let has_strong_evidence = match scan.has_certain_end {
+            true => self.seems_open || !self.is_valid || !is_end_valid,
+            false => self.seems_open && !is_end_valid,
+        };
+        let has_weak_evidence = match self.is_valid {
+            true => scan.cell_count < column_count,
+            false => self.seems_open || !is_end_valid,
+        };
+        let is_near = end_position - self.position <= MAX_DOUBTFUL_RECORD_COUNT;
+        completes_row && (has_strong_evidence || (has_weak_evidence && is_near))
+    }
 }
 
 /// Joins an invalid record that may leave a cell open with all records up to the one that closes it.
@@ -55,39 +119,49 @@ pub(in crate::payload) fn join_misquoted_rows(
     records: Vec<Record>,
 ) -> Vec<Record> {
     let mut joined: Vec<Record> = Vec::with_capacity(records.len());
-    let mut parser = header.create_parser();
-    // Positions in `joined`: the first invalid record that may have an open cell, and the last
-    // record whose cell may continue after an inner quote.
-    let (mut open_position, mut doubtful_position) = (None, None);
+    let (mut parser, column_count) = (header.create_parser(), header.columns.len());
+    // The position in `joined` of the first invalid record that has an open cell.
+    let mut open_position = None;
+    let mut doubtful_record: Option<DoubtfulRecord> = None;
     for record in records {
         let text = &bytes[record.range.clone()];
         if memchr::memchr(b'"', text).is_none() {
             joined.push(record);
             continue;
         }
-        let scan = scan_quotes(text, header.delimiter);
-        let is_valid = record.split_error.is_none()
+        let has_inner_quotes = record.split_error.is_some();
+        let scan = scan_quotes(text, header.delimiter, has_inner_quotes);
+        let is_valid = !has_inner_quotes
             && parser.parse_row(text, true).is_ok()
-            && parser.get_cell_count() == header.columns.len();
-        let start_position =
-            open_position.or(doubtful_position.filter(|_| !is_valid || scan.has_certain_end));
-        if let Some(position) = start_position.filter(|_| scan.has_unmatched_end) {
+            && parser.get_cell_count() == column_count;
+        let closed_record = doubtful_record
+            .filter(|doubtful| doubtful.is_closed_by(&scan, is_valid, joined.len(), column_count));
+        let start_position = open_position
+            .filter(|_| scan.unmatched_end_column.is_some())
+            .or(closed_record.map(|doubtful| doubtful.position));
+        if let Some(position) = start_position {
             joined.truncate(position + 1);
             let first: &mut Record = &mut joined[position];
             first.range.end = record.range.end;
             let message = "a quoted field has an inner quote that is not doubled, or is not closed, \
                            so the lines up to the next closing quote are one invalid row";
             first.split_error = Some(Box::new(SyntaxError::new(first.range.start, message)));
-            (open_position, doubtful_position) =
-                (scan.ends_in_quotes.then_some(position), Some(position));
+            open_position = scan.ends_in_quotes.then_some(position);
+            doubtful_record =
+                Some(DoubtfulRecord { position, column: None, is_valid: false, seems_open: false });
             continue;
         }
-        let may_continue = scan.closes_after_size || record.split_error.is_some();
-        let is_incomplete = may_continue && scan.cell_count != header.columns.len();
+        let is_incomplete = has_inner_quotes && scan.cell_count != column_count;
         if !is_valid && (scan.ends_in_quotes || is_incomplete) {
             open_position.get_or_insert(joined.len());
-        } else if may_continue {
-            doubtful_position = Some(joined.len());
+        } else if let Some(quote) = scan.doubtful_quote {
+            doubtful_record = Some(DoubtfulRecord {
+                position: joined.len(),
+                column: Some(quote.column),
+                is_valid,
+                seems_open: (quote.precedes_space && !header.skips_space)
+                    || (quote.ends_record && scan.cell_count < column_count),
+            });
         }
         joined.push(record);
     }

@@ -30,6 +30,10 @@ const ADDED_TOTALS_LABELS: &str = "sub-total|subtotals|ergebnis|gesamtergebnis|t
     totalsum|hovedtotal|i alt|yhteensä|összesen|végösszeg|toplam|ukupno|skupaj|σύνολο|άθροισμα|\
     итог|итого|всего|сумма|разом|підсумок|общо|合计|总计|小计|合計|總計|総計|小計|합계|총합계|소계";
 
+/// Words that say what a total sums or counts.
+const TOTALS_QUALIFIERS: &str = "amount|value|net|gross|netto|brutto|item|items|row|rows|line|lines|\
+    part|parts|product|products|article|articles|artikel|positions|positionen|records|pcs|ht|ttc";
+
 /// Checks the valid `id` of a document that was a CSV row.
 pub(in crate::payload) fn check_csv_id(
     document: &str,
@@ -77,25 +81,37 @@ fn is_totals_row(document: &str, id: &str, rules: CsvRules) -> bool {
         !value.contains(char::is_alphabetic)
             || crate::parse_number_spelling(value.trim_matches('"')).is_some()
     };
-    let has_totals_label = match rules {
+    let has_totals_label = || match rules {
         CsvRules::Version2 => TOTALS_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label)),
         _ => is_totals_label(label),
     };
-    has_totals_label
-        && iterate_fields(document).nth(1).is_some()
+    iterate_fields(document).nth(1).is_some()
         && iterate_other_values(document, id).all(is_amount)
+        && has_totals_label()
 }
 
 /// Also recognizes `Total général`, and the label of a group such as `Bosch Ergebnis`. A label in
 /// capitals that only begins with the word, such as `TOTAL QUARTZ`, is more likely a product.
 fn is_totals_label(label: &str) -> bool {
-    if label.bytes().any(|byte| byte.is_ascii_digit()) {
-        return false;
-    }
+    let is_qualifier = |word: &str| {
+        TOTALS_QUALIFIERS.split('|').any(|known| known.eq_ignore_ascii_case(word))
+            || (!word.contains(char::is_numeric)
+                && crate::parse_number_spelling(&format!("1 {word}")).is_some())
+    };
+    let is_count = |word: &str| word.split([',', '.']).all(|group| group.parse::<u64>().is_ok());
+    // As in `Total 2 items` and `TOTAL EUR`.
+    let words = label.split(' ').filter(|word| !is_count(word) && !is_qualifier(word));
+    let unqualified_label = Vec::from_iter(words).join(" ");
     let is_known = |text: &str| {
         let text = text.to_lowercase();
         TOTALS_LABELS.into_iter().chain(ADDED_TOTALS_LABELS.split('|')).any(|known| known == text)
     };
+    if label.split(' ').any(is_qualifier) && is_known(&unqualified_label) {
+        return true;
+    }
+    if label.bytes().any(|byte| byte.is_ascii_digit()) {
+        return false;
+    }
     let (first_word, rest) = label.split_once(' ').unwrap_or((label, ""));
     is_known(label)
         || label.rsplit_once(' ').is_some_and(|(_, last_word)| is_known(last_word))
