@@ -17,3 +17,8 @@ retried request during an upgrade, and a lagging node would choose the old rules
 
 **Cost.** Not measured. Until the cluster has version 3, a CSV task that the two versions read
 differently is applied without its preparation.
+
+**Follow-up.** An independent model tester of these fixes found that `import` checked a file under
+the new rules, and sent it unchanged to a cluster of version 2, which stored 1.049. A file that the
+versions read differently is now sent with plain numbers
+(`a_cluster_of_version_2_stores_the_numbers_that_the_import_has_checked`).

@@ -15,7 +15,7 @@ In each case, an old row restored a deleted part or reverted a price. The fixes 
 
 Each test fails under the rules of cluster version 2.
 
-`import --update` omitted an empty version cell like any other, with the same result. It now sends that cell if its key may read the settings (`import_checks::an_update_with_an_empty_version_cell_keeps_a_versioned_price`).
+`import --update` omitted an empty version cell like any other, with the same result. It now sends that cell (`import_checks::an_update_with_an_empty_version_cell_keeps_a_versioned_price`). A key without `settings.get` could not know the attribute, so the statistics of an index now name it (`an_empty_version_cell_is_sent_by_a_key_that_cannot_read_settings`).
 
 Deleting all documents sets no floor for the documents that it deletes, because loading the same rows again is its ordinary use. The values of another attribute cannot be compared with the floors, so naming one still clears them.
 

@@ -12,3 +12,7 @@ the server still refuses them, each is sent alone.
 **Test.** `only_the_unsupported_entries_of_a_setting_are_omitted`.
 
 **Cost.** An invalid setting is validated once for each entry. Not measured.
+
+**Follow-up.** An independent model tester of these fixes found that a filter rule with the patterns
+`_geo` and `brand` was omitted as one entry. Each pattern is now an entry
+(`a_filter_rule_keeps_its_supported_patterns`).

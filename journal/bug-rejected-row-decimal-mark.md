@@ -18,3 +18,12 @@ file can be in a row without an id, and `1.049` would then get the default point
 `a_rejected_row_does_not_decide_the_type_of_a_column`.
 
 **Cost.** A file with invalid rows is read again. Not measured.
+
+**Follow-up.** An independent model tester of these fixes found two regressions from deriving the
+types again. Of two conflicting rows, one failed on its new type, so the other was imported. A
+rejected row of a workbook now stays rejected, with its first cause
+(`conflicting_rows_with_different_cell_types_are_both_rejected`).
+
+The rejects file got the new header, so the corrected row `0451` replaced part 451. Its header now
+has no type for a column in which a rejected row has text with a digit
+(`the_rejects_file_keeps_a_code_in_a_column_of_numbers`).

@@ -13,3 +13,7 @@ count, and would be misread, the import is refused.
 **Test.** `a_corrected_row_has_the_values_of_the_original_file`.
 
 **Cost.** A decimal such as `1,049` gains a trailing zero.
+
+**Follow-up.** An independent model tester of these fixes found that only CSV got the byte order
+mark, and that the rejects of a JSON array were no array. Both are fixed
+(`a_corrected_json_rejects_file_is_imported_with_the_same_options`).

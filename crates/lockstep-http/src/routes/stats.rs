@@ -66,6 +66,12 @@ impl StatsOptions {
             "numberOfEmbeddedDocuments": 0,
             "fieldDistribution": BTreeMap::from_iter(fields),
         });
+        // An importer must know it, and may lack the action `settings.get`.
+        if let Some(name) =
+            index.settings().version_attribute.as_ref().filter(|name| !excluded.contains(name))
+        {
+            json["versionAttribute"] = name.as_str().into();
+        }
         if self.shows_internal_sizes {
             json["internalDatabaseSizes"] = json!({"segments": index_size});
         }

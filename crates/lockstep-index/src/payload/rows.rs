@@ -37,13 +37,14 @@ pub struct PayloadRow<'a> {
     pub document: Result<&'a str, ApiError>,
 }
 
-/// What precedes the rows of a CSV file. It is empty for JSON.
-#[derive(Default)]
+/// What precedes the rows of a file.
 pub struct PayloadHeader {
-    /// The text before the first row. It has a byte order mark unless the file is UTF-8 by default.
+    /// A byte order mark unless the file is UTF-8 by default, and the text before the first CSV row.
     pub text: Vec<u8>,
     /// The header cells before any renaming.
     pub labels: Vec<String>,
+    /// Whether a cluster of version 2 may read other documents from the file.
+    pub differs_in_version_2: bool,
 }
 
 pub(super) struct Record {
@@ -116,10 +117,20 @@ pub fn read_payload_rows(
         let document = document.map_err(describe_error);
         visit(PayloadRow { line: start_position.line + 1, text: &text, document });
     }
-    let Some(header) = header else { return Ok(PayloadHeader::default()) };
-    let preamble = &bytes[..records.first().map_or(bytes.len(), |record| record.range.start)];
     let mark = if is_decoded { super::BYTE_ORDER_MARK } else { b"" };
-    Ok(PayloadHeader { text: [mark, preamble].concat(), labels: header.list_source_labels() })
+    let Some(header) = full_header else {
+        return Ok(PayloadHeader {
+            text: mark.into(),
+            labels: vec![],
+            differs_in_version_2: false,
+        });
+    };
+    let preamble = &bytes[..records.first().map_or(bytes.len(), |record| record.range.start)];
+    Ok(PayloadHeader {
+        text: [mark, preamble].concat(),
+        labels: header.list_source_labels(),
+        differs_in_version_2: header.differs_in_version_2,
+    })
 }
 
 fn split_records(

@@ -1,5 +1,7 @@
 //! The checks of `lockstep import` against its index.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use lockstep_verify::{Method, wait_until};
 use serde_json::{Value, json};
@@ -164,5 +166,118 @@ async fn an_update_with_an_empty_version_cell_keeps_a_versioned_price() -> Resul
         let message = result.unwrap_err().to_string();
         assert!(message.contains("has an empty `revision`"), "{message}");
     }
+    Ok(())
+}
+
+/// Returns the flags of an update by a key that lacks `settings.get`.
+async fn build_restricted_flags(shop: &Shop, index: &str) -> Result<String> {
+    let actions = ["documents.add", "documents.get", "tasks.get", "indexes.get", "stats.get"];
+    let key = create_key(&shop.client, &actions, &[index]).await?;
+    Ok(format!("--index {index} --update --master-key {}", key["key"].as_str().unwrap()))
+}
+
+#[tokio::test]
+async fn an_empty_version_cell_is_sent_by_a_key_that_cannot_read_settings() -> Result<()> {
+    let shop = Shop::start().await?;
+    let settings = json!({"versionAttribute": "revision"});
+    shop.client.run_task(Method::PATCH, "/indexes/feeds/settings", &settings).await?;
+    shop.store_documents("feeds", json!([{"id": "A", "price": 20, "revision": 7}])).await?;
+    let flags = build_restricted_flags(&shop, "feeds").await?;
+    let result = shop.import("a.csv", "id,price,revision\nA,10,\n", &flags).await;
+    assert_eq!(shop.list_values("feeds", "price").await?, json!([20]));
+    assert!(result.unwrap_err().to_string().contains("has an empty `revision`"));
+    Ok(())
+}
+
+/// Known issue: rows without their empty cells are sent as NDJSON, whose names the server does not
+/// compare with the settings.
+#[tokio::test]
+#[should_panic(expected = "`Color` was stored beside the setting `color`")]
+async fn the_case_of_a_column_is_checked_for_a_key_that_cannot_read_settings() {
+    let shop = Shop::start().await.unwrap();
+    let settings = json!({"filterableAttributes": ["color"]});
+    shop.client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await.unwrap();
+    let flags = build_restricted_flags(&shop, "parts").await.unwrap();
+    let _ = shop.import("a.csv", "id,Color\nA1,red\nA2,\n", &flags).await;
+    let documents = shop.list_documents("parts").await.unwrap();
+    assert!(documents[0].get("Color").is_none(), "`Color` was stored beside the setting `color`");
+}
+
+#[tokio::test]
+async fn one_stored_word_does_not_let_any_text_replace_a_price() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index mixed --update");
+    let prices = [json!(10), json!(10), json!("on request")];
+    let parts = (0..).zip(prices).map(|(id, price)| json!({"id": id, "price": price}));
+    shop.store_documents("mixed", parts.collect()).await?;
+    for cell in ["#N/A", "########", "\"12,5O\"", "tbd"] {
+        shop.assert_refused(&format!("id,price\n0,{cell}\n1,11\n2,12\n"), flags, "line 2: ")
+            .await?;
+    }
+    shop.import("a.csv", "id,price\n0,on request\n1,11\n2,sold out\n", flags).await?;
+    shop.import("a.csv", "id,price\n2,12\n", flags).await?;
+    assert_eq!(shop.list_values("mixed", "price").await?, json!(["on request", 11, 12]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_stored_number_does_not_turn_part_numbers_into_numbers() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index codes --update");
+    let codes = [json!("W712/1"), json!("W712/2"), json!(null), json!(4711)];
+    let parts = (0..).zip(codes).map(|(id, code)| json!({"id": id, "oem": code}));
+    shop.store_documents("codes", parts.collect()).await?;
+    shop.assert_refused("id,oem\n0,1 987 946 032\n3,4712\n", flags, "probably a code").await?;
+    shop.import("a.csv", "id,oem\n2,13.0460\n", flags).await?;
+    shop.import("a.csv", "id,oem\n0,1 987 946 032\n", flags).await?;
+    let expected = json!(["1 987 946 032", "W712/2", "13.0460", 4711]);
+    assert_eq!(shop.list_values("codes", "oem").await?, expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cell_replaces_an_array_or_an_object_only_with_a_type() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index lists --update");
+    let part = json!({"id": "A", "tags": ["a", "b"], "size": {"width": 1}});
+    shop.store_documents("lists", json!([part, {"id": "B"}])).await?;
+    for content in ["id,tags\nA,\"a, c\"\n", "id,size\nA,5\n"] {
+        shop.assert_refused(content, flags, "is an array or an object").await?;
+    }
+    let skipping_flags =
+        format!("{flags} --skip-invalid {}/rejects.csv", shop.directory.path().display());
+    shop.import("a.csv", "id,tags\nA,c\nA,c\nB,c\n", &skipping_flags).await?;
+    assert_eq!(shop.list_values("lists", "tags").await?, json!([["a", "b"], "c"]));
+    shop.import("a.csv", "id,tags:string,size.width\nA,c,2\n", flags).await?;
+    let expected = json!({"id": "A", "tags": "c", "size": {"width": 2}});
+    assert_eq!(shop.list_documents("lists").await?[0], expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn inferring_types_takes_linear_time_in_the_column_count() -> Result<()> {
+    let shop = Shop::start().await?;
+    let names = Vec::from_iter((0..600).map(|column| format!("a{column}")));
+    let build_part = |id: usize| {
+        Value::from_iter(names.iter().map(String::as_str).chain(["id"]).map(|name| (name, id)))
+    };
+    shop.store_documents("wide", (0..400).map(build_part).collect()).await?;
+    let rows = String::from_iter((0..400).map(|id| format!("{}{id}\n", "7,".repeat(names.len()))));
+    let measure_update = async |suffix: &str| {
+        let header = String::from_iter(names.iter().map(|name| format!("{name}{suffix},")));
+        let start_time = Instant::now();
+        let result = shop
+            .import("a.csv", format!("{header}id\n{rows}"), "--index wide --update --dry-run")
+            .await;
+        result.map(|_| start_time.elapsed())
+    };
+    let (typed_time, untyped_time) = (measure_update(":number").await?, measure_update("").await?);
+    assert!(untyped_time < 10 * typed_time + Duration::from_secs(5), "{untyped_time:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cluster_of_version_2_stores_the_numbers_that_the_import_has_checked() -> Result<()> {
+    let (cluster, client) = start_cluster(1, &["--max-cluster-version", "2"]).await?;
+    let shop = Shop { cluster, client, directory: tempfile::tempdir()? };
+    shop.import("a.csv", "id;price:number\nA1;$ 1.049\nA2;$ 34,90\n", "--index new").await?;
+    assert_eq!(shop.list_values("new", "price").await?, json!([1049, 34.9]));
     Ok(())
 }

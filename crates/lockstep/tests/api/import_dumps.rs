@@ -60,3 +60,14 @@ async fn only_the_unsupported_entries_of_a_setting_are_omitted() -> Result<()> {
     assert_eq!(shop.list_values("old", "price").await?, json!([98765]));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_filter_rule_keeps_its_supported_patterns() -> Result<()> {
+    let shop = Shop::start().await?;
+    let rules = json!([{"attributePatterns": ["_geo", "brand"]}]);
+    let output = import_dump(&shop, &build_dump(json!({"filterableAttributes": rules}))?).await?;
+    assert!(output.contains(r#"["_geo"]"#), "{output}");
+    let settings = shop.client.get_json("/indexes/old/settings").await?;
+    assert_eq!(settings["filterableAttributes"][0]["attributePatterns"], json!(["brand"]));
+    Ok(())
+}

@@ -43,3 +43,21 @@ async fn a_corrected_row_has_the_values_of_the_original_file() -> Result<()> {
     let flags = format!("--index new --skip-invalid {}/other.csv", shop.directory.path().display());
     shop.assert_refused("id,price:number\nA1,\"8,25\"\nA2,x,1.049\n", &flags, "at line 3").await
 }
+
+#[tokio::test]
+async fn a_corrected_json_rejects_file_is_imported_with_the_same_options() -> Result<()> {
+    let shop = Shop::start().await?;
+    let rows: [&[u8]; 3] = [
+        b"{\"id\":\"A1\",\"name\":\"\xd6l\"}",
+        b"{\"id\":\"#2\",\"name\":\"K\xfchler\"}",
+        b"{\"id\":\"#3\",\"name\":\"Pad\"}",
+    ];
+    let array = [b"[", &rows.join(&b',')[..], b"]"].concat();
+    for (format, content) in [("ndjson", rows.join(&b'\n')), ("json", array)] {
+        let flags = format!("--index {format} --format {format} --encoding windows-1252");
+        let rejects = String::from_utf8(import_valid_rows(&shop, &content, &flags).await?)?;
+        shop.import("corrected", rejects.replace('#', "A"), &flags).await?;
+        assert_eq!(shop.list_values(format, "name").await?, json!(["Öl", "Kühler", "Pad"]));
+    }
+    Ok(())
+}

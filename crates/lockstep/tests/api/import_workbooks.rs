@@ -3,7 +3,7 @@
 use std::io::{Cursor, Write, read_to_string};
 
 use anyhow::Result;
-use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
+use rust_xlsxwriter::{Chart, ChartType, Format, Formula, Workbook, Worksheet};
 use serde_json::json;
 
 use crate::import::Shop;
@@ -102,4 +102,72 @@ async fn a_workbook_with_a_wrong_checksum_is_refused() -> Result<()> {
     let offset = workbook.windows(5).position(|bytes| bytes == b"98765").unwrap();
     workbook[offset] ^= 1;
     Shop::start().await?.assert_file_refused("a.xlsx", workbook, "--index new", "checksum").await
+}
+
+#[tokio::test]
+async fn the_rejects_file_keeps_a_code_in_a_column_of_numbers() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_workbook(|sheet| {
+        Ok(sheet.write_row(1, 1, [10, 5])?.write_row(2, 1, ["ask", "0451"])?)
+    })?;
+    let (path, flags) =
+        (shop.directory.path().join("rejects.csv"), "--index new --map price=price:number");
+    shop.import("a.xlsx", workbook, &format!("{flags} --skip-invalid {}", path.display())).await?;
+    shop.import("a.csv", std::fs::read_to_string(path)?.replace("ask", "7"), flags).await?;
+    assert_eq!(shop.list_values("new", "stock").await?, json!([5, "0451"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn conflicting_rows_with_different_cell_types_are_both_rejected() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_workbook(|sheet| {
+        Ok(sheet.write_column(1, 1, [10, 20])?.write_row(3, 0, ["A1", "discontinued"])?)
+    })?;
+    let flags =
+        format!("--index new --skip-invalid {}/rejects.csv", shop.directory.path().display());
+    shop.import("a.xlsx", workbook, &flags).await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["A2"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_format_with_a_prefix_is_part_of_an_id() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_workbook(|sheet| {
+        sheet.write_with_format(1, 0, 1001, &Format::new().set_num_format("\"SKU-\"0"))?;
+        Ok(sheet.write_with_format(2, 0, 1002, &Format::new().set_num_format("\"SKU-\"General"))?)
+    })?;
+    shop.import("a.xlsx", workbook, "--index new").await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["SKU-1001", "SKU-1002"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_chart_sheet_is_ignored() -> Result<()> {
+    let (shop, mut workbook, mut chart) =
+        (Shop::start().await?, Workbook::new(), Chart::new(ChartType::Bar));
+    workbook.add_worksheet().write_column(0, 0, ["id", "A1"])?;
+    chart.add_series().set_values("Sheet1!$A$2:$A$2");
+    workbook.add_chartsheet().insert_chart(0, 0, &chart)?;
+    shop.import("a.xlsx", workbook.save_to_buffer()?, "--index new").await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["A1"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_header_without_rows_imports_nothing_in_any_format() -> Result<()> {
+    let (shop, mut workbook) = (Shop::start().await?, Workbook::new());
+    workbook.add_worksheet().write_row(0, 0, ["id", "price"])?;
+    for (name, content) in
+        [("a.csv", b"id,price\n".to_vec()), ("a.xlsx", workbook.save_to_buffer()?)]
+    {
+        for flags in ["--index parts", "--index parts --update --map price=net"] {
+            assert!(shop.import(name, &content, flags).await?.contains("Imported 0 documents"));
+        }
+        let result = shop.import(name, &content, "--index parts --delete-missing").await;
+        assert!(result.is_err());
+    }
+    assert_eq!(shop.list_values("parts", "id").await?, json!(["A1", "A2"]));
+    Ok(())
 }

@@ -1,42 +1,89 @@
 //! Gives the untyped columns of an update the types of the values that they replace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, bail};
 use lockstep_index::{iterate_fields, parse_number_spelling, split_type_suffix, unescape_string};
 use serde_json::value::RawValue;
 
-use super::json_text::{find_value, is_number};
+use self::ValueKind::{Boolean, Code, Container, LiteralText, Number, Word};
+use super::json_text::{is_number, visit_values};
 use super::rows::{ReadOptions, Rows};
+use super::source::Source;
 use super::stored_index::{PAGE_LENGTH, StoredIndex};
 
-/// The kinds of an attribute's stored values.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, PartialEq)]
+enum ValueKind {
+    Number,
+    Boolean,
+    /// Text that could have been a number or a boolean.
+    LiteralText,
+    /// Other text with a digit, such as `W712/52`.
+    Code,
+    /// Other text, such as `on request`.
+    Word,
+    /// An array or an object.
+    Container,
+}
+
+/// Returns `None` for an empty value.
+fn classify_value(value: &RawValue) -> Option<ValueKind> {
+    match find_text(value.get()) {
+        Some("") => None,
+        Some(text) => Some(classify_text(text)),
+        None if is_number(value) => Some(Number),
+        None if is_boolean(value.get()) => Some(Boolean),
+        None => (value.get() != "null").then_some(Container),
+    }
+}
+
+fn classify_text(text: &str) -> ValueKind {
+    let text = unescape_string(text);
+    if is_boolean(&text) || parse_number_spelling(&text).is_some() {
+        LiteralText
+    } else if text.contains(char::is_numeric) {
+        Code
+    } else {
+        Word
+    }
+}
+
+/// A summary of an attribute's stored values.
+#[derive(Default)]
 struct StoredKinds {
-    has_numbers: bool,
-    has_booleans: bool,
-    /// Text that could have been a number or a boolean, unlike `on request`.
-    has_literal_text: bool,
-    has_other_text: bool,
-    has_values: bool,
+    counts: [usize; Container as usize + 1],
+    words: HashSet<String>,
 }
 
 impl StoredKinds {
-    fn record_value(&mut self, value: &RawValue) {
-        let json = value.get();
-        self.has_numbers |= is_number(value);
-        self.has_booleans |= is_boolean(json);
-        self.has_literal_text |= find_text(json).is_some_and(is_literal);
-        self.has_other_text |=
-            find_text(json).is_some_and(|text| !text.is_empty() && !is_literal(text));
-        self.has_values |= !matches!(json, "null" | "\"\"");
+    fn record_value(&mut self, value: &RawValue) -> Option<ValueKind> {
+        let kind = classify_value(value)?;
+        self.counts[kind as usize] += 1;
+        if kind == Word {
+            self.words.extend(find_text(value.get()).map(str::to_lowercase));
+        }
+        Some(kind)
     }
 
-    fn count_types(self) -> usize {
-        [self.has_numbers, self.has_booleans, self.has_literal_text]
-            .into_iter()
-            .filter(|has| *has)
-            .count()
+    fn count_values(&self, kinds: &[ValueKind]) -> usize {
+        kinds.iter().map(|kind| self.counts[*kind as usize]).sum()
+    }
+
+    fn has_kind(&self, kind: ValueKind) -> bool {
+        self.count_values(&[kind]) > 0
+    }
+
+    fn count_types(&self) -> usize {
+        [Number, Boolean, LiteralText].into_iter().filter(|kind| self.has_kind(*kind)).count()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.counts.iter().all(|count| *count == 0)
+    }
+
+    /// Whether `kinds` are at least as frequent as numbers and booleans.
+    fn has_mostly(&self, kinds: &[ValueKind]) -> bool {
+        self.count_values(kinds) >= self.count_values(&[Number, Boolean])
     }
 }
 
@@ -44,10 +91,61 @@ impl StoredKinds {
 struct UntypedColumn<'a> {
     /// The name in the file.
     name: &'a str,
+    /// Whether the cells of a workbook have given the column a type.
+    has_cell_type: bool,
     stored: StoredKinds,
+    /// By id, the kind of each replaced value that is neither a number nor a boolean.
+    replaced_kinds: HashMap<String, ValueKind>,
     /// Whether a cell can be read as a number or a boolean.
     has_literals: bool,
     has_codes: bool,
+    /// The inferred type.
+    suffix: Option<&'static str>,
+}
+
+impl UntypedColumn<'_> {
+    /// Returns why the cell `json` must not replace the value of `attribute` in the document `id`.
+    fn check_cell(&self, attribute: &str, id: &str, json: &str) -> Option<String> {
+        let Self { name, stored, .. } = self;
+        let replaced_kind = self.replaced_kinds.get(id).copied();
+        if replaced_kind == Some(Container) {
+            return Some(format!(
+                "the stored value of `{attribute}` is an array or an object, which {json:.100} would \
+                 replace (remove the column, import it as JSON, or pass --map \
+                 '{name}={attribute}:string')"
+            ));
+        }
+        let (suffix, text) = (self.suffix?, find_text(json)?);
+        let replaces_code = replaced_kind == Some(Code) || stored.has_mostly(&[Code]);
+        let is_plain_integer = text.bytes().all(|byte| byte.is_ascii_digit());
+        if stored.has_kind(Number)
+            && (is_code(json)
+                || (replaces_code && !is_plain_integer && classify_text(text) == LiteralText))
+        {
+            return Some(format!(
+                "the stored values of `{attribute}` are numbers, but {json} is probably a code \
+                 (pass --map '{name}={attribute}:string' or --map '{name}={attribute}:number')"
+            ));
+        }
+        let is_expected = match classify_text(text) {
+            // Without stored text, the type of the column rejects it.
+            _ if text.is_empty() || stored.count_values(&[Code, Word]) == 0 => true,
+            LiteralText => is_boolean(text) == (suffix == ":boolean"),
+            _ if text.parse::<f64>().is_ok_and(f64::is_finite) => suffix == ":number",
+            Word if stored.words.contains(&text.to_lowercase()) => true,
+            // A spreadsheet writes its errors as `#N/A` or `########`.
+            _ if text.starts_with('#') => false,
+            Word => replaced_kind.is_some() || stored.has_mostly(&[Code, Word]),
+            _ => replaces_code,
+        };
+        (!is_expected).then(|| {
+            format!(
+                "{json:.100} is no {}, and unlike the stored text of `{attribute}` (correct it, or \
+                 import the row with --map '{name}={attribute}:string')",
+                &suffix[1..]
+            )
+        })
+    }
 }
 
 fn find_text(json: &str) -> Option<&str> {
@@ -56,10 +154,6 @@ fn find_text(json: &str) -> Option<&str> {
 
 fn is_boolean(text: &str) -> bool {
     text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false")
-}
-
-fn is_literal(text: &str) -> bool {
-    is_boolean(text) || parse_number_spelling(&unescape_string(text)).is_some()
 }
 
 /// Whether `json` is text that a number would not preserve, such as `0451` or `12E3`.
@@ -71,95 +165,124 @@ fn is_code(json: &str) -> bool {
     })
 }
 
-/// Adds the types to `options`, under which `rows` were read. Returns whether it added any.
+/// Adds the types, and the lines that contradict the stored values, to `options`, under which `rows`
+/// were read. Returns whether it added any.
 pub(super) async fn infer_column_types(
     index: &StoredIndex<'_>,
+    source: &Source,
     rows: &Rows,
     options: &mut ReadOptions,
 ) -> Result<bool> {
     let mut columns = BTreeMap::new();
     for (name, suffix) in rows.columns.iter().map(|label| split_type_suffix(label)) {
         let label = options.renamed_columns.get(name).map_or(name, String::as_str);
-        let is_typed = !suffix.is_empty() || !split_type_suffix(label).1.is_empty();
+        let has_cell_type = source.sheet.is_some() && matches!(suffix, ":number" | ":boolean");
+        let is_typed =
+            !(suffix.is_empty() || has_cell_type) || !split_type_suffix(label).1.is_empty();
         if !is_typed && label != rows.primary_key && index.may_have_attribute(label) {
-            columns.insert(label.to_owned(), UntypedColumn { name, ..Default::default() });
+            columns.insert(
+                label.to_owned(),
+                UntypedColumn { name, has_cell_type, ..Default::default() },
+            );
         }
     }
     for field in rows.accepted.iter().flat_map(|row| iterate_fields(&row.document)) {
         if let Some(column) = columns.get_mut(&*field.name()) {
-            column.has_literals =
-                column.has_literals || find_text(field.value).is_some_and(is_literal);
+            column.has_literals = column.has_literals
+                || find_text(field.value).is_some_and(|text| classify_text(text) == LiteralText);
             column.has_codes |= is_code(field.value);
         }
     }
-    read_stored_kinds(index, rows, &mut columns).await?;
+    read_replaced_values(index, rows, &mut columns).await?;
+    read_other_values(index, &mut columns).await?;
 
-    let mut has_new_types = false;
-    for (attribute, UntypedColumn { name, stored, has_literals, has_codes }) in columns {
-        let suffix = if stored.has_numbers { ":number" } else { ":boolean" };
+    for (attribute, column) in columns.iter_mut().filter(|(_, column)| !column.has_cell_type) {
+        let UntypedColumn { name, ref stored, has_literals, has_codes, .. } = *column;
+        let suffix = if stored.has_kind(Number) { ":number" } else { ":boolean" };
         match stored.count_types() {
-            1 if !stored.has_literal_text => {}
+            1 if !stored.has_kind(LiteralText) => {}
             2.. if has_literals && !has_codes => bail!(
                 "nothing was imported, because the stored values of `{attribute}` have several \
                  types; pass --map '{name}={attribute}{suffix}' or --map '{name}={attribute}:string'"
             ),
             _ => continue,
         }
-        for row in rows.accepted.iter().filter(|_| has_codes && stored.has_numbers) {
-            let mut fields = iterate_fields(&row.document);
-            if let Some(field) =
-                fields.find(|field| field.name() == attribute && is_code(field.value))
-            {
-                let cause = format!(
-                    "the stored values of `{attribute}` are numbers, but {} is probably a code \
-                     (pass --map '{name}={attribute}:string' or --map '{name}={attribute}:number')",
-                    field.value
-                );
-                options.line_errors.insert(row.line, cause);
-            }
-        }
-        if stored.has_other_text {
+        if stored.count_values(&[Code, Word]) > 0 {
             options.mixed_attributes.insert(attribute.clone());
         }
         options.renamed_columns.insert(name.to_owned(), format!("{attribute}{suffix}"));
-        has_new_types = true;
+        column.suffix = Some(suffix);
     }
-    Ok(has_new_types)
+    for row in rows.accepted.iter().chain(&rows.repeated) {
+        let cause = iterate_fields(&row.document).find_map(|field| {
+            let attribute = field.name();
+            columns.get(&*attribute)?.check_cell(&attribute, &row.id, field.value)
+        });
+        options.line_errors.extend(cause.map(|cause| (row.line, cause)));
+    }
+    Ok(!options.line_errors.is_empty() || columns.values().any(|column| column.suffix.is_some()))
 }
 
-/// Reads the documents that `rows` update. For a column whose type they do not show, it reads the
-/// index up to the first page that has a value.
-async fn read_stored_kinds(
+fn find_max_depth(paths: &[&str]) -> usize {
+    paths.iter().map(|path| path.matches('.').count()).max().unwrap_or(0)
+}
+
+async fn read_replaced_values(
     index: &StoredIndex<'_>,
     rows: &Rows,
     columns: &mut BTreeMap<String, UntypedColumn<'_>>,
 ) -> Result<()> {
     let names = Vec::from_iter(columns.keys().cloned());
-    let mut names = Vec::from_iter(names.iter().map(String::as_str));
-    let record_document = |columns: &mut BTreeMap<String, UntypedColumn>,
-                           names: &[&str],
-                           document: &RawValue| {
-        for (name, column) in columns.iter_mut().filter(|(name, _)| names.contains(&name.as_str()))
-        {
-            find_value(document, name).inspect(|value| column.stored.record_value(value));
-        }
-    };
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let max_depth = find_max_depth(&names);
     for page in rows.accepted.chunks(PAGE_LENGTH).take_while(|_| !names.is_empty()) {
-        let documents = index.fetch_documents(&Vec::from_iter(page), &names).await?;
-        documents.values().for_each(|document| record_document(columns, &names, document));
+        for (id, document) in index.fetch_documents(&Vec::from_iter(page), &names).await? {
+            visit_values(&document, "", max_depth, &mut |path, value| {
+                if let Some(column) = columns.get_mut(path)
+                    && let Some(kind @ (Code | Word | Container)) =
+                        column.stored.record_value(value)
+                {
+                    column.replaced_kinds.insert(id.clone(), kind);
+                }
+            });
+        }
     }
-    names.retain(|name| {
-        let UntypedColumn { stored, has_literals, .. } = columns[*name];
-        stored.count_types() == 0 && (has_literals || !stored.has_values)
-    });
-    columns.values_mut().for_each(|column| column.stored.has_values = false);
+    Ok(())
+}
+
+/// For each column that replaces no value or only words, reads the index up to the first page that
+/// has a value. A few numbers among codes give no type.
+async fn read_other_values(
+    index: &StoredIndex<'_>,
+    columns: &mut BTreeMap<String, UntypedColumn<'_>>,
+) -> Result<()> {
+    let mut samples = BTreeMap::new();
+    for (name, UntypedColumn { stored, has_literals, has_cell_type, .. }) in &*columns {
+        let shows_type = stored.count_types() > 0 || stored.has_kind(Code) || *has_cell_type;
+        if !shows_type && (*has_literals || stored.is_empty()) {
+            samples.insert(name.clone(), StoredKinds::default());
+        }
+    }
     let mut cursor = None;
-    while !names.is_empty() {
-        let page = index.list_documents(&names, cursor).await?;
-        page.results.iter().for_each(|document| record_document(columns, &names, document));
+    while !samples.is_empty() {
+        let names = Vec::from_iter(samples.keys().map(String::as_str));
+        let (page, max_depth) =
+            (index.list_documents(&names, cursor).await?, find_max_depth(&names));
+        for document in &page.results {
+            visit_values(document, "", max_depth, &mut |path, value| {
+                samples.get_mut(path).and_then(|sample| sample.record_value(value));
+            });
+        }
         cursor = page.next;
-        names.retain(|name| {
-            cursor.is_some() && columns[*name].has_literals && !columns[*name].stored.has_values
+        samples.retain(|name, sample| {
+            let column = columns.get_mut(name).expect("every sample has a column");
+            if !sample.has_mostly(&[Code]) {
+                for (count, added_count) in column.stored.counts.iter_mut().zip(sample.counts) {
+                    *count += added_count;
+                }
+                column.stored.words.extend(sample.words.drain());
+            }
+            cursor.is_some() && column.has_literals && sample.is_empty()
         });
     }
     Ok(())

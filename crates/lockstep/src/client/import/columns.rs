@@ -61,12 +61,17 @@ pub(super) async fn read_matched_rows(
     };
     rows.assign_ids(primary_key, options.update)?;
     if let Some(index) = index.filter(|_| options.update && source.is_csv())
-        && infer_column_types(index, &rows, &mut read_options).await?
+        && infer_column_types(index, source, &rows, &mut read_options).await?
     {
         rows = read_again(rows, source, &read_options)?;
     }
     if options.skip_invalid.is_some() && !rows.rejected.is_empty() {
         read_options.rejected_lines = rows.rejected.iter().map(|row| row.line).collect();
+        if source.sheet.is_some() {
+            // Other column types must not hide a cause, such as a conflict between two rows.
+            let causes = rows.rejected.iter().map(|row| (row.line, row.cause.clone()));
+            read_options.line_errors.extend(causes);
+        }
         let source = source.exclude_from_column_types(&read_options.rejected_lines)?;
         rows = read_again(rows, &source, &read_options)?;
     }

@@ -1,11 +1,16 @@
 //! Number formats that make a cell a code, whose leading zeros and separators exist only there.
 
+use lockstep_index::parse_number_spelling;
+
+/// Currency abbreviations that are too short to be recognized in the text of a cell.
+const SHORT_CURRENCY_PREFIXES: [&str; 9] = ["R", "Rp", "RM", "Rs", "Ksh", "Ft", "Fr", "SFr", "S/"];
+
 /// Between digits, these group the thousands of an amount, as in `#\ ##0`.
 const GROUP_SEPARATORS: &str = " \u{a0}\u{202f}'’.,";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Token {
-    /// `0`
+    /// `0`, or the whole number as in `General` and `@`.
     RequiredDigit,
     /// `#` or `?`
     OptionalDigit,
@@ -41,7 +46,11 @@ fn parse_sections(format_code: &str) -> Vec<Section> {
         let tokens = &mut section.tokens;
         match character {
             ';' => sections.push(std::mem::take(&mut section)),
-            '0' => tokens.push(Token::RequiredDigit),
+            '0' | '@' => tokens.push(Token::RequiredDigit),
+            'G' | 'g' if characters.as_str().to_ascii_lowercase().starts_with("eneral") => {
+                characters.nth("eneral".len() - 1);
+                tokens.push(Token::RequiredDigit);
+            }
             '#' | '?' => tokens.push(Token::OptionalDigit),
             '"' => tokens
                 .extend(characters.by_ref().take_while(|next| *next != '"').map(Token::Literal)),
@@ -55,7 +64,7 @@ fn parse_sections(format_code: &str) -> Vec<Section> {
                     section.condition = Some(text);
                 }
             }
-            '.' | ',' | '%' | '/' | '@' | 'E' | 'e' => tokens.push(Token::Operator),
+            '.' | ',' | '%' | '/' | 'E' | 'e' => tokens.push(Token::Operator),
             _ => tokens.push(Token::Literal(character)),
         }
     }
@@ -63,10 +72,26 @@ fn parse_sections(format_code: &str) -> Vec<Section> {
     sections
 }
 
+/// Whether the text around the digits belongs to a code, unlike a currency or a unit.
+fn has_code_affix(prefix: &[Token], suffix: &[Token]) -> bool {
+    let [prefix, suffix] = [prefix, suffix].map(|tokens| {
+        String::from_iter(tokens.iter().filter_map(|token| match token {
+            Token::Literal(character) => Some(character),
+            _ => None,
+        }))
+    });
+    let is_currency = SHORT_CURRENCY_PREFIXES.contains(&prefix.trim().trim_end_matches('.'))
+        || (!prefix.contains(char::is_numeric)
+            && !prefix.ends_with('-')
+            && parse_number_spelling(&format!("{prefix}1.00")).is_some());
+    (prefix.contains(char::is_alphanumeric) && !is_currency)
+        || (suffix.starts_with(['-', '_']) && suffix.contains(char::is_alphanumeric))
+}
+
 /// Returns the `digits` of an integer as a sheet shows them under a mask such as `00000`, `000-000`
 /// or `"AB-"0000`, or `None` if `format_code` is no mask.
 pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<String> {
-    if !format_code.contains(['0', '#']) || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+    if format_code == "General" || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
         return None;
     }
     let number = digits.parse().ok()?;
@@ -74,11 +99,13 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<String
     let tokens = section.tokens;
     let is_digit = |token: &Token| matches!(token, Token::RequiredDigit | Token::OptionalDigit);
     let (first, last) = (tokens.iter().position(is_digit)?, tokens.iter().rposition(is_digit)?);
-    let is_separator =
-        |token: &Token| matches!(token, Token::Literal(it) if !GROUP_SEPARATORS.contains(*it));
+    let last_group_length = tokens[first..=last].iter().rev().take_while(|it| is_digit(it)).count();
+    let is_separator = |token: &Token| matches!(token, Token::Literal(it) if last_group_length != 3 || !GROUP_SEPARATORS.contains(*it));
     let required_count = tokens.iter().filter(|token| **token == Token::RequiredDigit).count();
     if tokens.contains(&Token::Operator)
-        || (required_count < 2 && !tokens[first..last].iter().any(is_separator))
+        || (required_count < 2
+            && !tokens[first..last].iter().any(is_separator)
+            && !has_code_affix(&tokens[..first], &tokens[last + 1..]))
     {
         return None;
     }
@@ -111,6 +138,13 @@ mod tests {
             ("1234567", r"00\.000\/00", "12.345/67"),
             ("1234567", "00-00", "12345-67"),
             ("1234567", "###-####", "123-4567"),
+            ("1001", r#""SKU-"0"#, "SKU-1001"),
+            ("1001", "\"SKU-\"#", "SKU-1001"),
+            ("1001", r#""SKU-"General"#, "SKU-1001"),
+            ("1001", r#""SKU-"@"#, "SKU-1001"),
+            ("1001", r"\A0", "A1001"),
+            ("1001", r#"0"-L""#, "1001-L"),
+            ("130460", "##\".\"####", "13.0460"),
             ("123", postal_code, "00123"),
             ("1234567", postal_code, "00123-4567"),
         ] {
@@ -127,6 +161,12 @@ mod tests {
             "#,##0",
             r"#\ ##0\ [$€-407]",
             r#"0 "pcs""#,
+            "@",
+            r#""$"General"#,
+            r#""CHF "0"#,
+            r#""Rs. "0"#,
+            r#"0".-""#,
+            r"#\.##0",
             "00%",
             "# ?/?",
             "0E+00",

@@ -52,7 +52,17 @@ pub(super) fn remove_unsupported_settings(
 /// Keeps the entries of a setting for which `is_valid` accepts a value with only that entry.
 fn retain_entries(name: &str, value: &mut Value, mut is_valid: impl FnMut(Value) -> bool) {
     match value {
-        Value::Array(elements) => elements.retain(|element| is_valid(json!([element]))),
+        Value::Array(elements) => elements.retain_mut(|element| {
+            let mut rule = element.clone();
+            let Some(Value::Array(patterns)) = element.get_mut("attributePatterns") else {
+                return is_valid(json!([element]));
+            };
+            patterns.retain(|pattern| {
+                rule["attributePatterns"] = json!([pattern]);
+                is_valid(json!([rule]))
+            });
+            !patterns.is_empty()
+        }),
         Value::Object(fields) => fields.retain(|key, field| match field {
             Value::Array(alternatives) if name == "synonyms" => {
                 alternatives.retain(|alternative| is_valid(json!({ key: [alternative] })));

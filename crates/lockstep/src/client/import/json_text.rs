@@ -19,6 +19,22 @@ pub(super) fn find_value<'a>(document: &'a RawValue, path: &str) -> Option<&'a R
     })
 }
 
+/// Calls `visit` with the dotted path of each value in the objects of `json`, down to `max_depth`.
+pub(super) fn visit_values(
+    json: &RawValue,
+    prefix: &str,
+    max_depth: usize,
+    visit: &mut impl FnMut(&str, &RawValue),
+) {
+    for (name, value) in parse_fields(json) {
+        let path = format!("{prefix}{name}");
+        visit(&path, value);
+        if max_depth > 0 && value.get().starts_with('{') {
+            visit_values(value, &format!("{path}."), max_depth - 1, visit);
+        }
+    }
+}
+
 pub(super) fn is_number(json: &RawValue) -> bool {
     json.get().starts_with(|first: char| first == '-' || first.is_ascii_digit())
 }

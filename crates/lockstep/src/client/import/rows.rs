@@ -7,6 +7,7 @@ use lockstep_index::{
     RawField, RowOptions, infer_primary_key, iterate_fields, read_payload_rows, read_row_id,
     split_type_suffix, unescape_string,
 };
+use lockstep_types::DocumentFormat;
 
 use super::source::Source;
 
@@ -22,6 +23,8 @@ pub(super) struct Row {
 
 pub(super) struct RejectedRow {
     pub message: String,
+    /// The message without its location.
+    pub cause: String,
     pub line: usize,
     text: Vec<u8>,
 }
@@ -44,6 +47,8 @@ pub(super) struct Rows {
     /// After `assign_ids`, one for each distinct document.
     pub accepted: Vec<Row>,
     pub rejected: Vec<RejectedRow>,
+    /// The rows that add nothing to accepted ones.
+    pub repeated: Vec<Row>,
     /// The header cells, or the top-level keys of all JSON rows, before any renaming.
     pub columns: BTreeSet<String>,
     /// Empty until `assign_ids`.
@@ -59,6 +64,7 @@ impl Rows {
         let mut rows = Self {
             accepted: Vec::new(),
             rejected: Vec::new(),
+            repeated: Vec::new(),
             columns: BTreeSet::new(),
             primary_key: String::new(),
             preamble: Vec::new(),
@@ -87,7 +93,9 @@ impl Rows {
             }
         })?;
         rows.columns.extend(header.labels);
-        rows.preamble = header.text;
+        rows.preamble =
+            source.sheet.as_ref().map_or(header.text, |sheet| sheet.rejects_header.clone());
+        rows.is_modified |= header.differs_in_version_2;
         Ok(rows)
     }
 
@@ -139,7 +147,12 @@ impl Rows {
     fn reject_row(&mut self, line: usize, text: Vec<u8>, cause: &str) {
         let location = self.source.describe_line(line);
         let cause = cause.replace(&format!("at line {line} "), &format!("at {location} "));
-        self.rejected.push(RejectedRow { message: format!("{location}: {cause}"), line, text });
+        self.rejected.push(RejectedRow {
+            message: format!("{location}: {cause}"),
+            cause,
+            line,
+            text,
+        });
     }
 
     /// Rejects rows without a valid id, and all rows of an id whose rows conflict. The rows of an
@@ -169,7 +182,9 @@ impl Rows {
                     self.primary_key, row.id
                 );
                 self.reject_row(row.line, row.text, &cause);
-            } else if !repeated_positions.contains(&position) {
+            } else if repeated_positions.contains(&position) {
+                self.repeated.push(row);
+            } else {
                 self.accepted.push(row);
             }
         }
@@ -179,7 +194,7 @@ impl Rows {
 
     /// Whether the server would read the accepted rows from the source as it is.
     pub fn equals_source(&self) -> bool {
-        !self.is_modified && self.rejected.is_empty()
+        (!self.is_modified || self.accepted.is_empty()) && self.rejected.is_empty()
     }
 
     pub fn encode_ndjson(&self) -> String {
@@ -188,6 +203,10 @@ impl Rows {
 
     /// The rejected rows under the source's header, so that they can be corrected and imported.
     pub fn format_rejects(&self) -> Vec<u8> {
+        if self.source.format == DocumentFormat::Json && !self.rejected.is_empty() {
+            let elements = Vec::from_iter(self.rejected.iter().map(|row| &row.text[..]));
+            return [&self.preamble[..], b"[\n", &elements.join(&b",\n"[..]), b"\n]\n"].concat();
+        }
         let lines = self.rejected.iter().flat_map(|row| [&row.text[..], b"\n"]);
         std::iter::once(&self.preamble[..]).chain(lines).collect::<Vec<_>>().concat()
     }

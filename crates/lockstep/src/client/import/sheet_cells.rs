@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{Cursor, Read, read_to_string};
 
 use anyhow::{Context, Result, bail, ensure};
-use calamine::{Data, DataRef, Dimensions, Reader, Xlsx};
+use calamine::{Data, DataRef, Dimensions, Reader, SheetType, Xlsx};
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 
 use super::digit_mask::apply_digit_mask;
@@ -27,7 +27,8 @@ pub(super) fn read_cells(bytes: &[u8], sheet: Option<&str>) -> Result<SheetCells
     verify_checksums(bytes).context("cannot read the workbook")?;
     let mut workbook = Xlsx::new(Cursor::new(bytes)).context("cannot read the workbook")?;
     let has_placeholders = requests_calculation(bytes);
-    let names = workbook.sheet_names();
+    let worksheets = workbook.sheets_metadata().iter().filter(|it| it.typ == SheetType::WorkSheet);
+    let names = Vec::from_iter(worksheets.map(|worksheet| worksheet.name.clone()));
     let mut sheets = Vec::new();
     for name in names.iter().filter(|name| sheet.is_none_or(|sheet| sheet == *name)) {
         let cells = read_values(&mut workbook, name)?;

@@ -103,7 +103,9 @@ impl<'a> StoredIndex<'a> {
         self.attributes.extend(distribution.into_iter().flat_map(|map| map.keys()).cloned());
         let path = format!("{}/settings", self.path);
         let settings = match self.submitter.fetch_json(Method::GET, &path, None).await {
-            Err(error) if get_status(&error) == Some(StatusCode::FORBIDDEN) => Value::Null,
+            Err(error) if get_status(&error) == Some(StatusCode::FORBIDDEN) => {
+                json!({"versionAttribute": stats["versionAttribute"]})
+            }
             result => result?,
         };
         self.version_attribute = settings["versionAttribute"].as_str().map(Into::into);

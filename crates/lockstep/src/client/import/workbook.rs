@@ -21,6 +21,43 @@ pub(super) struct SheetLayout {
     pub number_cells: Vec<Vec<bool>>,
     /// The cause for each row that is invalid whatever its text is.
     pub row_errors: BTreeMap<u32, String>,
+    /// The header line for the rejected rows, whose text cells can need other column types.
+    pub rejects_header: Vec<u8>,
+}
+
+/// Returns the type suffix of each column, from the cells below the header that `is_included` accepts
+/// with their row.
+fn infer_suffixes(
+    rows: &BTreeMap<u32, BTreeMap<u32, Data>>,
+    is_included: impl Fn(u32, &Data) -> bool,
+) -> BTreeMap<u32, &'static str> {
+    let mut suffixes = BTreeMap::new();
+    for (row, row_cells) in rows.iter().skip(1) {
+        for (column, cell) in row_cells.iter().filter(|(_, cell)| is_included(*row, cell)) {
+            let suffix = match cell {
+                Data::Int(_) | Data::Float(_) => ":number",
+                Data::Bool(_) => ":boolean",
+                _ => "",
+            };
+            suffixes
+                .entry(*column)
+                .and_modify(|known| *known = if *known == suffix { suffix } else { "" })
+                .or_insert(suffix);
+        }
+    }
+    suffixes
+}
+
+fn add_suffixes(
+    labels: &[String],
+    first_column: u32,
+    suffixes: &BTreeMap<u32, &str>,
+) -> Vec<String> {
+    let add_suffix = |(column, label): (u32, &str)| {
+        let needs_type = !label.is_empty() && split_type_suffix(label).1.is_empty();
+        format!("{label}{}", suffixes.get(&column).filter(|_| needs_type).unwrap_or(&""))
+    };
+    (first_column..).zip(labels.iter().map(|label| label.trim())).map(add_suffix).collect()
 }
 
 /// A column whose cells are all numbers or all booleans, apart from those in `rejected_rows`, gets
@@ -33,19 +70,12 @@ pub(super) fn convert_sheet_to_csv(
     let SheetCells { rows, row_errors } = read_cells(&workbook, name.as_deref())?;
     let columns = rows.values().flat_map(BTreeMap::keys).copied();
     let columns = columns.clone().min().unwrap_or(0)..=columns.max().unwrap_or(0);
-    let mut suffixes = BTreeMap::new();
-    let valid_rows = rows.iter().skip(1).filter(|(row, _)| !rejected_rows.contains(&(*row + 1)));
-    for (column, cell) in valid_rows.flat_map(|(_, row_cells)| row_cells) {
-        let suffix = match cell {
-            Data::Int(_) | Data::Float(_) => ":number",
-            Data::Bool(_) => ":boolean",
-            _ => "",
-        };
-        suffixes
-            .entry(*column)
-            .and_modify(|known| *known = if *known == suffix { suffix } else { "" })
-            .or_insert(suffix);
-    }
+    let is_valid = |row: u32| !rejected_rows.contains(&(row + 1));
+    let suffixes = infer_suffixes(&rows, |row, _| is_valid(row));
+    // A type would convert the code `0451`, whereas it refuses a word until that is corrected.
+    let rejects_suffixes = infer_suffixes(&rows, |row, cell| {
+        is_valid(row) || matches!(cell, Data::String(text) if text.contains(char::is_numeric))
+    });
 
     let (mut writer, mut layout) = (
         csv::Writer::from_writer(Vec::new()),
@@ -55,15 +85,20 @@ pub(super) fn convert_sheet_to_csv(
         let mut record = vec![String::new(); columns.clone().count()];
         let mut number_cells = vec![false; record.len()];
         for (column, cell) in row_cells {
-            let mut text = format_cell(cell).replace("\r\n", "\n").replace('\r', "\n");
-            if layout.line_rows.is_empty() {
-                let has_type = !split_type_suffix(text.trim()).1.is_empty();
-                let suffix = suffixes.get(column).filter(|_| !has_type).unwrap_or(&"");
-                text = format!("{}{suffix}", text.trim());
-            }
+            let text = format_cell(cell).replace("\r\n", "\n").replace('\r', "\n");
             let position = (column - columns.start()) as usize;
             record[position] = text;
             number_cells[position] = matches!(cell, Data::Int(_) | Data::Float(_));
+        }
+        if layout.line_rows.is_empty() {
+            let mut rejects_writer = csv::Writer::from_writer(Vec::new());
+            rejects_writer.write_record(add_suffixes(
+                &record,
+                *columns.start(),
+                &rejects_suffixes,
+            ))?;
+            layout.rejects_header = rejects_writer.into_inner()?;
+            record = add_suffixes(&record, *columns.start(), &suffixes);
         }
         let line_count = 1 + record.iter().flat_map(|text| text.matches('\n')).count();
         layout.line_rows.extend(std::iter::repeat_n(row + 1, line_count));
