@@ -17,4 +17,8 @@ files are repaired one by one too. A peer that has failed is tried last for the 
 `replicas_with_two_damaged_files_each_repair_each_other`. The model engine now also fails to serve
 the files that it cannot read.
 
+**Not reproduced.** The block with two damaged files. Its scenario also passes with a failed peer
+excluded for the round, and so did three variants with full disks and slow links. That part of the
+fix rests on reading the code.
+
 **Cost.** A transfer whose only source is lost waits for one more timeout. Not measured.
