@@ -184,6 +184,18 @@ pub(crate) async fn submit_request(
     start_submission(api, request.route.success_status, write, payload, || details).await
 }
 
+/// Like [`submit_request`]. With `max_payload_bytes`, the payload is the request body, unvalidated.
+pub(crate) async fn submit_stream(
+    api: &Api,
+    request: &mut Request,
+    task: TaskRequest,
+    max_payload_bytes: Option<u64>,
+) -> ApiResult {
+    let write = build_pending_write(request, task)?;
+    let payload = max_payload_bytes.map(|max_bytes| request.body.take_chunks(max_bytes));
+    start_submission(api, request.route.success_status, write, payload, || json!({})).await
+}
+
 /// A document payload that is being received and validated.
 struct DocumentUpload<'a> {
     body: &'a mut BodyReader,

@@ -193,6 +193,11 @@ impl BackupCatalog {
         self.directory.read_record(API_KEYS_NAME)
     }
 
+    /// Every generation but that of format version 1 was written after the API keys.
+    pub(super) fn expects_api_keys(&self) -> Result<bool, BackupError> {
+        Ok(!self.list_numbers(GENERATIONS_NAME)?.is_empty())
+    }
+
     /// Has no effect unless `keys` are newer than the stored ones.
     pub fn write_api_keys(&self, keys: &ApiKeys) -> Result<(), BackupError> {
         if self.read_api_keys()?.is_none_or(|stored| stored.revision < keys.revision) {

@@ -5,16 +5,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_runtime::ClusterId;
-use lockstep_tasks::{ApiKey, LogPosition, ReplayTask, Task, TaskState, TaskSummary};
+use lockstep_tasks::{ApiKey, LogPosition, ReplayTask, Task, TaskState, TaskStatus, TaskSummary};
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use lockstep_types::versions::BACKUP;
 use lockstep_types::{
-    BatchUid, Checkpoint, Digest, IndexFile, PayloadRef, TaskUid, TimestampMicros,
+    BatchUid, Checkpoint, Digest, IndexFile, PayloadRef, TaskUid, TimestampMicros, VerifiedPayload,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::BackupError;
+use super::{BackupDirectory, BackupError};
 use crate::consensus::decode_task_state;
 
 /// Names files that a node holds open. Any node forwards requests for them.
@@ -110,6 +110,25 @@ pub struct ArchivedTask {
 }
 
 impl ArchivedTask {
+    pub fn has_failed(&self) -> bool {
+        let status = self.record.as_ref().map(|record| record.status);
+        self.replay.has_failed || status == Some(TaskStatus::Failed)
+    }
+
+    /// `directory` holds the payload if it is a file.
+    pub fn read_payload(
+        &self,
+        directory: &BackupDirectory,
+    ) -> Result<Option<VerifiedPayload>, BackupError> {
+        let Some(payload) = &self.replay.payload else { return Ok(None) };
+        let bytes = match &self.inline_payload {
+            // The checksum of the enclosing record covers it.
+            Some(bytes) => Arc::new(bytes.clone()),
+            None => directory.read_file(to_file(payload))?,
+        };
+        Ok(Some(VerifiedPayload { hash: payload.hash, bytes }))
+    }
+
     pub fn get_payload_file(&self) -> Option<IndexFile> {
         self.replay.payload.as_ref().filter(|_| self.inline_payload.is_none()).map(to_file)
     }

@@ -51,7 +51,12 @@ pub struct RestorePlan {
 impl RestorePlan {
     /// Selects the tasks through `until_uid`, or through the end of the archive. Keys that were
     /// revoked later stay revoked. Fails if the backup once had a selected task that it now lacks.
-    pub fn new(catalog: BackupCatalog, until_uid: Option<TaskUid>) -> Result<Self, BackupError> {
+    /// With `allows_missing_keys`, the newest generation's API keys replace a missing record of them.
+    pub fn new(
+        catalog: BackupCatalog,
+        until_uid: Option<TaskUid>,
+        allows_missing_keys: bool,
+    ) -> Result<Self, BackupError> {
         let recorded_uid = catalog.read_recorded_task_uid()?;
         let (mut tasks, mut state) = Timeline::open(&catalog, |generation| {
             until_uid.is_none_or(|uid| generation.last_task_uid <= Some(uid))
@@ -67,7 +72,20 @@ impl RestorePlan {
             let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
             state.recover_task(replay, task.record, task.summary);
         }
-        let newest_keys = catalog.read_api_keys()?;
+        let newest_keys = match catalog.read_api_keys()? {
+            None if allows_missing_keys => {
+                Some(ApiKeys::from_state(&Timeline::open(&catalog, |_| true)?.1))
+            }
+            None if catalog.expects_api_keys()? => {
+                return Err(BackupError::Unusable(
+                    "the backup's file `api-keys` is missing; to restore the keys of the newest \
+                     generation, including any that were revoked after it, add \
+                     `--allow-missing-api-keys`"
+                        .into(),
+                ));
+            }
+            keys => keys,
+        };
         if let Some(ApiKeys { mut keys, .. }) =
             newest_keys.filter(|keys| keys.revision > state.api_key_revision())
         {

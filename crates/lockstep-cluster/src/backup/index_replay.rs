@@ -1,5 +1,5 @@
-//! The last step of `lockstep restore-index`: brings a rebuilt copy of an index up to date with the
-//! tasks that arrived meanwhile, and swaps it in without losing a write.
+//! The last step of `lockstep restore-index`: repeats on the copy of an index the few tasks that the
+//! command has not, and swaps it in without losing a write.
 //!
 //! A request outlives a client that is interrupted, and the client then deletes the copy. So the node
 //! itself checks, before the swap, that every repeated task has succeeded on the copy and that no
@@ -10,24 +10,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use lockstep_tasks::{ReplayTask, TaskOperation, TaskState};
-use lockstep_types::{ApiError, BatchUid, ErrorCode, IndexOperation, IndexSwap, TaskUid};
+use lockstep_tasks::{ReplayTask, TaskState};
+use lockstep_types::{ApiError, ErrorCode, IndexOperation, IndexSwap, TaskUid};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use super::timeline::{
-    describe_failed_replay, describe_move, describe_unrelated_task, moves_index,
-};
+use super::repetition::{RepeatedTask, ReplayStep};
 use crate::node_context::NodeContext;
 use crate::read_barrier::pass_read_barrier;
-use crate::write::{TaskRequest, Writer};
+use crate::write::Writer;
 
-/// A call returns its progress after replaying for this long.
-const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(2);
-/// Writes to the index are held only after a round of replay that took less than this.
-const CAUGHT_UP_DURATION: Duration = Duration::from_millis(250);
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(10);
 const TASKS_PER_READ: usize = 1000;
 const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
@@ -47,8 +41,6 @@ pub struct ReplayRequest {
     pub renames_copy: bool,
     /// The client's last task on the copy. If `None`, only a deletion counts as another's task.
     pub last_upload_task_uid: Option<TaskUid>,
-    /// Whether the copy is incomplete. The call then only passes the tasks that need no repetition.
-    pub is_uploading: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -58,8 +50,6 @@ pub struct ReplayProgress {
     /// If `false`, the client repeats the request from `next_task_uid`.
     pub is_complete: bool,
     pub swap_task_uid: Option<TaskUid>,
-    /// The first batch that a call with `next_task_uid` needs.
-    pub next_batch_uid: BatchUid,
 }
 
 pub(super) async fn replay_index_tasks(
@@ -78,12 +68,7 @@ pub(super) async fn replay_index_tasks(
     if result.as_ref().is_err_and(|error| error.code == ErrorCode::BadRequest) {
         replay.delete_recreated_copy().await;
     }
-    result?;
-    let next_batch_uid = node.read_state(|state| {
-        let batch = state.find_replay_batch(replay.progress.next_task_uid);
-        batch.map_or_else(|| state.next_unfinished_batch_uid(), |batch| batch.uid)
-    });
-    Ok(ReplayProgress { next_batch_uid, ..replay.progress })
+    result.map(|()| replay.progress)
 }
 
 fn build_refusal(cause: impl std::fmt::Display) -> ApiError {
@@ -93,17 +78,10 @@ fn build_refusal(cause: impl std::fmt::Display) -> ApiError {
 fn check_task_retained(state: &TaskState, uid: TaskUid) -> Result<(), ApiError> {
     match state.retention().floor.is_some_and(|floor| floor.task_uid >= uid) {
         true => Err(build_refusal(format_args!(
-            "the cluster no longer retains task {uid}; pause the writes to the index or raise \
-             `--retention-budget-bytes`, and retry"
+            "the cluster no longer retains task {uid}; raise `--retention-budget-bytes`, and retry"
         ))),
         false => Ok(()),
     }
-}
-
-/// A task that was registered for the copy.
-struct RepeatedTask {
-    uid: TaskUid,
-    original_uid: TaskUid,
 }
 
 struct IndexReplay<'a> {
@@ -119,49 +97,18 @@ struct IndexReplay<'a> {
 
 impl IndexReplay<'_> {
     async fn run_round(&mut self) -> Result<(), ApiError> {
-        if self.request.is_uploading {
-            return self.pass_unrelated_tasks();
-        }
-        let started_at = Instant::now();
-        self.replay_finished_tasks(started_at + MAX_CATCH_UP_DURATION).await?;
-        let replay_duration = started_at.elapsed();
         self.verify_copy().await?;
-        if !self.request.swaps_indexes {
-            self.progress.is_complete = replay_duration < MAX_CATCH_UP_DURATION;
-        } else if !self.progress.is_complete && replay_duration < CAUGHT_UP_DURATION {
+        if self.request.swaps_indexes {
             // The timeout drops the hold, which abandons the swap.
             timeout(MAX_HOLD_DURATION, self.swap_indexes()).await.unwrap_or(Ok(()))?;
-            self.verify_copy().await?;
+            return self.verify_copy().await;
         }
+        let deadline = Instant::now() + MAX_HOLD_DURATION;
+        self.replay_finished_tasks(deadline).await?;
+        let is_complete = Instant::now() < deadline;
+        self.verify_copy().await?;
+        self.progress.is_complete = is_complete;
         Ok(())
-    }
-
-    fn pass_unrelated_tasks(&mut self) -> Result<(), ApiError> {
-        let end_uid = self.request.last_upload_task_uid.map_or(0, |uid| uid + 1);
-        loop {
-            let tasks = self.read_tasks(end_uid)?;
-            if tasks.is_empty() {
-                return Ok(());
-            }
-            for task in tasks {
-                if self.select_operation(&task)?.is_some() {
-                    return Ok(());
-                }
-                self.progress.next_task_uid = task.uid + 1;
-            }
-        }
-    }
-
-    /// Returns the operation of `task` if it names the index and is not skipped.
-    fn select_operation(&self, task: &ReplayTask) -> Result<Option<IndexOperation>, ApiError> {
-        let ReplayRequest { index_uid, skipped_task_uids, .. } = &self.request;
-        let Some(operation) = &task.operation else { return Ok(None) };
-        let names_index = operation.list_index_uids().contains(&&index_uid[..]);
-        match skipped_task_uids.contains(&task.uid) {
-            true if names_index => Ok(None),
-            true => Err(build_refusal(describe_unrelated_task(task.uid, index_uid))),
-            false => Ok(names_index.then(|| operation.clone())),
-        }
     }
 
     /// A repeated write that followed the client's deletion of the copy has created it again.
@@ -174,7 +121,7 @@ impl IndexReplay<'_> {
             tasks.any(|task| task.operation.as_ref() == Some(&deletion))
         });
         if is_recreated {
-            let request = self.build_request(deletion, "cleanup");
+            let request = self.request.build_task_request(deletion, "cleanup");
             drop(self.writer.submit_task(request, None, || None).await);
         }
     }
@@ -186,7 +133,8 @@ impl IndexReplay<'_> {
         let indexes = if rename { (copy_uid, index_uid) } else { (index_uid, copy_uid) };
         let details = json!({"swaps": [{"indexes": indexes, "rename": rename}]}).to_string();
         let swaps = vec![IndexSwap { indexes, rename }];
-        let request = self.build_request(IndexOperation::SwapIndexes { swaps }, "swap");
+        let request =
+            self.request.build_task_request(IndexOperation::SwapIndexes { swaps }, "swap");
         let held = match self.writer.hold_task(request, held_uids, Some(details)).await {
             Err(error) if error.code == ErrorCode::IdempotencyKeyReused => {
                 return self.find_registered_swap().await;
@@ -243,16 +191,14 @@ impl IndexReplay<'_> {
         }
         self.check_other_tasks()?;
         let tasks = std::mem::take(&mut self.repeated_tasks);
-        let Some(first_uid) = tasks.first().map(|task| task.original_uid) else { return Ok(()) };
+        let Some(first_task) = tasks.first() else { return Ok(()) };
+        let first_uid = first_task.original_uid;
         self.node.read_state(|state| {
             check_task_retained(state, first_uid)?;
             // Versions only rise, so the later tasks and all repetitions have this one's or a newer.
             let version = state.find_replay_batch(first_uid).map(|batch| batch.engine_version);
             if let Some(version) = version.filter(|version| *version != state.cluster_version()) {
-                return Err(build_refusal(format_args!(
-                    "task {first_uid} ran under cluster version {version}, whose rules the cluster \
-                     no longer applies; archive it with `lockstep backup --follow`, then retry"
-                )));
+                return Err(build_refusal(first_task.describe_upgrade(version)));
             }
             tasks.iter().try_for_each(|task| check_repeated_task(state, task))
         })
@@ -260,26 +206,16 @@ impl IndexReplay<'_> {
 
     /// Fails if a registered task that is no part of the restore changes the copy before the swap.
     fn check_other_tasks(&mut self) -> Result<(), ApiError> {
-        let ReplayRequest { index_uid, copy_uid, last_upload_task_uid, .. } = &self.request;
+        let ReplayRequest { index_uid, copy_uid, .. } = &self.request;
         self.node.read_state(|state| {
             check_task_retained(state, self.next_checked_uid)?;
             for task in state.get_replay_tasks_from(self.next_checked_uid) {
-                if let Some(operation) = &task.operation
-                    && task.original_enqueued_at.is_none()
-                    && let uids = operation.list_index_uids()
-                    && uids.contains(&&copy_uid[..])
-                {
-                    if uids.contains(&&index_uid[..]) {
-                        break;
-                    } else if last_upload_task_uid.is_some_and(|uid| uid < task.uid)
-                        || matches!(operation, IndexOperation::DeleteIndex { .. })
-                    {
-                        return Err(build_refusal(format_args!(
-                            "task {} has changed or deleted its copy `{copy_uid}`",
-                            task.uid
-                        )));
-                    }
+                let uids = task.operation.iter().flat_map(IndexOperation::list_index_uids);
+                let uids = Vec::from_iter(uids);
+                if uids.contains(&&copy_uid[..]) && uids.contains(&&index_uid[..]) {
+                    break;
                 }
+                self.request.check_other_task(task).map_err(build_refusal)?;
                 self.next_checked_uid = task.uid + 1;
             }
             Ok(())
@@ -313,19 +249,15 @@ impl IndexReplay<'_> {
     }
 
     async fn replay_task(&mut self, task: ReplayTask) -> Result<(), ApiError> {
-        let ReplayRequest { index_uid, copy_uid, .. } = &self.request;
-        let original_enqueued_at = Some(task.get_effective_time());
-        let Some(mut operation) = self.select_operation(&task)? else { return Ok(()) };
-        if operation.list_index_uids().contains(&&copy_uid[..]) {
-            (self.progress.swap_task_uid, self.progress.is_complete) = (Some(task.uid), true);
-            return Ok(());
-        } else if self.node.read_state(|state| state.has_task_failed(&task)) {
-            return Ok(());
-        } else if moves_index(&operation, index_uid) {
-            return Err(build_refusal(describe_move(task.uid, index_uid)));
-        } else if !redirect_operation(&mut operation, copy_uid) {
-            return Ok(());
-        }
+        let has_failed = self.node.read_state(|state| state.has_task_failed(&task));
+        let request = match self.request.select_step(&task, has_failed).map_err(build_refusal)? {
+            ReplayStep::Ignore => return Ok(()),
+            ReplayStep::Complete => {
+                (self.progress.swap_task_uid, self.progress.is_complete) = (Some(task.uid), true);
+                return Ok(());
+            }
+            ReplayStep::Repeat(request) => *request,
+        };
         // A write would create a deleted copy again.
         self.check_other_tasks()?;
         let content = match task.payload {
@@ -336,54 +268,21 @@ impl IndexReplay<'_> {
             let chunks = (**content).as_ref().chunks(UPLOAD_CHUNK_BYTES);
             futures::stream::iter(chunks.map(Bytes::copy_from_slice).map(Ok)).boxed()
         });
-        let request = self.build_request(operation, &task.uid.to_string());
-        let request = TaskRequest { original_enqueued_at, ..request };
         let uid = self.writer.submit_task(request, body, || None).await?.uid;
         self.repeated_tasks.push(RepeatedTask { uid, original_uid: task.uid });
         Ok(())
-    }
-
-    fn build_request(&self, operation: IndexOperation, label: &str) -> TaskRequest {
-        TaskRequest {
-            custom_metadata: Some(format!("restore-index {label}")),
-            idempotency_key: Some(format!("{} {label}", self.request.copy_uid)),
-            ..TaskRequest::new(TaskOperation::Index(operation))
-        }
     }
 }
 
 /// Fails unless the finished `task` has succeeded.
 fn check_repeated_task(state: &TaskState, task: &RepeatedTask) -> Result<(), ApiError> {
-    let RepeatedTask { uid, original_uid } = *task;
-    let replay = state.get_replay_tasks_from(uid).next().filter(|task| task.operation.is_some());
-    let Some(replay) = replay else {
-        return Err(build_refusal(format_args!(
-            "task {uid}, which repeats task {original_uid}, was canceled or failed by an operator"
-        )));
+    let replay = state.get_replay_tasks_from(task.uid).next();
+    let Some(replay) = replay.filter(|task| task.operation.is_some()) else {
+        return Err(build_refusal(task.describe_cancellation()));
     };
     if !state.has_task_failed(replay) {
         return Ok(());
     }
-    let error = state.get_task(uid).and_then(|task| task.error);
-    let cause = error.map_or_else(|| format!("as task {uid}"), |error| error.to_string());
-    Err(build_refusal(describe_failed_replay(original_uid, &cause)))
-}
-
-/// Makes `operation`, which names one index, name `new_uid`. Returns `false` for a swap.
-fn redirect_operation(operation: &mut IndexOperation, new_uid: &str) -> bool {
-    match operation {
-        IndexOperation::SwapIndexes { .. } => return false,
-        IndexOperation::UpdateIndex { index_uid, new_index_uid, .. } => {
-            (*index_uid, *new_index_uid) = (new_uid.to_owned(), None);
-        }
-        IndexOperation::CreateIndex { index_uid, .. }
-        | IndexOperation::DeleteIndex { index_uid }
-        | IndexOperation::WriteDocuments { index_uid, .. }
-        | IndexOperation::DeleteDocumentsById { index_uid, .. }
-        | IndexOperation::DeleteDocumentsByFilter { index_uid, .. }
-        | IndexOperation::DeleteAllDocuments { index_uid }
-        | IndexOperation::RestoreVersions { index_uid }
-        | IndexOperation::UpdateSettings { index_uid, .. } => *index_uid = new_uid.to_owned(),
-    }
-    true
+    let error = state.get_task(task.uid).and_then(|task| task.error);
+    Err(build_refusal(task.describe_failure(error)))
 }

@@ -6,7 +6,7 @@
 //!
 //! | Module | Side |
 //! | --- | --- |
-//! | `format`, `migration` | What nodes send and directories hold |
+//! | `format`, `migration`, `repetition` | What nodes send and directories hold |
 //! | `source`, `pins`, `index_replay` | A running node |
 //! | `directory`, `catalog`, `timeline` | A backup directory |
 //! | `founding` | A stopped node |
@@ -18,6 +18,7 @@ mod founding;
 mod index_replay;
 mod migration;
 mod pins;
+mod repetition;
 mod source;
 mod timeline;
 
@@ -35,6 +36,7 @@ pub use index_replay::{ReplayProgress, ReplayRequest};
 use lockstep_payload::PayloadError;
 use lockstep_types::versions::UnsupportedVersion;
 use lockstep_types::{EngineError, TaskUid};
+pub use repetition::{RepeatedTask, ReplayStep, redirect_operation};
 pub use source::BackupSource;
 pub use timeline::{IndexSelection, Timeline};
 

@@ -1,7 +1,6 @@
 //! The tasks that follow a generation's checkpoint, from its task state and from the archive.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use lockstep_tasks::{MAX_BATCH_TASK_COUNT, TaskState, TaskStatus};
 use lockstep_types::{
@@ -10,7 +9,7 @@ use lockstep_types::{
 
 use super::BackupError;
 use super::catalog::BackupCatalog;
-use super::format::{ArchivedTask, Generation, to_file};
+use super::format::{ArchivedTask, Generation};
 
 const COPY_CHUNK_BYTES: usize = 8 << 20;
 
@@ -171,13 +170,7 @@ impl Timeline {
         &self,
         task: &ArchivedTask,
     ) -> Result<Option<VerifiedPayload>, BackupError> {
-        let Some(payload) = &task.replay.payload else { return Ok(None) };
-        let bytes = match &task.inline_payload {
-            // The archive file's checksum covers it.
-            Some(bytes) => Arc::new(bytes.clone()),
-            None => self.catalog.directory.read_file(to_file(payload))?,
-        };
-        Ok(Some(VerifiedPayload { hash: payload.hash, bytes }))
+        task.read_payload(&self.catalog.directory)
     }
 
     /// Copies the generation's checkpoint into an empty `engine`. `report_progress` receives the size
@@ -259,7 +252,7 @@ impl Timeline {
             // Before the first skipped task, a replay has the input of the original.
             let follows_skipped_task = skipped_task_uids.range(..uid).next().is_some();
             let status = task.record.as_ref().map(|record| record.status);
-            let has_failed = task.replay.has_failed || status == Some(TaskStatus::Failed);
+            let has_failed = task.has_failed();
             if Some(uid) > included_move_uid {
                 operation.take_if(|_| !selection.names_index(&task));
                 if skipped_task_uids.contains(&uid) && operation.take().is_none() {

@@ -199,6 +199,15 @@ impl BodyReader {
         Ok(chunk)
     }
 
+    /// Moves a body of 1 to `max_bytes` bytes into a stream, which fails if the body is incomplete.
+    pub(crate) fn take_chunks(&mut self, max_bytes: u64) -> BoxStream<'static, ApiResult<Bytes>> {
+        let empty_body = Self { is_finished: true, ..Self::from_bytes(Bytes::new()) };
+        let read_chunk = move |mut body: Self| async move {
+            Ok(body.read_chunk(max_bytes).await?.map(|chunk| (chunk, body)))
+        };
+        futures::stream::try_unfold(std::mem::replace(self, empty_body), read_chunk).boxed()
+    }
+
     async fn receive_chunk(&mut self) -> ApiResult<Option<Bytes>> {
         let Some(api) = &self.api else {
             return self.chunks.try_next().await.map_err(convert_read_error);

@@ -1,12 +1,13 @@
 //! The routes that `lockstep backup` and `lockstep restore-index` call.
 
-use lockstep_cluster::backup::{BackupLocation, ReplayRequest, encode_record};
+use lockstep_cluster::TaskRequest;
+use lockstep_cluster::backup::{BackupLocation, ReplayRequest, encode_record, redirect_operation};
 use lockstep_index::SettingsPatch;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::{TaskOperation, UpdateBackups};
 use lockstep_types::{BatchUid, ErrorCode, IndexOperation, TaskUid, TimestampMicros};
 use schemars::JsonSchema;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Api;
 use crate::auth::Access;
@@ -14,9 +15,9 @@ use crate::parameters::{parse_integer, validate_index_uid};
 use crate::request::Request;
 use crate::request::body::parse_json;
 use crate::response::{ApiResult, api_error, build_empty_response, build_response, respond_ok};
-use crate::write::submit_task;
+use crate::write::{submit_stream, submit_task};
 
-const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
+pub(super) const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 const MAX_RESTORED_BODY_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
@@ -54,9 +55,17 @@ impl Parameters for IndexReplay {
         fields.add("skippedTaskUids", &mut request.skipped_task_uids, code);
         fields.add("swapsIndexes", &mut request.swaps_indexes, code);
         fields.add("renamesCopy", &mut request.renames_copy, code);
-        fields.add("isUploading", &mut request.is_uploading, code);
         fields.add("lastUploadTaskUid", &mut request.last_upload_task_uid, code);
     }
+}
+
+/// A task of an index that is repeated on its restored copy.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct RestoredTask {
+    operation: TaskOperation,
+    enqueued_at: TimestampMicros,
+    has_payload: bool,
 }
 
 fn parse_location(request: &Request) -> ApiResult<BackupLocation> {
@@ -131,6 +140,29 @@ pub(super) async fn restore_settings(api: &Api, request: &mut Request, _: &Acces
     let operation = IndexOperation::UpdateSettings { index_uid, allow_index_creation: false };
     let payload = details.to_string().into();
     submit_task(api, request, TaskOperation::Index(operation), Some(payload), details).await
+}
+
+/// The body is the payload of the original task, which a node has validated.
+pub(super) async fn restore_task(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let parse_task = |text: &str| serde_json::from_str(text).map_err(|error| error.to_string());
+    let task = request.query.parse_with("task", ErrorCode::BadRequest, parse_task)?;
+    let build_error =
+        || api_error!(ErrorCode::BadRequest, "`task` must describe a change of one index.");
+    let Some(RestoredTask {
+        operation: TaskOperation::Index(mut operation),
+        enqueued_at,
+        has_payload,
+    }) = task
+    else {
+        return Err(build_error());
+    };
+    if !redirect_operation(&mut operation, &request.index_uid) {
+        return Err(build_error());
+    }
+    let task = TaskRequest::new(TaskOperation::Index(operation));
+    let task = TaskRequest { original_enqueued_at: Some(enqueued_at), ..task };
+    let max_bytes = api.config.max_payload_bytes.max(MAX_RESTORED_BODY_BYTES);
+    submit_stream(api, request, task, has_payload.then_some(max_bytes)).await
 }
 
 pub(super) async fn restore_versions(api: &Api, request: &mut Request, _: &Access) -> ApiResult {

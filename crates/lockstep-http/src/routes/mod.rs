@@ -283,6 +283,10 @@ fn add_cluster_routes(table: &mut RouteTable) {
     table.add("POST /cluster/restore-settings/{indexUid}", ClusterUpdate, call!(backups::restore_settings))
         .with_task("Give a restored copy of an index its settings")
         .with_json_body::<serde_json::Map<String, serde_json::Value>>();
+    table.add("POST /cluster/restore-task/{indexUid}", ClusterUpdate, call!(backups::restore_task))
+        .with_task("Repeat a task of an index on its restored copy")
+        .with_query(&["task", "customMetadata"])
+        .content_types = &[backups::BINARY_CONTENT_TYPE];
     table.add("POST /cluster/restore-versions/{indexUid}", ClusterUpdate, call!(backups::restore_versions))
         .with_task("Give a restored copy of an index the versions of its documents")
         .with_json_body::<serde_json::Map<String, serde_json::Value>>();

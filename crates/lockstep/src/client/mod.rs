@@ -3,6 +3,7 @@
 pub mod backup;
 pub mod cluster;
 pub mod import;
+mod later_tasks;
 pub mod recovery;
 pub mod restore_index;
 mod status;

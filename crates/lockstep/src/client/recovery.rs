@@ -36,6 +36,10 @@ pub struct RestoreOptions {
     /// Restore the state right after this task [default: the last task in the backup]
     #[arg(long, value_name = "UID")]
     until_task: Option<u64>,
+    /// If the file `api-keys` is missing, restore the keys of the newest generation, including any
+    /// that were revoked after it
+    #[arg(long)]
+    allow_missing_api_keys: bool,
     #[command(flatten)]
     recovery: RecoveryOptions,
 }
@@ -57,11 +61,12 @@ fn open_stopped_node(
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
-    let RestoreOptions { backup_directory, until_task, recovery } = options;
+    let RestoreOptions { backup_directory, until_task, allow_missing_api_keys, recovery } = options;
     let config = recovery.node.build_config()?;
     let data_directory = &config.cluster.data_directory.clone();
     let _lock = lock_for_reading(&backup_directory)?;
-    let plan = RestorePlan::new(open_catalog(&backup_directory), until_task)?;
+    let plan =
+        RestorePlan::new(open_catalog(&backup_directory), until_task, allow_missing_api_keys)?;
     let progress = create_progress_bar(plan.count_bytes())?;
     let node = open_stopped_node(config, recovery.next_task_uid, begin_restore)?;
     let result = node.restore_backup(plan, |bytes| progress.inc(bytes)).await;

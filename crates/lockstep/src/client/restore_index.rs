@@ -1,28 +1,28 @@
 //! `lockstep restore-index`: rebuilds one index from a backup, and puts it into a running cluster.
 //!
-//! The index is rebuilt in a scratch directory and uploaded under a temporary uid. The cluster then
-//! replays the tasks that arrived meanwhile onto that copy, and swaps the two. A pin retains those
-//! tasks' payloads. It advances up to the first of them, so that it does not retain the upload.
+//! The index is rebuilt in a scratch directory and uploaded under a temporary uid. The tasks that
+//! follow the backup are then repeated on that copy (`later_tasks`), and the cluster swaps the two.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lockstep_cluster::backup::{IndexSelection, ReplayProgress, ReplayRequest, Timeline};
+use lockstep_cluster::backup::{IndexSelection, ReplayRequest, Timeline};
 use lockstep_index::{Engine, EngineOptions, Version};
 use lockstep_search::{FetchRequest, fetch_documents};
-use lockstep_types::{TaskUid, WorkContext};
+use lockstep_types::{BatchUid, TaskUid, WorkContext};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::backup::{COPY_UID_PREFIX, lock_for_reading, open_catalog};
+use super::later_tasks::{Continuation, LaterTasks};
 use super::tasks::{TaskRequest, TaskSubmitter};
 use super::{Client, ConnectionOptions, ResponseError, create_progress_bar};
 
-const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_UPLOAD_BYTES: u64 = 32 << 20;
 const MAX_PAGE_DOCUMENT_COUNT: usize = 4096;
@@ -67,15 +67,22 @@ struct DocumentPage<'a> {
     next: Option<String>,
 }
 
+/// What the cluster retains.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct RetainedRange {
+    first_batch_uid: BatchUid,
+    first_task_uid: TaskUid,
+}
+
 struct IndexRestore<'a> {
+    client: &'a Client,
     submitter: TaskSubmitter<'a>,
     options: &'a Options,
     copy_uid: String,
     pin_id: u64,
     /// The tasks that have built the copy.
     upload_task_uids: RefCell<Vec<TaskUid>>,
-    /// The first task that the copy may lack. `None` if later tasks are discarded.
-    next_task_uid: Cell<Option<TaskUid>>,
 }
 
 struct Options {
@@ -100,16 +107,16 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
     };
     let pin_id = rand::random();
     let restore = IndexRestore {
+        client: &client,
         submitter: TaskSubmitter::new(&client, RETRY_TIMEOUT),
         options: &options,
         copy_uid: format!("{COPY_UID_PREFIX}{pin_id:016x}"),
         pin_id,
         upload_task_uids: RefCell::default(),
-        next_task_uid: Cell::default(),
     };
     // A pin never moves back.
     let pinned_batch_uid = options.selection.until_task_uid.is_none().then_some(0);
-    let first_retained_uid = restore.set_pin(pinned_batch_uid).await?;
+    let retained = restore.set_pin(pinned_batch_uid).await?;
     let renew_pin = async {
         loop {
             tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
@@ -118,7 +125,7 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
     };
     let mut is_interrupted = false;
     let result = tokio::select! {
-        result = restore.run_steps(first_retained_uid) => result,
+        result = restore.run_steps(retained) => result,
         _ = crate::signal::listen_for_termination()? => {
             is_interrupted = true;
             Err(anyhow::anyhow!("interrupted; the index is either unchanged or fully restored"))
@@ -139,7 +146,7 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
 }
 
 impl IndexRestore<'_> {
-    async fn run_steps(&self, first_retained_uid: TaskUid) -> Result<()> {
+    async fn run_steps(&self, retained: RetainedRange) -> Result<()> {
         let Options { backup_directory, scratch_directory, selection, new_index_uid } =
             self.options;
         let index_uid = &selection.index_uid;
@@ -151,11 +158,11 @@ impl IndexRestore<'_> {
         self.exclude_unsuccessful_tasks(&mut timeline).await?;
         let mut checked = timeline.clone();
         checked.replay_index(selection, None)?;
-        self.check_continuation(&checked, first_retained_uid).await?;
+        self.check_continuation(&checked, retained.first_task_uid).await?;
 
         let scratch =
             tempfile::Builder::new().prefix("lockstep-restore-").tempdir_in(scratch_directory)?;
-        let engine = Engine::open(scratch.path(), EngineOptions::default())?;
+        let engine = Engine::open(&scratch.path().join("indexes"), EngineOptions::default())?;
         tokio::task::block_in_place(|| {
             let files = timeline.generation.manifest.checkpoint.iter().flat_map(|c| &c.files);
             let progress = create_progress_bar(files.map(|file| file.size_bytes).sum())?;
@@ -165,13 +172,33 @@ impl IndexRestore<'_> {
         })?;
         drop(lock);
         let version = engine.get_version().context("the rebuilt index is not published")?;
-        self.next_task_uid
-            .set(selection.until_task_uid.is_none().then(|| timeline.get_next_task_uid()));
-        self.upload_index(&version).await?;
+        let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
+        let budget_bytes = status["replication"]["retentionBudgetBytes"].as_u64();
+        // The pin is removed if it exceeds the budget.
+        let max_pinned_bytes = budget_bytes.unwrap_or(u64::MAX) / 4;
+        let swaps_indexes = new_index_uid.is_none();
+        let mut later_tasks = selection.until_task_uid.is_none().then(|| {
+            let request = ReplayRequest {
+                index_uid: index_uid.clone(),
+                copy_uid: self.copy_uid.clone(),
+                next_task_uid: timeline.get_next_task_uid(),
+                skipped_task_uids: Vec::from_iter(selection.skipped_task_uids.clone()),
+                swaps_indexes,
+                ..Default::default()
+            };
+            let (pin_id, next_batch_uid) = (self.pin_id, retained.first_batch_uid);
+            let continuation = Continuation { request, pin_id, next_batch_uid, max_pinned_bytes };
+            LaterTasks::new(self.client, &engine, scratch.path(), continuation)
+        });
+        let upload_bytes = MAX_UPLOAD_BYTES.min(max_pinned_bytes);
+        self.upload_index(&version, upload_bytes, &mut later_tasks).await?;
 
         let target_uid = new_index_uid.as_ref().unwrap_or(index_uid);
-        let swaps_indexes = new_index_uid.is_none();
-        let task = match self.replay_later_tasks().await? {
+        let swap_task_uid = match &mut later_tasks {
+            Some(later_tasks) => later_tasks.replay_tasks().await?,
+            None => None,
+        };
+        let task = match swap_task_uid {
             Some(uid) => self.submitter.wait_for_task(uid).await?,
             None => {
                 let rename = !(swaps_indexes && self.has_index(index_uid).await?);
@@ -230,7 +257,7 @@ impl IndexRestore<'_> {
         let next_uid = timeline.get_next_task_uid();
         for uid in skipped_task_uids.range(next_uid..) {
             ensure!(until_task_uid.is_none(), "--skip-task is {uid}, which is after --until-task");
-            let Some(task) = self.find_resource(&format!("/tasks/{uid}")).await? else {
+            let Some(task) = find_resource(&self.submitter, &format!("/tasks/{uid}")).await? else {
                 // The replay checks a task that was deleted from the history.
                 let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
                 let is_registered = status["lastRegisteredTaskUid"].as_u64() >= Some(*uid);
@@ -255,22 +282,33 @@ impl IndexRestore<'_> {
         Ok(())
     }
 
-    async fn upload_index(&self, version: &Version) -> Result<()> {
+    /// Sends the documents in parts of about `upload_bytes`.
+    async fn upload_index(
+        &self,
+        version: &Version,
+        upload_bytes: u64,
+        later_tasks: &mut Option<LaterTasks<'_>>,
+    ) -> Result<()> {
+        let mut run_upload_task = async |request: TaskRequest| {
+            let task = self.submitter.run_task(&request).await?;
+            let uid = task["uid"].as_u64().context("the task has no `uid`")?;
+            self.upload_task_uids.borrow_mut().push(uid);
+            if let Some(later_tasks) = later_tasks {
+                later_tasks.release_upload(uid).await?;
+            }
+            anyhow::Ok(task)
+        };
         let index_uid = &self.options.selection.index_uid;
         let index =
             version.get_index(index_uid).context("the backup lacks the index at that task")?;
         let creation = json!({"uid": self.copy_uid, "primaryKey": index.primary_key()});
         let creation = TaskRequest::from_json(Method::POST, "/indexes".into(), &creation);
-        let created_at = self.run_upload_task(&creation).await?["enqueuedAt"].take();
+        let created_at = run_upload_task(creation).await?["enqueuedAt"].take();
         // Versions would make the cluster judge the upload itself.
         let mut settings = index.settings().to_json();
         let version_attribute = settings["versionAttribute"].take();
-        self.upload_settings(&settings).await?;
+        run_upload_task(self.build_settings_upload(&settings)).await?;
 
-        let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
-        let budget_bytes = status["replication"]["retentionBudgetBytes"].as_u64();
-        // The pin retains one upload at a time, and is removed if it exceeds the budget.
-        let upload_bytes = MAX_UPLOAD_BYTES.min(budget_bytes.unwrap_or(u64::MAX) / 4);
         let (mut cursor, mut limit) = (None, MAX_PAGE_DOCUMENT_COUNT);
         let (mut page_json, mut payload) = (Vec::new(), Vec::new());
         loop {
@@ -295,7 +333,8 @@ impl IndexRestore<'_> {
             for document in page.results {
                 payload.extend(document.get().bytes().chain([b'\n']));
                 if payload.len() as u64 >= upload_bytes {
-                    self.upload_documents(std::mem::take(&mut payload)).await?;
+                    run_upload_task(self.build_document_upload(std::mem::take(&mut payload)))
+                        .await?;
                 }
             }
             cursor = page.next;
@@ -304,16 +343,17 @@ impl IndexRestore<'_> {
             }
         }
         if !payload.is_empty() {
-            self.upload_documents(payload).await?;
+            run_upload_task(self.build_document_upload(payload)).await?;
         }
         if !version_attribute.is_null() {
-            self.upload_settings(&json!({"versionAttribute": version_attribute})).await?;
+            let settings = json!({"versionAttribute": version_attribute});
+            run_upload_task(self.build_settings_upload(&settings)).await?;
         }
         for payload in index.export_versions() {
             let path = format!("/cluster/restore-versions/{}", self.copy_uid);
             let request =
                 TaskRequest::new(Method::POST, path, "application/json".into(), payload.into());
-            self.run_upload_task(&request).await?;
+            run_upload_task(request).await?;
         }
         self.verify_upload(&created_at).await
     }
@@ -334,81 +374,48 @@ impl IndexRestore<'_> {
         Ok(())
     }
 
-    async fn run_upload_task(&self, request: &TaskRequest) -> Result<Value> {
-        let task = self.submitter.run_task(request).await?;
-        self.upload_task_uids.borrow_mut().extend(task["uid"].as_u64());
-        self.advance_replay(true).await?;
-        Ok(task)
-    }
-
-    async fn upload_settings(&self, settings: &Value) -> Result<()> {
+    fn build_settings_upload(&self, settings: &Value) -> TaskRequest {
         let path = format!("/cluster/restore-settings/{}", self.copy_uid);
-        self.run_upload_task(&TaskRequest::from_json(Method::POST, path, settings)).await.map(drop)
+        TaskRequest::from_json(Method::POST, path, settings)
     }
 
-    async fn upload_documents(&self, payload: Vec<u8>) -> Result<()> {
+    fn build_document_upload(&self, payload: Vec<u8>) -> TaskRequest {
         let path = format!("/indexes/{}/documents", self.copy_uid);
-        let request =
-            TaskRequest::new(Method::POST, path, "application/x-ndjson".into(), payload.into());
-        self.run_upload_task(&request).await.map(drop)
+        TaskRequest::new(Method::POST, path, "application/x-ndjson".into(), payload.into())
     }
 
-    /// Returns the uid of the swap, if the cluster has registered it.
-    async fn replay_later_tasks(&self) -> Result<Option<TaskUid>> {
-        while let Some(progress) = self.advance_replay(false).await? {
-            if progress.is_complete {
-                return Ok(progress.swap_task_uid);
-            }
-        }
-        Ok(None)
-    }
-
-    /// Runs one round of the replay, and moves the pin. Returns `None` if later tasks are discarded.
-    async fn advance_replay(&self, is_uploading: bool) -> Result<Option<ReplayProgress>> {
-        let Some(next_task_uid) = self.next_task_uid.get() else { return Ok(None) };
-        let IndexSelection { index_uid, skipped_task_uids, .. } = &self.options.selection;
-        let last_upload_task_uid = self.upload_task_uids.borrow().last().copied();
-        let body = serde_json::to_value(ReplayRequest {
-            index_uid: index_uid.clone(),
-            copy_uid: self.copy_uid.clone(),
-            next_task_uid,
-            skipped_task_uids: Vec::from_iter(skipped_task_uids.clone()),
-            swaps_indexes: self.options.new_index_uid.is_none(),
-            // If a task creates or deletes the index before the swap, the swap fails.
-            renames_copy: !is_uploading && !self.has_index(index_uid).await?,
-            last_upload_task_uid,
-            is_uploading,
-        })?;
-        let reply = self.submitter.fetch_json(Method::POST, "/cluster/replay-index", Some(&body));
-        let progress: ReplayProgress = serde_json::from_value(reply.await?)?;
-        self.next_task_uid.set(Some(progress.next_task_uid));
-        if !progress.is_complete {
-            self.set_pin(Some(progress.next_batch_uid)).await?;
-        }
-        Ok(Some(progress))
-    }
-
-    /// Sets or removes the pin. Returns the first task that the cluster retains.
-    async fn set_pin(&self, batch_uid: Option<u64>) -> Result<TaskUid> {
-        let body = json!({"pinId": self.pin_id, "batchUid": batch_uid});
-        let reply =
-            self.submitter.fetch_json(Method::POST, "/cluster/archive", Some(&body)).await?;
-        reply["firstTaskUid"].as_u64().context("the response has no `firstTaskUid`")
+    async fn set_pin(&self, batch_uid: Option<BatchUid>) -> Result<RetainedRange> {
+        set_pin(&self.submitter, self.pin_id, batch_uid).await
     }
 
     async fn has_index(&self, uid: &str) -> Result<bool> {
-        Ok(self.find_resource(&format!("/indexes/{uid}")).await?.is_some())
-    }
-
-    async fn find_resource(&self, path: &str) -> Result<Option<Value>> {
-        let is_missing = |error: &ResponseError| error.status == StatusCode::NOT_FOUND;
-        match self.submitter.fetch_json(Method::GET, path, None).await {
-            Err(error) if error.downcast_ref().is_some_and(is_missing) => Ok(None),
-            result => result.map(Some),
-        }
+        has_index(&self.submitter, uid).await
     }
 
     async fn run_task(&self, method: Method, path: String, body: Value) -> Result<Value> {
         self.submitter.run_task(&TaskRequest::from_json(method, path, &body)).await
+    }
+}
+
+/// Sets or removes the pin.
+pub(super) async fn set_pin(
+    submitter: &TaskSubmitter<'_>,
+    pin_id: u64,
+    batch_uid: Option<BatchUid>,
+) -> Result<RetainedRange> {
+    let body = json!({"pinId": pin_id, "batchUid": batch_uid});
+    let reply = submitter.fetch_json(Method::POST, "/cluster/archive", Some(&body)).await?;
+    Ok(serde_json::from_value(reply)?)
+}
+
+pub(super) async fn has_index(submitter: &TaskSubmitter<'_>, uid: &str) -> Result<bool> {
+    Ok(find_resource(submitter, &format!("/indexes/{uid}")).await?.is_some())
+}
+
+async fn find_resource(submitter: &TaskSubmitter<'_>, path: &str) -> Result<Option<Value>> {
+    let is_missing = |error: &ResponseError| error.status == StatusCode::NOT_FOUND;
+    match submitter.fetch_json(Method::GET, path, None).await {
+        Err(error) if error.downcast_ref().is_some_and(is_missing) => Ok(None),
+        result => result.map(Some),
     }
 }

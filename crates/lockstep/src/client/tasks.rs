@@ -57,14 +57,19 @@ impl<'a> TaskSubmitter<'a> {
     /// Returns the task once it has succeeded.
     pub async fn run_task(&self, request: &TaskRequest) -> Result<Value> {
         let progress = create_progress_bar(request.body.len() as u64)?;
-        let upload = self.retry_request(|attempt| self.build_upload(attempt, request, &progress));
+        let task_uid = self.submit_task(request, &progress).await?;
+        progress.set_message(format!("saved as task {task_uid}, indexing"));
+        self.wait_for_task(task_uid).await.inspect(|_| progress.finish_and_clear())
+    }
+
+    /// Returns the task's uid once it is saved.
+    pub async fn submit_task(&self, request: &TaskRequest, progress: &ProgressBar) -> Result<u64> {
+        let upload = self.retry_request(|attempt| self.build_upload(attempt, request, progress));
         let summary: Value = match upload.await {
             Err(error) if !is_rejection(&error) => Err(error.context(UnacknowledgedWrite)),
             result => Ok(serde_json::from_slice(&result?)?),
         }?;
-        let task_uid = summary["taskUid"].as_u64().context("the response has no `taskUid`")?;
-        progress.set_message(format!("saved as task {task_uid}, indexing"));
-        self.wait_for_task(task_uid).await.inspect(|_| progress.finish_and_clear())
+        summary["taskUid"].as_u64().context("the response has no `taskUid`")
     }
 
     /// Returns the task once it has finished, whatever its status.

@@ -67,6 +67,32 @@ async fn restore_refuses_a_backup_with_a_missing_or_damaged_record() -> Result<(
 }
 
 #[tokio::test]
+async fn restore_refuses_a_backup_without_its_api_keys() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    let key =
+        json!({"name": "revoked", "actions": ["search"], "indexes": ["*"], "expiresAt": null});
+    let key = client.send_json(Method::POST, "/keys", &key).await?.into_success()?;
+    let uid = client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    take_backup(&cluster, 0).await?;
+    let key_path = format!("/keys/{}", key["uid"].as_str().unwrap_or_default());
+    client.build_request(Method::DELETE, &key_path).send().await?.error_for_status()?;
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(1..2)).await?;
+    take_backup(&cluster, 0).await?;
+    fs::remove_file(Path::new(&path).join("api-keys"))?;
+
+    cluster.wipe_disk(0)?;
+    let restore = ["restore", &path, "--until-task", &uid.to_string(), "--allow-missing-api-keys"];
+    let error = run_on_data_directory(&cluster, 0, &restore[..4]).await.unwrap_err();
+    assert!(error.to_string().contains("`api-keys` is missing"), "{error}");
+    run_on_data_directory(&cluster, 0, &restore).await?;
+    cluster.verify_convergence().await?;
+    assert_eq!(read_ids(&client).await?, [0]);
+    assert_eq!(client.get(&key_path).await?.status, 404);
+    Ok(())
+}
+
+#[tokio::test]
 async fn restarted_archive_takes_the_generation_that_a_gap_needs() -> Result<()> {
     let mut cluster = start_cluster(1).await?;
     let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));

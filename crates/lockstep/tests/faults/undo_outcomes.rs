@@ -1,15 +1,18 @@
 //! `restore-index` gives every other task its original outcome, or changes nothing.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use lockstep_verify::{Client, Cluster, Method, wait_until};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::process::Command;
+use tokio::time::timeout;
 
 use crate::backup_history::wait_for_records;
 use crate::catalog::*;
@@ -339,9 +342,43 @@ async fn undo_of_an_idle_index_may_exceed_the_retention_budget() -> Result<()> {
     undo_above_retention_budget(false).await
 }
 
-/// Known issue: the pin of the write also retains the upload, and is removed at the budget.
 #[tokio::test]
-#[should_panic(expected = "the cluster no longer retains task")]
-async fn undo_of_an_index_with_writes_may_exceed_the_retention_budget() {
-    undo_above_retention_budget(true).await.unwrap();
+async fn undo_of_an_index_with_writes_may_exceed_the_retention_budget() -> Result<()> {
+    undo_above_retention_budget(true).await
+}
+
+/// Each writer waits only for the acknowledgment, so together they outpace a serial replay.
+#[tokio::test]
+async fn undo_catches_up_with_concurrent_writers() -> Result<()> {
+    const WRITER_COUNT: u64 = 16;
+    const PART_COUNT: u64 = WRITER_COUNT * 20;
+    let cluster = start_cluster(1).await?;
+    let client = cluster.get_client(0);
+    pin_tasks(&client).await?;
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..PART_COUNT)).await?;
+    take_backup(&cluster, 0).await?;
+    let skipped_uids = [client.run_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?];
+    // A payload that the archive holds as a file.
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(PART_COUNT..5000)).await?;
+    cluster.slow_disk(0, Duration::from_millis(10))?;
+    let expected = RefCell::new(BTreeMap::from_iter((0..5000).map(|id| (id, id))));
+    let is_restored = Cell::new(false);
+    let change_prices = async |writer: u64| {
+        for price in (1_000_000..).take_while(|_| !is_restored.get()) {
+            let id = (price / 2 * WRITER_COUNT + writer) % PART_COUNT;
+            let row = json!([{"id": id, "price": price}]);
+            client.submit_task(Method::PUT, DOCUMENTS_PATH, &row).await?;
+            expected.borrow_mut().insert(id, price);
+        }
+        anyhow::Ok(())
+    };
+    let undo_mistake = async {
+        timeout(Duration::from_secs(240), undo_tasks(&cluster, 0, &skipped_uids)).await??;
+        is_restored.set(true);
+        Ok(())
+    };
+    tokio::try_join!(try_join_all((0..WRITER_COUNT).map(change_prices)), undo_mistake)?;
+    client.run_task(Method::POST, DOCUMENTS_PATH, &json!([])).await?;
+    assert!(read_prices(&client, "catalog").await? == expected.into_inner());
+    Ok(())
 }

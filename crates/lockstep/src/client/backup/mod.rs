@@ -15,7 +15,7 @@ use lockstep_cluster::backup::{
     BackupCatalog, BackupDirectory, BackupError, BackupManifest, Generation,
 };
 use lockstep_runtime::system::SystemDisk;
-use remote::RemoteCluster;
+pub use remote::RemoteCluster;
 use serde_json::json;
 use tokio::sync::Mutex;
 
@@ -69,7 +69,7 @@ fn lock_for_writing(path: &Path) -> Result<File> {
 }
 
 /// Whether another attempt, perhaps on another node, may succeed.
-fn is_transient(error: &anyhow::Error) -> bool {
+pub fn is_transient(error: &anyhow::Error) -> bool {
     match (error.downcast_ref::<ResponseError>(), error.downcast_ref::<BackupError>()) {
         (Some(error), _) => !matches!(error.status.as_u16(), 400 | 401 | 403),
         (_, Some(error)) => matches!(error, BackupError::Io { .. }),
