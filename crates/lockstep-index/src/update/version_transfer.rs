@@ -44,10 +44,18 @@ fn create_rules(index: &IndexView) -> Option<VersionRules<'_>> {
     })
 }
 
+/// Returns the entry's size as JSON.
+fn insert_entry<T: Serialize>(entries: &mut BTreeMap<String, T>, id: &str, value: T) -> u64 {
+    let size_bytes = serde_json::to_vec(&(id, &value)).expect("the keys are strings").len();
+    entries.insert(id.to_owned(), value);
+    size_bytes as u64
+}
+
 impl IndexView {
     /// Returns the payloads of the `RestoreVersions` tasks that give another index, with the same
     /// documents and `versionAttribute`, the versions of this one.
-    pub fn export_versions(&self) -> impl Iterator<Item = Vec<u8>> {
+    /// A payload ends with the entry that reaches `max_payload_bytes`.
+    pub fn export_versions(&self, max_payload_bytes: u64) -> impl Iterator<Item = Vec<u8>> {
         let payloads = create_rules(self).into_iter().flat_map(move |rules| {
             let floors = self.floors.iterate_entries().map(|(id, value)| (id, decode_floor(value)));
             // The other entries are the times of tokens, which the exported stamps no longer have.
@@ -64,22 +72,25 @@ impl IndexView {
                 Some((id, rules.decode_stamp(&document, segment.get_versions(ordinal))))
             });
             let later_payloads = std::iter::from_fn(move || {
-                let floors = floors.by_ref().take(ENTRIES_PER_PAYLOAD);
-                let floors = BTreeMap::from_iter(floors.map(|(id, floor)| (id.to_owned(), floor)));
-                let stamps = stamps.by_ref().take(ENTRIES_PER_PAYLOAD - floors.len());
-                let stamps = BTreeMap::from_iter(stamps);
-                let conditions = floors.keys().filter_map(|id| {
-                    Some((id.clone(), decode_floor_condition(self.floors.get(id)?)?))
-                });
-                let histories = stamps.iter().filter(|_| rules.state.keeps_history());
-                let histories = histories.map(|(id, stamp)| (id.clone(), stamp.history.clone()));
-                (floors.len() + stamps.len() > 0).then_some(VersionPayload {
-                    index: None,
-                    conditions: conditions.collect(),
-                    histories: histories.collect(),
-                    floors,
-                    stamps,
-                })
+                let (mut payload, mut size_bytes) = (VersionPayload::default(), 0);
+                for _ in 0..ENTRIES_PER_PAYLOAD {
+                    if size_bytes >= max_payload_bytes.max(1) {
+                        break;
+                    } else if let Some((id, floor)) = floors.next() {
+                        size_bytes += insert_entry(&mut payload.floors, id, floor);
+                        let condition = self.floors.get(id).and_then(decode_floor_condition);
+                        size_bytes +=
+                            condition.map_or(0, |it| insert_entry(&mut payload.conditions, id, it));
+                    } else if let Some((id, stamp)) = stamps.next() {
+                        let history = rules.state.keeps_history().then(|| stamp.history.clone());
+                        size_bytes += insert_entry(&mut payload.stamps, &id, stamp);
+                        size_bytes +=
+                            history.map_or(0, |it| insert_entry(&mut payload.histories, &id, it));
+                    } else {
+                        break;
+                    }
+                }
+                (size_bytes > 0).then_some(payload)
             });
             let index = Some(rules.state.export_index_versions());
             std::iter::once(VersionPayload { index, ..Default::default() }).chain(later_payloads)

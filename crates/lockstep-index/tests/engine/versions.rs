@@ -274,7 +274,7 @@ pub fn copy_index(original: &TestEngine) -> TestEngine {
     copy.apply_task(Task::update_settings(json!({ "filterableAttributes": ["supplier"] })));
     copy.apply_task(Task::replace_documents(list_values(original)));
     copy.apply_task(Task::update_settings(json!({ "versionAttribute": "v" })));
-    for payload in original.get_index().export_versions() {
+    for payload in original.get_index().export_versions(u64::MAX) {
         let operation = IndexOperation::RestoreVersions { index_uid: INDEX_UID.into() };
         let task = Task::new(operation, String::from_utf8(payload).unwrap());
         assert_eq!(copy.apply_task(task).error, None);
@@ -306,6 +306,27 @@ fn a_restored_copy_judges_late_writes_like_its_original() {
         }
         assert_eq!(copy.engine.scrub_state().unwrap(), copy.get_position());
     }
+}
+
+#[test]
+fn exported_payloads_end_at_their_byte_limit() {
+    const MAX_PAYLOAD_BYTES: usize = 50_000;
+    let engine = create_engine();
+    let create_row = |id: u64| {
+        let prices = (0..20).map(|shop| (format!("prices.shop{shop}"), json!(1)));
+        Value::from_iter(prices.chain([("id".into(), json!(id))]))
+    };
+    let rows = Value::from_iter((0..200).map(|id| json!({ "id": id, "prices": {} })));
+    engine.apply_task(Task::replace_documents(rows).with_version(1));
+    engine.apply_task(
+        Task::update_documents(Value::from_iter((0..200).map(create_row))).with_version(2),
+    );
+    let payloads = Vec::from_iter(engine.get_index().export_versions(MAX_PAYLOAD_BYTES as u64));
+    assert!(payloads.iter().all(|payload| payload.len() < 2 * MAX_PAYLOAD_BYTES));
+    let count_stamps = |payload: &Vec<u8>| {
+        serde_json::from_slice::<Value>(payload).unwrap()["stamps"].as_object().unwrap().len()
+    };
+    assert_eq!(payloads.iter().map(count_stamps).sum::<usize>(), 200);
 }
 
 #[test]

@@ -70,7 +70,7 @@ struct Repetition {
 
 enum Failure {
     Canceled,
-    Failed(Option<ApiError>),
+    Failed(Option<Box<ApiError>>),
 }
 
 pub struct LaterTasks<'a> {

@@ -191,7 +191,7 @@ impl IndexRestore<'_> {
             LaterTasks::new(self.client, &engine, scratch.path(), continuation)
         });
         let upload_bytes = MAX_UPLOAD_BYTES.min(max_pinned_bytes);
-        self.upload_index(&version, upload_bytes, &mut later_tasks).await?;
+        self.upload_index(&version, upload_bytes, later_tasks.as_mut()).await?;
 
         let target_uid = new_index_uid.as_ref().unwrap_or(index_uid);
         let swap_task_uid = match &mut later_tasks {
@@ -287,13 +287,13 @@ impl IndexRestore<'_> {
         &self,
         version: &Version,
         upload_bytes: u64,
-        later_tasks: &mut Option<LaterTasks<'_>>,
+        mut later_tasks: Option<&mut LaterTasks<'_>>,
     ) -> Result<()> {
         let mut run_upload_task = async |request: TaskRequest| {
             let task = self.submitter.run_task(&request).await?;
             let uid = task["uid"].as_u64().context("the task has no `uid`")?;
             self.upload_task_uids.borrow_mut().push(uid);
-            if let Some(later_tasks) = later_tasks {
+            if let Some(later_tasks) = &mut later_tasks {
                 later_tasks.release_upload(uid).await?;
             }
             anyhow::Ok(task)
@@ -349,7 +349,7 @@ impl IndexRestore<'_> {
             let settings = json!({"versionAttribute": version_attribute});
             run_upload_task(self.build_settings_upload(&settings)).await?;
         }
-        for payload in index.export_versions() {
+        for payload in index.export_versions(upload_bytes) {
             let path = format!("/cluster/restore-versions/{}", self.copy_uid);
             let request =
                 TaskRequest::new(Method::POST, path, "application/json".into(), payload.into());
