@@ -122,7 +122,12 @@ impl Node {
                 name: member.name.clone(),
                 id: format!("{id:016x}"),
                 address: member.address.clone(),
-                role: get_member_role(&view, *id),
+                role: match get_member_role(&view, *id) {
+                    Role::Follower if self.read_state(|state| is_becoming_voter(state, *id)) => {
+                        Role::Learner
+                    }
+                    role => role,
+                },
                 replication: replication.members.remove(id).unwrap_or_default(),
             });
         let mut members: Vec<_> = members.collect();
@@ -192,6 +197,12 @@ impl Node {
             unreferenced_bytes: unreferenced.iter().map(|(_, size_bytes)| size_bytes).sum(),
         }
     }
+}
+
+/// Until the change that adds a voter has committed, the cluster needs a majority of the old voters.
+fn is_becoming_voter(state: &TaskState, node_id: NodeId) -> bool {
+    state.intended_voters().is_none_or(|voters| voters.contains(&node_id))
+        && state.get_required_voter_sets().iter().any(|voters| !voters.contains(&node_id))
 }
 
 fn get_member_role(view: &ClusterView, node_id: NodeId) -> Role {

@@ -93,6 +93,7 @@ pub struct LaterTasks<'a> {
     engine_version: u32,
     /// Whether the primary key and the settings in `engine` are those of every downloaded task.
     has_valid_write_sets: bool,
+    /// Set once repeating tasks one by one takes half the time in which they arrived.
     is_concurrent: bool,
     swap_task_uid: Option<TaskUid>,
 }
@@ -150,7 +151,6 @@ impl<'a> LaterTasks<'a> {
                 }
                 self.first_unrepeated_uid = progress.next_task_uid;
             }
-            self.is_concurrent |= duration > previous_duration / 2;
             diverging_round_count +=
                 usize::from(duration > previous_duration.max(DIVERGING_ROUND_DURATION));
             ensure!(
@@ -273,6 +273,7 @@ impl<'a> LaterTasks<'a> {
     async fn repeat_downloaded_tasks(&mut self) -> Result<bool> {
         let (mut pinned_bytes, mut has_pin_moved) = (0, false);
         let mut group = Vec::<Repetition>::new();
+        let (started_at, mut first_enqueued_at) = (Instant::now(), None);
         for path in std::mem::take(&mut self.page_paths) {
             let tasks: Vec<(ArchivedTask, u32)> =
                 decode_record(&std::fs::read(&path)?, &path.to_string_lossy())?;
@@ -280,6 +281,10 @@ impl<'a> LaterTasks<'a> {
                 if task.replay.uid < self.first_unrepeated_uid || self.swap_task_uid.is_some() {
                     continue;
                 }
+                let enqueued_at = task.replay.enqueued_at;
+                let original_micros = enqueued_at - *first_enqueued_at.get_or_insert(enqueued_at);
+                self.is_concurrent |= started_at.elapsed()
+                    > CAUGHT_UP_DURATION + Duration::from_micros(original_micros) / 2;
                 let repetition = self.build_repetition(task, engine_version)?;
                 let is_pin_full = pinned_bytes >= self.continuation.max_pinned_bytes;
                 if is_pin_full

@@ -44,7 +44,7 @@ pub struct RestoreIndexOptions {
     /// Leave this task out. May be repeated
     #[arg(long, value_name = "UID", value_delimiter = ',')]
     skip_task: Vec<TaskUid>,
-    /// Directory with room for a copy of the backup's indexes [default: the temporary directory]
+    /// Directory with room for the backup's indexes and the later writes [default: the temporary directory]
     #[arg(long, value_name = "DIR")]
     scratch_dir: Option<PathBuf>,
     #[command(flatten)]

@@ -1,6 +1,7 @@
 //! A backup under load, its restore, and the recovery of a cluster that has lost its majority.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lockstep_verify::{Client, Cluster, Method, WorkloadOptions, wait_until};
@@ -8,6 +9,7 @@ use serde_json::{Value, json};
 
 use crate::catalog::*;
 use crate::create_options;
+use crate::undo::get_backup_path;
 
 /// Runs `command` with the flags that identify `node`, and returns its output.
 pub async fn run_on_data_directory(
@@ -186,4 +188,33 @@ async fn cluster_that_lost_three_of_five_nodes_is_rebuilt_from_a_follower() -> R
         assert_eq!(client.wait_for_task(finished_uid).await?, finished_task);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn restored_cluster_survives_its_founder_once_it_shows_three_voters() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    cluster.run_command(&["backup", &path, "--url", &client.url]).await?;
+    (0..3).try_for_each(|node| cluster.wipe_disk(node))?;
+    run_on_data_directory(&cluster, 0, &["restore", &path]).await?;
+    cluster.start_node(0)?;
+    cluster.wait_until_fresh(&[0]).await?;
+    for node in [1, 2] {
+        cluster.start_node(node)?;
+        // This lengthens the joint configuration, in which the founder is indispensable.
+        cluster.slow_disk(node, Duration::from_millis(150))?;
+    }
+    wait_until("the status shows three voters", async || {
+        let status = client.get_json("/cluster").await?;
+        let members = status["members"].as_array().context("no members")?;
+        ensure!(members.iter().filter(|it| it["role"] != "learner").count() == 3, "{status}");
+        Ok(())
+    })
+    .await?;
+    cluster.kill_node(0);
+    (1..3).try_for_each(|node| cluster.slow_disk(node, Duration::ZERO))?;
+    let (client, parts) = (cluster.get_client(1), generate_parts(1..2));
+    let write_part = async || client.run_task(Method::POST, DOCUMENTS_PATH, &parts).await;
+    wait_until("a write succeeds", write_part).await.map(drop)
 }

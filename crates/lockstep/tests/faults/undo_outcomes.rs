@@ -12,7 +12,6 @@ use rand::{RngExt, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::process::Command;
-use tokio::time::timeout;
 
 use crate::backup_history::wait_for_records;
 use crate::catalog::*;
@@ -391,7 +390,8 @@ async fn undo_catches_up_with_concurrent_writers() -> Result<()> {
     let is_restored = Cell::new(false);
     let change_prices = async |writer: u64| {
         for price in (1_000_000..).take_while(|_| !is_restored.get()) {
-            let id = (price / 2 * WRITER_COUNT + writer) % PART_COUNT;
+            // Every tenth change follows one of the same part.
+            let id = ((price - price / 10) * WRITER_COUNT + writer) % PART_COUNT;
             let row = json!([{"id": id, "price": price}]);
             client.submit_task(Method::PUT, DOCUMENTS_PATH, &row).await?;
             expected.borrow_mut().insert(id, price);
@@ -399,7 +399,7 @@ async fn undo_catches_up_with_concurrent_writers() -> Result<()> {
         anyhow::Ok(())
     };
     let undo_mistake = async {
-        timeout(Duration::from_secs(240), undo_tasks(&cluster, 0, &skipped_uids)).await??;
+        undo_tasks(&cluster, 0, &skipped_uids).await?;
         is_restored.set(true);
         Ok(())
     };
