@@ -15,3 +15,7 @@ the length of the whole merged list. Merged facets number the groups of all inde
 `a_federated_group_counts_once_in_all_indexes`.
 
 **Cost.** With `page` and shared groups, each query is ranked up to `maxTotalHits`. Not measured.
+
+**Second round.** An independent model tester showed that 25 queries with one hit each were charged
+for `maxTotalHits` each, and refused at a million. Each query's matches are now counted first:
+`an_exact_total_of_groups_is_charged_by_the_matches`.

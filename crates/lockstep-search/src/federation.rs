@@ -99,7 +99,7 @@ fn execute_federation<'a>(
         federation.pagination.is_numbered() && queries.iter().any(can_share_groups);
     let merged_count = if merges_all_hits { usize::MAX } else { hit_range.end };
     let count_hits =
-        |index: &IndexView| merged_count.min(index.settings().pagination.max_total_hits);
+        |index: &IndexView| hit_range.end.min(index.settings().pagination.max_total_hits);
     // The queries are charged at least this much, so a larger sum is refused before any has run.
     let indexes = queries.iter().filter_map(|query| version.get_index(&query.index_uid).ok());
     let units = indexes.map(|index| WorkScale::new(index).get_ranking_units(count_hits(index)));
@@ -111,8 +111,21 @@ fn execute_federation<'a>(
         let paths = facet_paths.iter().find(|(index_uid, _)| *index_uid == query.index_uid);
         let is_shared = query_counts[&query.index_uid] > 1;
         let distinct = get_distinct_path(index, &query.request, federation.distinct.as_deref());
+        let mut hit_count = count_hits(index);
+        if merges_all_hits {
+            // Ranking is charged by the hits that it is asked for, so the matches are counted first.
+            let scope = QueryScope {
+                hit_range: 0..0,
+                needs_exact_total: true,
+                facets: None,
+                distinct: None,
+            };
+            hit_count = run_query(context, (index, &query.index_uid), &query.request, &scope)
+                .map_err(add_context)?
+                .total_hits;
+        }
         let scope = QueryScope {
-            hit_range: 0..count_hits(index),
+            hit_range: 0..hit_count,
             needs_exact_total: federation.pagination.is_numbered(),
             facets: paths.map(|(_, paths)| &paths[..]).or(is_shared.then_some(&[])),
             distinct,

@@ -170,3 +170,17 @@ fn federated_facets_follow_the_element_conditions_of_each_query() {
         json!({"fits.year": {"2010": 1, "2012": 1, "2014": 1}, "id": {"1": 1, "2": 1, "3": 1}})
     );
 }
+
+#[test]
+fn an_exact_total_of_groups_is_charged_by_the_matches() {
+    let documents = (0..100_000).map(|id| json!({"id": id, "group": id / 2}));
+    let engine = TestEngine::with_index(
+        json!({"distinctAttribute": "group", "filterableAttributes": ["group"], "pagination": {"maxTotalHits": 100_000}}),
+        documents.collect(),
+    );
+    let queries = Vec::from_iter(
+        (0..50).map(|group| json!({"indexUid": "parts", "filter": format!("group = {group}")})),
+    );
+    let response = engine.run_multi_search(json!({"federation": {"page": 1}, "queries": queries}));
+    assert_eq!(response.unwrap()["totalHits"], 50);
+}
