@@ -179,8 +179,8 @@ fn an_exact_total_of_groups_is_charged_by_the_matches() {
         documents.collect(),
     );
     let queries = Vec::from_iter(
-        (0..50).map(|group| json!({"indexUid": "parts", "filter": format!("group = {group}")})),
+        (0..250).map(|group| json!({"indexUid": "parts", "filter": format!("group = {group}")})),
     );
     let response = engine.run_multi_search(json!({"federation": {"page": 1}, "queries": queries}));
-    assert_eq!(response.unwrap()["totalHits"], 50);
+    assert_eq!(response.unwrap()["totalHits"], 250);
 }
