@@ -142,6 +142,18 @@ impl ClusterClock {
         prefer_own_time(own_time, median)
     }
 
+    /// A lower bound of [`Self::get_time_micros`] on every voter, since each may prefer its own clock.
+    pub fn get_earliest_time_micros(&self) -> TimestampMicros {
+        let (time, (_, times)) = (self.get_time_micros(), self.list_wall_times());
+        let min_time = time.saturating_sub(2 * MAX_OWN_CLOCK_ERROR_MICROS);
+        if times.len() <= self.consensus.get_view().list_other_voters().count() {
+            return min_time;
+        }
+        // A voter whose clock is far behind uses the median. The margin covers a sample's error.
+        let margin = MAX_SAMPLE_ROUND_TRIP.as_micros() as u64;
+        times.into_iter().filter(|other| other + margin >= min_time).fold(time, Ord::min)
+    }
+
     /// Waits until [`Self::get_time_micros`] rests on a majority of the voters.
     pub async fn wait_for_majority(&self) {
         while !self.has_majority(&self.consensus.get_view()) {

@@ -114,8 +114,8 @@ pub struct RegisterTask {
     /// Names the write's queue entry, if it has one.
     #[serde(default)]
     pub request_id: Option<RequestId>,
-    /// A queued write that the leader appended earlier without waiting for its result. This entry
-    /// is fenced if that write is still in the queue, so that it cannot pass it.
+    /// Set only in the logs of earlier releases. This entry is fenced if that write is still in the
+    /// queue.
     #[serde(default)]
     pub preceding_request_id: Option<RequestId>,
     /// The API key of the request, unless that is the master key. The entry is rejected if the key

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{BootTimestamp, ClusterClock, LeaderTimeEstimate};
 
-/// From this cluster version on, submissions carry an [`ArrivalStamp`], reserve their position
-/// while their body is processed, and are all confirmed.
+/// From this cluster version on, the leader reads each [`ArrivalStamp`], and writes reserve their
+/// position while their body is processed, and are all confirmed.
 pub(super) const ARRIVAL_ORDER_VERSION: u32 = 3;
 
 /// Writes whose arrivals are at most this far apart are concurrent, so neither is refused for

@@ -289,7 +289,6 @@ impl Work {
             && !self.needs_confirmation
             && self.pending_confirmation.is_none()
             && self.inversion_check.is_none()
-            // The fence behind this write holds only if the write is really in the queue.
             && matches!(self.listing, Listing::Unlisted | Listing::Listed);
         let submission = self.submission.as_ref().filter(|_| is_ready)?;
         let (payload, membership_epoch) = self.payload.unzip();

@@ -46,7 +46,7 @@ pub(super) struct Submission {
     pub age: Duration,
     /// When the first attempt of this term was sent, on the leader's clock.
     pub first_sent_at: Option<BootTimestamp>,
-    /// `None` for a held write, and below `ARRIVAL_ORDER_VERSION`.
+    /// `None` for a held write. The leader ignores it below `ARRIVAL_ORDER_VERSION`.
     #[serde(default)]
     pub arrival_stamp: Option<ArrivalStamp>,
     /// The token of the last `Positioned`. `is_abandoned` was determined after that answer.

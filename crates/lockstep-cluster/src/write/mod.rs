@@ -12,6 +12,7 @@ mod messages;
 mod order;
 mod pause;
 mod registrar;
+mod staging_monitor;
 mod submitter;
 
 use std::sync::Arc;
@@ -26,7 +27,8 @@ use crate::node_context::NodeContext;
 
 pub(crate) fn start_writer(node: &Arc<NodeContext>, tasks: &BackgroundTasks) -> Arc<Writer> {
     let registrar = Registrar::new(node.config.clone(), &node.replica);
-    let writer = Arc::new(Writer { node: node.clone(), registrar });
+    let writer =
+        Arc::new(Writer { node: node.clone(), registrar, stalled_uploads: Default::default() });
     node.leader_calls.register_service::<submitter::SubmitTask>(&writer);
     node.leader_calls.register_service::<commands::SubmitCommand>(node);
     tasks.spawn_with(&writer, async |writer| writer.registrar.run().await);

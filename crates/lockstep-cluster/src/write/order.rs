@@ -52,6 +52,9 @@ pub(super) struct Position {
     pub is_sorting: bool,
     /// Whether its `RegisterTask` is in the log, but not yet applied.
     pub is_proposed: bool,
+    /// The membership epoch in which its payload was last stored. A later epoch fences the proposal,
+    /// which is then repeated.
+    pub payload_epoch: Option<u64>,
     pub write_set: WriteSetState,
     /// Whether its write set conflicts with that of each earlier write that it was compared with.
     comparisons: BTreeMap<RequestId, bool>,
@@ -60,7 +63,17 @@ pub(super) struct Position {
 impl Position {
     pub fn new(id: RequestId, index_uids: Vec<String>, scope: Scope, is_slow: bool) -> Self {
         let (is_sorting, is_proposed, write_set, comparisons) = Default::default();
-        Self { id, index_uids, scope, is_slow, is_sorting, is_proposed, write_set, comparisons }
+        Self {
+            id,
+            index_uids,
+            scope,
+            is_slow,
+            is_sorting,
+            is_proposed,
+            payload_epoch: None,
+            write_set,
+            comparisons,
+        }
     }
 
     pub fn shares_index(&self, other: &Self) -> bool {
@@ -89,6 +102,8 @@ struct Predecessors {
     slow_offsets: Vec<usize>,
     has_fast_write: bool,
     has_proposal: bool,
+    /// The lowest `payload_epoch` of the proposed writes.
+    proposed_epoch: Option<u64>,
     /// Such a write may change the primary key or `versionAttribute`, on which write sets depend.
     has_index_change: bool,
 }
@@ -107,7 +122,12 @@ pub(super) fn decide_writes(
         let mut decision = Decision { is_deferred: position.is_sorting, ..Default::default() };
         let predecessors_by_index =
             Vec::from_iter(position.index_uids.iter().filter_map(|uid| indexes.get(uid)));
+        // A write follows a proposal into the log only if it is fenced whenever that one is.
+        let mut may_pass_proposal = false;
         for predecessors in &predecessors_by_index {
+            may_pass_proposal |= predecessors
+                .proposed_epoch
+                .is_some_and(|epoch| position.payload_epoch != Some(epoch));
             decision.is_deferred |= predecessors.has_fast_write;
             decision.follows_proposal |= predecessors.has_proposal;
             follows_index_change[offset] |= predecessors.has_index_change;
@@ -129,7 +149,11 @@ pub(super) fn decide_writes(
                 break;
             }
         }
-        if !(position.is_proposed || decision.is_deferred || decision.is_blocked) {
+        if !(position.is_proposed
+            || decision.is_deferred
+            || decision.is_blocked
+            || may_pass_proposal)
+        {
             position.is_proposed = propose(offset);
         }
         for index_uid in &position.index_uids {
@@ -138,6 +162,10 @@ pub(super) fn decide_writes(
             predecessors.has_fast_write |= position.is_sorting;
             if position.is_proposed {
                 predecessors.has_proposal = true;
+                predecessors.proposed_epoch = [predecessors.proposed_epoch, position.payload_epoch]
+                    .into_iter()
+                    .flatten()
+                    .min();
             } else if position.is_slow || decision.is_blocked {
                 predecessors.slow_offsets.push(offset);
             } else {
@@ -217,6 +245,22 @@ mod tests {
             ("parts", Scope::ListedDocuments, &[1]),
         ];
         assert_eq!(list_proposals(&writes), [1, 2]);
+    }
+
+    #[test]
+    fn a_write_follows_a_proposal_only_if_a_change_of_the_voters_fences_both() {
+        for (index_uid, epoch, expected) in [
+            ("parts", Some(1), true),
+            ("parts", Some(2), false),
+            ("parts", None, false),
+            ("tires", Some(2), true),
+        ] {
+            let mut first = build_position(1, "parts", Scope::ListedDocuments, &[]);
+            let mut second = build_position(2, index_uid, Scope::ListedDocuments, &[]);
+            (first.payload_epoch, second.payload_epoch) = (Some(1), epoch);
+            decide_writes(&mut [&mut first, &mut second], |_| true);
+            assert_eq!(second.is_proposed, expected, "{index_uid} in epoch {epoch:?}");
+        }
     }
 
     #[test]

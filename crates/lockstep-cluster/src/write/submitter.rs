@@ -24,6 +24,7 @@ use tokio::time::{Instant, timeout};
 use super::arrival_time::{ARRIVAL_ORDER_VERSION, ArrivalStamp};
 use super::messages::{Intent, Submission, WriteStatus, build_abandoned_error, get_poll_interval};
 use super::registrar::Registrar;
+use super::staging_monitor::{StagingMonitor, StalledUploads};
 use crate::clock::BootTimestamp;
 use crate::consensus::ClusterView;
 use crate::leader_call::{AttemptError, LeaderRequest};
@@ -119,12 +120,12 @@ impl LeaderRequest for SubmitTask {
         let (boot_time, clock) =
             (writer.node.runtime.clock.get_boot_time(), &writer.node.replica.context.clock);
         self.submission.age = boot_time - self.arrived_at;
-        self.submission.arrival_stamp =
-            self.last_byte_at.filter(|_| writer.orders_by_arrival()).map(|time| ArrivalStamp {
-                local_time: clock.build_timestamp(time),
-                age: boot_time - time,
-                sent_at: clock.bound_leader_time(view),
-            });
+        // Only the leader knows the cluster version: this node's log may be empty or behind.
+        self.submission.arrival_stamp = self.last_byte_at.map(|time| ArrivalStamp {
+            local_time: clock.build_timestamp(time),
+            age: boot_time - time,
+            sent_at: clock.bound_leader_time(view),
+        });
         self.submission.is_abandoned = self.is_abandoned(writer);
     }
 
@@ -294,6 +295,7 @@ impl Drop for Reservation<'_> {
 pub(crate) struct Writer {
     pub node: Arc<NodeContext>,
     pub(super) registrar: Registrar,
+    pub(super) stalled_uploads: StalledUploads,
 }
 
 impl Writer {
@@ -316,14 +318,21 @@ impl Writer {
             self.node.replica.retention.admit_write(0)?;
         }
         let submit = async {
+            let monitor = StagingMonitor::new(&self.stalled_uploads);
             let stage = async {
                 let Some(body) = body else { return Ok(None) };
+                let body = monitor.observe_body(body);
                 self.node.payloads.stage_upload(body, request.client.declared_bytes).await.map(Some)
             };
             let (mut last_byte_at, mut reservation) = (None, None);
             let reserve = async {
                 last_byte_at = Some(self.wait_for_last_byte(&request.client, arrived_at).await);
-                self.reserve_position(&request, arrived_at, last_byte_at, &mut reservation).await;
+                tokio::select! {
+                    biased;
+                    () = monitor.wait_for_stall() => {}
+                    () = self.reserve_position(&request, arrived_at, last_byte_at, &mut reservation) => {}
+                }
+                drop(Reservation { writer: self, task: reservation.take() });
             };
             // The staged copies exist as long as `upload`, so a retry transfers nothing again.
             let upload = {
@@ -334,6 +343,7 @@ impl Writer {
                     () = reserve => stage.await,
                 }
             };
+            drop(monitor);
             let mut reservation = Reservation { writer: self, task: reservation };
             let upload = upload?;
             let last_byte_at = match last_byte_at {

@@ -21,6 +21,8 @@ use crate::client_socket::ClientSocket;
 
 /// More than Linux buffers by default on both ends of a connection together.
 const MAX_READ_AHEAD_BYTES: u32 = 16 << 20;
+/// The limit for a body of unknown length, any chunk of which may be the last.
+const MAX_CHUNKED_READ_AHEAD_BYTES: u32 = 256 << 20;
 /// A short chunk keeps a read buffer of about this size allocated.
 const MIN_CHUNK_BYTES: u32 = 8 << 10;
 
@@ -51,9 +53,17 @@ impl ReadAhead {
         futures::stream::once(start_receiving).flatten().boxed()
     }
 
-    async fn receive_chunks(self, body: Incoming, sender: mpsc::UnboundedSender<BufferedChunk>) {
-        let capacity = Arc::new(Semaphore::new(MAX_READ_AHEAD_BYTES as usize));
+    async fn receive_chunks(
+        self,
+        body: impl Body<Data = Bytes, Error = hyper::Error> + Unpin,
+        sender: mpsc::UnboundedSender<BufferedChunk>,
+    ) {
         let mut remaining_bytes = body.size_hint().exact();
+        let max_bytes = match remaining_bytes {
+            Some(_) => MAX_READ_AHEAD_BYTES,
+            None => MAX_CHUNKED_READ_AHEAD_BYTES,
+        };
+        let capacity = Arc::new(Semaphore::new(max_bytes as usize));
         let mut chunks = body.into_data_stream().map_err(io::Error::other);
         while let Some(bytes) = chunks.next().await {
             let (size_bytes, is_error) = (bytes.as_ref().map_or(0, Bytes::len), bytes.is_err());
@@ -67,8 +77,7 @@ impl ReadAhead {
                 .then(|| self.memory_budget.try_reserve(size_bytes.into()))
                 .flatten();
             // A chunk without a reservation is the only one in the buffer.
-            let permit_count =
-                if reservation.is_some() { size_bytes } else { MAX_READ_AHEAD_BYTES };
+            let permit_count = if reservation.is_some() { size_bytes } else { max_bytes };
             let permit = capacity.clone().acquire_many_owned(permit_count).await;
             let permit = permit.expect("the semaphore is never closed");
             let chunk = BufferedChunk { bytes, _permit: permit, _reservation: reservation };
@@ -83,5 +92,26 @@ impl ReadAhead {
         if self.last_byte_time.borrow().is_none() {
             self.last_byte_time.send_replace(Some(self.socket.get_arrival_time().into()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use http_body_util::StreamBody;
+    use hyper::body::Frame;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_end_of_a_chunked_body_is_noticed_before_any_chunk_is_processed() {
+        let (last_byte_time, receiver) = watch::channel(None);
+        let (socket, memory_budget) = (ClientSocket::new(-1), MemoryBudget::new(1 << 30));
+        let chunk = Bytes::from(vec![b' '; 4 << 20]);
+        let frames = futures::stream::iter((0..25).map(|_| Ok(Frame::data(chunk.clone()))));
+        let (sender, _chunks) = mpsc::unbounded();
+        let read_ahead = ReadAhead { socket, memory_budget, last_byte_time };
+        read_ahead.receive_chunks(StreamBody::new(frames), sender).now_or_never();
+        assert!(receiver.borrow().is_some());
     }
 }

@@ -14,7 +14,7 @@ use crate::schema::Schema;
 use crate::versioning::{FloorCondition, History, Stamp, VersionRules, WriteVersion};
 use crate::{
     Normalizer, RawField, apply_patch, extract_document_id, get_top_level_name, is_path_within,
-    iterate_fields, push_field, visit_changed_fields,
+    iterate_fields, iterate_parent_paths, push_field, visit_changed_fields,
 };
 
 #[derive(Clone, Copy)]
@@ -216,13 +216,14 @@ impl WriteRules<'_> {
     ) -> Option<(Action<'a>, WriteVersion)> {
         let [write] = writes else { return None };
         let version = self.select_version(write, newest);
-        let keeps_fields = is_stored && matches!(write.action, Action::Update(_));
+        let is_merged = matches!(write.action, Action::Update(row)
+            if is_stored || self.keeps_history() && has_overlapping_keys(row));
         let dropped_version = self.versions.map(|rules| rules.state.get_dropped_version());
         let precedes_filter = write.version.is_some()
             && !matches!(write.action, Action::Delete)
             && version < self.filter_floors.newest_version.max(dropped_version.unwrap_or_default());
         let has_filter = write.filter_paths.is_some() || write.feed_hash.is_some();
-        (version >= newest && !keeps_fields && !precedes_filter && !has_filter)
+        (version >= newest && !is_merged && !precedes_filter && !has_filter)
             .then_some((write.action, version))
     }
 
@@ -430,6 +431,14 @@ impl WriteRules<'_> {
 
 fn has_dotted_key(document: &str) -> bool {
     iterate_fields(document).any(|field| field.key.contains('.'))
+}
+
+/// Whether `row` has a key such as `size.width` beside `size`. Stored verbatim, such an update would
+/// give another document than when it is merged into an older write.
+pub(super) fn has_overlapping_keys(row: &str) -> bool {
+    let keys = LazyCell::new(|| foldhash::HashSet::from_iter(iterate_fields(row).map(|it| it.key)));
+    let mut parents = iterate_fields(row).flat_map(|field| iterate_parent_paths(field.key));
+    parents.any(|parent| keys.contains(parent))
 }
 
 fn create_tombstone(floor: WriteVersion) -> Decision {

@@ -211,8 +211,16 @@ impl<'a> TaskApplier<'a> {
         if allow_creation && !self.version.indexes.contains_key(uid) {
             indexes::create_index(self.version, self.task, uid, None)?;
         }
-        let mut index = IndexView::clone(self.version.get_index(uid)?);
-        index.metadata.versions.select_rules(self.version.engine_version);
+        let old_index = self.version.get_index(uid)?;
+        let mut index = IndexView::clone(old_index);
+        index.metadata.versions.select_rules(
+            &mut index.floors,
+            self.version.engine_version,
+            || {
+                let attribute = old_index.settings().version_attribute.as_deref()?;
+                reindex::find_version_kind(old_index, attribute, usize::MAX)
+            },
+        );
         // Meilisearch names the index in every error except those of document writes.
         let is_write = matches!(self.task.operation, Some(IndexOperation::WriteDocuments { .. }));
         let result = split_error(change(&mut index))?

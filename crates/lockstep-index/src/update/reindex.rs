@@ -163,7 +163,11 @@ pub(super) fn update_settings(
 }
 
 /// Returns the kind of the first valid version among the `max_count` oldest documents.
-fn find_version_kind(index: &IndexView, attribute: &str, max_count: usize) -> Option<VersionKind> {
+pub(super) fn find_version_kind(
+    index: &IndexView,
+    attribute: &str,
+    max_count: usize,
+) -> Option<VersionKind> {
     index.field_distribution().keys().find(|name| is_path_within(attribute, name))?;
     let runs = index.segments.iter().map(|segment| {
         segment.live().iter().map(move |ordinal| (segment.get_sequence(ordinal), segment, ordinal))

@@ -7,7 +7,7 @@
 use itertools::Itertools;
 use lockstep_types::{ApiError, ErrorCode};
 
-use super::decision::{Action, Write, WriteResult, WriteRules};
+use super::decision::{Action, Write, WriteResult, WriteRules, has_overlapping_keys};
 use super::editor::{DocumentEditor, FieldChange};
 use super::filter_floors::{FilterGroup, PendingState};
 use super::past_state::{
@@ -174,7 +174,9 @@ impl<'a> VersionedDocument<'a> {
         let condition = write.filter_paths.map(|paths| self.create_condition(paths, version));
         let newer_writes = self.revert_dotted_writes(write.action, version)?;
         let (is_applied, mut is_outdated) = match write.action {
-            Action::Update(row) if self.editor.get_field_count() == 0 => {
+            Action::Update(row)
+                if self.editor.get_field_count() == 0 && !has_overlapping_keys(row) =>
+            {
                 self.editor = DocumentEditor::new(row, std::iter::repeat(version));
                 (true, false)
             }

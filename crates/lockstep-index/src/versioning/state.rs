@@ -76,9 +76,22 @@ pub(crate) struct VersionState {
 }
 
 impl VersionState {
-    /// Selects the rules of a batch with `engine_version`.
-    pub fn select_rules(&mut self, engine_version: u32) {
+    /// Selects the rules of a batch with `engine_version`. `find_kind` reads the kind in all
+    /// documents, of which the earlier rules read only a sample.
+    pub fn select_rules(
+        &mut self,
+        floors: &mut FloorTable,
+        engine_version: u32,
+        find_kind: impl FnOnce() -> Option<VersionKind>,
+    ) {
+        let kept_history = self.keeps_history;
         self.keeps_history = engine_version >= HISTORY_CLUSTER_VERSION;
+        if self.keeps_history && !kept_history && self.kind.is_none() {
+            match find_kind() {
+                kind @ Some(VersionKind::Number) => self.restart(floors, kind),
+                kind => self.kind = kind,
+            }
+        }
     }
 
     pub fn keeps_history(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use lockstep_types::versions::ENGINE_VERSION;
 use lockstep_types::{ErrorCode, IndexOperation};
 use serde_json::{Value, json};
 
@@ -108,19 +109,30 @@ fn a_late_filter_fails_on_a_field_that_changed_in_cluster_version_2() {
 
 #[test]
 fn a_number_in_any_document_makes_the_versions_numbers() {
-    let (engine, feed) = (TestEngine::new(), json!([create_row(1, "a", 7), create_row(2, "a", 7)]));
-    apply_tasks(
-        &engine,
-        [
-            Task::replace_documents(Value::from_iter((10..1010).map(|id| json!({ "id": id })))),
-            Task::replace_documents(&feed),
-            Task::update_settings(json!({ "versionAttribute": "v" })),
-            Task::delete_documents("[1]"),
-            Task::update_documents(json!({ "id": 2, "supplier": "b" })),
-            Task::replace_documents(&feed),
-        ],
-    );
-    assert_eq!(list_values(&engine).as_array().unwrap()[1000..], [create_row(2, "b", 7)]);
+    let feed = json!([create_row(1, "a", 7), create_row(2, "a", 7)]);
+    // Cluster version 2 leaves the kind unknown.
+    for initial_version in [ENGINE_VERSION, 2] {
+        let mut engine = TestEngine::new();
+        engine.engine_version = initial_version;
+        apply_tasks(
+            &engine,
+            [
+                Task::replace_documents(Value::from_iter((10..1010).map(|id| json!({ "id": id })))),
+                Task::replace_documents(&feed),
+                Task::update_settings(json!({ "versionAttribute": "v" })),
+            ],
+        );
+        engine.engine_version = ENGINE_VERSION;
+        apply_tasks(
+            &engine,
+            [
+                Task::delete_documents("[1]"),
+                Task::update_documents(json!({ "id": 2, "supplier": "b" })),
+                Task::replace_documents(&feed),
+            ],
+        );
+        assert_eq!(list_values(&engine).as_array().unwrap()[1000..], [create_row(2, "b", 7)]);
+    }
 }
 
 #[test]

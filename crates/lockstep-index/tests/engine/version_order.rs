@@ -233,6 +233,25 @@ fn every_order_of_four_writes_gives_the_result_of_version_order() {
 }
 
 #[test]
+fn a_dotted_key_changes_the_object_of_its_row_in_every_order() {
+    let rows = [
+        json!({ "id": "x", "price": 1 }),
+        json!({ "id": "x", "size.width": 2, "size": { "width": 1, "depth": 1 } }),
+        json!({ "id": "x", "size.depth": 3 }),
+    ];
+    let engine = TestEngine::new();
+    for order in (0..rows.len()).permutations(rows.len()) {
+        reset_index(&engine, Some("v"));
+        for &version in &order {
+            let task = Task::update_documents(&rows[version]).with_version(version);
+            assert_eq!(engine.apply_task(task).error, None);
+        }
+        let expected = json!({ "id": "x", "price": 1, "size": { "width": 2, "depth": 3 } });
+        assert_eq!(read_catalog(&engine)[r#""x""#], expected, "{order:?}");
+    }
+}
+
+#[test]
 fn of_equal_versions_the_later_arrival_wins() {
     run_seeds(|random| (0..4).map(|_| random.random_range(0..3)).collect(), list_all_orders);
 }

@@ -9,7 +9,8 @@ use lockstep_tasks::TaskOperation;
 use lockstep_types::{ErrorCode, IndexOperation};
 
 use super::client_operations::{Response, SMALL_BYTES, create_request};
-use super::{LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_scenario};
+use super::{HOST_COUNT, LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_scenario};
+use crate::checker::Write;
 use crate::simulation::Simulation;
 use crate::workload::VALID_INDEX;
 
@@ -26,6 +27,21 @@ impl Simulation {
         });
         self.submit_stream(index, request, body.boxed())
     }
+
+    /// Sends a deletion of all documents, which has no payload.
+    fn send_deletion(&self, index: usize) -> Response {
+        let operation = IndexOperation::DeleteAllDocuments { index_uid: VALID_INDEX.into() };
+        let mut request = TaskRequest::new(TaskOperation::Index(operation));
+        let write = Write::new(request.clone(), None);
+        request.custom_metadata = Some(self.checker.lock().writes.add_write(|_| write).to_string());
+        let response = Response::default();
+        let slot = response.clone();
+        self.hosts[index].spawn_operation(|node| async move {
+            let result = node.submit_task(request, None, || None).await;
+            drop(slot.set(result.map_err(|error| error.code)));
+        });
+        response
+    }
 }
 
 #[test]
@@ -39,6 +55,58 @@ fn writes_that_wait_for_a_new_leader_keep_their_order() {
             },
         );
         assert_eq!(writes.map(|write| simulation.wait_for_uid(&write)), [1, 2, 3, 4].map(Ok));
+    });
+}
+
+#[test]
+fn writes_keep_their_order_while_the_voters_change() {
+    run_scenario(|simulation, leader, followers| {
+        // The second removal also has writes without a payload.
+        for (follower, has_deletions) in [(followers[0], false), (followers[1], true)] {
+            simulation.run_for_millis(4000);
+            let get_epoch = |simulation: &Simulation| {
+                simulation.get_node(leader).read_state(|state| state.membership_epoch())
+            };
+            let (epoch, name) =
+                (get_epoch(simulation), simulation.hosts[follower].config.name.clone());
+            let delay = Duration::from_millis(60);
+            simulation
+                .router
+                .lock()
+                .link_delays
+                .extend((0..HOST_COUNT).flat_map(list_links).map(|link| (link, delay)));
+            simulation.hosts[leader]
+                .spawn_operation(|node| async move { node.remove_member(&name).await });
+            let writes = Vec::from_iter((0..55).map(|offset| {
+                simulation.run_for_millis(30);
+                match has_deletions && offset % 4 == 3 {
+                    true => simulation.send_deletion(leader),
+                    false => simulation.send_request(leader, create_request(), 1, SMALL_BYTES),
+                }
+            }));
+            assert!(get_epoch(simulation) > epoch);
+            let uids =
+                Vec::from_iter(writes.iter().map(|write| simulation.wait_for_uid(write).unwrap()));
+            assert!(uids.is_sorted(), "{uids:?}");
+        }
+    });
+}
+
+#[test]
+fn write_of_a_node_without_a_leader_does_not_revert_a_later_one() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.router.lock().blocked_links.extend(list_links(followers[0]));
+        simulation.wait_until(|simulation| {
+            simulation.get_node(followers[0]).consensus().get_view().leader_id.is_none()
+        });
+        let first = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        simulation.run_for_millis(2200);
+        let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        assert_eq!(simulation.wait_for_uid(&later), Ok(1));
+        simulation.router.lock().blocked_links.clear();
+        assert!(first.get().is_none(), "the first write has not waited for the leader");
+        assert_eq!(simulation.wait_for_uid(&first), Err(ErrorCode::NoQuorum));
+        simulation.assert_task_count_stays(2);
     });
 }
 
@@ -147,5 +215,76 @@ fn writes_of_a_slow_node_delay_conflicting_writes_only_once() {
     });
     run_scenario(|simulation, leader, followers| {
         assert_single_delay(simulation, leader, followers[0], [0, 1500]);
+    });
+}
+
+#[test]
+fn reservation_that_arrives_after_its_cancelation_delays_no_write() {
+    run_scenario(|simulation, leader, followers| {
+        let delay = Duration::from_millis(150);
+        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+        let feed = simulation.send_compressed_feed(followers[0], Duration::from_millis(40), false);
+        simulation.run_for_millis(20);
+        simulation.router.lock().link_delays.clear();
+        assert_eq!(simulation.wait_for_uid(&feed), Err(ErrorCode::MalformedPayload));
+        simulation.run_steps(2 * delay, |_| {});
+        let started_at = simulation.now;
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        assert!(simulation.now - started_at < WRITE_DURATION);
+    });
+}
+
+#[test]
+fn slow_clock_of_the_previous_leader_hides_no_later_write() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.checker.lock().has_wall_clock_errors = true;
+        simulation.hosts[leader].clock.set_error(0.0, -900_000);
+        simulation.run_for_millis(3000);
+        let arrived_at = simulation.now;
+        simulation.run_for_millis(300);
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        simulation.crash_host(leader);
+        let mut request = create_request();
+        request.client.request_age = simulation.now - arrived_at;
+        assert_eq!(
+            simulation.run_request(followers[0], request, SMALL_BYTES),
+            Err(ErrorCode::NoQuorum)
+        );
+    });
+}
+
+/// Each leader waits for the dead submitter anew, and fails before its timeout ends.
+#[test]
+#[should_panic(expected = "the write is still queued")]
+fn write_of_a_dead_node_leaves_the_queue_while_leaders_keep_failing() {
+    run_scenario(|simulation, mut leader, followers| {
+        let submitter = followers[0];
+        simulation.send_compressed_feed(submitter, 10 * LEASE_DURATION, true);
+        simulation.wait_for_queue_length(leader, 1);
+        simulation.crash_host(submitter);
+        for _ in 0..4 {
+            simulation.kill_process(leader);
+            simulation.run_for_millis(1500);
+            simulation.start_hosts(&[leader]);
+            simulation.run_for_millis(2000);
+            simulation.wait_until(|simulation| simulation.find_leader().is_some());
+            leader = simulation.find_leader().expect("there is one");
+        }
+        let count = simulation.get_node(leader).read_state(|state| state.queued_writes().len());
+        assert_eq!(count, 0, "the write is still queued");
+    });
+}
+
+/// The arrival time on another node is known only to within the round trip to it.
+#[test]
+#[should_panic(expected = "the second write is refused")]
+fn write_through_a_distant_node_may_directly_follow_an_acknowledged_one() {
+    run_scenario(|simulation, leader, followers| {
+        let delays = list_links(followers[0]).map(|link| (link, Duration::from_millis(200)));
+        simulation.router.lock().link_delays.extend(delays);
+        simulation.run_for_millis(30_000);
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        let result = simulation.run_request(followers[0], create_request(), SMALL_BYTES);
+        assert_eq!(result, Ok(2), "the second write is refused");
     });
 }

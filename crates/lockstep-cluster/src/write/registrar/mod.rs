@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::session::Session;
+use super::arrival_time::ARRIVAL_ORDER_VERSION;
 use super::entry::{Arrival, Outcome};
 use super::messages::{Intent, Submission, WriteStatus, get_poll_interval};
 use super::pause::{MAX_PAUSE, PauseDetector};
@@ -125,6 +126,8 @@ impl Registrar {
         let ReplicaContext { consensus, clock, .. } = &*self.context;
         let arrived_at = self.context.get_time();
         let mut is_late = false;
+        let cluster_version = consensus.read_state(TaskState::cluster_version);
+        submission.arrival_stamp.take_if(|_| cluster_version < ARRIVAL_ORDER_VERSION);
         let arrival_time =
             submission.arrival_stamp.map(|stamp| stamp.to_leader_time(clock, arrived_at));
         if !submission.is_queued {

@@ -71,8 +71,6 @@ pub(super) struct Session<'a> {
     /// To be appended next.
     commands: Vec<(Command, Proposal)>,
     proposals: FuturesOrdered<BoxFuture<'static, (Proposal, Result<Applied, ConsensusError>)>>,
-    /// The last listed write whose `RegisterTask` is in flight.
-    last_proposed_id: Option<RequestId>,
     /// The errors of recently refused writes, for submitters that were between two attempts.
     refusals: VecDeque<(RequestId, ApiError)>,
     /// The same for unlisted writes whose submitter had yet to confirm them.
@@ -99,7 +97,6 @@ impl<'a> Session<'a> {
             jobs: FuturesUnordered::new(),
             commands: Vec::new(),
             proposals: FuturesOrdered::new(),
-            last_proposed_id: None,
             refusals: VecDeque::new(),
             unlisted_refusals: VecDeque::new(),
             recent_tasks: RecentTasks::new(&registrar.context),
@@ -165,6 +162,10 @@ impl<'a> Session<'a> {
 
     fn handle_arrival(&mut self, mut arrival: Arrival) {
         let (id, close_at) = (arrival.submission.request_id, self.get_close_time());
+        if arrival.submission.intent == Intent::Abandon {
+            // An earlier attempt may still be on its way, and must not get a position.
+            self.record_refusal(id, build_closed_write_error());
+        }
         let mut offset = match self.find_offset(id) {
             Some(offset) if self.entries[offset].work.is_completed_by(&arrival.submission) => {
                 match self.admit_reserved_write(offset, arrival) {
@@ -285,9 +286,6 @@ impl<'a> Session<'a> {
         let (Proposal::Queue(id) | Proposal::Register(id) | Proposal::Close(id)) = proposal else {
             return;
         };
-        if matches!(proposal, Proposal::Register(_)) {
-            self.last_proposed_id.take_if(|last_id| *last_id == id);
-        }
         let close_at = self.get_close_time();
         let Some(offset) = self.find_offset(id) else { return };
         let Entry { position, work } = &mut self.entries[offset];
@@ -298,7 +296,7 @@ impl<'a> Session<'a> {
                 WriteStatus::Rejected(work.refusal.take().expect("`refuse_write` sets the refusal"))
             }
             (Proposal::Register(_), _) => {
-                // The voters changed since the payload's majority, or a predecessor's, was counted.
+                // The voters changed since the payload's majority was counted.
                 position.is_proposed = false;
                 return work.restart_storing();
             }
@@ -313,10 +311,14 @@ impl<'a> Session<'a> {
             self.record_task(offset, task.uid);
         }
         if let WriteStatus::Rejected(error) = &status {
-            self.refusals.truncate(MAX_QUEUED_WRITE_COUNT);
-            self.refusals.push_front((id, error.clone()));
+            self.record_refusal(id, error.clone());
         }
         self.entries.remove(offset).work.send_outcome(&Ok(status));
+    }
+
+    fn record_refusal(&mut self, id: RequestId, error: ApiError) {
+        self.refusals.truncate(MAX_QUEUED_WRITE_COUNT);
+        self.refusals.push_front((id, error));
     }
 
     fn handle_job_result(&mut self, result: Result<(RequestId, JobResult), Aborted>) {
@@ -328,7 +330,7 @@ impl<'a> Session<'a> {
             JobResult::InversionChecked(false) => work.inversion_check = None,
             JobResult::InversionChecked(true) => self.refuse_write(offset, build_inversion_error()),
             JobResult::Stored(Ok(payload)) => {
-                work.payload = Some(payload);
+                (work.payload, position.payload_epoch) = (Some(payload), Some(payload.1));
                 work.stage =
                     if work.cost == TaskCost::Small { Stage::Ready } else { Stage::Unprepared };
             }

@@ -119,7 +119,7 @@ impl Session<'_> {
         let mut task_uids = Vec::from_iter(later_tasks.map(|task| task.uid));
         if *started_at > concurrent_until {
             let age = (delay - MAX_CONCURRENT_INTERVAL).as_micros() as u64;
-            let since = context.clock.get_time_micros().saturating_sub(age);
+            let since = context.clock.get_earliest_time_micros().saturating_sub(age);
             let end_uid = tasks.front().map_or(*next_uid, |task| task.uid);
             context.consensus.read_state(|state| {
                 // An earlier leader let no conflicting write pass this one once it had listed it.

@@ -143,15 +143,11 @@ impl<'a> Session<'a> {
         let (mut positions, mut works): (Vec<_>, Vec<_>) =
             self.entries.iter_mut().map(|entry| (&mut entry.position, &mut entry.work)).unzip();
         decide_writes(&mut positions, |offset| {
-            let Some(mut record) = works[offset].build_record(timestamp).filter(|_| !is_throttled)
+            let Some(record) = works[offset].build_record(timestamp).filter(|_| !is_throttled)
             else {
                 return false;
             };
             let id = record.request_id.expect("`build_record` sets the id");
-            record.preceding_request_id = self.last_proposed_id;
-            if works[offset].listing != Listing::Unlisted {
-                self.last_proposed_id = Some(id);
-            }
             if record.operation.task_type() == TaskType::SettingsUpdate {
                 let settings = works[offset].submission.clone().expect("it has a record");
                 for work in works.iter_mut().filter(|work| work.has_preparation()) {
