@@ -1,5 +1,7 @@
 //! Task submission (P1), with validation of document payloads while they stream to the cluster.
 
+pub(crate) mod id_list;
+
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};

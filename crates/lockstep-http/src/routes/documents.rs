@@ -6,20 +6,20 @@ use bytes::Bytes;
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
 use lockstep_index::filter::parse_deletion_filter;
-use lockstep_index::{CharsetDecoder, parse_document_id, validate_version};
+use lockstep_index::{CharsetDecoder, validate_version};
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_search::{FetchRequest, FilterJson, GetDocumentRequest};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{DocumentFormat, ErrorCode, FullFeed, IndexOperation, WriteMethod};
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::{Access, Action};
 use crate::config::MAX_ID_LIST_BODY_BYTES;
-use crate::request::body::{JSON_CONTENT_TYPE, match_content_type, parse_json};
+use crate::request::body::{JSON_CONTENT_TYPE, match_content_type};
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error, serialize_json};
+use crate::write::id_list::submit_deletion;
 use crate::write::{submit_documents, submit_task};
 
 pub(super) const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
@@ -195,16 +195,11 @@ pub(super) async fn write_documents(
 }
 
 async fn submit_id_list(api: &Api, request: &mut Request, ids_json: Bytes) -> ApiResult {
-    let ids: Vec<&RawValue> = parse_json(&ids_json)?;
-    ids.iter().try_for_each(|id| parse_document_id(id.get()).map(drop))?;
-    let id_count = ids.len();
     let operation = IndexOperation::DeleteDocumentsById {
         index_uid: request.index_uid.clone(),
         version: parse_version_parameter(request)?,
     };
-    let details =
-        json!({"providedIds": id_count, "deletedDocuments": null, "originalFilter": null});
-    submit_task(api, request, TaskOperation::Index(operation), Some(ids_json), details).await
+    submit_deletion(api, request, operation, ids_json).await
 }
 
 pub(super) async fn delete_document(api: &Api, request: &mut Request, _: &Access) -> ApiResult {

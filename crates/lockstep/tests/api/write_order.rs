@@ -176,3 +176,24 @@ async fn change_of_the_version_attribute_waits_for_a_feed() -> Result<()> {
     assert_eq!(feed.body["taskUid"], settings_uid - 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn long_id_list_has_its_position_while_it_is_validated() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    load_parts(&client).await?;
+    let path = format!("{DOCUMENTS_PATH}/delete-batch");
+    // Only a list that is queued before its validation is queued although it is invalid.
+    let body = format!("[{}\"a#b\"]", "1,".repeat(15_000_000));
+    wait_until("the deletion is listed", async || {
+        let deletion = post_bytes(&client, &path, JSON, body.clone());
+        tokio::select! {
+            entry = wait_for_queued_write(&client) => entry,
+            response = deletion => anyhow::bail!("it ended with {}", response?.body),
+        }
+    })
+    .await?;
+    let response = post_bytes(&client, &path, JSON, body).await?;
+    assert_eq!(response.get_error_code(), "invalid_document_id");
+    assert_eq!(read_final_price(&client).await?, 20);
+    Ok(())
+}

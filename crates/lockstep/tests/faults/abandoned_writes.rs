@@ -115,20 +115,25 @@ async fn write_through_a_replaced_node_does_not_revert_a_later_one() -> Result<(
     for price in 0..300 {
         leader_client.submit_task(Method::PUT, PATH, &json!([{"id": 1, "price": price}])).await?;
     }
-    cluster.kill_node(follower);
-    cluster.wipe_disk(follower)?;
-    cluster.isolate_nodes(&[follower]);
-    cluster.start_node(follower)?;
-    lockstep_verify::wait_until("the node listens", async || client.get("/health").await).await?;
-    let body = r#"[{"id":1,"price":"old"}]"#;
-    let mut connection = send_write(&client, body, "").await?;
-    tokio::time::sleep(Duration::from_millis(200)).await;
-    leader_client.run_task(Method::PUT, PATH, &json!([{"id": 1, "price": "new"}])).await?;
-    // The node knows the leader long before it has applied the log.
-    cluster.slow_disk(follower, Duration::from_millis(100))?;
-    cluster.heal_network();
-    connection.read_u8().await?;
-    leader_client.run_task(Method::PUT, PATH, &json!([{"id": 2}])).await?;
-    assert_eq!(leader_client.get_json(&format!("{PATH}/1")).await?["price"], "new");
+    for _ in 0..8 {
+        cluster.wait_until_all_vote().await?;
+        cluster.wipe_disk(follower)?;
+        cluster.start_node(follower)?;
+        let connect = async {
+            loop {
+                match send_write(&client, r#"[{"id":1,"price":"old"}]"#, "").await {
+                    Ok(connection) => return connection,
+                    Err(_) => tokio::time::sleep(Duration::from_millis(1)).await,
+                }
+            }
+        };
+        let mut connection =
+            tokio::time::timeout(lockstep_verify::DEFAULT_TIMEOUT, connect).await?;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        leader_client.run_task(Method::PUT, PATH, &json!([{"id": 1, "price": "new"}])).await?;
+        connection.read_u8().await?;
+        leader_client.run_task(Method::PUT, PATH, &json!([{"id": 2}])).await?;
+        assert_eq!(leader_client.get_json(&format!("{PATH}/1")).await?["price"], "new");
+    }
     Ok(())
 }
