@@ -152,6 +152,15 @@ impl IndexView {
         &self.schema.settings
     }
 
+    /// If versions have outlasted the removal of `versionAttribute`, returns a view that has the
+    /// setting again. It serves only to export them: no segment is rebuilt.
+    pub fn create_suspended_versions_view(&self) -> Option<Self> {
+        let attribute = self.metadata.versions.get_suspended_attribute()?;
+        let mut settings = self.settings().clone();
+        settings.version_attribute = Some(attribute.to_owned());
+        Some(Self { schema: self.schema.with_settings(settings), ..self.clone() })
+    }
+
     pub fn tokenizer(&self) -> &Tokenizer {
         &self.schema.tokenizer
     }

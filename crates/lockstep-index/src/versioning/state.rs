@@ -98,6 +98,10 @@ impl VersionState {
         self.keeps_history && self.has_stamps()
     }
 
+    pub fn get_suspended_attribute(&self) -> Option<&str> {
+        self.suspended_attribute.as_deref()
+    }
+
     pub fn get_dropped_version(&self) -> WriteVersion {
         self.dropped_version
     }

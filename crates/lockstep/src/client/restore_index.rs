@@ -306,7 +306,7 @@ impl IndexRestore<'_> {
         let created_at = run_upload_task(creation).await?["enqueuedAt"].take();
         // Versions would make the cluster judge the upload itself.
         let mut settings = index.settings().to_json();
-        let version_attribute = settings["versionAttribute"].take();
+        settings["versionAttribute"].take();
         run_upload_task(self.build_settings_upload(&settings)).await?;
 
         let (mut cursor, mut limit) = (None, MAX_PAGE_DOCUMENT_COUNT);
@@ -345,15 +345,20 @@ impl IndexRestore<'_> {
         if !payload.is_empty() {
             run_upload_task(self.build_document_upload(payload)).await?;
         }
-        if !version_attribute.is_null() {
-            let settings = json!({"versionAttribute": version_attribute});
+        let suspended_view = index.create_suspended_versions_view();
+        let versioned_index = suspended_view.as_ref().unwrap_or(index);
+        if let Some(attribute) = &versioned_index.settings().version_attribute {
+            let settings = json!({"versionAttribute": attribute});
             run_upload_task(self.build_settings_upload(&settings)).await?;
         }
-        for payload in index.export_versions(upload_bytes) {
+        for payload in versioned_index.export_versions(upload_bytes) {
             let path = format!("/cluster/restore-versions/{}", self.copy_uid);
             let request =
                 TaskRequest::new(Method::POST, path, "application/json".into(), payload.into());
             run_upload_task(request).await?;
+        }
+        if suspended_view.is_some() {
+            run_upload_task(self.build_settings_upload(&json!({"versionAttribute": null}))).await?;
         }
         self.verify_upload(&created_at).await
     }

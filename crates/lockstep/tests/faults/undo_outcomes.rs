@@ -288,6 +288,32 @@ async fn undo_with_versions_equals_an_index_that_never_got_the_task() -> Result<
 }
 
 #[tokio::test]
+async fn undo_keeps_the_versions_of_a_removed_version_attribute() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let client = cluster.get_client(0);
+    let set_attribute = async |name: Option<&str>| {
+        client.run_task(Method::PATCH, SETTINGS_PATH, &json!({"versionAttribute": name})).await
+    };
+    pin_tasks(&client).await?;
+    set_attribute(Some("v")).await?;
+    let (feed_path, feed) = (format!("{DOCUMENTS_PATH}?version=1"), generate_parts(0..3));
+    client.run_task(Method::POST, &feed_path, &feed).await?;
+    let path = format!("{DOCUMENTS_PATH}/delete-batch?version=5");
+    client.run_task(Method::POST, &path, &json!([0])).await?;
+    let path = format!("{DOCUMENTS_PATH}?version=5");
+    client.run_task(Method::PUT, &path, &json!([{"id": 1, "price": 20}])).await?;
+    set_attribute(None).await?;
+    take_backup(&cluster, 0).await?;
+    let mistake_uid = client.run_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
+    undo_tasks(&cluster, 0, &[mistake_uid]).await?;
+    assert_eq!(client.get_json(SETTINGS_PATH).await?["versionAttribute"], Value::Null);
+    set_attribute(Some("v")).await?;
+    client.run_task(Method::POST, &feed_path, &feed).await?;
+    assert_eq!(read_prices(&client, "catalog").await?, BTreeMap::from([(1, 20), (2, 2)]));
+    Ok(())
+}
+
+#[tokio::test]
 async fn inspection_under_the_name_of_the_index_is_refused() -> Result<()> {
     let cluster = start_cluster(1).await?;
     let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
