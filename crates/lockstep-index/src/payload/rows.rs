@@ -53,8 +53,8 @@ pub(super) struct Record {
     start_position: TextPosition,
 }
 
-/// Calls `visit` for each row. Fails if the rows cannot be told apart: in a malformed CSV header, or
-/// between the elements of a JSON array.
+/// Calls `visit` for each row. Fails if the rows cannot be told apart: in a malformed CSV header,
+/// after a faulty quote that may enclose many rows, or between the elements of a JSON array.
 pub fn read_payload_rows(
     options: &RowOptions,
     bytes: &[u8],
@@ -165,7 +165,10 @@ fn split_records(
     Ok(match splitter.into_csv_header() {
         Some(mut header) => {
             header.allow_text(&options.mixed_attributes);
-            (join_misquoted_rows(&header, bytes, records), Some(header))
+            let records = join_misquoted_rows(&header, bytes, records).map_err(|error| {
+                TextPosition::default().describe_error(options.format, bytes, error)
+            })?;
+            (records, Some(header))
         }
         None => (records, None),
     })

@@ -281,3 +281,58 @@ async fn a_cluster_of_version_2_stores_the_numbers_that_the_import_has_checked()
     assert_eq!(shop.list_values("new", "price").await?, json!([1049, 34.9]));
     Ok(())
 }
+
+#[tokio::test]
+async fn replaced_text_does_not_decide_the_type_of_a_numeric_attribute() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index mixed --update");
+    let build_part = |id: usize| match id {
+        0 | 1 => json!({"id": id, "price": "from 5"}),
+        2 => json!({"id": id, "price": "on request"}),
+        _ => json!({"id": id, "price": 10}),
+    };
+    shop.store_documents("mixed", (0..10).map(build_part).collect()).await?;
+    for rows in ["2,#N/A", "2,\"12,5O\"", "3,\"12,5O\"\n0,12", "3,N/A\n2,on request", "0,13.0460"] {
+        shop.assert_refused(&format!("id,price\n{rows}\n"), flags, "line 2: ").await?;
+    }
+    shop.import("a.csv", "id,price\n0,12.50\n", flags).await?;
+    shop.import("a.csv", "id,price\n1,12.50\n3,5.50\n", flags).await?;
+    let expected = json!([12.5, 12.5, "on request", 5.5, 10, 10, 10, 10, 10, 10]);
+    assert_eq!(shop.list_values("mixed", "price").await?, expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_first_page_of_words_does_not_decide_the_type() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index late --update");
+    let build_part = |id: usize| match id {
+        ..1100 => json!({"id": id, "price": "on request", "name": "Pad"}),
+        1100 => json!({"id": id, "price": 10, "name": 911}),
+        _ => json!({"id": id, "price": 10, "name": "Pad"}),
+    };
+    shop.store_documents("late", (0..3000).map(build_part).collect()).await?;
+    shop.import("a.csv", "id,price,name\n0,12.5,Pad 5\n", flags).await?;
+    let expected = json!({"id": "0", "price": 12.5, "name": "Pad 5"});
+    assert_eq!(shop.client.get_json("/indexes/late/documents/0").await?, expected);
+    shop.assert_refused("id,price\n1,#N/A\n", flags, "line 2: ").await
+}
+
+#[tokio::test]
+async fn an_abbreviated_integer_does_not_replace_a_long_code() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index codes --update");
+    let part = json!({"id": "A", "ean": "4006381333931", "gtin": 4_006_381_333_931_u64});
+    shop.store_documents("codes", json!([part])).await?;
+    for content in ["id,ean\nA,4.00638E+12\n", "id;gtin\nA;4,00638E+12\n"] {
+        shop.assert_refused(content, flags, "a spreadsheet has dropped").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cell_replaces_an_empty_array_or_object() -> Result<()> {
+    let shop = Shop::start().await?;
+    shop.store_documents("lists", json!([{"id": "A", "tags": [], "size": {}}])).await?;
+    shop.import("a.csv", "id,tags,size\nA,new,XL\n", "--index lists --update").await?;
+    let expected = json!([{"id": "A", "tags": "new", "size": "XL"}]);
+    assert_eq!(shop.list_documents("lists").await?, expected);
+    Ok(())
+}

@@ -171,3 +171,88 @@ async fn a_header_without_rows_imports_nothing_in_any_format() -> Result<()> {
     assert_eq!(shop.list_values("parts", "id").await?, json!(["A1", "A2"]));
     Ok(())
 }
+
+/// Returns a workbook with two `numbers` under `format_code` in `column`.
+fn build_formatted_workbook(column: u16, format_code: &str, numbers: [f64; 2]) -> Result<Vec<u8>> {
+    let format = Format::new().set_num_format(format_code);
+    build_workbook(|sheet| {
+        sheet.write_with_format(1, column, numbers[0], &format)?;
+        Ok(sheet.write_with_format(2, column, numbers[1], &format)?)
+    })
+}
+
+#[tokio::test]
+async fn a_prefix_that_can_be_a_currency_needs_a_fraction_or_a_type() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index new --replace");
+    for format_code in ["\"NT$\"0", "\"RMB\"0", "\"Euro \"General", "\"$\"00", "00\" kg\""] {
+        shop.import("a.xlsx", build_formatted_workbook(1, format_code, [120.0, 12.5])?, flags)
+            .await?;
+        assert_eq!(shop.list_values("new", "price").await?, json!([120, 12.5]), "{format_code}");
+    }
+    let workbook = build_formatted_workbook(1, "\"Tk \"0", [120.0, 12.0])?;
+    shop.assert_file_refused("a.xlsx", &workbook, flags, "row 2 column 2 shows `Tk 120`").await?;
+    for (suffix, expected) in [("number", json!([120, 12])), ("string", json!(["Tk 120", "Tk 12"]))]
+    {
+        shop.import("a.xlsx", &workbook, &format!("{flags} --map price=price:{suffix}")).await?;
+        assert_eq!(shop.list_values("new", "price").await?, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_format_of_a_primary_key_is_never_a_currency_or_a_unit() -> Result<()> {
+    let shop = Shop::start().await?;
+    for format_code in ["\"R\"0", "\"PEN\"0", "0\"L\""] {
+        let workbook = build_formatted_workbook(0, format_code, [1.0, 2.0])?;
+        shop.import("a.xlsx", workbook, "--index new --map id=part_id").await?;
+    }
+    let expected = json!(["R1", "R2", "PEN1", "PEN2", "1L", "2L"]);
+    assert_eq!(shop.list_values("new", "part_id").await?, expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_number_cell_replaces_digit_text_only_with_a_type() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index codes --update");
+    shop.store_documents("codes", json!([{"id": "A1", "stock": "0451"}])).await?;
+    let workbook = build_workbook(|sheet| Ok(sheet.write(1, 2, 452)?))?;
+    shop.assert_file_refused(
+        "a.xlsx",
+        &workbook,
+        flags,
+        "row 2: the stored value of `stock` is text",
+    )
+    .await?;
+    shop.import("a.xlsx", &workbook, &format!("{flags} --map stock=stock:string")).await?;
+    assert_eq!(shop.list_values("codes", "stock").await?, json!(["452"]));
+    Ok(())
+}
+
+/// Rejects two rows of A2 and a row with `text` in the price column, imports the second row of A2
+/// from the rejects file with the same options, and returns the stored prices.
+async fn import_corrected_duplicate(text: &str) -> Result<serde_json::Value> {
+    let (shop, flags) = (Shop::start().await?, "--index new --sheet Sheet1");
+    let workbook = build_workbook(|sheet| {
+        Ok(sheet.write_column(1, 1, [10, 20, 21])?.write(3, 0, "A2")?.write(4, 1, text)?)
+    })?;
+    let path = shop.directory.path().join("rejects.csv");
+    shop.import("a.xlsx", workbook, &format!("{flags} --skip-invalid {}", path.display())).await?;
+    let rejects = std::fs::read_to_string(path)?;
+    let lines = Vec::from_iter(rejects.lines());
+    shop.import("a.csv", format!("{}\n{}\n", lines[0], lines[2]), flags).await?;
+    shop.list_values("new", "price").await
+}
+
+#[tokio::test]
+async fn a_rejected_note_keeps_the_type_of_its_column_in_the_rejects_file() -> Result<()> {
+    assert_eq!(import_corrected_duplicate("Prices exclude 19% VAT").await?, json!([10, 21]));
+    Ok(())
+}
+
+/// Known issue: a CSV column has one type, so it cannot hold both the number 21 and the text `0451`.
+#[tokio::test]
+#[should_panic(expected = "a number cell became text")]
+async fn a_rejected_code_keeps_the_number_cells_of_its_column_in_the_rejects_file() {
+    let prices = import_corrected_duplicate("0451").await.unwrap();
+    assert_eq!(prices, json!([10, 21]), "a number cell became text");
+}

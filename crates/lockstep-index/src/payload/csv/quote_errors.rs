@@ -3,10 +3,14 @@
 use super::header::CsvHeader;
 use super::row_parser::ends_with_size;
 use crate::document::SyntaxError;
+use crate::payload::TextPosition;
 use crate::payload::rows::Record;
 
 /// Weak evidence joins at most this many records to a cell that may continue.
 const MAX_DOUBTFUL_RECORD_COUNT: usize = 20;
+
+/// The invalid rows of a file may contain at most this many lines that also read as rows.
+const MAX_ENCLOSED_ROW_COUNT: usize = 10;
 
 /// A record as a lenient reader sees it, for which only a quote before a delimiter closes a cell.
 #[derive(Default)]
@@ -19,6 +23,8 @@ struct QuoteScan {
     unmatched_end_column: Option<usize>,
     /// Whether such a quote is neither an inch mark nor the second of a pair.
     has_certain_end: bool,
+    /// Whether that quote follows a doubtful one, whose cell it can close within the record.
+    closes_own_cell: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +60,8 @@ fn scan_quotes(text: &[u8], delimiter: u8, has_inner_quotes: bool) -> QuoteScan 
         }
         let column = scan.cell_count - 1;
         if !scan.ends_in_quotes {
+            scan.closes_own_cell = scan.doubtful_quote.is_some()
+                && (scan.closes_own_cell || scan.unmatched_end_column.is_none());
             scan.unmatched_end_column = Some(column);
             let is_unpaired =
                 String::from_utf8_lossy(part).matches(['"', '„', '“']).count() % 2 == 1;
@@ -108,18 +116,24 @@ impl DoubtfulRecord {
             false => self.seems_open || !is_end_valid,
         };
         let is_near = end_position - self.position <= MAX_DOUBTFUL_RECORD_COUNT;
-        completes_row && (has_strong_evidence || (has_weak_evidence && is_near))
+        completes_row
+            && (self.seems_open || !scan.closes_own_cell)
+            && (has_strong_evidence || (has_weak_evidence && is_near))
     }
 }
 
 /// Joins an invalid record that may leave a cell open with all records up to the one that closes it.
+/// Fails if the invalid records enclose more than `MAX_ENCLOSED_ROW_COUNT` possible rows.
 pub(in crate::payload) fn join_misquoted_rows(
     header: &CsvHeader,
     bytes: &[u8],
     records: Vec<Record>,
-) -> Vec<Record> {
+) -> Result<Vec<Record>, SyntaxError> {
     let mut joined: Vec<Record> = Vec::with_capacity(records.len());
     let (mut parser, column_count) = (header.create_parser(), header.columns.len());
+    let mut is_row = |text: &[u8]| {
+        parser.parse_row(text, true).is_ok() && parser.get_cell_count() == column_count
+    };
     // The position in `joined` of the first invalid record that has an open cell.
     let mut open_position = None;
     let mut doubtful_record: Option<DoubtfulRecord> = None;
@@ -131,11 +145,17 @@ pub(in crate::payload) fn join_misquoted_rows(
         }
         let has_inner_quotes = record.split_error.is_some();
         let scan = scan_quotes(text, header.delimiter, has_inner_quotes);
-        let is_valid = !has_inner_quotes
-            && parser.parse_row(text, true).is_ok()
-            && parser.get_cell_count() == column_count;
-        let closed_record = doubtful_record
+        let is_valid = !has_inner_quotes && is_row(text);
+        let mut closed_record = doubtful_record
             .filter(|doubtful| doubtful.is_closed_by(&scan, is_valid, joined.len(), column_count));
+        // A long run of valid rows is no cell.
+        if let Some(DoubtfulRecord { position, is_valid: true, .. }) = closed_record
+            && is_valid
+            && joined.len() - position > MAX_DOUBTFUL_RECORD_COUNT
+            && joined[position..].iter().all(|inner| is_row(&bytes[inner.range.clone()]))
+        {
+            (closed_record, doubtful_record) = (None, None);
+        }
         let start_position = open_position
             .filter(|_| scan.unmatched_end_column.is_some())
             .or(closed_record.map(|doubtful| doubtful.position));
@@ -159,11 +179,42 @@ pub(in crate::payload) fn join_misquoted_rows(
                 position: joined.len(),
                 column: Some(quote.column),
                 is_valid,
-                seems_open: (quote.precedes_space && !header.skips_space)
+                seems_open: (quote.precedes_space && !header.skips_space && !scan.closes_own_cell)
                     || (quote.ends_record && scan.cell_count < column_count),
             });
         }
         joined.push(record);
     }
-    joined
+    check_enclosed_rows(bytes, &joined, is_row)?;
+    Ok(joined)
+}
+
+/// Skipping a misquoted record also skips the lines in it, which may be rows of their own.
+fn check_enclosed_rows(
+    bytes: &[u8],
+    records: &[Record],
+    mut is_row: impl FnMut(&[u8]) -> bool,
+) -> Result<(), SyntaxError> {
+    let mut enclosed_count = 0;
+    for record in records {
+        let text = bytes[record.range.clone()].trim_ascii_end();
+        let Some(first_length) = memchr::memchr2(b'\r', b'\n', text) else { continue };
+        if record.split_error.is_none() && is_row(&bytes[record.range.clone()]) {
+            continue;
+        }
+        let lines = text[first_length..].split(|byte| b"\r\n".contains(byte));
+        enclosed_count += lines.filter(|line| !line.is_empty() && is_row(line)).count();
+        if enclosed_count > MAX_ENCLOSED_ROW_COUNT {
+            let end_position = TextPosition::default();
+            let end_position = end_position.advance_over(&bytes[..record.range.start + text.len()]);
+            let message = format!(
+                "a quoted field may continue up to line {}, so {enclosed_count} lines of the file \
+                 may be either rows or text in a field (close the field, and double each quote \
+                 inside a field in both lines)",
+                end_position.line + 1
+            );
+            return Err(SyntaxError::new(record.range.start, message));
+        }
+    }
+    Ok(())
 }

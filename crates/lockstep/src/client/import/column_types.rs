@@ -33,7 +33,7 @@ fn classify_value(value: &RawValue) -> Option<ValueKind> {
         Some(text) => Some(classify_text(text)),
         None if is_number(value) => Some(Number),
         None if is_boolean(value.get()) => Some(Boolean),
-        None => (value.get() != "null").then_some(Container),
+        None => (!matches!(value.get(), "null" | "[]" | "{}")).then_some(Container),
     }
 }
 
@@ -99,6 +99,8 @@ struct UntypedColumn<'a> {
     /// Whether a cell can be read as a number or a boolean.
     has_literals: bool,
     has_codes: bool,
+    /// Whether a cell has a digit, or is an error of a spreadsheet such as `#N/A`.
+    may_be_numeric: bool,
     /// The inferred type.
     suffix: Option<&'static str>,
 }
@@ -115,12 +117,29 @@ impl UntypedColumn<'_> {
                  '{name}={attribute}:string')"
             ));
         }
-        let (suffix, text) = (self.suffix?, find_text(json)?);
-        let replaces_code = replaced_kind == Some(Code) || stored.has_mostly(&[Code]);
+        let Some(text) = find_text(json) else {
+            let suffix = if is_boolean(json) { ":boolean" } else { ":number" };
+            return (replaced_kind == Some(LiteralText) && json != "null").then(|| {
+                format!(
+                    "the stored value of `{attribute}` is text, but the cell {json} is not (pass \
+                     --map '{name}={attribute}:string' or --map '{name}={attribute}{suffix}')"
+                )
+            });
+        };
+        if is_abbreviated_integer(text) {
+            return Some(format!(
+                "{json:.100} is probably a long code whose digits a spreadsheet has dropped (export \
+                 the column as text, or pass --map '{name}={attribute}:number')"
+            ));
+        }
+        let suffix = self.suffix?;
+        let has_mostly_codes = stored.has_mostly(&[Code]);
+        let replaces_code = replaced_kind == Some(Code) || has_mostly_codes;
         let is_plain_integer = text.bytes().all(|byte| byte.is_ascii_digit());
+        let is_amount = is_plain_integer || (!has_mostly_codes && has_cents(text));
         if stored.has_kind(Number)
             && (is_code(json)
-                || (replaces_code && !is_plain_integer && classify_text(text) == LiteralText))
+                || (replaces_code && !is_amount && classify_text(text) == LiteralText))
         {
             return Some(format!(
                 "the stored values of `{attribute}` are numbers, but {json} is probably a code \
@@ -154,6 +173,18 @@ fn find_text(json: &str) -> Option<&str> {
 
 fn is_boolean(text: &str) -> bool {
     text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false")
+}
+
+/// Whether `text` has one or two digits after its last decimal mark.
+fn has_cents(text: &str) -> bool {
+    text.rsplit_once(['.', ',']).is_some_and(|(_, fraction)| {
+        (1..=2).contains(&fraction.bytes().take_while(u8::is_ascii_digit).count())
+    })
+}
+
+/// Whether `text` is a spreadsheet's notation for 12 or more digits, such as `4.00638E+12`.
+fn is_abbreviated_integer(text: &str) -> bool {
+    text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok_and(|number| number >= 1e11)
 }
 
 /// Whether `json` is text that a number would not preserve, such as `0451` or `12E3`.
@@ -191,6 +222,8 @@ pub(super) async fn infer_column_types(
             column.has_literals = column.has_literals
                 || find_text(field.value).is_some_and(|text| classify_text(text) == LiteralText);
             column.has_codes |= is_code(field.value);
+            column.may_be_numeric |= find_text(field.value)
+                .is_some_and(|text| text.starts_with('#') || text.contains(char::is_numeric));
         }
     }
     read_replaced_values(index, rows, &mut columns).await?;
@@ -239,7 +272,7 @@ async fn read_replaced_values(
         for (id, document) in index.fetch_documents(&Vec::from_iter(page), &names).await? {
             visit_values(&document, "", max_depth, &mut |path, value| {
                 if let Some(column) = columns.get_mut(path)
-                    && let Some(kind @ (Code | Word | Container)) =
+                    && let Some(kind @ (LiteralText | Code | Word | Container)) =
                         column.stored.record_value(value)
                 {
                     column.replaced_kinds.insert(id.clone(), kind);
@@ -250,16 +283,16 @@ async fn read_replaced_values(
     Ok(())
 }
 
-/// For each column that replaces no value or only words, reads the index up to the first page that
-/// has a value. A few numbers among codes give no type.
+/// For each column that replaces no value, or text that shows no type, reads the index until it has
+/// `PAGE_LENGTH` values other than words. One page suffices for words that replace no number.
 async fn read_other_values(
     index: &StoredIndex<'_>,
     columns: &mut BTreeMap<String, UntypedColumn<'_>>,
 ) -> Result<()> {
     let mut samples = BTreeMap::new();
-    for (name, UntypedColumn { stored, has_literals, has_cell_type, .. }) in &*columns {
-        let shows_type = stored.count_types() > 0 || stored.has_kind(Code) || *has_cell_type;
-        if !shows_type && (*has_literals || stored.is_empty()) {
+    for (name, UntypedColumn { stored, has_cell_type, .. }) in &*columns {
+        let is_undecided = stored.is_empty() || stored.count_values(&[Code, Word]) > 0;
+        if is_undecided && !has_cell_type && !stored.has_kind(LiteralText) {
             samples.insert(name.clone(), StoredKinds::default());
         }
     }
@@ -276,13 +309,27 @@ async fn read_other_values(
         cursor = page.next;
         samples.retain(|name, sample| {
             let column = columns.get_mut(name).expect("every sample has a column");
-            if !sample.has_mostly(&[Code]) {
-                for (count, added_count) in column.stored.counts.iter_mut().zip(sample.counts) {
-                    *count += added_count;
+            let replaces_literals = column.stored.count_types() > 0;
+            let needs_type = column.has_literals || column.may_be_numeric || replaces_literals;
+            let value_count = sample.count_values(&[Number, Boolean, LiteralText, Code, Container]);
+            if cursor.is_some() && needs_type && value_count < PAGE_LENGTH {
+                return true;
+            }
+            // A few numbers among text give no type.
+            let text_kinds: &[ValueKind] = match (column.has_literals, column.stored.has_kind(Code))
+            {
+                (false, _) => &[Code, LiteralText, Word],
+                (true, true) => &[Code, LiteralText],
+                (true, false) => &[Code],
+            };
+            if replaces_literals || !sample.has_mostly(text_kinds) {
+                // The sample can include the replaced values.
+                for (count, sample_count) in column.stored.counts.iter_mut().zip(sample.counts) {
+                    *count = sample_count.max(*count);
                 }
                 column.stored.words.extend(sample.words.drain());
             }
-            cursor.is_some() && column.has_literals && sample.is_empty()
+            false
         });
     }
     Ok(())

@@ -60,6 +60,12 @@ pub(super) async fn read_matched_rows(
         rows.assign_ids(primary_key, options.update).map(|()| rows)
     };
     rows.assign_ids(primary_key, options.update)?;
+    let formatted_source =
+        source.apply_code_formats(&rows.primary_key, &read_options.renamed_columns)?;
+    let source = formatted_source.as_ref().unwrap_or(source);
+    if formatted_source.is_some() {
+        rows = read_again(rows, source, &read_options)?;
+    }
     if let Some(index) = index.filter(|_| options.update && source.is_csv())
         && infer_column_types(index, source, &rows, &mut read_options).await?
     {

@@ -2,9 +2,6 @@
 
 use lockstep_index::parse_number_spelling;
 
-/// Currency abbreviations that are too short to be recognized in the text of a cell.
-const SHORT_CURRENCY_PREFIXES: [&str; 9] = ["R", "Rp", "RM", "Rs", "Ksh", "Ft", "Fr", "SFr", "S/"];
-
 /// Between digits, these group the thousands of an amount, as in `#\ ##0`.
 const GROUP_SEPARATORS: &str = " \u{a0}\u{202f}'’.,";
 
@@ -72,25 +69,60 @@ fn parse_sections(format_code: &str) -> Vec<Section> {
     sections
 }
 
-/// Whether the text around the digits belongs to a code, unlike a currency or a unit.
-fn has_code_affix(prefix: &[Token], suffix: &[Token]) -> bool {
-    let [prefix, suffix] = [prefix, suffix].map(|tokens| {
-        String::from_iter(tokens.iter().filter_map(|token| match token {
-            Token::Literal(character) => Some(character),
-            _ => None,
-        }))
-    });
-    let is_currency = SHORT_CURRENCY_PREFIXES.contains(&prefix.trim().trim_end_matches('.'))
-        || (!prefix.contains(char::is_numeric)
-            && !prefix.ends_with('-')
-            && parse_number_spelling(&format!("{prefix}1.00")).is_some());
-    (prefix.contains(char::is_alphanumeric) && !is_currency)
-        || (suffix.starts_with(['-', '_']) && suffix.contains(char::is_alphanumeric))
+/// What a format says about its integers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum FormatKind {
+    /// Such as `00000`, `000-000` or `"AB-"0`.
+    Code,
+    /// With a currency or a unit.
+    Amount,
+    /// With text that can be a currency or a part of a code, such as `"R"0`.
+    Ambiguous,
 }
 
-/// Returns the `digits` of an integer as a sheet shows them under a mask such as `00000`, `000-000`
-/// or `"AB-"0000`, or `None` if `format_code` is no mask.
-pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<String> {
+fn join_literals(tokens: &[Token]) -> String {
+    String::from_iter(tokens.iter().filter_map(|token| match token {
+        Token::Literal(character) => Some(character),
+        _ => None,
+    }))
+}
+
+/// Classifies a format by the text around its digits. `is_mask` if the digits are padded or divided
+/// as those of a code, and `is_grouped` if they are divided into thousands.
+fn classify_format(
+    prefix: &str,
+    suffix: &str,
+    is_mask: bool,
+    is_grouped: bool,
+) -> Option<FormatKind> {
+    let has_text = |affix: &str| affix.contains(char::is_alphanumeric);
+    let is_currency = |affix: &str| {
+        affix.contains('$')
+            || (affix.contains(|character: char| !" -+(".contains(character))
+                && !affix.contains(char::is_numeric)
+                && parse_number_spelling(&format!("{}1.00", affix.trim())).is_some())
+    };
+    let is_symbol = |affix: &str| is_currency(affix) && !has_text(affix);
+    if (prefix.ends_with(['-', '_']) && has_text(prefix))
+        || (suffix.starts_with(['-', '_']) && has_text(suffix))
+    {
+        Some(FormatKind::Code)
+    } else if is_symbol(prefix) || is_symbol(suffix) {
+        Some(FormatKind::Amount)
+    } else if is_mask {
+        let has_word = (prefix.ends_with(' ') && is_currency(prefix))
+            || (suffix.starts_with(' ') && has_text(suffix));
+        Some(if has_word { FormatKind::Ambiguous } else { FormatKind::Code })
+    } else if has_text(prefix) && !is_currency(prefix) && !is_grouped {
+        Some(FormatKind::Ambiguous)
+    } else {
+        (has_text(prefix) || has_text(suffix) || prefix.contains('#')).then_some(FormatKind::Amount)
+    }
+}
+
+/// Returns the `digits` of an integer as a sheet shows them, or `None` if `format_code` adds nothing
+/// that could belong to a code.
+pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(String, FormatKind)> {
     if format_code == "General" || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
         return None;
     }
@@ -102,13 +134,15 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<String
     let last_group_length = tokens[first..=last].iter().rev().take_while(|it| is_digit(it)).count();
     let is_separator = |token: &Token| matches!(token, Token::Literal(it) if last_group_length != 3 || !GROUP_SEPARATORS.contains(*it));
     let required_count = tokens.iter().filter(|token| **token == Token::RequiredDigit).count();
-    if tokens.contains(&Token::Operator)
-        || (required_count < 2
-            && !tokens[first..last].iter().any(is_separator)
-            && !has_code_affix(&tokens[..first], &tokens[last + 1..]))
-    {
+    if tokens.contains(&Token::Operator) {
         return None;
     }
+    let kind = classify_format(
+        &join_literals(&tokens[..first]),
+        &join_literals(&tokens[last + 1..]),
+        required_count > 1 || tokens[first..last].iter().any(is_separator),
+        !tokens[first..last].iter().all(is_digit),
+    )?;
     let (mut digits, mut reversed_text) = (digits.chars().rev(), String::new());
     for (position, token) in tokens.into_iter().enumerate().rev() {
         match token {
@@ -120,7 +154,7 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<String
             reversed_text.extend(digits.by_ref());
         }
     }
-    Some(reversed_text.trim().chars().rev().collect())
+    Some((reversed_text.trim().chars().rev().collect(), kind))
 }
 
 #[cfg(test)]
@@ -142,13 +176,23 @@ mod tests {
             ("1001", "\"SKU-\"#", "SKU-1001"),
             ("1001", r#""SKU-"General"#, "SKU-1001"),
             ("1001", r#""SKU-"@"#, "SKU-1001"),
-            ("1001", r"\A0", "A1001"),
             ("1001", r#"0"-L""#, "1001-L"),
             ("130460", "##\".\"####", "13.0460"),
             ("123", postal_code, "00123"),
             ("1234567", postal_code, "00123-4567"),
         ] {
-            assert_eq!(apply_digit_mask(digits, format_code).as_deref(), Some(expected));
+            let expected = Some((expected.to_owned(), FormatKind::Code));
+            assert_eq!(apply_digit_mask(digits, format_code), expected);
+        }
+    }
+
+    #[test]
+    fn an_unknown_prefix_is_ambiguous() {
+        for (format_code, text) in
+            [(r"\A0", "A12"), (r#""Rs. "0"#, "Rs. 12"), (r#"00" kg""#, "12 kg")]
+        {
+            let expected = Some((text.to_owned(), FormatKind::Ambiguous));
+            assert_eq!(apply_digit_mask("12", format_code), expected);
         }
     }
 
@@ -164,14 +208,17 @@ mod tests {
             "@",
             r#""$"General"#,
             r#""CHF "0"#,
-            r#""Rs. "0"#,
+            r#""NT$"0"#,
+            r#""$"00"#,
+            "\"Gs. \"#\\.##0",
             r#"0".-""#,
             r"#\.##0",
             "00%",
             "# ?/?",
             "0E+00",
         ] {
-            assert_eq!(apply_digit_mask("1234", format_code), None, "{format_code}");
+            let kind = apply_digit_mask("1234", format_code).map(|(_, kind)| kind);
+            assert!(matches!(kind, None | Some(FormatKind::Amount)), "{format_code}");
         }
     }
 }

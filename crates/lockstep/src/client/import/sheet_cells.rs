@@ -1,13 +1,13 @@
 //! Reads the cells of a sheet of an .xlsx workbook as a spreadsheet program shows them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Cursor, Read, read_to_string};
 
 use anyhow::{Context, Result, bail, ensure};
 use calamine::{Data, DataRef, Dimensions, Reader, SheetType, Xlsx};
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 
-use super::digit_mask::apply_digit_mask;
+use super::digit_mask::{FormatKind, apply_digit_mask};
 
 /// From this magnitude on, a floating-point number stands for several integers.
 const MIN_INEXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
@@ -21,9 +21,17 @@ pub(super) struct SheetCells {
     pub rows: BTreeMap<u32, BTreeMap<u32, Data>>,
     /// The cause for each row that has a value in several columns at once.
     pub row_errors: BTreeMap<u32, String>,
+    /// The columns with numbers whose format was not applied, although it could make them codes.
+    /// For an ambiguous format, the value is a description of its first cell.
+    pub formatted_columns: BTreeMap<u32, Option<String>>,
 }
 
-pub(super) fn read_cells(bytes: &[u8], sheet: Option<&str>) -> Result<SheetCells> {
+/// In `code_columns`, every format that can be a digit mask is applied.
+pub(super) fn read_cells(
+    bytes: &[u8],
+    sheet: Option<&str>,
+    code_columns: &BTreeSet<u32>,
+) -> Result<SheetCells> {
     verify_checksums(bytes).context("cannot read the workbook")?;
     let mut workbook = Xlsx::new(Cursor::new(bytes)).context("cannot read the workbook")?;
     let has_placeholders = requests_calculation(bytes);
@@ -31,7 +39,7 @@ pub(super) fn read_cells(bytes: &[u8], sheet: Option<&str>) -> Result<SheetCells
     let names = Vec::from_iter(worksheets.map(|worksheet| worksheet.name.clone()));
     let mut sheets = Vec::new();
     for name in names.iter().filter(|name| sheet.is_none_or(|sheet| sheet == *name)) {
-        let cells = read_values(&mut workbook, name)?;
+        let cells = read_values(&mut workbook, name, code_columns)?;
         let formula_position = find_uncalculated_formula(&mut workbook, name, has_placeholders)?;
         if !cells.rows.is_empty() || formula_position.is_some() {
             sheets.push((name, cells, formula_position));
@@ -95,19 +103,50 @@ fn has_exact_digits(number: f64) -> bool {
     number.abs() < MIN_INEXACT_INTEGER
 }
 
-fn read_values(workbook: &mut Workbook, name: &str) -> Result<SheetCells> {
+fn read_values(
+    workbook: &mut Workbook,
+    name: &str,
+    code_columns: &BTreeSet<u32>,
+) -> Result<SheetCells> {
     let mut cells = SheetCells::default();
+    let (mut masked_cells, mut fraction_formats) = (Vec::new(), BTreeSet::new());
     let mut reader = workbook.worksheet_cells_reader(name)?;
     while let Some((cell, style_id)) = reader.next_cell_with_style_id()? {
         let ((row, column), value) = (cell.get_position(), Data::from(cell.get_value().clone()));
         let format = reader.styles().get(style_id).and_then(|style| style.number_format.as_ref());
-        let code = format
-            .filter(|_| matches!(value, Data::Float(number) if has_exact_digits(number)))
-            .and_then(|format| apply_digit_mask(&format_cell(&value), &format.format_code));
-        match code.map_or(value, Data::String) {
+        if let (Some(format), Data::Float(number)) = (format, &value)
+            && has_exact_digits(*number)
+        {
+            let format_code = &format.format_code;
+            if let Some((text, kind)) = apply_digit_mask(&format_cell(&value), format_code) {
+                masked_cells.push((row, (column, format_code.clone()), text, kind));
+            } else if number.fract() != 0.0 {
+                fraction_formats.insert((column, format_code.clone()));
+            }
+        }
+        match value {
             Data::Empty => {}
             Data::String(text) if text.trim().is_empty() => {}
             value => drop(cells.rows.entry(row).or_default().insert(column, value)),
+        }
+    }
+    let header_row = cells.rows.keys().next().copied();
+    for (row, column_format, text, kind) in masked_cells {
+        let (column, has_fraction) = (column_format.0, fraction_formats.contains(&column_format));
+        let is_ambiguous = match (kind, has_fraction) {
+            _ if code_columns.contains(&column) => None,
+            (FormatKind::Code | FormatKind::Ambiguous, _) if Some(row) == header_row => None,
+            (FormatKind::Code, false) => None,
+            (FormatKind::Code, true) | (FormatKind::Ambiguous, false) => Some(true),
+            (FormatKind::Ambiguous, true) | (FormatKind::Amount, _) => Some(false),
+        };
+        let Some(is_ambiguous) = is_ambiguous else {
+            cells.rows.entry(row).or_default().insert(column, Data::String(text));
+            continue;
+        };
+        let description = cells.formatted_columns.entry(column).or_default();
+        if is_ambiguous && description.is_none() {
+            *description = Some(format!("{} shows `{text}`", describe_cell((row, column))));
         }
     }
     Ok(cells)

@@ -1,6 +1,6 @@
 //! Reads the input of an import into a format that the server accepts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::Path;
 use std::rc::Rc;
@@ -58,8 +58,9 @@ impl Source {
         let file_format = file_format.with_context(|| {
             format!("the extension of {} names no format; pass --format", path.display())
         })?;
+        // The rejects file of a workbook is CSV, and is imported with the same options.
         ensure!(
-            options.sheet.is_none() || file_format == FileFormat::Xlsx,
+            options.sheet.is_none() || matches!(file_format, FileFormat::Xlsx | FileFormat::Csv),
             "--sheet applies only to a workbook"
         );
         let delimiter = options.csv_delimiter.map(u8::try_from).transpose().ok();
@@ -71,7 +72,12 @@ impl Source {
             FileFormat::Csv => DocumentFormat::Csv { delimiter },
             FileFormat::Tsv => DocumentFormat::Csv { delimiter: delimiter.or(Some(b'\t')) },
             FileFormat::Xlsx => {
-                return Self::convert_sheet(bytes.into(), options.sheet.clone(), &BTreeSet::new());
+                return Self::convert_sheet(
+                    bytes.into(),
+                    options.sheet.clone(),
+                    BTreeSet::new(),
+                    &BTreeSet::new(),
+                );
             }
         };
         Ok(Self { bytes: bytes.into(), format, charset: options.encoding.clone(), sheet: None })
@@ -80,9 +86,10 @@ impl Source {
     fn convert_sheet(
         workbook: Bytes,
         name: Option<String>,
+        code_columns: BTreeSet<u32>,
         rejected_rows: &BTreeSet<u32>,
     ) -> Result<Self> {
-        let (csv, layout) = convert_sheet_to_csv(workbook, name, rejected_rows)?;
+        let (csv, layout) = convert_sheet_to_csv(workbook, name, code_columns, rejected_rows)?;
         let format = DocumentFormat::Csv { delimiter: Some(b',') };
         Ok(Self { bytes: csv.into(), format, charset: None, sheet: Some(Rc::new(layout)) })
     }
@@ -91,7 +98,32 @@ impl Source {
     pub fn exclude_from_column_types(&self, lines: &BTreeSet<usize>) -> Result<Self> {
         let Some(sheet) = &self.sheet else { return Ok(self.clone()) };
         let rows = lines.iter().map(|line| sheet.line_rows[line - 1]).collect();
-        Self::convert_sheet(sheet.workbook.clone(), sheet.name.clone(), &rows)
+        Self::convert_sheet(
+            sheet.workbook.clone(),
+            sheet.name.clone(),
+            sheet.code_columns.clone(),
+            &rows,
+        )
+    }
+
+    /// Returns a source with the shown text in a workbook's columns of codes, if that is another one.
+    pub fn apply_code_formats(
+        &self,
+        primary_key: &str,
+        renamed_columns: &BTreeMap<String, String>,
+    ) -> Result<Option<Self>> {
+        let Some(sheet) = &self.sheet else { return Ok(None) };
+        let code_columns = sheet.find_code_columns(primary_key, renamed_columns)?;
+        if code_columns.is_empty() {
+            return Ok(None);
+        }
+        Self::convert_sheet(
+            sheet.workbook.clone(),
+            sheet.name.clone(),
+            code_columns,
+            &BTreeSet::new(),
+        )
+        .map(Some)
     }
 
     pub fn is_csv(&self) -> bool {

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use calamine::Data;
-use lockstep_index::split_type_suffix;
+use lockstep_index::{parse_number_spelling, split_type_suffix};
 
 use super::sheet_cells::{SheetCells, format_cell, read_cells};
 
@@ -23,6 +23,39 @@ pub(super) struct SheetLayout {
     pub row_errors: BTreeMap<u32, String>,
     /// The header line for the rejected rows, whose text cells can need other column types.
     pub rejects_header: Vec<u8>,
+    /// The columns in which every format that can be a digit mask is applied.
+    pub code_columns: BTreeSet<u32>,
+    /// [`SheetCells::formatted_columns`], each with its header cell.
+    formatted_columns: Vec<(u32, String, Option<String>)>,
+}
+
+impl SheetLayout {
+    /// Returns the columns whose formats belong to their values: the primary key, which is never an
+    /// amount, and ambiguous ones of type `:string`. Fails for an ambiguous column without a type.
+    pub fn find_code_columns(
+        &self,
+        primary_key: &str,
+        renamed_columns: &BTreeMap<String, String>,
+    ) -> Result<BTreeSet<u32>> {
+        let mut code_columns = BTreeSet::new();
+        for (column, label, ambiguous_cell) in &self.formatted_columns {
+            let (name, header_suffix) = split_type_suffix(label.trim());
+            let (attribute, suffix) =
+                split_type_suffix(renamed_columns.get(name).map_or(name, String::as_str));
+            match (if suffix.is_empty() { header_suffix } else { suffix }, ambiguous_cell) {
+                (":number" | ":boolean", _) => {}
+                _ if attribute == primary_key => drop(code_columns.insert(*column)),
+                (_, None) => {}
+                ("", Some(description)) => bail!(
+                    "nothing was imported, because {description}, which can be an amount or a code; \
+                     pass --map '{name}={attribute}:number' for the number, or --map \
+                     '{name}={attribute}:string' for the shown text"
+                ),
+                _ => drop(code_columns.insert(*column)),
+            }
+        }
+        Ok(code_columns)
+    }
 }
 
 /// Returns the type suffix of each column, from the cells below the header that `is_included` accepts
@@ -65,21 +98,30 @@ fn add_suffixes(
 pub(super) fn convert_sheet_to_csv(
     workbook: Bytes,
     name: Option<String>,
+    code_columns: BTreeSet<u32>,
     rejected_rows: &BTreeSet<u32>,
 ) -> Result<(Vec<u8>, SheetLayout)> {
-    let SheetCells { rows, row_errors } = read_cells(&workbook, name.as_deref())?;
+    let SheetCells { rows, row_errors, formatted_columns } =
+        read_cells(&workbook, name.as_deref(), &code_columns)?;
+    let formatted_columns =
+        Vec::from_iter(formatted_columns.into_iter().filter_map(|(column, description)| {
+            Some((column, format_cell(rows.values().next()?.get(&column)?), description))
+        }));
     let columns = rows.values().flat_map(BTreeMap::keys).copied();
     let columns = columns.clone().min().unwrap_or(0)..=columns.max().unwrap_or(0);
     let is_valid = |row: u32| !rejected_rows.contains(&(row + 1));
     let suffixes = infer_suffixes(&rows, |row, _| is_valid(row));
-    // A type would convert the code `0451`, whereas it refuses a word until that is corrected.
+    // A type would convert the code `0451`, whereas it refuses other text until that is corrected.
+    let is_convertible = |text: &str| {
+        parse_number_spelling(text).is_some() || text.parse::<f64>().is_ok_and(f64::is_finite)
+    };
     let rejects_suffixes = infer_suffixes(&rows, |row, cell| {
-        is_valid(row) || matches!(cell, Data::String(text) if text.contains(char::is_numeric))
+        is_valid(row) || matches!(cell, Data::String(text) if is_convertible(text.trim()))
     });
 
     let (mut writer, mut layout) = (
         csv::Writer::from_writer(Vec::new()),
-        SheetLayout { workbook, name, ..Default::default() },
+        SheetLayout { workbook, name, code_columns, formatted_columns, ..Default::default() },
     );
     for (row, row_cells) in &rows {
         let mut record = vec![String::new(); columns.clone().count()];

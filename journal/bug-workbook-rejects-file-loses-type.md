@@ -1,0 +1,16 @@
+# A note made the prices of a rejects file text
+
+**Found** by an independent model tester of supplier files. Below a price column, `Prices exclude 19% VAT` removed
+`:number` from the header of the rejects file. Importing that file with `--sheet` was refused.
+
+**Cause.** Any rejected text with a digit counted as a code that the type would convert.
+
+**Fix.** Only text that reads as a number does. `--sheet` is ignored for CSV.
+
+**Open.** With a rejected code such as `0451` in the column, its rejected number cells still become
+text, because a CSV column has one type. Keeping the type was the earlier behavior, and converted the
+code (`a_rejected_code_keeps_the_number_cells_of_its_column_in_the_rejects_file`).
+
+**Test.** `a_rejected_note_keeps_the_type_of_its_column_in_the_rejects_file`.
+
+**Cost.** Not measured.
