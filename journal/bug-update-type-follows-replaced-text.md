@@ -9,8 +9,11 @@ number, and only up to the first page with any value.
 **Fix.** Any replaced text starts the sample, which ends at 1,000 values other than words.
 
 The same tester named three related faults. `4.00638E+12` replaced a stored EAN, and a workbook's
-number replaced digits as text: both rows now need a type. A stored `[]` blocked an update, and now
+number replaced digits as text: both now need a type. A stored `[]` blocked an update, and now
 counts as empty.
+
+**Tried.** Rejecting only the row of such a number put it under `:number` in the rejects file, which
+then stored it unchanged. The whole file is refused instead.
 
 **Test.** `replaced_text_does_not_decide_the_type_of_a_numeric_attribute`,
 `a_first_page_of_words_does_not_decide_the_type`,

@@ -220,11 +220,15 @@ async fn a_number_cell_replaces_digit_text_only_with_a_type() -> Result<()> {
         "a.xlsx",
         &workbook,
         flags,
-        "row 2: the stored value of `stock` is text",
+        "row 2 the stored value of `stock` is text",
     )
     .await?;
     shop.import("a.xlsx", &workbook, &format!("{flags} --map stock=stock:string")).await?;
     assert_eq!(shop.list_values("codes", "stock").await?, json!(["452"]));
+    let workbook = build_workbook(|sheet| Ok(sheet.write(1, 2, 453)?.write(3, 2, "A note")?))?;
+    let flags = format!("{flags} --skip-invalid {}/rejects.csv", shop.directory.path().display());
+    shop.import("a.xlsx", workbook, &flags).await?;
+    assert_eq!(shop.list_values("codes", "stock").await?, json!(["453"]));
     Ok(())
 }
 

@@ -117,15 +117,7 @@ impl UntypedColumn<'_> {
                  '{name}={attribute}:string')"
             ));
         }
-        let Some(text) = find_text(json) else {
-            let suffix = if is_boolean(json) { ":boolean" } else { ":number" };
-            return (replaced_kind == Some(LiteralText) && json != "null").then(|| {
-                format!(
-                    "the stored value of `{attribute}` is text, but the cell {json} is not (pass \
-                     --map '{name}={attribute}:string' or --map '{name}={attribute}{suffix}')"
-                )
-            });
-        };
+        let text = find_text(json)?;
         if is_abbreviated_integer(text) {
             return Some(format!(
                 "{json:.100} is probably a long code whose digits a spreadsheet has dropped (export \
@@ -229,6 +221,23 @@ pub(super) async fn infer_column_types(
     read_replaced_values(index, rows, &mut columns).await?;
     read_other_values(index, &mut columns).await?;
 
+    for row in &rows.accepted {
+        for field in iterate_fields(&row.document).filter(|field| field.value != "null") {
+            let (attribute, json) = (field.name(), field.value);
+            if let Some(UntypedColumn { name, has_cell_type: true, replaced_kinds, .. }) =
+                columns.get(&*attribute)
+                && replaced_kinds.get(&row.id) == Some(&LiteralText)
+            {
+                let suffix = if is_boolean(json) { ":boolean" } else { ":number" };
+                bail!(
+                    "nothing was imported, because in {} the stored value of `{attribute}` is text, \
+                     but the cell {json} is not; pass --map '{name}={attribute}:string' or --map \
+                     '{name}={attribute}{suffix}'",
+                    source.describe_line(row.line)
+                );
+            }
+        }
+    }
     for (attribute, column) in columns.iter_mut().filter(|(_, column)| !column.has_cell_type) {
         let UntypedColumn { name, ref stored, has_literals, has_codes, .. } = *column;
         let suffix = if stored.has_kind(Number) { ":number" } else { ":boolean" };
@@ -238,6 +247,11 @@ pub(super) async fn infer_column_types(
                 "nothing was imported, because the stored values of `{attribute}` have several \
                  types; pass --map '{name}={attribute}{suffix}' or --map '{name}={attribute}:string'"
             ),
+            // Without its rejected rows, the column of a workbook can have only number cells.
+            1 if source.sheet.is_some() => {
+                options.renamed_columns.insert(name.to_owned(), format!("{attribute}:string"));
+                continue;
+            }
             _ => continue,
         }
         if stored.count_values(&[Code, Word]) > 0 {
