@@ -20,3 +20,15 @@ The model found four mistakes in the first implementation:
 **Tests.** `floors::a_filtered_feed_covers_late_writes_that_lack_its_attribute`, `floors::a_filter_covers_late_writes_after_its_attribute_stops_being_filterable`, and `tests/engine/version_order.rs`. All fail under the rules of cluster version 2.
 
 **Cost.** See [the late filter](bug-late-filter.md). A row that is older than a recorded filter takes a slower path, which was not measured.
+
+## The fix refused a late row beside one `PUT` feed
+
+**Found by** an independent tester of the operator's tools. A late price list failed although the only newer `PUT` feed had never named the part.
+
+**Cause.** Any write at or above a `PUT` feed's version made it uncertain whether that feed had named the document, even if the document's list of feeds was complete.
+
+**Fix.** A document records the oldest and the eight newest feeds that named it, and only a feed between those is uncertain. A feed that matched before the late write needs no record: the document outlasted it, so it was named. A rejected write of the matched value also dates that value, so an older deletion no longer fails on the floor's condition.
+
+**Test.** `version_order::no_late_task_fails_while_no_document_changes_its_supplier`.
+
+**Cost.** Up to seven more versions and hashes in the stamp of a document that filtered `PUT` feeds name. The time was not measured.

@@ -22,3 +22,17 @@ Skipping every document whose filtered field is newer needs no history, and was 
 | Whole documents | 1.53 to 1.57 s | 1.74 to 1.90 s |
 
 A versioned filter also reads the stamp of every document. That, and the disk space of the histories, were not measured.
+
+## The fix refused ordinary feeds of several suppliers
+
+**Found by** an independent tester of the operator's tools. No part had changed its supplier, yet a feed failed after an upgrade, after adding a sortable attribute, or because of another supplier's feed.
+
+**Cause.** The history had one value for everything that it lacked, `Unknown`, which every filter may match. It arose in three ways: a late deletion between two writes of the same value, a change of any column, and a stamp of cluster version 2. Late writes of one value also used up the three intervals.
+
+**Fix.** A document keeps the versions of its last eight writes of past values, and each interval has a bit mask of them, so a late write splits an interval exactly (`versioning/intervals.rs`). Below those writes, and where intervals are merged, the value is one of up to four candidates, and only a filter that matches one fails. A settings change affects only the fields that gain a column. A list of versions in each interval was not built, because it would repeat them for every filterable field.
+
+Cluster version 2 stored no past values, so a part that left a supplier before the upgrade looks like one that never moved. Refusing both blocked every lagging supplier. The current value is now the only candidate there: a filter that does not match it leaves the document alone, as cluster version 2 did, and one that matches it fails.
+
+**Tests.** `version_order::no_late_task_fails_while_no_document_changes_its_supplier`, `floors::an_upgrade_or_another_column_blocks_no_lagging_supplier` and `floors::a_deletion_below_the_recorded_writes_blocks_no_other_supplier`.
+
+**Cost.** A stamp grows by up to eight versions, and by two bytes for each interval. The time was not measured.

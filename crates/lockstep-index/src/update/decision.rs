@@ -256,11 +256,11 @@ impl WriteRules<'_> {
         let mut document = VersionedDocument::new(self, id, json, old_stamp);
         if let [Write { version: Some(version), filter_paths: Some(paths), .. }] = *writes
             && version >= old_stamp.floor
-            && document.get_timeline().compute_state(paths, version) == PastState::Unknown
+            && !document.get_timeline().compute_state(paths, version).is_known()
         {
             // Names no document, because the first one depends on the layout of the segments.
             return Err(create_order_error(format!(
-                "newer writes have changed `{}` in a document, and the index no longer has the \
+                "newer writes have set `{}` in a document, and the index no longer has the \
                  value that the filter would read at this `version`",
                 paths.join("`, `")
             )));

@@ -10,6 +10,7 @@ use itertools::Itertools;
 use parking_lot::RwLock;
 
 use super::detached_filter::match_states;
+use super::past_state::PastState;
 use crate::IndexView;
 use crate::filter::{Filter, parse_deletion_filter};
 use crate::storage::FileStore;
@@ -38,9 +39,32 @@ pub(super) struct FilterGroup {
 }
 
 impl FilterGroup {
-    /// Returns `None` until [`FilterFloors::evaluate_states`] has received `state`.
-    pub fn get_matches(&self, state: &str) -> Option<Arc<[usize]>> {
-        self.matches.read().get(state).cloned()
+    /// Returns the indexes of the floors that may match `new`. It omits those that match `old`: the
+    /// document has outlasted their tasks, so these named it. Fails like [`Self::get_matches`].
+    pub fn list_new_matches(
+        &self,
+        old: Option<&PastState>,
+        new: &PastState,
+    ) -> Result<Vec<usize>, Vec<String>> {
+        let mut floor_indexes = match new.get_candidates() {
+            Some(states) => self.get_matches(states)?.concat(),
+            None => (0..self.floors.len()).collect(),
+        };
+        let old_states = old.and_then(PastState::get_candidates).unwrap_or_default();
+        if !floor_indexes.is_empty() && !old_states.is_empty() {
+            let matches = self.get_matches(old_states)?;
+            floor_indexes.retain(|index| matches.iter().any(|it| it.binary_search(index).is_err()));
+        }
+        Ok(floor_indexes)
+    }
+
+    /// Returns the indexes of the floors that match each of `states`, or else the states that
+    /// [`FilterFloors::evaluate_states`] has yet to receive.
+    fn get_matches(&self, states: &[String]) -> Result<Vec<Arc<[usize]>>, Vec<String>> {
+        let matches = self.matches.read();
+        let get_floors = |state: &String| matches.get(state).cloned().ok_or_else(|| state.clone());
+        let (floors, missing): (_, Vec<_>) = states.iter().map(get_floors).partition_result();
+        if missing.is_empty() { Ok(floors) } else { Err(missing) }
     }
 }
 

@@ -7,12 +7,11 @@ use croaring::Bitmap;
 use super::conflicts::map_chunks;
 use super::detached_filter::match_states;
 use super::filter_floors::list_filter_paths;
-use super::past_state::PastState;
 use super::resolve::Resolver;
 use crate::filter::Filter;
 
 /// `selection` has the documents among `ordinals` whose current values match `filter`. Afterward it
-/// has those that matched at the version of the task, and those for which that is unknown.
+/// has those that matched at the version of the task, and those that may have.
 pub(super) fn correct_selection(
     resolver: Resolver,
     filter: &Filter,
@@ -32,12 +31,11 @@ pub(super) fn correct_selection(
                 continue;
             };
             changed.add(ordinal);
-            match state {
-                PastState::Empty => {}
-                PastState::Unknown => selected.add(ordinal),
-                PastState::Json(state) => {
-                    states.push(state);
-                    state_ordinals.push(ordinal);
+            match state.get_candidates() {
+                None => selected.add(ordinal),
+                Some(candidates) => {
+                    states.extend_from_slice(candidates);
+                    state_ordinals.resize(states.len(), ordinal);
                 }
             }
         }

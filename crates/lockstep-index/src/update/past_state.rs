@@ -2,9 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
+
 use super::editor::DocumentEditor;
 use crate::versioning::{DottedWrites, History, MatchedValue, PastValue, WriteVersion};
 use crate::{RawField, Settings, get_top_level_name, is_path_within, push_field, unescape_string};
+
+/// Most states of [`PastState::OneOf`].
+const MAX_STATE_COUNT: usize = 64;
 
 /// By the escaped key of the object.
 pub(super) type DottedWriteMap<'a> = BTreeMap<&'a str, DottedWrites<&'a str>>;
@@ -16,6 +21,24 @@ pub(super) enum PastState {
     Unknown,
     /// The top-level fields that overlap the filter's paths.
     Json(String),
+    /// A filter has a known result only if it matches none of these states.
+    OneOf(Vec<String>),
+}
+
+impl PastState {
+    pub fn is_known(&self) -> bool {
+        matches!(self, Self::Empty | Self::Json(_))
+    }
+
+    /// Returns the JSON of the states that the document may have had, unless any is possible.
+    pub fn get_candidates(&self) -> Option<&[String]> {
+        match self {
+            Self::Empty => Some(&[]),
+            Self::Unknown => None,
+            Self::Json(json) => Some(std::slice::from_ref(json)),
+            Self::OneOf(states) => Some(states),
+        }
+    }
 }
 
 /// Whether a write of the escaped `key` can change the value at `path`.
@@ -50,14 +73,10 @@ pub(super) struct Timeline<'a, 'b> {
 impl<'a> Timeline<'a, '_> {
     /// Iterates over the versions of the writes of which the document has a record.
     pub fn iterate_write_versions(&self) -> impl Iterator<Item = WriteVersion> {
-        let intervals = self.history.values.values().flatten();
-        let intervals = intervals.filter(|interval| interval.value != PastValue::Absent);
         let dotted = self.dotted_writes.values().flat_map(|object| {
             object.writes.values().map(|(version, _)| *version).chain([object.base])
         });
-        (self.editor.iterate_versions())
-            .chain(intervals.flat_map(|interval| [interval.first, interval.last]))
-            .chain(dotted)
+        (self.editor.iterate_versions()).chain(self.history.iterate_write_versions()).chain(dotted)
     }
 
     /// Iterates over the keys that overlap `paths`, each with the version since which its current
@@ -81,20 +100,27 @@ impl<'a> Timeline<'a, '_> {
         if self.iterate_write_versions().all(|written| written > version) {
             return PastState::Empty;
         }
-        let mut json = "{}".to_owned();
+        let (mut states, mut is_known) = (vec!["{}".to_owned()], true);
         for (key, current) in self.iterate_keys(paths) {
             if current <= version {
-                push_field(&mut json, RawField { key, value: &self.editor.read_value(key) });
+                let value = &self.editor.read_value(key);
+                states.iter_mut().for_each(|json| push_field(json, RawField { key, value }));
                 continue;
             }
-            match self.history.find_value(key, version).0 {
-                _ if !has_recorded_values(self.settings, key) => return PastState::Unknown,
-                PastValue::Unknown => return PastState::Unknown,
-                PastValue::Absent => {}
-                PastValue::Json(value) => push_field(&mut json, RawField { key, value }),
-            }
+            let value = self.history.find_value(key, version).0;
+            is_known &= !matches!(value, PastValue::OneOf(_));
+            let candidates = value.list_candidates().filter(|candidates| {
+                has_recorded_values(self.settings, key)
+                    && (1..=MAX_STATE_COUNT).contains(&(states.len() * candidates.len()))
+            });
+            let Some(candidates) = candidates else { return PastState::Unknown };
+            let add_value = |(mut json, value): (String, Option<&str>)| {
+                value.into_iter().for_each(|value| push_field(&mut json, RawField { key, value }));
+                json
+            };
+            states = states.into_iter().cartesian_product(candidates).map(add_value).collect();
         }
-        PastState::Json(json)
+        if is_known { PastState::Json(states.swap_remove(0)) } else { PastState::OneOf(states) }
     }
 
     /// Returns the states from `start` on, each with its first version, ascending.

@@ -114,7 +114,7 @@ pub(super) fn update_settings(
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
     let prepared = prepared.map(|it| &it.result).filter(|it| has_sections_for(it, index, &schema));
     if rebuilds_columns {
-        index.metadata.versions.invalidate_past_values();
+        index.metadata.versions.change_columns(&index.schema.settings, &schema.settings);
     }
     if schema.settings.version_attribute != index.settings().version_attribute {
         let old_index = index.clone();

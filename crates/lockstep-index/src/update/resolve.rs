@@ -71,6 +71,7 @@ impl<'a> Resolver<'a> {
             has_dotted_keys: index.field_distribution().keys().any(|name| name.contains('.')),
             versions: attribute.map(|attribute| VersionRules {
                 attribute,
+                settings: index.settings(),
                 state,
                 floors,
                 task_time,

@@ -54,7 +54,8 @@ pub(super) fn create_order_error(cause: String) -> ApiError {
 
 impl<'a> VersionedDocument<'a> {
     pub fn new(rules: &'a WriteRules<'a>, id: &'a str, json: &'a str, stamp: &'a Stamp) -> Self {
-        let History { unknown_below, values, dotted_writes, condition, feeds } = &stamp.history;
+        let History { unknown_below, values, dotted_writes, condition, feeds, write_log } =
+            &stamp.history;
         let dotted_writes =
             dotted_writes.iter().map(|(key, object)| (&**key, object.map_text(String::as_str)));
         Self {
@@ -68,6 +69,7 @@ impl<'a> VersionedDocument<'a> {
                 values: values.clone(),
                 condition: condition.clone(),
                 feeds: feeds.clone(),
+                write_log: write_log.clone(),
                 ..History::default()
             },
             dotted_writes: dotted_writes.collect(),
@@ -78,6 +80,7 @@ impl<'a> VersionedDocument<'a> {
 
     pub fn create_stamp(mut self) -> Stamp {
         self.history.values.retain(|key, _| self.editor.get_version(key).is_some());
+        self.history.limit_intervals();
         let objects = self.dotted_writes.iter();
         let objects = objects.map(|(key, it)| (key.to_string(), it.map_text(|it| it.to_string())));
         self.history.dotted_writes = objects.collect();
@@ -104,7 +107,10 @@ impl<'a> VersionedDocument<'a> {
             result.is_outdated = true;
             return Ok(());
         }
-        let groups = match write.version {
+        let is_repeated_deletion = matches!(write.action, Action::Delete)
+            && version == self.floor
+            && self.get_timeline().iterate_write_versions().all(|written| written > version);
+        let groups = match write.version.filter(|_| !is_repeated_deletion) {
             Some(_) if version < self.rules.filter_floors.newest_version => {
                 &self.rules.filter_floors.groups[..]
             }
@@ -136,16 +142,26 @@ impl<'a> VersionedDocument<'a> {
     /// set the floor, and the write changes the values that matched.
     fn lower_floor(&mut self, write: &Write, version: WriteVersion) -> Result<bool, ApiError> {
         let Some(condition) = self.history.condition.as_mut() else { return Ok(false) };
-        let mut values = condition.values.iter().filter(|value| value.since <= version);
-        let changed = values.find(|value| match write.action {
-            Action::Delete => value.hash != 0,
-            Action::Replace(row) => hash_path_value(row, &value.path).unwrap_or(0) != value.hash,
-            Action::Update(row) => {
-                hash_path_value(row, &value.path).is_some_and(|hash| hash != value.hash)
-            }
-        });
         // Whether a late filter matched the removed fields is unknown, and they stay removed.
-        let Some(changed) = changed.filter(|_| write.filter_paths.is_none()) else {
+        if write.filter_paths.is_some() {
+            return Ok(false);
+        }
+        let hash_new_value = |path: &str| match write.action {
+            Action::Delete => Some(0),
+            Action::Replace(row) => Some(hash_path_value(row, path).unwrap_or(0)),
+            Action::Update(row) => hash_path_value(row, path),
+        };
+        let mut values = condition.values.iter().filter(|value| value.since <= version);
+        let changed =
+            values.find(|it| hash_new_value(&it.path).is_some_and(|hash| hash != it.hash));
+        let Some(changed) = changed else {
+            // Beside an absent value, the condition may have those of an older floor.
+            if condition.values.iter().all(|value| value.hash != 0) {
+                let values = condition.values.iter_mut();
+                for value in values.filter(|it| hash_new_value(&it.path) == Some(it.hash)) {
+                    value.since = value.since.max(version);
+                }
+            }
             condition.newest_removed = condition.newest_removed.max(version);
             return Ok(false);
         };
@@ -235,6 +251,7 @@ impl<'a> VersionedDocument<'a> {
             values = values.into_iter().unique_by(|it| (it.path.clone(), it.hash)).collect();
         }
         let removed = timeline.iterate_write_versions().filter(|written| *written <= version);
+        let removed = removed.chain(self.history.may_omit_last_write(version).then_some(version));
         let previous = old.map_or(self.floor, |old| old.newest_removed);
         Some(FloorCondition { values, newest_removed: removed.fold(previous, Ord::max) })
     }
@@ -374,17 +391,16 @@ impl<'a> VersionedDocument<'a> {
         for (position, &first) in firsts.iter().enumerate() {
             let [old, new] = [old_states, &new_states]
                 .map(|states| states.iter().rfind(|it| it.0 <= first).map(|(_, state)| state));
-            let (floor_indexes, is_known) = match new {
-                _ if first > group.newest_version => break,
-                Some(PastState::Unknown) => ((0..group.floors.len()).collect(), false),
-                Some(PastState::Json(json)) if old != new => match group.get_matches(json) {
-                    Some(floor_indexes) => (floor_indexes, true),
-                    None => {
-                        pending_states.push((group_index, json.clone()));
-                        continue;
-                    }
-                },
-                _ => continue,
+            if first > group.newest_version {
+                break;
+            }
+            let Some(new) = new.filter(|new| !new.is_known() || old != Some(new)) else { continue };
+            let floor_indexes = match group.list_new_matches(old, new) {
+                Ok(floor_indexes) => floor_indexes,
+                Err(states) => {
+                    pending_states.extend(states.into_iter().map(|state| (group_index, state)));
+                    continue;
+                }
             };
             // A task with the version of the next state may have arrived before that write.
             let is_in_range = |(version, _): &(WriteVersion, u64)| {
@@ -401,16 +417,19 @@ impl<'a> VersionedDocument<'a> {
                         floor,
                     });
                 }
-                let create_match = |feed @ (version, _)| {
+                let create_match = |feed @ (version, feed_hash)| {
                     let is_tied = timeline.iterate_write_versions().contains(&version);
-                    // Only the newest `PUT` feeds that named the document are recorded.
-                    let is_certain = match floor.kind {
-                        SelectionKind::UpdateFeed if self.history.feeds.contains(&feed) => {
+                    let may_be_named = match (floor.kind, feed_hash) {
+                        // Cluster version 2 did not record the documents that a feed named.
+                        (SelectionKind::UpdateFeed, 0) if is_tied => return None,
+                        (SelectionKind::UpdateFeed, 0) => self.newest >= version,
+                        (SelectionKind::UpdateFeed, _) if self.history.feeds.contains(&feed) => {
                             return None;
                         }
-                        SelectionKind::UpdateFeed => is_known && self.newest < version,
-                        _ => is_known && !is_tied,
+                        (SelectionKind::UpdateFeed, _) => self.history.may_omit_feed(feed),
+                        _ => false,
                     };
+                    let is_certain = new.is_known() && !is_tied && !may_be_named;
                     Some(FilterMatch { version, is_certain, group_index, floor })
                 };
                 matches.extend(floor.iterate_versions().filter(is_in_range).find_map(create_match));

@@ -38,6 +38,7 @@ struct VersionPayload {
 fn create_rules(index: &IndexView) -> Option<VersionRules<'_>> {
     Some(VersionRules {
         attribute: index.settings().version_attribute.as_deref()?,
+        settings: index.settings(),
         state: &index.metadata.versions,
         floors: &index.floors,
         task_time: TaskTime::Known(0),
@@ -146,11 +147,14 @@ pub(super) fn restore_versions(
             create_error(format!("document `{id:.100}` is missing or has an invalid stamp"))
         })?;
         let (segment, mut bytes) = (&original.segments[address.segment_index], Vec::new());
-        let history = payload.histories.get(id).cloned().unwrap_or_else(|| {
-            let unknown_below = rules.state.keeps_history().then(|| stamp.get_newest_version());
-            History { unknown_below: unknown_below.unwrap_or_default(), ..History::default() }
-        });
-        rules.encode_stamp(&document, &stamp.clone().with_history(history), &mut bytes);
+        let stamp = match payload.histories.get(id) {
+            Some(history) => stamp.clone().with_history(history.clone()),
+            None if rules.state.keeps_history() => {
+                rules.add_history_gaps(&document, stamp.clone(), None)
+            }
+            None => stamp.clone(),
+        };
+        rules.encode_stamp(&document, &stamp, &mut bytes);
         totals.count_stamp(hash_document_id(id), segment.get_versions(address.ordinal), -1);
         totals.count_stamp(hash_document_id(id), &bytes, 1);
         let json = segment.patches.find_patch(address.ordinal).unwrap_or("{}");

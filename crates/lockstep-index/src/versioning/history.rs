@@ -6,40 +6,16 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::WriteVersion;
+use super::intervals::{PastValue, ValueInterval, WriteLog, insert_write, merge_oldest_intervals};
 
-/// A longer value is recorded as [`PastValue::Unknown`].
-pub(crate) const MAX_PAST_VALUE_BYTES: usize = 256;
-
-/// The oldest intervals of a field beyond this count become one of [`PastValue::Unknown`].
+/// Most stored intervals of a field.
 const MAX_INTERVAL_COUNT: usize = 3;
 
 /// Most entries of [`History::feeds`].
-const MAX_FEED_COUNT: usize = 2;
+const MAX_FEED_COUNT: usize = 9;
 
 /// Most fields of one document that have intervals.
 const MAX_FIELD_COUNT: usize = 256;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum PastValue {
-    Unknown,
-    Absent,
-    Json(String),
-}
-
-impl PastValue {
-    pub fn from_json(json: &str) -> Self {
-        if json.len() <= MAX_PAST_VALUE_BYTES { Self::Json(json.to_owned()) } else { Self::Unknown }
-    }
-}
-
-/// A field has `value` from `first` until the next interval, or until its current version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ValueInterval {
-    pub first: WriteVersion,
-    /// The last write in the interval. The versions of those between the two are not recorded.
-    pub last: WriteVersion,
-    pub value: PastValue,
-}
 
 /// The updates by dotted key that a top-level object has received since it was written as a whole.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,25 +66,47 @@ pub(crate) struct History {
     /// By escaped key.
     pub dotted_writes: BTreeMap<String, DottedWrites<String>>,
     pub condition: Option<FloorCondition>,
-    /// The version and the hash of the newest filtered `PUT` feeds that named the document.
+    /// The version and the hash of the oldest and the newest filtered `PUT` feeds that named the
+    /// document, ascending.
     pub feeds: Vec<(WriteVersion, u64)>,
+    #[serde(default)]
+    pub write_log: WriteLog,
 }
 
 impl History {
     pub fn record_feed(&mut self, version: WriteVersion, feed_hash: u64) {
         if let Err(position) = self.feeds.binary_search(&(version, feed_hash)) {
             self.feeds.insert(position, (version, feed_hash));
-            self.feeds.drain(..self.feeds.len().saturating_sub(MAX_FEED_COUNT));
+            if self.feeds.len() > MAX_FEED_COUNT {
+                self.feeds.remove(1);
+            }
         }
+    }
+
+    /// Whether `feed` may have been dropped from `feeds`.
+    pub fn may_omit_feed(&self, feed: (WriteVersion, u64)) -> bool {
+        self.feeds.len() >= MAX_FEED_COUNT && (self.feeds[0]..self.feeds[1]).contains(&feed)
+    }
+
+    /// Iterates over the known versions of the writes of past values.
+    pub fn iterate_write_versions(&self) -> impl Iterator<Item = WriteVersion> {
+        self.values.values().flatten().flat_map(|it| it.iterate_writes(&self.write_log))
+    }
+
+    /// Whether the last write of a past value at or below `version` may have an unknown version.
+    pub fn may_omit_last_write(&self, version: WriteVersion) -> bool {
+        let intervals = self.values.values().flatten();
+        intervals.filter(|it| (it.first..it.last).contains(&version)).any(|it| {
+            let previous = self.find_previous_write(it, version);
+            it.is_gap || self.write_log.may_omit_writes(previous, version.get_successor())
+        })
     }
 
     /// Iterates over the recorded keys with their JSON values.
     pub fn iterate_fields(&self) -> impl Iterator<Item = (&str, &str)> {
         let values = self.values.iter().flat_map(|(key, intervals)| {
-            intervals.iter().filter_map(move |interval| match &interval.value {
-                PastValue::Json(json) => Some((&**key, &**json)),
-                _ => None,
-            })
+            let candidates = intervals.iter().filter_map(|it| it.value.list_candidates());
+            candidates.flatten().flatten().map(move |json| (&**key, json))
         });
         let writes = self.dotted_writes.values().flat_map(|object| &object.writes);
         values.chain(writes.map(|(key, (_, json))| (&**key, &**json)))
@@ -123,10 +121,16 @@ impl History {
     pub fn find_value(&self, key: &str, version: WriteVersion) -> (&PastValue, WriteVersion) {
         let mut intervals = self.values.get(key).into_iter().flatten();
         match intervals.rfind(|interval| interval.first <= version) {
-            Some(it) => (&it.value, if it.last <= version { it.last } else { it.first }),
+            Some(it) => (&it.value, self.find_previous_write(it, version)),
             None if version < self.unknown_below => (&PastValue::Unknown, WriteVersion::LOWEST),
             None => (&PastValue::Absent, WriteVersion::LOWEST),
         }
+    }
+
+    /// Returns the newest known write of `interval` at or below `version`, or else its start.
+    fn find_previous_write(&self, interval: &ValueInterval, version: WriteVersion) -> WriteVersion {
+        let writes = interval.iterate_writes(&self.write_log).chain([interval.last]);
+        writes.filter(|written| *written <= version).fold(interval.first, Ord::max)
     }
 
     /// Records that `key` had `value` from `version` until `new_version`.
@@ -158,8 +162,20 @@ impl History {
     /// Makes every value of `key` below `current_version` unknown.
     pub fn forget_values(&mut self, key: &str, current_version: WriteVersion) {
         if let Some(intervals) = self.get_intervals(key, current_version) {
-            let (first, last) = (WriteVersion::LOWEST, current_version);
-            *intervals = vec![ValueInterval { first, last, value: PastValue::Unknown }];
+            let write = ValueInterval::from_write(current_version, PastValue::Unknown, 0);
+            *intervals = vec![ValueInterval { first: WriteVersion::LOWEST, ..write }];
+        }
+    }
+
+    /// Records that the writes of `key` between `floor` and `current_version` were not recorded.
+    pub fn record_gap(
+        &mut self,
+        key: &str,
+        (floor, current_version): (WriteVersion, WriteVersion),
+        value: PastValue,
+    ) {
+        if let Some(intervals) = self.get_intervals(key, current_version) {
+            *intervals = vec![ValueInterval::from_gap(floor, current_version, value)];
         }
     }
 
@@ -182,26 +198,23 @@ impl History {
         value: PastValue,
         current_version: WriteVersion,
     ) {
-        let Some(intervals) = self.get_intervals(key, current_version) else { return };
-        let position = intervals.partition_point(|interval| interval.first <= version);
-        let new = ValueInterval { first: version, last: version, value };
-        match intervals[..position].last_mut() {
-            Some(old) if old.value == new.value => old.last = old.last.max(version),
-            Some(old) if version < old.last && old.value == PastValue::Unknown => {}
-            Some(old) if version < old.last => {
-                let gap = ValueInterval { last: old.last, value: PastValue::Unknown, ..new };
-                let rest = ValueInterval { first: old.last, ..old.clone() };
-                old.last = old.first;
-                intervals.splice(position..position, [gap, rest]);
-            }
-            Some(old) if old.first == version => *old = new,
-            _ => intervals.insert(position, new),
+        let write_mask = match value {
+            PastValue::Absent => 0,
+            _ => self.write_log.insert_version(version, self.values.values_mut().flatten()),
+        };
+        if self.get_intervals(key, current_version).is_some()
+            && let Some(intervals) = self.values.get_mut(key)
+        {
+            let write = ValueInterval::from_write(version, value, write_mask);
+            insert_write(intervals, write, (&self.write_log, current_version));
+            // One write adds up to three intervals, and its floor may drop the older ones.
+            merge_oldest_intervals(intervals, MAX_INTERVAL_COUNT + 3);
         }
-        if intervals.len() > MAX_INTERVAL_COUNT {
-            let first = intervals[0].first;
-            intervals.drain(..intervals.len() - MAX_INTERVAL_COUNT);
-            (intervals[0].first, intervals[0].value) = (first, PastValue::Unknown);
-        }
+    }
+
+    /// Reduces the intervals to the count that is stored.
+    pub fn limit_intervals(&mut self) {
+        self.values.values_mut().for_each(|it| merge_oldest_intervals(it, MAX_INTERVAL_COUNT));
     }
 
     /// Drops the intervals that end at or below `floor`, and those of the keys that are not kept.
@@ -222,6 +235,7 @@ impl History {
         update(&mut self.unknown_below);
         self.feeds.iter_mut().for_each(|(version, _)| update(version));
         self.feeds.sort_unstable();
+        self.write_log.0.iter_mut().for_each(update);
         for interval in self.values.values_mut().flatten() {
             update(&mut interval.first);
             update(&mut interval.last);

@@ -3,14 +3,14 @@
 
 mod feed_floor;
 mod history;
+mod intervals;
 mod stamp;
 mod state;
 mod value;
 
 pub(crate) use feed_floor::{FeedFloor, SelectionKind, hash_feed};
-pub(crate) use history::{
-    DottedWrites, FloorCondition, History, MAX_PAST_VALUE_BYTES, MatchedValue, PastValue,
-};
+pub(crate) use history::{DottedWrites, FloorCondition, History, MatchedValue};
+pub(crate) use intervals::{MAX_PAST_VALUE_BYTES, PastValue};
 pub(crate) use stamp::Stamp;
 pub(crate) use state::{
     FloorEntry, IndexVersions, TaskTime, VersionRules, VersionState, create_time_token,

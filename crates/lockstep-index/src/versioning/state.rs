@@ -1,5 +1,6 @@
 //! The versions that belong to a whole index, and the rules of one task that follow from them.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use lockstep_types::{ApiError, Digest, ErrorCode, TimestampMicros};
@@ -7,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use twox_hash::{XxHash3_64, XxHash3_128};
 
 use super::{
-    FeedFloor, FloorCondition, History, SelectionKind, Stamp, VersionKind, WriteVersion,
+    FeedFloor, FloorCondition, History, PastValue, SelectionKind, Stamp, VersionKind, WriteVersion,
     is_default, read_version,
 };
 use crate::segment::FloorTable;
 use crate::storage::FileStore;
+use crate::{Settings, get_top_level_name, iterate_fields, unescape_string};
 
 const MICROS_PER_DAY: u64 = 86_400_000_000;
 
@@ -67,6 +69,10 @@ pub(crate) struct VersionState {
     /// Counts the changes of the fields whose past values are recorded.
     #[serde(default)]
     column_generation: u64,
+    /// The `column_generation` since which a top-level field has had columns. `*` stands for the
+    /// other fields, and the default is 0.
+    #[serde(default)]
+    first_column_generations: BTreeMap<String, u64>,
     /// The newest version of a filter that was dropped from `feed_floors`.
     #[serde(default)]
     dropped_version: WriteVersion,
@@ -106,9 +112,22 @@ impl VersionState {
         self.dropped_version
     }
 
-    /// Makes the recorded past values unknown, because other fields have columns from now on.
-    pub fn invalidate_past_values(&mut self) {
-        self.column_generation += u64::from(self.keeps_history());
+    /// Follows a change of the fields that have columns. Those that gain one have no past values.
+    pub fn change_columns(&mut self, old: &Settings, new: &Settings) {
+        if !self.keeps_history() {
+            return;
+        }
+        self.column_generation += 1;
+        let generations = new.iterate_column_names().map(|name| match old.may_have_columns(name) {
+            true => (name.to_owned(), self.get_first_column_generation(name)),
+            false => (name.to_owned(), self.column_generation),
+        });
+        self.first_column_generations = generations.collect();
+    }
+
+    fn get_first_column_generation(&self, name: &str) -> u64 {
+        let generations = &self.first_column_generations;
+        generations.get(name).or_else(|| generations.get("*")).copied().unwrap_or(0)
     }
 
     /// Follows a change of `versionAttribute` from `old` to `new`. Versions outlast the removal of
@@ -354,8 +373,11 @@ impl VersionState {
         let summary =
             (self.generation, self.kind, self.min_version, &self.feed_floors, self.floor_hash_sum);
         let mut bytes = postcard::to_stdvec(&summary).expect("the summary has a known length");
-        let extension =
-            (self.column_generation, self.dropped_version, self.suspended_attribute.as_deref());
+        let extension = (
+            (self.column_generation, self.first_column_generations.clone()),
+            self.dropped_version,
+            self.suspended_attribute.as_deref(),
+        );
         if !is_default(&extension) {
             postcard::to_io(&extension, &mut bytes).expect("writing to a Vec cannot fail");
         }
@@ -399,6 +421,7 @@ pub(crate) enum TaskTime {
 #[derive(Clone, Copy)]
 pub(crate) struct VersionRules<'a> {
     pub attribute: &'a str,
+    pub settings: &'a Settings,
     pub state: &'a VersionState,
     pub floors: &'a FloorTable,
     pub task_time: TaskTime,
@@ -453,16 +476,38 @@ impl VersionRules<'_> {
             [] => Default::default(),
             _ => postcard::from_bytes(rest).expect("a verified stamp is well formed"),
         };
-        let mut stamp = self.resolve_versions(Stamp::with_history(stamp, history));
-        if column_generation != Some(self.state.column_generation) {
-            let history = History {
-                unknown_below: stamp.get_newest_version(),
-                values: Default::default(),
-                ..std::mem::take(&mut stamp.history)
-            };
-            stamp = stamp.with_history(history);
+        let stamp = self.resolve_versions(Stamp::with_history(stamp, history));
+        self.add_history_gaps(document, stamp, column_generation)
+    }
+
+    /// Marks the fields whose past values were not recorded in a `stamp` of `column_generation`,
+    /// which is `None` for cluster version 2. Its filters read current values, so the current value
+    /// is the only candidate there.
+    pub fn add_history_gaps(
+        &self,
+        document: &str,
+        mut stamp: Stamp,
+        column_generation: Option<u64>,
+    ) -> Stamp {
+        if column_generation == Some(self.state.column_generation)
+            || stamp.get_newest_version() == stamp.floor
+        {
+            return stamp;
         }
-        stamp
+        let mut history = std::mem::take(&mut stamp.history);
+        let fields = iterate_fields(document).zip(stamp.iterate_versions());
+        for (field, version) in fields.filter(|(_, version)| *version > stamp.floor) {
+            let key = unescape_string(field.key);
+            let name = get_top_level_name(&key);
+            let value = match (column_generation, PastValue::from_json(field.value)) {
+                _ if !self.settings.may_have_columns(name) => continue,
+                (None, PastValue::Json(json)) => PastValue::OneOf(vec![Some(json)]),
+                (Some(it), _) if it >= self.state.get_first_column_generation(name) => continue,
+                _ => PastValue::Unknown,
+            };
+            history.record_gap(field.key, (stamp.floor, version), value);
+        }
+        stamp.with_history(history)
     }
 
     /// Whether the stamp in `bytes` has fields above `version` and no floor above it.

@@ -107,6 +107,82 @@ fn a_late_filter_fails_on_a_field_that_changed_in_cluster_version_2() {
     assert_eq!(list_values(&engine), json!([create_row(0, "north", 7)]));
 }
 
+/// A `PUT` feed of `supplier` that has the ids `ids`.
+fn create_update_feed(supplier: &str, ids: &[u32], version: u32) -> Task {
+    let rows = Value::from_iter(ids.iter().map(|&id| create_row(id, supplier, version)));
+    Task::update_documents(rows).into_full_feed(Some(&format!("supplier = {supplier}")), 1_000_000)
+}
+
+#[test]
+fn an_upgrade_or_another_column_blocks_no_lagging_supplier() {
+    for (initial_version, settings) in [
+        (2, json!({})),
+        (ENGINE_VERSION, json!({ "sortableAttributes": ["price"] })),
+        (ENGINE_VERSION, json!({ "filterableAttributes": ["supplier", "name", "specs.*"] })),
+    ] {
+        let mut engine = create_engine();
+        engine.engine_version = initial_version;
+        let image = Task::update_documents(json!({ "id": 2, "image": "a.jpg", "v": 2 }));
+        apply_tasks(&engine, [create_update_feed("south", &[2, 3], 1), image]);
+        apply_tasks(&engine, [create_update_feed("south", &[2, 3], 20)]);
+        apply_tasks(&engine, [create_update_feed("north", &[0, 1], 5)]);
+        let mut copy = copy_index(&engine);
+        for engine in [&mut copy, &mut engine] {
+            engine.engine_version = ENGINE_VERSION;
+            let create_price = |id| json!({ "id": id, "supplier": "south", "price": 7, "v": 10 });
+            apply_tasks(
+                engine,
+                [
+                    Task::update_settings(settings.clone()),
+                    create_update_feed("north", &[0], 6),
+                    Task::update_documents(json!([create_price(2), create_price(3)])),
+                    create_update_feed("south", &[2, 3], 21),
+                    create_update_feed("north", &[0], 12),
+                ],
+            );
+            let documents = list_values(engine);
+            let documents = documents.as_array().unwrap().iter();
+            let mut prices =
+                Vec::from_iter(documents.map(|it| format!("{} {}", it["id"], it["price"])));
+            prices.sort();
+            assert_eq!(prices, ["0 null", "2 7", "3 7"], "{settings}");
+        }
+    }
+}
+
+#[test]
+fn a_late_filter_fails_on_a_field_that_changed_while_it_had_no_column() {
+    let engine = create_engine();
+    let set_filterable = |name| Task::update_settings(json!({ "filterableAttributes": [name] }));
+    let change = Task::update_documents(json!({ "id": 1, "supplier": "south", "v": 6 }));
+    apply_tasks(&engine, [replace_row(1, "north", 1), set_filterable("name"), change]);
+    apply_tasks(
+        &engine,
+        [
+            set_filterable("supplier"),
+            Task::update_settings(json!({ "sortableAttributes": ["price"] })),
+        ],
+    );
+    assert_rejected(&engine, create_feed(5));
+}
+
+#[test]
+fn a_deletion_below_the_recorded_writes_blocks_no_other_supplier() {
+    let engine = create_engine();
+    apply_tasks(&engine, [create_update_feed("south", &[2], 7)]);
+    apply_tasks(&engine, (1..30).map(|day| create_update_feed("north", &[0, 1], day * 2)));
+    let image = Task::update_documents(json!({ "id": 1, "image": "a.jpg", "v": 9 }));
+    let deletion = Task::delete_documents("[1]").with_version(5);
+    apply_tasks(
+        &engine,
+        [image, deletion.clone(), deletion, create_update_feed("south", &[2], 11)],
+    );
+    assert_eq!(list_values(&engine)[2]["image"], "a.jpg");
+    assert_rejected(&engine, create_update_feed("north", &[0], 11));
+    let change = Task::update_documents(json!({ "id": 1, "supplier": "south", "v": 5 }));
+    assert_rejected(&engine, change);
+}
+
 #[test]
 fn a_number_in_any_document_makes_the_versions_numbers() {
     let feed = json!([create_row(1, "a", 7), create_row(2, "a", 7)]);

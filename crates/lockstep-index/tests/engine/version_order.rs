@@ -86,6 +86,41 @@ fn has_filter(task: &Task) -> bool {
     }
 }
 
+/// A write of the suppliers `0` and `1`, whose ids begin with that digit and never move. Partial
+/// updates have a `supplier` column if `has_column`.
+fn generate_supplier_write(
+    random: &mut StdRng,
+    version: usize,
+    (update_probability, has_column): (f64, bool),
+) -> Task {
+    let supplier = *[0, 0, 1].choose(random).unwrap();
+    let id = format!("{supplier}-{}", random.random_range(0..2));
+    let filter = format!("supplier = {supplier}");
+    match random.random_range(0..20) {
+        0 | 1 => Task::delete_documents(json!([id])),
+        2 => Task::delete_by_filter(&filter),
+        3..11 => {
+            let numbers = (0..3).filter(|number| *number == 2 || random.random_bool(0.8));
+            let rows = Value::from_iter(numbers.map(|number| {
+                let id = format!("{supplier}-{number}");
+                json!({ "id": id, "supplier": supplier, "name": version, "price": version })
+            }));
+            let upload = match random.random_bool(update_probability) {
+                true => Task::update_documents(rows),
+                false => Task::replace_documents(rows),
+            };
+            upload.into_full_feed(Some(&filter), 1_000_000)
+        }
+        _ => {
+            let mut row = json!({ "id": id, *["price", "stock"].choose(random).unwrap(): version });
+            if has_column {
+                row["supplier"] = json!(supplier);
+            }
+            Task::update_documents(row)
+        }
+    }
+}
+
 /// The result of some writes in version order.
 #[derive(Default)]
 struct Expectation {
@@ -152,20 +187,23 @@ impl Scenario<'_> {
         })
     }
 
-    /// Compares the documents after each task, and returns the number of failed tasks.
-    fn check_delivery(&mut self, engine: &TestEngine, order: &[usize]) -> usize {
+    /// Compares the documents after each task, and returns the steps whose tasks failed.
+    fn check_delivery(&mut self, engine: &TestEngine, order: &[usize]) -> Vec<usize> {
         reset_index(engine, Some("v"));
-        let mut delivered = Vec::new();
+        let (mut delivered, mut failed_steps) = (Vec::new(), Vec::new());
         for (step, &index) in order.iter().enumerate() {
             let (version, task) = &self.writes[index];
             let is_late = delivered.iter().any(|&other: &usize| self.writes[other].0 >= *version);
             match engine.apply_task(task.clone().with_version(version)).error {
                 None => delivered.push(index),
-                Some(error) => assert!(
-                    is_late && error.code == ErrorCode::InvalidDocumentVersion,
-                    "{error}\n{}",
-                    self.format_writes(&order[..=step])
-                ),
+                Some(error) => {
+                    assert!(
+                        is_late && error.code == ErrorCode::InvalidDocumentVersion,
+                        "{error}\n{}",
+                        self.format_writes(&order[..=step])
+                    );
+                    failed_steps.push(step);
+                }
             }
             let (actual, expected) = (read_catalog(engine), self.compute_expectation(&delivered));
             assert!(
@@ -176,7 +214,20 @@ impl Scenario<'_> {
                 self.format_writes(&delivered)
             );
         }
-        order.len() - delivered.len()
+        failed_steps
+    }
+
+    /// Whether the write at `index` deletes an id that one of the writes at `delivered` updates later
+    /// without a `supplier`. That changes whether the document has the attribute.
+    fn removes_supplier(&self, index: usize, delivered: &[usize]) -> bool {
+        let (version, deletion) = &self.writes[index];
+        matches!(deletion.operation, IndexOperation::DeleteDocumentsById { .. })
+            && delivered.iter().map(|&other| &self.writes[other]).any(|(other_version, task)| {
+                other_version > version
+                    && matches!(task.operation, IndexOperation::WriteDocuments { .. })
+                    && task.payload.contains(deletion.payload.trim_matches(['[', ']']))
+                    && !task.payload.contains("supplier")
+            })
     }
 
     fn format_writes(&self, order: &[usize]) -> String {
@@ -194,17 +245,20 @@ impl Scenario<'_> {
     }
 }
 
+/// `LOCKSTEP_TEST_SEED_COUNT` selects a longer run.
+fn read_seed_count() -> u64 {
+    std::env::var("LOCKSTEP_TEST_SEED_COUNT").map_or(300, |count| count.parse().unwrap())
+}
+
 /// Runs the orders that `list_orders` returns for the writes with the versions that `list_versions`
-/// returns. `LOCKSTEP_TEST_SEED_COUNT` selects a longer run.
+/// returns.
 fn run_seeds(
     list_versions: impl Fn(&mut StdRng) -> Vec<usize>,
     list_orders: impl Fn(&mut StdRng, usize) -> Vec<Vec<usize>>,
 ) {
-    let seed_count =
-        std::env::var("LOCKSTEP_TEST_SEED_COUNT").map_or(300, |count| count.parse().unwrap());
     let (engine, reference) = (TestEngine::new(), &TestEngine::new());
     let (mut task_count, mut failed_count) = (0, 0);
-    for seed in 0..seed_count {
+    for seed in 0..read_seed_count() {
         let random = &mut StdRng::seed_from_u64(seed);
         let versions = list_versions(random).into_iter();
         let writes = Vec::from_iter(versions.map(|it| (it, generate_write(random, it))));
@@ -215,7 +269,7 @@ fn run_seeds(
                 let position = random.random_range(0..order.len());
                 order.insert(random.random_range(position..order.len()) + 1, order[position]);
             }
-            failed_count += scenario.check_delivery(&engine, &order);
+            failed_count += scenario.check_delivery(&engine, &order).len();
             task_count += order.len();
         }
     }
@@ -267,4 +321,38 @@ fn delayed_writes_of_a_long_sequence_give_the_result_of_version_order() {
         [2, 3, 4, 6, 10, 100].map(&mut create_order).into()
     };
     run_seeds(|_| (0..10).collect(), list_orders);
+}
+
+/// Delivers `write_count` writes of suppliers, each after at most `max_delay` newer ones and some
+/// twice. Calls `check_failure` with the order up to each failed task.
+fn run_supplier_seeds(
+    (write_count, max_delay): (usize, usize),
+    check_failure: impl Fn(&Scenario, &[usize]),
+) {
+    let (engine, reference) = (TestEngine::new(), &TestEngine::new());
+    for seed in 0..read_seed_count() {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let options = (*[0.0, 0.7, 1.0, 1.0].choose(random).unwrap(), random.random_bool(0.6));
+        let writes = (0..write_count).map(|it| (it, generate_supplier_write(random, it, options)));
+        let writes = Vec::from_iter(writes);
+        let mut order = Vec::from_iter((0..write_count).chain((0..write_count).step_by(5)));
+        order.sort_by_cached_key(|index| index + random.random_range(0..=max_delay));
+        let mut scenario = Scenario { writes, reference, expectations: HashMap::new() };
+        for step in scenario.check_delivery(&engine, &order) {
+            check_failure(&scenario, &order[..=step]);
+        }
+    }
+}
+
+#[test]
+fn no_late_task_fails_while_no_document_changes_its_supplier() {
+    run_supplier_seeds((24, 8), |scenario, order| {
+        let (&index, delivered) = order.split_last().unwrap();
+        assert!(scenario.removes_supplier(index, delivered), "{}", scenario.format_writes(order));
+    });
+}
+
+#[test]
+fn a_task_below_the_recorded_writes_fails_or_gives_the_result_of_version_order() {
+    run_supplier_seeds((40, 200), |_, _| {});
 }

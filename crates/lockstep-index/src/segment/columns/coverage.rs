@@ -17,13 +17,18 @@ impl Settings {
             || self.ranking_rules.iter().any(|rule| rule.attribute() == Some(path))
     }
 
-    /// Whether the top-level field `name`, or one nested in it, could have a column.
-    pub(crate) fn may_have_columns(&self, name: &str) -> bool {
+    /// Iterates over the top-level fields that could have a column. `*` stands for all.
+    pub(crate) fn iterate_column_names(&self) -> impl Iterator<Item = &str> {
         let patterns = self.filterable_attributes.iter().flat_map(|rule| rule.patterns());
         let paths = patterns.chain(&self.sortable_attributes).chain(&self.distinct_attribute);
-        let mut paths = paths
+        paths
             .map(String::as_str)
-            .chain(self.ranking_rules.iter().filter_map(RankingRule::attribute));
-        paths.any(|path| path.contains('*') || get_top_level_name(path) == name)
+            .chain(self.ranking_rules.iter().filter_map(RankingRule::attribute))
+            .map(|path| if path.contains('*') { "*" } else { get_top_level_name(path) })
+    }
+
+    /// Whether the top-level field `name`, or one nested in it, could have a column.
+    pub(crate) fn may_have_columns(&self, name: &str) -> bool {
+        self.iterate_column_names().any(|other| other == "*" || other == name)
     }
 }
